@@ -22,8 +22,7 @@ pub struct Error {
 #[derive(Debug, PartialEq, Eq)]
 struct Account {
     text: String,
-    /// With processes in place of ranks.
-    failure: Option<Failure>,
+    finding: Option<Finding>,
 }
 
 /// An error as it is sent to another process.
@@ -31,17 +30,17 @@ struct Account {
 pub(crate) struct Complaint {
     kind: ErrorKind,
     reason: String,
-    failure: Option<Failure>,
+    finding: Option<Finding>,
 }
 
 impl Complaint {
     pub fn new(kind: ErrorKind, reason: String) -> Self {
-        Self { kind, reason, failure: None }
+        Self { kind, reason, finding: None }
     }
 
     pub fn into_error(self, call: &str) -> Error {
         let text = format!("{call} failed: {}", self.reason);
-        Error { kind: self.kind, account: Arc::new(Account { text, failure: self.failure }) }
+        Error { kind: self.kind, account: Arc::new(Account { text, finding: self.finding }) }
     }
 }
 
@@ -82,11 +81,10 @@ impl Error {
     pub(crate) fn of_changed_buffer(job: &Job, members: &Members, sender: Rank, receiver: Rank) -> Self {
         let reason = format!(
             "{} changed or freed the buffer while its send was pending",
-            name_of(job, members, sender)
+            name_of(job, sender, members.process(sender))
         );
-        let [culprit, witness] = [sender, receiver].map(|rank| members.process(rank));
-        let failure = Some(Failure { cause: Cause::InvalidArgument, culprit, witness });
-        Complaint { kind: ErrorKind::Damaged, reason, failure }
+        let failure = Failure { cause: Cause::InvalidArgument, culprit: sender, witness: receiver };
+        Complaint { kind: ErrorKind::Damaged, reason, finding: Some(failure.found_among(members)) }
             .into_error(&format!("receive from rank {sender}"))
     }
 
@@ -97,7 +95,11 @@ impl Error {
 
     /// With processes in place of ranks.
     pub(crate) fn failure(&self) -> Option<Failure> {
-        self.account.failure
+        self.finding().map(|finding| finding.failure)
+    }
+
+    pub(crate) fn finding(&self) -> Option<Finding> {
+        self.account.finding
     }
 
     /// The text goes on naming the first cause. That this process is out matters more than any revocation.
@@ -108,7 +110,7 @@ impl Error {
                 let text = format!("{self}, and the group was revoked");
                 Self {
                     kind: ErrorKind::Revoked,
-                    account: Arc::new(Account { text, failure: self.failure() }),
+                    account: Arc::new(Account { text, finding: self.finding() }),
                 }
             }
         }
@@ -116,7 +118,7 @@ impl Error {
 
     pub(crate) fn to_complaint(&self) -> Complaint {
         let reason = self.account.text.chars().take(ERROR_CHARACTERS).collect();
-        Complaint { kind: self.kind, reason, failure: self.failure() }
+        Complaint { kind: self.kind, reason, finding: self.finding() }
     }
 }
 
@@ -126,6 +128,15 @@ pub(crate) struct Failure {
     pub cause: Cause,
     pub culprit: Rank,
     pub witness: Rank,
+}
+
+/// A failure as it is passed on outside the group that it was found in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    /// With processes in place of ranks.
+    pub failure: Failure,
+    /// The culprit's and the witness's in that group, by which the program knows them.
+    ranks: [Rank; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -187,8 +198,7 @@ impl Cause {
     }
 }
 
-fn name_of(job: &Job, members: &Members, rank: Rank) -> String {
-    let process = members.process(rank);
+fn name_of(job: &Job, rank: Rank, process: Process) -> String {
     let alias = if process == rank { String::new() } else { format!(" (process {process})") };
     format!("rank {rank}{alias} on node {}", job.node_names[job.nodes.at(process)])
 }
@@ -198,12 +208,23 @@ impl Failure {
         self.culprit < size && self.witness < size
     }
 
-    /// The error that `rank` returns from `call`.
-    pub fn to_error(self, job: &Job, members: &Members, rank: Rank, call: &str) -> Error {
-        let node_of = |rank: Rank| &job.node_names[job.nodes.at(members.process(rank))];
-        let name = |rank| name_of(job, members, rank);
-        let (culprit, witness, seconds) = (name(self.culprit), name(self.witness), SILENCE.as_secs_f64());
-        let (kind, reason) = match self.cause {
+    /// For a failure among the ranks of `members`.
+    pub fn found_among(self, members: &Members) -> Finding {
+        let ranks = [self.culprit, self.witness];
+        let [culprit, witness] = ranks.map(|rank| members.process(rank));
+        Finding { failure: Self { culprit, witness, ..self }, ranks }
+    }
+}
+
+impl Finding {
+    /// The error that this process returns from `call`.
+    pub fn to_error(self, job: &Job, call: &str) -> Error {
+        let Self { failure, ranks } = self;
+        let node_of = |process: Process| &job.node_names[job.nodes.at(process)];
+        let name = |rank, process| name_of(job, rank, process);
+        let (culprit, witness) = (name(ranks[0], failure.culprit), name(ranks[1], failure.witness));
+        let seconds = SILENCE.as_secs_f64();
+        let (kind, reason) = match failure.cause {
             Cause::Dead => (ErrorKind::ProcessFailed, format!("{culprit} has died")),
             Cause::Silent { whole_node } => {
                 let others = if whole_node { ", like the rest of its node," } else { "" };
@@ -212,7 +233,8 @@ impl Failure {
                 (ErrorKind::ProcessFailed, reason)
             }
             Cause::LeftOut => {
-                let kind = if self.culprit == rank { ErrorKind::Evicted } else { ErrorKind::ProcessFailed };
+                let kind =
+                    if failure.culprit == job.me { ErrorKind::Evicted } else { ErrorKind::ProcessFailed };
                 (kind, format!("{culprit} was left out of an agreement, and counts as failed"))
             }
             Cause::NoMajority => (ErrorKind::NoMajority, format!("{culprit} is cut off from the majority")),
@@ -246,7 +268,7 @@ impl Failure {
             }
             Cause::Counts => {
                 // Counts are compared node by node, so the culprit only stands for its node.
-                let (from, to) = (node_of(self.culprit), node_of(self.witness));
+                let (from, to) = (node_of(failure.culprit), node_of(failure.witness));
                 let reason = format!(
                     "{witness} found that the counts sent from node {from} are not those expected on node {to}"
                 );
@@ -284,7 +306,7 @@ impl Failure {
                 format!("{culprit} did not turn up within {} s", job.deadline.as_secs_f64()),
             ),
             Cause::Overdue => {
-                let peer = if self.culprit == self.witness { "a message" } else { &culprit };
+                let peer = if failure.culprit == failure.witness { "a message" } else { &culprit };
                 (ErrorKind::Late, format!("{witness} waited for {peer} until SHOAL_MESSAGE_DEADLINE"))
             }
             Cause::Unreadable => (
@@ -302,7 +324,6 @@ impl Failure {
                 (ErrorKind::Exhausted, format!("{culprit} could not map the group's shared memory"))
             }
         };
-        let [culprit, witness] = [self.culprit, self.witness].map(|rank| members.process(rank));
-        Complaint { kind, reason, failure: Some(Self { culprit, witness, ..self }) }.into_error(call)
+        Complaint { kind, reason, finding: Some(self) }.into_error(call)
     }
 }

@@ -154,7 +154,7 @@ impl Roster {
     }
 
     pub fn error<F: Fabric>(&self, host: &Host<F>, failure: Failure, call: &str) -> Error {
-        let error = failure.to_error(&host.job, &self.members, self.rank, call);
+        let error = failure.found_among(&self.members).to_error(&host.job, call);
         if self.is_forewarned.get() { error.after_revocation() } else { error }
     }
 

@@ -114,6 +114,51 @@ fn a_leader_with_invalid_arguments_fails_the_other_group_at_once() {
     });
 }
 
+/// The leader closes the bridge, and leaves no rejection to be played.
+#[test]
+fn a_leader_that_knows_only_the_bridge_fails_the_other_group_at_once() {
+    simulate(async |caller, world| {
+        let errs =
+            |own| caller.with(|engine| [own, world].into_iter().for_each(|group| engine.reject(group)));
+        assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
+        assert!(caller.now() < PROMISED);
+        caller.compute(2 * PROMISED).await;
+    });
+}
+
+/// It closes only its own group. The others' calls fail there, and its engine foretells that while it computes.
+#[test]
+fn a_leader_that_knows_no_bridge_fails_the_other_group_in_time() {
+    simulate(async |caller, world| {
+        let kind = connect(caller, world, |own| caller.with(|engine| engine.reject(own))).await;
+        assert!(kind == ErrorKind::InvalidArgument && caller.now() < PROMISED);
+        caller.compute(2 * PROMISED).await;
+    });
+}
+
+/// As `MPI_Intercomm_create` rejects it: the leader knows any of its bridge's three parts, or none, and then computes.
+#[test]
+fn whatever_a_leader_knows_of_its_bridge_its_rejection_fails_both_groups_in_time() {
+    for known in 0..8 {
+        simulate(async |caller, world| {
+            let [group, peer, tag] = [1, 2, 4].map(|bit| known & bit != 0);
+            let bridge = PartialBridge {
+                group: group.then_some(world),
+                peer: peer.then_some(0),
+                tag: tag.then_some(7),
+            };
+            let errs = |own| {
+                caller.with(|engine| engine.decline_connection(own, Some(0)));
+                caller.with(|engine| engine.reject_connection(bridge));
+            };
+            assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
+            assert!(caller.now() < PROMISED);
+            caller.compute(2 * PROMISED).await;
+            barrier(caller, world).await.expect("the bridge is still open");
+        });
+    }
+}
+
 #[test]
 fn a_leader_that_never_comes_fails_the_other_group_at_the_deadline() {
     simulate(async |caller, world| {

@@ -333,6 +333,22 @@ fn trouble_in_the_other_group_does_not_wait_for_a_member_of_this_one_that_comput
     }
 }
 
+/// Process 5 is rank 2 of the odd ranks. Rank 2 computes, so the even ranks hear of the death from each other's engines.
+/// If rank 1 computes too, they hear of it by a forecast, over a bridge that process 5 is not in.
+#[test]
+fn all_of_a_group_name_the_culprit_by_its_rank_in_the_other() {
+    for late in [&[2][..], &[1], &[1, 2]] {
+        let program = async |caller: &Caller, world| {
+            let own = half(caller, world).await;
+            let leaders = caller.split(world, u8::from(caller.me() < 2)).await.unwrap();
+            until(caller, if late.contains(&caller.me()) { 40 } else { 3 }).await;
+            let error = connect(caller, own, leaders).await.unwrap_err();
+            assert!(error.to_string().contains("rank 2 (process 5) on node"), "{error}");
+        };
+        simulate(program, |simulation, round| kill_first(simulation, round, 5));
+    }
+}
+
 /// An outsider's death has closed the job's group, so nothing else can. Rank 1 is above rank 9 in the tree.
 #[test]
 fn a_pause_behind_a_member_that_computes_reaches_the_rest_of_a_muster() {

@@ -254,9 +254,9 @@ impl<M: Clone> Connection<M> {
         receive: Option<Request>,
     ) -> Option<Error> {
         let Some((bridge, receive)) = self.bridge.zip(receive) else {
-            let failure = engine.groups[&group].joining.doom_of(self.number)?;
+            let finding = engine.groups[&group].joining.doom_of(self.number)?;
             engine.release(group, self.broadcast);
-            return Some(engine.groups[&GroupId::JOB].roster.error(&engine.host, failure, CALL));
+            return Some(finding.to_error(engine.job(), CALL));
         };
         if self.patience.waited(&engine.host) < STALL {
             return None;
@@ -270,11 +270,11 @@ impl<M: Clone> Connection<M> {
             Some(received) => bridge.read(engine, received, &self.theirs).err()?.into_error(CALL),
             None => bridge.forecast(engine, self.name, &self.patience, &mut self.reminders)?,
         };
-        let failure = error.failure()?;
+        let finding = error.finding()?;
         let send = bridge.send(engine, Err(error.to_complaint()));
         engine.detach(send);
         engine.detach(receive);
-        engine.with_group(group, |group, host| group.spread_doom(host, self.number, failure));
+        engine.with_group(group, |group, host| group.spread_doom(host, self.number, finding));
         self.announce(engine, group, &Err(error.to_complaint()));
         Some(error)
     }
@@ -337,15 +337,15 @@ impl Bridge {
         patience: &Patience,
         reminders: &mut Schedule,
     ) -> Option<Error> {
-        if let Some((_, failure)) = engine.reminders.forecast.take_if(|forecast| forecast.0 == name) {
+        if let Some((_, finding)) = engine.reminders.forecast.take_if(|forecast| forecast.0 == name) {
             // In the bridge's ranks, which the program knows, if it has them.
-            let bridge = &engine.groups[&self.group].roster;
-            let (roster, failure) =
-                match [failure.culprit, failure.witness].map(|it| bridge.members.rank_of(it)) {
-                    [Some(culprit), Some(witness)] => (bridge, Failure { culprit, witness, ..failure }),
-                    _ => (&engine.groups[&GroupId::JOB].roster, failure),
-                };
-            return Some(roster.error(&engine.host, failure, CALL));
+            let (bridge, failure) = (&engine.groups[&self.group].roster, finding.failure);
+            return Some(match [failure.culprit, failure.witness].map(|it| bridge.members.rank_of(it)) {
+                [Some(culprit), Some(witness)] => {
+                    bridge.error(&engine.host, Failure { culprit, witness, ..failure }, CALL)
+                }
+                _ => finding.to_error(engine.job(), CALL),
+            });
         }
         if reminders.take_turn(engine.host.clock) {
             let is_long = patience.waited(&engine.host) >= FORECAST_AFTER;

@@ -20,7 +20,7 @@ use shoal_plan::Rank;
 use super::Work;
 use super::muster::CALL;
 use super::rejection::{Address, is_rejection};
-use crate::error::{Cause, Failure};
+use crate::error::{Cause, Failure, Finding};
 use crate::fault::Answer;
 use crate::group::{Group, Tenure};
 use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_REMINDERS};
@@ -67,8 +67,8 @@ struct Waiter {
 pub(crate) struct Reminders {
     /// One that has given up sends no more reminders.
     unanswered: VecDeque<Waiter>,
-    /// The latest to arrive: the name that the waiting leader coined, and a failure among the job's processes.
-    pub(super) forecast: Option<(u64, Failure)>,
+    /// The latest to arrive: the name that the waiting leader coined, and the failure.
+    pub(super) forecast: Option<(u64, Finding)>,
     /// How many requests had been made when this process last got a new group.
     pub founded_at: u64,
 }
@@ -159,8 +159,8 @@ impl<F: Fabric> Engine<F> {
                 Answer::Reminder(reminder) if self.is_awaited(id, from, reminder) => {
                     self.heed(id, from, reminder)
                 }
-                Answer::Forecast(name, failure) if failure.fits(self.job().nodes.len()) => {
-                    self.reminders.forecast = Some((name, failure));
+                Answer::Forecast(name, finding) if finding.failure.fits(self.job().nodes.len()) => {
+                    self.reminders.forecast = Some((name, finding));
                 }
                 _ => {}
             }
@@ -245,25 +245,25 @@ impl<F: Fabric> Engine<F> {
         self.remember_waiter(id, from, reminder);
         let waiter = self.members(id).process(from);
         let forecast = || match reminder.plea.deserter {
-            Some(culprit) => (self.groups[&id].musters == 0).then_some(Failure {
-                cause: Cause::Departed,
-                culprit,
-                witness: waiter,
-            }),
+            Some(culprit) => {
+                let failure = Failure { cause: Cause::Departed, culprit, witness: waiter };
+                (self.groups[&id].musters == 0 && failure.fits(self.job().nodes.len()))
+                    .then(|| failure.found_among(&self.host.everybody))
+            }
             None if self.is_in_call(address, from) => None,
             None => self.forecast_for(waiter, reminder.earlier),
         };
         if let Some(name) = reminder.plea.name
-            && let Some(failure) = forecast()
+            && let Some(finding) = forecast()
         {
-            self.host.send_answer(waiter, id, &Answer::Forecast(name, failure));
+            self.host.send_answer(waiter, id, &Answer::Forecast(name, finding));
         }
     }
 
-    /// The failure, in processes, of a connection that this process has yet to lead, and that may be with `waiter` after
+    /// The failure of a connection that this process has yet to lead, and that may be with `waiter` after
     /// so many `earlier` ones. It is none of the waiter's concern once the program has moved on: it is recovering, or has made a
     /// group since.
-    fn forecast_for(&self, waiter: Process, earlier: usize) -> Option<Failure> {
+    fn forecast_for(&self, waiter: Process, earlier: usize) -> Option<Finding> {
         let is_owed = |group: &&Group<F>| {
             group.joining.count_failed_calls(waiter, self.reminders.founded_at) > earlier
                 && group.tenure == Tenure::InUse
@@ -273,10 +273,7 @@ impl<F: Fabric> Engine<F> {
         };
         let group =
             self.groups.values().map(Box::as_ref).filter(is_owed).min_by_key(|group| group.roster.id)?;
-        let failure = group.closure.verdict?.failure;
-        let [culprit, witness] =
-            [failure.culprit, failure.witness].map(|rank| group.roster.members.process(rank));
-        Some(Failure { culprit, witness, ..failure })
+        Some(group.closure.verdict?.failure.found_among(&group.roster.members))
     }
 
     /// One of `members`, other than this process, that has not been heard of for too long.

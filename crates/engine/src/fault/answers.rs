@@ -17,7 +17,7 @@ use shoal_plan::{Lane, Rank};
 use super::SurveyName;
 use crate::compound::{Reminder, Roll};
 use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
-use crate::error::Failure;
+use crate::error::{Failure, Finding};
 use crate::group::{Group, Tenure};
 use crate::host::Host;
 use crate::limits::{INQUIRY_TURN, REPORTED_STALLS, STUCK_LIFE, TOMBSTONES};
@@ -46,13 +46,13 @@ pub(crate) enum Answer {
     OnlyListening,
     /// It has long waited for a letter in a call that makes a group.
     Reminder(Reminder),
-    /// To the leader that coined this name: the call is likely to end in this failure, among the job's processes.
-    Forecast(u64, Failure),
+    /// To the leader that coined this name: the call is likely to end in this failure.
+    Forecast(u64, Finding),
     /// To a leader: the group's [connection](crate::group::joining) with this number has failed for the sender, whose
     /// arguments may have named the other leader.
     NotJoined(u64, Option<Process>),
-    /// That connection is bound to end in this failure, among the job's processes.
-    Doomed(u64, Failure),
+    /// That connection is bound to end in this failure.
+    Doomed(u64, Finding),
     /// It is about to say that it has left, and this is its last call to make a group that failed.
     Miscarried(Miscarriage),
     /// It has rejected this muster of the job.

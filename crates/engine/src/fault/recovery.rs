@@ -331,7 +331,7 @@ impl<F: Fabric> Engine<F> {
             if let Some(&(late, _)) = calls.iter().find(|call| call.1 == Purpose::Overdue) {
                 let culprit = ranks(&RangeSet::of(late)).next().unwrap_or_default();
                 let failure = roster.blame(culprit, Cause::Late);
-                return Err(failure.to_error(&host.job, members, roster.rank, purpose.name()));
+                return Err(failure.found_among(members).to_error(&host.job, purpose.name()));
             }
             let [a, b] = calls.map(|(position, purpose)| {
                 format!(
@@ -349,7 +349,7 @@ impl<F: Fabric> Engine<F> {
             // A revocation does not change this error's class.
             let unacknowledged = culprit.map(|&rank| {
                 let failure = roster.broken(rank).unwrap_or(roster.blame(rank, Cause::Departed));
-                failure.to_error(&host.job, members, roster.rank, purpose.name())
+                failure.found_among(members).to_error(&host.job, purpose.name())
             });
             let flags = decision.flags[usize::from(members.peers_of(roster.rank).start > 0)];
             return Ok(Outcome::Agreed { flags, unacknowledged });

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use shoal_plan::Rank;
 
 use super::Group;
-use crate::error::Failure;
+use crate::error::Finding;
 use crate::fault::Answer;
 use crate::host::Host;
 use crate::limits::{FORETOLD_CONNECTIONS, LEADERS_INFORMANTS};
@@ -22,8 +22,8 @@ use crate::{Fabric, Process};
 #[derive(Default)]
 pub(crate) struct Joining {
     calls: u64,
-    /// The last that is known to be doomed, and why, among the job's processes.
-    doom: Option<(u64, Failure)>,
+    /// The last that is known to be doomed, and why.
+    doom: Option<(u64, Finding)>,
     /// Those that this member has yet to lead, and that have failed for another.
     failed: BTreeMap<u64, Failed>,
 }
@@ -44,7 +44,7 @@ impl Joining {
     }
 
     /// For a call that has not gathered. If a leader has gone on to a later one, this one has failed too.
-    pub fn doom_of(&self, number: u64) -> Option<Failure> {
+    pub fn doom_of(&self, number: u64) -> Option<Finding> {
         self.doom.filter(|doom| doom.0 >= number).map(|doom| doom.1)
     }
 
@@ -81,15 +81,15 @@ impl<F: Fabric> Group<F> {
         }
     }
 
-    pub fn spread_doom(&mut self, host: &mut Host<F>, number: u64, failure: Failure) {
-        if self.joining.doom_of(number).is_none() && failure.fits(host.job.nodes.len()) {
-            self.joining.doom = Some((number, failure));
+    pub fn spread_doom(&mut self, host: &mut Host<F>, number: u64, finding: Finding) {
+        if self.joining.doom_of(number).is_none() && finding.failure.fits(host.job.nodes.len()) {
+            self.joining.doom = Some((number, finding));
             host.requests.wake_all();
             for peer in self.roster.tree_neighbours() {
                 host.send_answer(
                     self.roster.members.process(peer),
                     self.roster.id,
-                    &Answer::Doomed(number, failure),
+                    &Answer::Doomed(number, finding),
                 );
             }
         }

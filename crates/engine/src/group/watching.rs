@@ -506,7 +506,7 @@ impl<F: Fabric> Group<F> {
             Answer::AtRest(tally) => self.hear_of_rest(host, from, tally),
             Answer::Miscarried(last) => _ = self.watch.miscarriages.insert(from, last),
             Answer::NotJoined(number, named) => self.hear_of_failed_connection(host, number, named),
-            Answer::Doomed(number, failure) => self.spread_doom(host, number, failure),
+            Answer::Doomed(number, finding) => self.spread_doom(host, number, finding),
             Answer::Reminder(_) | Answer::Forecast(..) => {
                 if !self.roster.is_revoked && self.roster.broken(from).is_none() {
                     host.reminders.push((self.roster.id, from, answer));
