@@ -268,9 +268,7 @@ fn a_call_that_was_crossed_succeeds_when_it_is_tried_again() {
     Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 0), program).run(Duration::from_secs(200));
 }
 
-/// A known issue: a bar knows a tag by 16 bits. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "is refused too")]
 fn an_invalid_group_bars_no_other_tag() {
     let program = async |caller: Caller| {
         let members = caller.select(GroupId::JOB, [0]);
@@ -282,6 +280,29 @@ fn an_invalid_group_bars_no_other_tag() {
         }
     };
     Simulation::new(&Setup::new(&Layout::block(&[1]), 0), program).run(Duration::from_secs(200));
+}
+
+#[test]
+fn nor_does_an_invalid_tag_bar_other_members() {
+    const RANKS: usize = 40;
+    let program = async |caller: Caller| {
+        let others = 1..RANKS;
+        let pairs = others.clone().flat_map(|a| others.clone().filter(move |&b| b != a).map(move |b| [a, b]));
+        for (index, [a, b]) in
+            pairs.enumerate().filter(|(_, pair)| caller.me() == 0 || pair.contains(&caller.me()))
+        {
+            let members = caller.select(GroupId::JOB, [0, a, b]);
+            if index < 512 {
+                caller.with(|engine| engine.reject_muster(Some(&members), None));
+                continue;
+            }
+            let made = caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await;
+            let Ok(Outcome::Created(group)) = made else { panic!("ranks {a} and {b} are refused too") };
+            caller.with(|engine| engine.free(group));
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[RANKS]), 0), program).run(Duration::from_secs(200));
 }
 
 /// Pairs of 3 ranks join each other. A leader that rejects a call knows all of its bridge, or all but the bit `hidden`.

@@ -71,13 +71,15 @@ fn nor_at_full_size() {
 }
 
 const SIZE: usize = 12;
+/// How many of those are on each node.
+const SMALL: &[usize] = &[5, 1, 4, 2];
 
 fn simulate(program: impl AsyncFn(&Caller)) {
     let program = async |caller: Caller| {
         program(&caller).await;
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
-    Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program).run(200 * SECOND);
+    Simulation::new(&Setup::new(&Layout::cyclic(SMALL), 0), program).run(200 * SECOND);
 }
 
 fn reject(caller: &Caller, [knows_members, knows_tag]: [bool; 2]) {
@@ -221,9 +223,8 @@ fn or_though_it_has_gone_on_to_make_another_group() {
     });
 }
 
-/// A known issue: among over 32 nodes, rank 9 takes the question for one about the first call. Once it is mended, expect no panic.
+/// Among over 32 nodes no question is too old, so rank 9 must see that this one is not about the first call.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn one_that_has_left_is_found_likewise_among_many_nodes() {
     let program = async |caller: Caller| {
         muster(&caller, GroupId::JOB, 33).await.unwrap();
@@ -254,8 +255,8 @@ async fn call_rejected_by(caller: &Caller, culprits: &[usize]) {
         return reject(caller, [true; 2]);
     }
     let entered = caller.now();
-    muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
-    assert!(caller.now() < entered + PROMISED, "the error is late");
+    let error = muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+    assert!(caller.now() < entered + PROMISED, "the error is late at rank {}: {error}", caller.me());
 }
 
 /// Rank 9 has forgotten the call that succeeded, or the others have. Another rank may have rejected one since.
@@ -318,17 +319,25 @@ fn a_rejection_is_heard_in_time_though_a_stalled_call_has_just_been_forgotten() 
 /// A call succeeds for rank 4. But rank 1 is paused with the news, until those behind it, such as rank 9, have found that
 /// rank 5 is silent. The program runs from second 20, when all are well again.
 fn after_a_divided_call(program: impl AsyncFn(&Caller)) {
+    around_a_divided_call(SMALL, async |_| {}, program);
+}
+
+/// The same on any nodes, whose further ranks only compute.
+fn around_a_divided_call(nodes: &[usize], before: impl AsyncFn(&Caller), after: impl AsyncFn(&Caller)) {
     let ended = Cell::new(0);
     let program = async |caller: Caller| {
-        until(&caller, if caller.me() == 0 { 7 } else { 1 }).await;
-        let is_made = muster(&caller, GroupId::JOB, SIZE).await.is_ok();
-        assert!(caller.me() != if is_made { 9 } else { 4 }, "the call was not divided");
-        until(&caller, 20).await;
-        program(&caller).await;
-        ended.set(ended.get() + 1);
+        if caller.me() < SIZE {
+            before(&caller).await;
+            until(&caller, if caller.me() == 0 { 7 } else { 1 }).await;
+            let is_made = muster(&caller, GroupId::JOB, SIZE).await.is_ok();
+            assert!(caller.me() != if is_made { 9 } else { 4 }, "the call was not divided");
+            until(&caller, 20).await;
+            after(&caller).await;
+            ended.set(ended.get() + 1);
+        }
         until(&caller, 100).await;
     };
-    let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), 0), program);
+    let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(nodes), 0), program);
     for (second, process, is_paused) in [(2, 5, true), (6, 1, true), (10, 5, false), (10, 1, false)] {
         while simulation.step(second * SECOND) {}
         simulation.set_paused(process, is_paused);
@@ -347,14 +356,16 @@ fn a_rejection_is_heard_in_time_after_a_call_that_failed_for_only_some() {
     }
 }
 
+async fn retry_with_a_late_rejecter(caller: &Caller, culprit: usize) {
+    call_rejected_by(caller, &[culprit]).await;
+    if caller.me() == culprit {
+        until(caller, 50).await;
+    }
+    muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+}
+
 fn retry_after_a_divided_call(culprit: usize) {
-    after_a_divided_call(async |caller| {
-        call_rejected_by(caller, &[culprit]).await;
-        if caller.me() == culprit {
-            until(caller, 50).await;
-        }
-        muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
-    });
+    after_a_divided_call(async |caller| retry_with_a_late_rejecter(caller, culprit).await);
 }
 
 #[test]
@@ -362,10 +373,7 @@ fn and_the_retry_waits_for_the_rejecter() {
     retry_after_a_divided_call(4);
 }
 
-/// A known issue: rank 9 counts a failure where the others count a success, so it takes their retry for the call that it
-/// has rejected. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn even_if_that_call_failed_for_the_rejecter() {
     retry_after_a_divided_call(9);
 }
@@ -414,4 +422,61 @@ fn calls_among_pauses(seed: u64) {
 #[should_panic(expected = "a false alarm")]
 fn an_old_rejection_fails_no_later_call() {
     calls_among_pauses(193);
+}
+
+/// Whoever has made hundreds of other groups, before the divided call or after it, counts in another era than the rest.
+#[test]
+fn and_whoever_has_forgotten_what() {
+    for (culprit, [culprit_forgets, is_before]) in
+        [4, 9].into_iter().flat_map(|it| CLUES.map(|how| (it, how)))
+    {
+        let forget_if = async |caller: &Caller, is_now: bool| {
+            if is_now && (caller.me() == culprit) == culprit_forgets {
+                forget(caller).await;
+            }
+        };
+        around_a_divided_call(
+            SMALL,
+            async |caller| forget_if(caller, is_before).await,
+            async |caller| {
+                forget_if(caller, !is_before).await;
+                retry_with_a_late_rejecter(caller, culprit).await;
+            },
+        );
+    }
+}
+
+/// It leaves, while ranks 0 and 1 compute.
+#[test]
+fn one_that_has_left_after_a_divided_call_is_found_among_many_nodes() {
+    for deserter in [4, 9] {
+        around_a_divided_call(
+            &[1; 33],
+            async |_| {},
+            async |caller| {
+                if caller.me() == deserter {
+                    caller.with(|engine| engine.finalize());
+                    return;
+                }
+                until(caller, if caller.me() < 2 { 50 } else { 21 }).await;
+                call_rejected_by(caller, &[]).await;
+            },
+        );
+    }
+}
+
+/// A known issue. Rank 9 cannot compare its count with that of rank 10, for which the divided call failed too. For all that
+/// it knows, that call succeeded there, and rank 10 waits in the retry. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn a_rejection_is_heard_in_time_after_both_a_fault_and_hundreds_of_other_groups() {
+    let before = async |caller: &Caller| {
+        if caller.me() != 9 {
+            forget(caller).await;
+        }
+    };
+    around_a_divided_call(SMALL, before, async |caller| {
+        until(caller, if caller.me() < 2 { 50 } else { 21 }).await;
+        call_rejected_by(caller, &[9]).await;
+    });
 }

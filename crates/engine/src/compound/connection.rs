@@ -20,7 +20,6 @@ use super::{Ending, Work, letter};
 use crate::error::{Cause, Complaint, Failure};
 use crate::founding::Prospect;
 use crate::limits::{ERROR_BYTES, FORECAST_AFTER, LEADER_REMINDER, STALL};
-use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
 use crate::signature::Signature;
 use crate::{
@@ -182,8 +181,8 @@ impl<M: Clone> Connection<M> {
                 },
                 // The receive stays posted, or the answer would be taken for that of a later call.
                 &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
-                    let Bridge { group: bridge, peer, tag } = self.bridge?;
-                    engine.remind(bridge, peer, founding_tag(tag), Plea::default());
+                    let bridge = self.bridge?;
+                    engine.remind(bridge.address(), bridge.peer, Plea::default());
                     engine.detach(pair);
                     Phase::Announcing
                 }
@@ -299,19 +298,19 @@ impl<M: Clone> Connection<M> {
 
 impl Bridge {
     fn address(self) -> Address {
-        Address { group: self.group, tag: founding_tag(self.tag) }
+        Address { group: self.group, tag: self.tag, members: None }
     }
 
     /// Starts receiving the other leader's letter.
     fn listen<F: Fabric>(self, engine: &mut Engine<F>, letter: &Buffer<F::Memory>) -> Request {
-        let pattern = Pattern { source: Some(self.peer), tag: Some(founding_tag(self.tag)) };
+        let pattern = self.address().pattern(self.peer);
         engine.clear_rejections(self.address(), self.peer);
         engine.with_group(self.group, |group, host| group.receive(host, pattern, letter.clone()))
     }
 
     fn send<F: Fabric>(self, engine: &mut Engine<F>, news: Result<&Introduction, Complaint>) -> Request {
         let (address, letter) =
-            ((self.peer, founding_tag(self.tag), SendMode::Standard), letter::of(engine, &news));
+            ((self.peer, self.address().letter_tag(), SendMode::Standard), letter::of(engine, &news));
         engine.with_group(self.group, |group, host| group.send(host, address, letter).0)
     }
 
@@ -352,7 +351,7 @@ impl Bridge {
             let is_stuck = engine.is_stuck(patience.waited(&engine.host));
             let is_overdue = patience.is_overdue(&engine.host);
             let plea = Plea { name: is_long.then_some(name), is_stuck, is_overdue, ..Plea::default() };
-            engine.remind(self.group, self.peer, founding_tag(self.tag), plea);
+            engine.remind(self.address(), self.peer, plea);
         }
         None
     }
@@ -364,11 +363,10 @@ impl Bridge {
         receive: Request,
         patience: &Patience,
     ) -> Option<Error> {
-        let Self { group, peer, tag } = Self { tag: founding_tag(self.tag), ..self };
-        let failure =
-            engine.crossing_with(Address { group, tag }, peer, receive, patience.waited(&engine.host))?;
-        engine.remind(group, peer, tag, Plea { is_stuck: true, ..Plea::default() });
-        engine.reject_crossed_calls(Address { group, tag }, &[engine.members(group).process(peer)]);
+        let Self { group, peer, .. } = self;
+        let failure = engine.crossing_with(self.address(), peer, receive, patience.waited(&engine.host))?;
+        engine.remind(self.address(), peer, Plea { is_stuck: true, ..Plea::default() });
+        engine.reject_crossed_calls(self.address(), &[engine.members(group).process(peer)]);
         Some(engine.groups[&group].roster.error(&engine.host, failure, CALL))
     }
 

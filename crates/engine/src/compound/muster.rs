@@ -20,6 +20,7 @@ use shoal_plan::{Node, Rank};
 use super::patience::Patience;
 use super::rejection::{Address, is_rejection};
 use super::reminder::{Plea, Schedule};
+use super::roll::{Place, Roll, Title};
 use super::{Ending, Work, letter};
 use crate::error::{Cause, Failure};
 use crate::founding::Prospect;
@@ -27,9 +28,8 @@ use crate::host::Host;
 use crate::limits::{
     LEADER_REMINDER, LINK_TIMEOUT, MUSTER_LETTER_BYTES, MUSTER_RADIX, MUSTER_REMINDER, ROLL_CALL_AFTER, STALL,
 };
-use crate::mailbox::{Pattern, founding_tag};
 use crate::miscarriage::Origin;
-use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag, hash};
+use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag};
 
 pub(super) const CALL: &str = "making a group";
 
@@ -39,32 +39,15 @@ struct Charter {
     /// Of what its author takes to be the members and the tag.
     digest: u64,
     origin: Origin,
+    /// The highest that any member has given the call.
+    place: Place,
 }
 
 type News = Result<Charter, Failure>;
 
-/// In the job's group, these bits of a letter's tag depend on the members alone, and those on the call's tag alone. So a
-/// process that knows only one of the two can tell which letters may be meant.
-const MEMBERS_BITS: Tag = 0xffff;
-const CALL_TAG_BITS: Tag = 0xffff << 16;
-
-/// The tag of the letters in the job's group, and which of its bits are known. Not all need make a call that fails, and
-/// its letters must not reach the next, which has the same tag and fewer members.
-pub(super) fn tag_in_job(members: Option<&Members>, tag: Option<Tag>) -> (Tag, Tag) {
-    let of_both = members.zip(tag).map(|(members, tag)| members.digest(tag));
-    let parts = [
-        (members.map(|members| members.digest(0)), MEMBERS_BITS),
-        (tag.map(hash), CALL_TAG_BITS),
-        (of_both, !(MEMBERS_BITS | CALL_TAG_BITS)),
-    ];
-    let known = parts.into_iter().filter_map(|(digest, bits)| Some((digest? & bits, bits)));
-    let (tag, bits) = known.fold((0, 0), |sum, part| (sum.0 | part.0, sum.1 | part.1));
-    (founding_tag(tag), bits)
-}
-
 pub(super) struct Muster<M> {
     members: Arc<Members>,
-    pub tag: Tag,
+    pub address: Address,
     /// This member's own, until one comes from above.
     charter: Charter,
     prospect: Prospect,
@@ -79,8 +62,7 @@ pub(super) struct Muster<M> {
     old_failures: Vec<Failure>,
     reminders: Schedule,
     patience: Patience,
-    /// What `tag` would be in the job's group.
-    roll: Tag,
+    roll: Roll,
     /// The first member that was found to have left.
     deserter: Option<Rank>,
 }
@@ -96,16 +78,16 @@ impl<F: Fabric> Engine<F> {
     /// Starts making a group of some members of `parent`, this one among them, which ends in [`Outcome::Created`].
     /// The others do not call. Calls that are under way together differ in `tag`.
     pub fn muster(&mut self, parent: GroupId, members: Arc<Members>, tag: Tag) -> Request {
-        let roll = tag_in_job(Some(&members), Some(tag)).0;
+        let title = Title { members: members.digest(0), tag };
         let digest = members.digest(tag);
-        let tag = if parent == GroupId::JOB { roll } else { founding_tag(tag) };
         let rank = members.rank_of(self.job().me).expect("a process musters only groups that it is in");
         let in_parent =
             |rank| self.members(parent).rank_of(members.process(rank)).expect("it is in the parent");
         let above = rank.checked_sub(1).map(|rank| in_parent(rank / MUSTER_RADIX));
         let below: Vec<_> =
             (rank * MUSTER_RADIX + 1..members.size()).take(MUSTER_RADIX).map(in_parent).collect();
-        let address = Address { group: parent, tag };
+        let address =
+            Address { group: parent, tag, members: (parent == GroupId::JOB).then_some(title.members) };
         if parent == GroupId::JOB {
             for &peer in below.iter().chain(&above) {
                 self.clear_rejections(address, peer);
@@ -115,7 +97,8 @@ impl<F: Fabric> Engine<F> {
             }
         }
         self.with_group(parent, |group, _| group.musters += 1);
-        let charter = Charter { name: self.coin_name(), digest, origin: self.next_attempt(parent, digest) };
+        let (roll, origin) = (self.next_roll(parent, title), self.next_attempt(parent, digest));
+        let charter = Charter { name: self.coin_name(), digest, origin, place: roll.place };
         let prospect = Prospect::Of(charter.origin);
         self.prospects.push_back(prospect);
         let unheard = (below.iter().copied().chain(above))
@@ -129,7 +112,7 @@ impl<F: Fabric> Engine<F> {
             parent,
             Work::Muster(Muster {
                 members,
-                tag,
+                address,
                 charter,
                 prospect,
                 unheard,
@@ -147,7 +130,7 @@ impl<F: Fabric> Engine<F> {
 
     fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Memory> {
         let letter = letter::blank(self, MUSTER_LETTER_BYTES);
-        let pattern = Pattern { source: Some(rank), tag: Some(address.tag) };
+        let pattern = address.pattern(rank);
         let receive =
             self.with_group(address.group, |group, host| group.receive(host, pattern, letter.clone()));
         Neighbour { rank, is_below, receive, letter }
@@ -201,7 +184,7 @@ impl<M: Clone> Muster<M> {
             }
         };
         engine.with_group(parent, |group, _| group.musters -= 1);
-        engine.end_roll(parent, self.roll, heard.map(|()| self.charter.name).map_err(|it| it.cause));
+        engine.end_roll(parent, self.roll.title, heard.map(|()| self.charter.place).map_err(|it| it.cause));
         engine.stop_expecting(self.prospect);
         Some(result)
     }
@@ -212,7 +195,7 @@ impl<M: Clone> Muster<M> {
         let is_overdue = self.patience.is_overdue(&engine.host);
         let plea = Plea { name, deserter, is_stuck, is_overdue, has_parent };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || deserter.is_some() || !has_parent) {
-            engine.remind(parent, neighbour.rank, self.tag, plea);
+            engine.remind(self.address, neighbour.rank, plea);
         }
     }
 
@@ -223,9 +206,7 @@ impl<M: Clone> Muster<M> {
         parent: GroupId,
     ) -> Result<(), Failure> {
         let waited = self.patience.waited(&engine.host);
-        let crossing = |it: &Neighbour<M>| {
-            engine.crossing_with(Address { group: parent, tag: self.tag }, it.rank, it.receive, waited)
-        };
+        let crossing = |it: &Neighbour<M>| engine.crossing_with(self.address, it.rank, it.receive, waited);
         self.obstacle(engine, parent)
             .or_else(|| self.unheard.iter().find_map(crossing))
             .map_or(Ok(()), Err)?;
@@ -236,6 +217,7 @@ impl<M: Clone> Muster<M> {
             let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
             if neighbour.is_below {
                 self.charter.origin.attempt = self.charter.origin.attempt.max(charter.origin.attempt);
+                self.charter.place = self.charter.place.max(charter.place);
             } else if charter.digest == self.charter.digest {
                 self.charter = charter;
             } else {
@@ -324,7 +306,7 @@ impl<M: Clone> Muster<M> {
             self.remind(engine, parent, true);
             let peers: Vec<_> =
                 self.unheard.iter().map(|it| engine.members(parent).process(it.rank)).collect();
-            engine.reject_crossed_calls(Address { group: parent, tag: self.tag }, &peers);
+            engine.reject_crossed_calls(self.address, &peers);
         }
         if parent == GroupId::JOB {
             self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
@@ -347,7 +329,8 @@ impl<M: Clone> Muster<M> {
         news: News,
     ) {
         for rank in ranks {
-            let (address, letter) = ((rank, self.tag, SendMode::Standard), letter::of(engine, &news));
+            let (address, letter) =
+                ((rank, self.address.letter_tag(), SendMode::Standard), letter::of(engine, &news));
             let (send, _) = engine.with_group(parent, |group, host| group.send(host, address, letter));
             engine.detach(send);
         }

@@ -12,17 +12,35 @@ use std::collections::VecDeque;
 
 use shoal_plan::Rank;
 
-use super::{letter, muster};
+use super::letter;
+use super::roll::Title;
 use crate::limits::REJECTIONS;
 use crate::mailbox::{Pattern, founding_tag};
 use crate::range_set::RangeSet;
-use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag};
+use crate::{
+    Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request, SendMode, Tag, hash,
+};
 
-/// Where a call's letters go. Only those of a muster go by the job's group.
+/// Which call a letter belongs to. Only those of a muster go by the job's group.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Address {
     pub group: GroupId,
+    /// The call's own.
     pub tag: Tag,
+    /// Their digest, in a muster of the job. Not all need make a call that fails, and its letters must not reach the next,
+    /// which has the same tag and fewer members.
+    pub members: Option<u64>,
+}
+
+impl Address {
+    pub fn letter_tag(self) -> Tag {
+        founding_tag(self.members.map_or(self.tag, |members| hash((members, self.tag))))
+    }
+
+    /// What matches the letters of `peer`.
+    pub fn pattern(self, peer: Rank) -> Pattern {
+        Pattern { source: Some(peer), tag: Some(self.letter_tag()) }
+    }
 }
 
 /// The parts of a [`Bridge`](super::Bridge) that were valid.
@@ -42,15 +60,17 @@ struct Clues {
     /// Unknown only for a connection.
     group: Option<GroupId>,
     peer: Option<Rank>,
-    tag: Tag,
-    known_tag_bits: Tag,
+    tag: Option<Tag>,
+    /// Known only for a muster.
+    members: Option<u64>,
 }
 
 impl Clues {
     fn fit(&self, address: Address, peer: Rank) -> bool {
         self.group.map_or(address.group != GroupId::JOB, |group| group == address.group)
             && self.peer.is_none_or(|it| it == peer)
-            && (self.tag ^ address.tag) & self.known_tag_bits == 0
+            && self.tag.is_none_or(|it| it == address.tag)
+            && self.members.is_none_or(|it| Some(it) == address.members)
     }
 
     fn is_muster(&self) -> bool {
@@ -58,7 +78,7 @@ impl Clues {
     }
 
     fn are_complete(&self) -> bool {
-        self.known_tag_bits == Tag::MAX && (self.is_muster() || self.group.is_some() && self.peer.is_some())
+        self.tag.is_some() && (self.members.is_some() || self.group.is_some() && self.peer.is_some())
     }
 }
 
@@ -79,25 +99,25 @@ pub(crate) struct Rejections {
 }
 
 impl Rejection {
-    fn is_muster_with(&self, tag: Tag) -> bool {
-        self.clues.is_muster() && self.clues.tag == tag
+    fn is_muster_with(&self, title: Title) -> bool {
+        (self.clues.members, self.clues.tag) == (Some(title.members), Some(title.tag))
     }
 }
 
 impl Rejections {
-    /// For each rejected muster whose letters have `tag`, since the last that succeeded, to whom it is no longer owed.
-    pub(super) fn of_musters(&self, tag: Tag) -> impl Iterator<Item = &RangeSet> {
-        self.list.iter().filter(move |it| it.is_muster_with(tag)).map(|it| &it.settled)
+    /// For each rejected muster with this title, since the last that succeeded, to whom it is no longer owed.
+    pub(super) fn of_musters(&self, title: Title) -> impl Iterator<Item = &RangeSet> {
+        self.list.iter().filter(move |it| it.is_muster_with(title)).map(|it| &it.settled)
     }
 
-    pub(super) fn forget_musters(&mut self, tag: Tag) {
-        self.list.retain(|it| !it.is_muster_with(tag));
+    pub(super) fn forget_musters(&mut self, title: Title) {
+        self.list.retain(|it| !it.is_muster_with(title));
     }
 
     /// None may be forgotten. So once there are too many, it bars all musters or all connections.
     fn bar(&mut self, clues: Clues) {
         let all =
-            Clues { group: clues.group.filter(|_| clues.is_muster()), peer: None, tag: 0, known_tag_bits: 0 };
+            Clues { group: clues.group.filter(|_| clues.is_muster()), peer: None, tag: None, members: None };
         if !self.bars.contains(&clues) && !self.bars.contains(&all) {
             self.bars.push(if self.bars.len() < REJECTIONS { clues } else { all });
         }
@@ -109,21 +129,14 @@ impl<F: Fabric> Engine<F> {
     /// for this process in it gets an error. It is given those that were valid.
     pub fn reject_muster(&mut self, members: Option<&Members>, tag: Option<Tag>) {
         if members.is_none_or(|members| members.rank_of(self.job().me).is_some()) {
-            let (tag, known_tag_bits) = muster::tag_in_job(members, tag);
-            self.remember_rejection(
-                Clues { group: Some(GroupId::JOB), peer: None, tag, known_tag_bits },
-                false,
-            );
+            let members = members.map(|members| members.digest(0));
+            self.remember_rejection(Clues { group: Some(GroupId::JOB), peer: None, tag, members }, false);
         }
     }
 
     /// The same for a [connection](Self::connect) that this process leads, or might have been meant to.
     pub fn reject_connection(&mut self, PartialBridge { group, peer, tag }: PartialBridge) {
-        let known_tag_bits = if tag.is_some() { Tag::MAX } else { 0 };
-        self.remember_rejection(
-            Clues { group, peer, tag: founding_tag(tag.unwrap_or(0)), known_tag_bits },
-            false,
-        );
+        self.remember_rejection(Clues { group, peer, tag, members: None }, false);
     }
 
     /// A call of this process has failed for being crossed. Whichever other calls `peers` wait in, it will not make.
@@ -137,9 +150,9 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn complete_clues(&self, Address { group, tag }: Address, peer: Rank) -> Clues {
+    fn complete_clues(&self, Address { group, tag, members }: Address, peer: Rank) -> Clues {
         let peer = (group != GroupId::JOB).then(|| self.rank_in_side(group, peer));
-        Clues { group: Some(group), peer, tag, known_tag_bits: Tag::MAX }
+        Clues { group: Some(group), peer, tag: Some(tag), members }
     }
 
     fn remember_rejection(&mut self, clues: Clues, is_presumed: bool) {
@@ -217,11 +230,11 @@ impl<F: Fabric> Engine<F> {
         rank - self.members(group).side_of(rank).start
     }
 
-    pub(super) fn play(&mut self, Address { group, tag }: Address, to: Rank) {
-        let (pattern, empty) = (Pattern { source: Some(to), tag: Some(tag) }, letter::blank(self, 0));
-        let (receive, (send, _)) = self.with_group(group, |group, host| {
+    pub(super) fn play(&mut self, address: Address, to: Rank) {
+        let (pattern, empty) = (address.pattern(to), letter::blank(self, 0));
+        let (receive, (send, _)) = self.with_group(address.group, |group, host| {
             let receive = group.receive(host, pattern, empty.clone());
-            (receive, group.send(host, (to, tag, SendMode::Standard), empty))
+            (receive, group.send(host, (to, address.letter_tag(), SendMode::Standard), empty))
         });
         self.detach(send);
         self.detach(receive);

@@ -24,19 +24,25 @@ use crate::error::{Cause, Failure, Finding};
 use crate::fault::Answer;
 use crate::group::{Group, Tenure};
 use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_REMINDERS};
-use crate::mailbox::Pattern;
 use crate::{Engine, Fabric, GroupId, Members, Process, Request, Tag};
 
 /// It is no frame of the group's, so two that cross do not make each other look out of date.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Reminder {
-    /// The letter's.
+    /// With the group that it is sent by, these are the call's [`Address`].
     tag: Tag,
+    members: Option<u64>,
     plea: Plea,
     /// How many such calls the sender has given up on before this one, which the receiver has yet to make too.
     earlier: usize,
     /// How many of the group's frames the sender has had from the receiver.
     heard: u32,
+}
+
+impl Reminder {
+    fn address(self, group: GroupId) -> Address {
+        Address { group, tag: self.tag, members: self.members }
+    }
 }
 
 /// What a waiter says of its call.
@@ -99,7 +105,7 @@ impl<F: Fabric> Engine<F> {
         let is_owed =
             |it: &&Waiter| !it.reminder.plea.has_parent && self.is_awaited(it.group, it.rank, it.reminder);
         let waiters = self.reminders.unanswered.iter().filter(is_owed);
-        waiters.map(|it| (Address { group: it.group, tag: it.reminder.tag }, it.rank)).collect()
+        waiters.map(|it| (it.reminder.address(it.group), it.rank)).collect()
     }
 
     /// For a call that has `waited` so long.
@@ -110,11 +116,12 @@ impl<F: Fabric> Engine<F> {
     /// The failure, if `peer` is stuck waiting for this process, which is stuck waiting for it in `receive`.
     pub(super) fn crossing_with(
         &self,
-        Address { group: id, tag }: Address,
+        address: Address,
         peer: Rank,
         receive: Request,
         waited: Duration,
     ) -> Option<Failure> {
+        let id = address.group;
         let (stuck_for, process) = (waited.checked_sub(CROSSED_AFTER)?, self.members(id).process(peer));
         let is_crossed = |waiter: &Waiter| {
             waiter.reminder.plea.is_stuck
@@ -124,10 +131,7 @@ impl<F: Fabric> Engine<F> {
         };
         // A long letter may take any time to arrive, once it has been matched.
         let incoming = &self.groups[&id].incoming;
-        let is_unmatched = || {
-            incoming.count_posted(Pattern { source: Some(peer), tag: Some(tag) }) > 0
-                && !incoming.awaits_window()
-        };
+        let is_unmatched = || incoming.count_posted(address.pattern(peer)) > 0 && !incoming.awaits_window();
         // The peer may have noticed first, and rejected this call.
         let is_rejected =
             self.host.requests.peek(receive).is_some_and(|it| it.as_ref().is_ok_and(is_rejection));
@@ -137,16 +141,17 @@ impl<F: Fabric> Engine<F> {
         .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
     }
 
-    /// Says that a letter with `tag` is awaited from `peer`, unless one has come or is coming.
-    pub(super) fn remind(&mut self, id: GroupId, peer: Rank, tag: Tag, plea: Plea) {
+    /// Says that a letter of this call is awaited from `peer`, unless one has come or is coming.
+    pub(super) fn remind(&mut self, address: Address, peer: Rank, plea: Plea) {
+        let Address { group: id, tag, members } = address;
         self.with_group(id, |group, host| {
-            let posted = group.incoming.count_posted(Pattern { source: Some(peer), tag: Some(tag) });
+            let posted = group.incoming.count_posted(address.pattern(peer));
             let Some(earlier) = posted.checked_sub(1) else { return };
             let heard = group.roster.channel_mut(peer).frames_received();
             host.send_answer(
                 group.roster.members.process(peer),
                 id,
-                &Answer::Reminder(Reminder { tag, plea, earlier, heard }),
+                &Answer::Reminder(Reminder { tag, members, plea, earlier, heard }),
             );
         });
     }
@@ -168,22 +173,24 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// False if this process is in the call, or has sent anything since, which may be the very letter.
-    fn is_unanswered(&self, id: GroupId, from: Rank, Reminder { tag, heard, .. }: Reminder) -> bool {
+    fn is_unanswered(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
         self.groups.get(&id).is_some_and(|group| {
             group.tenure != Tenure::Retired
-                && group.roster.channel(from).unwrap_or_default().frames_sent() == heard
-                && group.incoming.count_posted(Pattern { source: Some(from), tag: Some(tag) }) == 0
+                && group.roster.channel(from).unwrap_or_default().frames_sent() == reminder.heard
+                && group.incoming.count_posted(reminder.address(id).pattern(from)) == 0
         })
     }
 
-    /// Whether `from` has made a call with this tag that this process has yet to make, whatever else they have exchanged.
-    fn has_letter(&self, id: GroupId, from: Rank, tag: Tag) -> bool {
-        let pattern = Pattern { source: Some(from), tag: Some(tag) };
-        self.groups.get(&id).is_some_and(|it| it.tenure != Tenure::Retired && it.incoming.has_early(pattern))
+    /// Whether `from` has made a call with this address that this process has yet to make, whatever else they have exchanged.
+    fn has_letter(&self, address: Address, from: Rank) -> bool {
+        let pattern = address.pattern(from);
+        self.groups
+            .get(&address.group)
+            .is_some_and(|it| it.tenure != Tenure::Retired && it.incoming.has_early(pattern))
     }
 
     fn is_awaited(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
-        self.is_unanswered(id, from, reminder) || self.has_letter(id, from, reminder.tag)
+        self.is_unanswered(id, from, reminder) || self.has_letter(reminder.address(id), from)
     }
 
     /// It replaces that one's earlier reminders, except those whose letters are still here.
@@ -193,7 +200,8 @@ impl<F: Fabric> Engine<F> {
         waiters.retain_mut(|old| {
             let is_same = (old.group, old.rank) == (group, rank);
             old.reminder.plea.is_stuck &= !is_same;
-            !is_same || old.reminder.tag != reminder.tag && self.has_letter(group, rank, old.reminder.tag)
+            let address = old.reminder.address(group);
+            !is_same || address != reminder.address(group) && self.has_letter(address, rank)
         });
         if waiters.len() == UNANSWERED_REMINDERS {
             waiters.pop_front();
@@ -206,7 +214,7 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn is_in_call(&self, address: Address, peer: Rank) -> bool {
         self.compounds.values().any(|compound| match &compound.work {
             Work::Connection(connection) => connection.swaps_with(address, peer),
-            Work::Muster(muster) => (compound.group, muster.tag) == (address.group, address.tag),
+            Work::Muster(muster) => muster.address == address,
             _ => false,
         })
     }
@@ -214,8 +222,7 @@ impl<F: Fabric> Engine<F> {
     /// A waiter [spares](super::patience) one that waits itself. So in a ring of different calls nobody would be named.
     fn confess_lateness(&mut self, address: Address, waiter: Rank) {
         let is_known = |old: &Waiter| {
-            (old.group, old.rank, old.reminder.tag) == (address.group, waiter, address.tag)
-                && old.reminder.plea.is_overdue
+            (old.reminder.address(old.group), old.rank) == (address, waiter) && old.reminder.plea.is_overdue
         };
         let group = &self.groups[&address.group];
         if group.compounds > 0
@@ -227,7 +234,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
-        let address = Address { group: id, tag: reminder.tag };
+        let address = reminder.address(id);
         if !reminder.plea.has_parent && self.is_barred(address, from) {
             for _ in 0..=reminder.earlier {
                 self.play(address, from);
@@ -235,7 +242,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         while !reminder.plea.has_parent && self.play_if_owed(address, from) {
-            if !self.has_letter(id, from, reminder.tag) {
+            if !self.has_letter(address, from) {
                 return;
             }
         }

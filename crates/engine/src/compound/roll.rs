@@ -2,11 +2,15 @@
 //! that compute.
 //!
 //! All may be asking all, and the question outlives the call. So only those answer that are the reason for the wait: one that
-//! has left without making this call, or one that has [rejected](super::rejection) it. Musters have no numbers, so the
-//! question names the call by the last like it that succeeded, and by how many have failed since.
+//! has left without making this call, or one that has [rejected](super::rejection) it. Musters match in order, so the question
+//! names the call by its members, its tag, and how many such calls came before it, however those ended.
 //!
-//! Members may remember that differently. So in a small job a name excuses a process only for a [while](ROLL_LIFE).
+//! A process cannot count every kind of muster for ever. One that has forgotten a count starts again in a later *era*, and a
+//! muster that succeeds gives all its members the highest era and count. Until then they can compare only their failures.
+//!
+//! A program may also have made a call on some members only. So in a small job a count excuses a process only for a [while](ROLL_LIFE).
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -20,23 +24,53 @@ use crate::limits::{REMEMBERED_MUSTERS, ROLL_LIFE, ROLL_LIFE_NODES};
 use crate::range_set::RangeSet;
 use crate::{Engine, Fabric, GroupId, Members, Tag};
 
-/// One muster, as all its members can name it.
+/// What tells a kind of muster from the others of its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Title {
+    /// Their digest.
+    pub members: u64,
+    pub tag: Tag,
+}
+
+/// Where a muster comes among those of its kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Place {
+    era: u64,
+    /// How many came before it in that era.
+    number: usize,
+}
+
+/// One muster, as its members name it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Roll {
-    /// What its letters' tag is in the job's group. It stands for the members and the call's tag.
-    pub(super) tag: Tag,
-    /// What was coined for the last such muster that succeeded.
-    previous: Option<u64>,
-    /// How many have failed since, or been rejected.
+    pub(super) title: Title,
+    pub(super) place: Place,
+    /// How many have failed, or been rejected, since the last that is remembered to have succeeded.
     failed: usize,
-    /// How many of those came up to the last that may have succeeded for others. The rest are known to have been rejected.
-    doubtful: usize,
 }
 
 impl Roll {
-    fn after(tag: Tag, previous: Option<u64>) -> Self {
-        Self { tag, previous, failed: 0, doubtful: 0 }
+    fn after_failures(self, count: usize) -> Self {
+        let place = Place { number: self.place.number + count, ..self.place };
+        Self { place, failed: self.failed + count, ..self }
     }
+
+    /// Whether a muster before this one has succeeded, which would have raised the era of `other` if it had for that one too.
+    fn follows_success_unknown_to(self, other: Self) -> bool {
+        self.place.era > other.place.era && self.place.number > self.failed
+    }
+}
+
+/// What is remembered of a kind of muster.
+#[derive(Clone, Copy)]
+struct Record {
+    parent: GroupId,
+    /// The next, if this process rejects none.
+    next: Roll,
+    /// How many calls since the last success came up to the last that may have succeeded for others.
+    doubtful: usize,
+    /// Until when the roll of an earlier one may be heard.
+    until: Duration,
 }
 
 /// A roll that this process is calling.
@@ -48,8 +82,10 @@ struct Calling {
 
 #[derive(Default)]
 pub(crate) struct Rolls {
-    /// For each parent and tag, the next muster if none is rejected, and until when the roll of an earlier one may be heard.
-    next: VecDeque<(GroupId, Roll, Duration)>,
+    /// The latest last.
+    records: VecDeque<Record>,
+    /// Higher than that of any record that has been forgotten.
+    era: u64,
     calling: Vec<Calling>,
 }
 
@@ -64,28 +100,46 @@ impl Rolls {
 
     /// Whether the question may be left over from a muster that this process has just made.
     pub fn is_left_over(&self, parent: GroupId, asked: Roll, now: Duration) -> bool {
-        let (own, until) = self.next(parent, asked.tag);
-        let has_made =
-            if own.previous == asked.previous { own.failed > asked.failed } else { own.previous.is_some() };
+        let Record { next: own, until, .. } = self.record(parent, asked.title);
+        let has_made = if own.place.era == asked.place.era {
+            own.place > asked.place
+        } else {
+            own.follows_success_unknown_to(asked) || own.failed > asked.failed
+        };
         has_made && now < until
     }
 
-    fn next(&self, parent: GroupId, tag: Tag) -> (Roll, Duration) {
-        let known = self.next.iter().rfind(|it| (it.0, it.1.tag) == (parent, tag));
-        known.map_or((Roll::after(tag, None), Duration::ZERO), |it| (it.1, it.2))
+    fn record(&self, parent: GroupId, title: Title) -> Record {
+        let known = self.records.iter().rfind(|it| (it.parent, it.next.title) == (parent, title));
+        let next = Roll { title, place: Place { era: self.era, number: 0 }, failed: 0 };
+        known.copied().unwrap_or(Record { parent, next, doubtful: 0, until: Duration::ZERO })
+    }
+
+    fn remember(&mut self, record: Record) {
+        self.records.retain(|it| (it.parent, it.next.title) != (record.parent, record.next.title));
+        if self.records.len() == REMEMBERED_MUSTERS {
+            // To forget a failure would make a later rejection seem to be of an earlier call.
+            let mut older = self.records.iter().take(REMEMBERED_MUSTERS / 2);
+            let index = older.position(|it| it.parent != GroupId::JOB || it.next.failed == 0);
+            let forgotten = self.records.remove(index.unwrap_or(0)).expect("the table is full");
+            self.era = self.era.max(forgotten.next.place.era + 1);
+        }
+        self.records.push_back(record);
     }
 }
 
 impl<F: Fabric> Engine<F> {
+    /// The name of the muster that this process is about to make.
+    pub(super) fn next_roll(&self, parent: GroupId, title: Title) -> Roll {
+        let rejected = if parent == GroupId::JOB { self.rejections.of_musters(title).count() } else { 0 };
+        self.rolls.record(parent, title).next.after_failures(rejected)
+    }
+
     /// Asks `members`, until the muster [ends](Self::end_roll). Returns one that has said that it has rejected the call.
-    pub(super) fn call_roll(&mut self, parent: GroupId, members: &Members, tag: Tag) -> Option<Rank> {
-        let is_it = |it: &&Calling| (it.inquiry.comm.id, it.roll.tag) == (parent, tag);
+    pub(super) fn call_roll(&mut self, parent: GroupId, members: &Members, roll: Roll) -> Option<Rank> {
+        let is_it = |it: &&Calling| (it.inquiry.comm.id, it.roll.title) == (parent, roll.title);
         if let Some(calling) = self.rolls.calling.iter().find(is_it) {
             return calling.rejecter;
-        }
-        let (mut roll, _) = self.rolls.next(parent, tag);
-        if parent == GroupId::JOB {
-            roll.failed += self.rejections.of_musters(tag).count();
         }
         let inquiry = Inquiry {
             comm: self.groups[&parent].roster.key(&self.host),
@@ -97,45 +151,42 @@ impl<F: Fabric> Engine<F> {
         None
     }
 
-    /// A muster has ended, with the name that was coined for it or the cause of its failure.
-    pub(super) fn end_roll(&mut self, parent: GroupId, tag: Tag, end: Result<u64, Cause>) {
+    /// A muster has ended, with the place that its members agreed on or the cause of its failure.
+    pub(super) fn end_roll(&mut self, parent: GroupId, title: Title, end: Result<Place, Cause>) {
         if parent == GroupId::JOB && end.is_ok() {
-            self.rejections.forget_musters(tag);
+            self.rejections.forget_musters(title);
         }
         self.host.read_clock();
         let is_small = self.host.everybody.layout().nodes() <= ROLL_LIFE_NODES;
-        let (rolls, until) =
-            (&mut self.rolls, if is_small { self.host.clock + ROLL_LIFE } else { Duration::MAX });
-        let (roll, _) = rolls.next(parent, tag);
-        rolls.calling.retain(|it| (it.inquiry.comm.id, it.roll.tag) != (parent, tag));
-        rolls.next.retain(|it| (it.0, it.1.tag) != (parent, tag));
-        if rolls.next.len() == REMEMBERED_MUSTERS {
-            // To forget a failure would make a later rejection seem to be of an earlier call.
-            let mut older = rolls.next.iter().take(REMEMBERED_MUSTERS / 2);
-            let place = older.position(|it| it.0 != GroupId::JOB || it.1.failed == 0);
-            rolls.next.remove(place.unwrap_or(0));
-        }
-        let failed = roll.failed + 1;
-        let next = match end {
-            Ok(name) => Roll::after(tag, Some(name)),
-            Err(cause) if cause == Cause::InvalidArgument || parent != GroupId::JOB => {
-                Roll { failed, ..roll }
-            }
-            Err(_) => Roll { failed, doubtful: failed + self.rejections.of_musters(tag).count(), ..roll },
+        let until = if is_small { self.host.clock + ROLL_LIFE } else { Duration::MAX };
+        let old = self.rolls.record(parent, title);
+        let (next, doubtful) = match end {
+            Ok(place) => (Roll { title, place: Place { number: place.number + 1, ..place }, failed: 0 }, 0),
+            Err(Cause::InvalidArgument) => (old.next.after_failures(1), old.doubtful),
+            Err(_) => (old.next.after_failures(1), self.next_roll(parent, title).failed + 1),
         };
-        rolls.next.push_back((parent, next, until));
+        self.rolls.calling.retain(|it| (it.inquiry.comm.id, it.roll.title) != (parent, title));
+        self.rolls.remember(Record { parent, next, doubtful, until });
     }
 
-    /// Those of `askers` who are to be told that this process has rejected that muster of the job. If they remember the last
-    /// success differently, only their latest rejected calls are certain to have come after it.
+    /// Those of `askers` who are to be told that this process has rejected that muster of the job. If their era is another,
+    /// it takes their call to be the latest that it can be, since a retry must not fail.
     pub(crate) fn owed_a_rejection(&self, asked: Roll, askers: &RangeSet) -> RangeSet {
-        if self.is_barred(Address { group: GroupId::JOB, tag: asked.tag }, self.job().me) {
+        let Title { members, tag } = asked.title;
+        if self.is_barred(Address { group: GroupId::JOB, tag, members: Some(members) }, self.job().me) {
             return askers.clone();
         }
-        let (own, _) = self.rolls.next(GroupId::JOB, asked.tag);
-        let doubtful = if own.previous == asked.previous { 0 } else { asked.doubtful };
-        let skipped = asked.failed.saturating_sub(doubtful).saturating_sub(own.failed);
-        let rejections = self.rejections.of_musters(asked.tag).skip(skipped);
+        let Record { next: own, doubtful, .. } = self.rolls.record(GroupId::JOB, asked.title);
+        let skipped = match asked.place.era.cmp(&own.place.era) {
+            Ordering::Equal => asked.place.number.saturating_sub(own.place.number),
+            // One of their failures is this process's last success, if it has had one.
+            Ordering::Less => {
+                asked.failed.saturating_sub(own.failed + usize::from(own.follows_success_unknown_to(asked)))
+            }
+            // Any of its doubtful calls may be their last success.
+            Ordering::Greater => (asked.failed + doubtful).saturating_sub(own.failed),
+        };
+        let rejections = self.rejections.of_musters(asked.title).skip(skipped);
         rejections.fold(RangeSet::default(), |owed, settled| owed.union(&askers.without(settled)))
     }
 }

@@ -209,7 +209,13 @@ impl<F: Fabric> Engine<F> {
         }
         let as_waiters = || Inquiry { topic: Topic::Messages { is_long: false }, ..inquiry.clone() };
         match self.groups.get(&id).map(|group| group.has_left(&self.host)) {
-            Some(true) => self.answer_as_member(&as_waiters()),
+            Some(true) => {
+                let mut answers = self.answer_as_member(&as_waiters());
+                // A severed channel ends a wait for messages, but this asker may be waiting for another member's.
+                let severed = answers.iter().filter(|it| matches!(it.1, Answer::Severed(_)));
+                answers.extend(severed.map(|it| (it.0, Answer::Departed)).collect::<Vec<_>>());
+                answers
+            }
             Some(false) => Vec::new(),
             None => self.answer_as_stranger(&as_waiters()),
         }

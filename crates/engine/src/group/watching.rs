@@ -531,8 +531,8 @@ impl<F: Fabric> Group<F> {
 
     /// The same for receives alone.
     fn expect_no_more(&mut self, host: &mut Host<F>, peer: Rank) {
-        self.watch.departures += usize::from(!self.roster.has_sent_all(peer));
-        self.roster.channel_mut(peer).only_listens = true;
+        let was_known = std::mem::replace(&mut self.roster.channel_mut(peer).only_listens, true);
+        self.watch.departures += usize::from(!was_known);
         host.anybody_spent = true;
         host.requests.wake_all();
     }
