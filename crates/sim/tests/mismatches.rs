@@ -1,9 +1,11 @@
 //! Members that disagree on the algorithm, or on the order of their calls.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use shoal_engine::{Engine, ErrorKind, GroupId};
-use shoal_plan::{Call, Layout};
+use shoal_engine::{Buffer, Engine, Error, ErrorKind, GroupId, Leg};
+use shoal_plan::{Call, Layout, Rank};
+use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
 fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync) {
@@ -39,4 +41,79 @@ fn an_exchange_that_has_ended_still_contradicts_a_collective_in_its_place() {
         let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
         assert!(error.kind == ErrorKind::Mismatch && error.to_string().contains("neighbourhood"), "{error}");
     });
+}
+
+/// Trades a byte with each neighbour, and returns those that came.
+async fn exchange(
+    caller: &Caller,
+    world: GroupId,
+    kind: u8,
+    byte: u8,
+    [destinations, sources]: [&[Rank]; 2],
+) -> Result<Vec<u8>, Error> {
+    let leg =
+        |&peer: &Rank| Leg { peer, label: 0, buffer: Buffer { memory: Memory::from(vec![byte]), bytes: 1 } };
+    let [sends, receives] = [destinations, sources].map(|peers| Vec::from_iter(peers.iter().map(leg)));
+    caller.run(|engine| engine.exchange(world, kind, sends, receives.clone())).await?;
+    Ok(receives.into_iter().flat_map(|leg| leg.buffer.memory.withdraw()).collect())
+}
+
+/// Rank 0 starts barriers in the place of some exchanges, and does not wait for them. Its next exchange is the first that
+/// it sends anything in. The others compute, so no barrier gets far enough to be compared.
+#[test]
+fn an_exchange_never_takes_the_data_of_a_later_one() {
+    for skipped in [1, 31, 32, 64, 256, 1024] {
+        for odd in [0, 1, 4] {
+            simulate(async |caller, world| {
+                if caller.me() == 5 {
+                    let received = exchange(caller, world, 0, 0, [&[], &[odd]]).await;
+                    assert_eq!(received.map_err(|it| it.kind), Err(ErrorKind::Mismatch), "{skipped} skipped");
+                } else if caller.me() == odd {
+                    let barriers = (0..skipped).map(|_| caller.collective(world, Call::BARRIER, &[]));
+                    let barriers = Vec::from_iter(barriers);
+                    _ = exchange(caller, world, 0, 1, [&[5], &[]]).await;
+                    for barrier in barriers {
+                        caller.finish(barrier).await.unwrap_err();
+                    }
+                } else {
+                    caller.compute(Duration::from_secs(5)).await;
+                }
+            });
+        }
+    }
+}
+
+/// Rank 0 makes another kind of exchange than the rest of a ring, whose edges may go one way only. Whoever succeeds has
+/// the exact data of that call, and all fail in the end. Returns how many calls have succeeded.
+fn successes_in_a_mismatched_ring(is_one_way: bool) -> usize {
+    let successes = AtomicUsize::new(0);
+    simulate(async |caller, world| {
+        let around = [(caller.me() + 1) % 6, (caller.me() + 5) % 6];
+        let peers = if is_one_way { [&around[..1], &around[1..]] } else { [&around[..]; 2] };
+        for number in 0..6 {
+            let (kind, byte) = (u8::from(caller.me() == 0 && number == 0), |rank| 6 * number + rank as u8);
+            match exchange(caller, world, kind, byte(caller.me()), peers).await {
+                Ok(received) => assert!(received.into_iter().eq(peers[1].iter().copied().map(byte))),
+                Err(error) => return assert_eq!(error.kind, ErrorKind::Mismatch, "{error}"),
+            }
+            successes.fetch_add(1, Ordering::Relaxed);
+        }
+        panic!("rank {} never hears of the mismatch", caller.me());
+    });
+    successes.into_inner()
+}
+
+#[test]
+fn an_exchange_that_succeeds_beside_a_mismatch_is_exact() {
+    for is_one_way in [false, true] {
+        successes_in_a_mismatched_ring(is_one_way);
+    }
+}
+
+/// A known issue. Only a rank that waited for all others could know, and an exchange waits for its neighbours' data alone.
+#[test]
+#[should_panic(expected = "calls have succeeded")]
+fn a_mismatched_exchange_fails_on_every_rank() {
+    let successes = successes_in_a_mismatched_ring(false);
+    assert!(successes == 0, "{successes} calls have succeeded");
 }

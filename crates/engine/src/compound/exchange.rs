@@ -16,9 +16,6 @@ use crate::{Buffer, Engine, ErrorKind, Fabric, GroupId, Outcome, Request, SendMo
 
 const CALL: &str = "neighbourhood collective";
 
-/// A message says what kind of call sent it in so many bits, and in the rest of a byte the end of that call's number.
-const KIND_BITS: u32 = 3;
-
 /// One message of an exchange.
 #[derive(Clone, Debug)]
 pub struct Leg<M> {
@@ -41,7 +38,7 @@ pub(super) struct Exchange {
 
 impl<F: Fabric> Engine<F> {
     /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective. A peer
-    /// that gives another `kind` of call, which is below 8, closes the group.
+    /// that gives another `kind` of call closes the group.
     pub fn exchange(
         &mut self,
         group: GroupId,
@@ -54,18 +51,18 @@ impl<F: Fabric> Engine<F> {
             if let Err(failure) = group.collectives.count_exchange(&group.roster) {
                 group.close(host, failure);
             }
-            let kind = kind | (group.collectives.calls as u8) << KIND_BITS;
+            let number = group.collectives.calls;
             if group.closure.verdict.is_some() {
                 return Exchange { sends: Vec::new(), receives: Vec::new(), has_failed: true, patience };
             }
             let receive = |Leg { peer, label, buffer }: Leg<_>| {
-                let (tag, bytes) = (exchange_tag(kind, label), buffer.bytes);
+                let (tag, bytes) = (exchange_tag(number, kind, label), buffer.bytes);
                 let pattern = Pattern { source: Some(peer), tag: Some(matched_part(tag)) };
                 (group.receive(host, pattern, buffer), tag, bytes)
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Leg { peer, label, buffer }| {
-                group.send(host, (peer, exchange_tag(kind, label), SendMode::Standard), buffer).0
+                group.send(host, (peer, exchange_tag(number, kind, label), SendMode::Standard), buffer).0
             };
             Exchange { sends: sends.into_iter().map(send).collect(), receives, has_failed: false, patience }
         });

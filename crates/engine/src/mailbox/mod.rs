@@ -41,18 +41,20 @@ const FIRST_OWN_TAG: Tag = 1 << 31;
 /// They fall into four ranges of this length, each for one purpose. Each has room for all the program's tags.
 const RANGE: Tag = 1 << 60;
 
-/// The bits of an exchange's tag that say what kind of call sent it.
+/// The bits of an exchange's tag that say what kind of call sent it, and the end of that call's number.
 const KIND_BITS: Tag = 0xff << u16::BITS;
+/// For two numbers to be confused, a process would need 268 million collectives under way at once.
+const NUMBER_BITS: Tag = RANGE - (1 << u32::BITS);
 
-pub(crate) fn exchange_tag(kind: u8, label: u16) -> Tag {
-    FIRST_OWN_TAG + (Tag::from(kind) << u16::BITS) + Tag::from(label)
+pub(crate) fn exchange_tag(number: u64, kind: u8, label: u16) -> Tag {
+    FIRST_OWN_TAG + ((number << u32::BITS) & NUMBER_BITS) + (Tag::from(kind) << u16::BITS) + Tag::from(label)
 }
 
-/// What a receive must ask for to match `tag`. An exchange's kind is left out, so that two calls that differ meet
+/// What a receive must ask for to match `tag`. An exchange's kind and number are left out, so that two calls that differ meet
 /// and fail, and do not wait for ever.
 #[inline(always)]
 pub(crate) fn matched_part(tag: Tag) -> Tag {
-    if (FIRST_OWN_TAG..FIRST_OWN_TAG + RANGE).contains(&tag) { tag & !KIND_BITS } else { tag }
+    if (FIRST_OWN_TAG..FIRST_OWN_TAG + RANGE).contains(&tag) { tag & !(KIND_BITS | NUMBER_BITS) } else { tag }
 }
 
 /// For making a group. Of a digest, only the low bits count.
