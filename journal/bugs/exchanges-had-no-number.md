@@ -19,3 +19,10 @@ other collectives with exchanges between them before the question arrives.
 
 **Attacked.** A second reader looked for false mismatches with 4 and 5 real processes: a rank with no neighbours, empty exchanges, persistent calls started in different orders,
 6,000 nonblocking calls at once, and late ranks. There were none, and every result was right.
+
+**Five bits were too few.** A rank that started 32 nonblocking collectives in the place of 32 exchanges sent its 33rd call's block to a neighbour's first, which succeeded with it (simulated).
+The tag had room to spare, and now carries 28 bits of the number. `an_exchange_never_takes_the_data_of_a_later_one` in `crates/sim/tests/mismatches.rs` failed before. It changes the protocol, and no frame is longer.
+
+**Who hears of a mismatch late.** A receiver compares each block's kind, number and length, so whoever succeeds has the exact data of that call (`an_exchange_that_succeeds_beside_a_mismatch_is_exact`).
+But it may succeed though ranks further off disagree, or one that it only sends to. To know of the former it would have to wait for all, which these calls promise not to.
+That is a known issue, with a test. For the latter an empty message back along each one-way edge would do. It was not tried: no data depends on it, and a source could no longer run ahead.

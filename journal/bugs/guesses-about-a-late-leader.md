@@ -34,3 +34,6 @@ If a late leader owes a failed call to one group while a third waits for it, the
 The proof was checked against the records of `bridge_with_late_leader`, and holds. In the late calls the healthy group's own leader had not entered: it was in a collective of two with the rank that computes.
 Its members knew of no fault in their group, and it could still have named a healthy one. Trusting their `remote_leader` would fail legal programs. Foretelling the first failure later would
 fit both calls into that history's 16 s, and mend nothing. Neither was done.
+
+**Traced again.** That history failed in 3 runs of 10, by 10.6 or 10.7 s, and two were traced (measured). Each time the first call failed after 5.4 s. The four other members of the healthy group then entered a second,
+while their leader was in a collective with the rank that computes, and that collective succeeded. So they waited for a live leader that had yet to name the other group. That is the case `own_leader`, which has no fix.

@@ -48,3 +48,11 @@ Each has a test in `retries.rs` that is expected to fail.
 - A call with valid arguments is barred if it was crossed, and a member was late for it. That can follow a fault, if some members skip a call in which another waits. The late one's first call cannot be
   told from a retry, so to lift the bar would let calls succeed out of step. Another label works (`a_call_that_was_crossed_succeeds_when_it_is_tried_again`).
 - A bar knows a label, or a list of members, by 16 bits. So it also refuses one in 65,536 others (`an_invalid_group_bars_no_other_tag`). More bits would have to come from those that keep valid calls apart.
+
+**The 16 bits, mended.** A bar was matched against the letters' tag, which had to hold the label, the members and both. But nobody plays a rejection to a letter, only to a reminder or a roll call.
+Those now carry the label's and the members' digests whole, 64 bits each, and the letters' tag is a hash of both. So valid calls are kept apart by 60 bits too, where some had 44.
+`an_invalid_group_bars_no_other_tag` and `nor_does_an_invalid_tag_bar_other_members` failed before. The cost is up to 11 more bytes in a reminder, and 12 in a roll call.
+
+**The crossed call stays barred.** Counting calls, as [the roll call](roll-call-of-a-muster.md) now does, does not lift it. Take a member that fails in call Y, which was crossed with X, and then calls X.
+In one program it meant to make both, so this is the X that was crossed. In another Y was X with a wrong label, so this is the retry. Every process does the same in both, so any rule that lets later calls succeed
+pairs them wrongly in one. The bar could be spared where no other member of X is in Y, as in the test. That was not done, since after a fault X is usually Y without the lost.

@@ -29,3 +29,17 @@ The cost is one more number in the question. The retry still fails if a fault ma
 **The retry, attacked.** Twelve ranks made six calls in a row, with random ones rejecting, late or forgetful. Of 400 runs, 319 had a wrong or late end before that mend, and one after it (simulated).
 That one was an older bug. A call that follows a forgotten one can have its name, and the rejecter answered what was left of the earlier question, to ranks that were not yet asking. It never gave the same answer twice, so their error waited for a late member.
 It now answers again if the question lapses and comes back (`a_rejection_is_heard_in_time_though_a_stalled_call_has_just_been_forgotten`, which failed before). The cost is one more message to such an asker.
+
+**Calls are now counted.** Both known issues came from naming a call by the last success, on which members disagree after a fault, and from giving a forgotten call the name of the first.
+A member now counts every call of a kind, however it ends, so a fault cannot put counts apart. One that has forgotten a count starts again in a higher *era*, and a success gives all the highest era and count.
+That replaces the coined name and the count of doubtful calls in the question. `one_that_has_left_is_found_likewise_among_many_nodes` and `even_if_that_call_failed_for_the_rejecter` were expected to fail, and pass.
+`and_whoever_has_forgotten_what` failed before too.
+
+`one_that_has_left_after_a_divided_call_is_found_among_many_nodes` found an older hole. A member that had severed its channel to an asker, during a pause that was long over, said only that, and not that it had left.
+An asker that was not its neighbour in the tree took no notice. It now says both, and both are heeded.
+
+**Cost.** Protocol: a muster's letters carry two more numbers, and the question has changed. Members in different eras ask different questions, which their node cannot merge. Time not measured.
+
+**What is left.** Members in different eras can compare only their failures. If a fault has failed the last call for the rejecter, it cannot know whether that call succeeded for an asker that has since forgotten it.
+It takes the asker to be in the retry, so the error comes by the tree and may be late. It used to guess the other way, which was on time here and failed valid retries elsewhere.
+Only a count for every kind of call ever made would tell the two apart, and that has no bound. It is a known issue, with a test.
