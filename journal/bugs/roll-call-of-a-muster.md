@@ -38,6 +38,10 @@ That replaces the coined name and the count of doubtful calls in the question. `
 `one_that_has_left_after_a_divided_call_is_found_among_many_nodes` found an older hole. A member that had severed its channel to an asker, during a pause that was long over, said only that, and not that it had left.
 An asker that was not its neighbour in the tree took no notice. It now says both, and both are heeded.
 
+Among brief pauses, one run of 300 had failed a valid call for an old rejection (`an_old_rejection_fails_no_later_call`). With counts that run passes, but 2 others of 1,500 failed (simulated).
+There a pause held up the news of a success, while a member that had it made 300 other groups and rejected the next call. A member that may have forgotten a success now keeps a rejection from askers
+of a lower era for `ROLL_LIFE`. Both runs are in `nor_does_a_new_one_fail_an_earlier_call`. Such an error can come 5 s after the rejection, and news that is held up for longer still can meet the false one.
+
 **Cost.** Protocol: a muster's letters carry two more numbers, and the question has changed. Members in different eras ask different questions, which their node cannot merge. Time not measured.
 
 **What is left.** Members in different eras can compare only their failures. If a fault has failed the last call for the rejecter, it cannot know whether that call succeeded for an asker that has since forgotten it.

@@ -416,12 +416,18 @@ fn calls_among_pauses(seed: u64) {
     simulation.run(300 * SECOND);
 }
 
-/// A known issue, with one seed of 300: the last call is valid, and fails for the rejection of three calls before.
-/// Once it is mended, expect no panic.
+/// With this seed, a valid call used to fail for the rejection of three calls before.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn an_old_rejection_fails_no_later_call() {
     calls_among_pauses(193);
+}
+
+/// A pause holds up the news of a success, while a member that has had it forgets the call and rejects the next.
+#[test]
+fn nor_does_a_new_one_fail_an_earlier_call() {
+    for seed in [1329, 1469] {
+        calls_among_pauses(seed);
+    }
 }
 
 /// Whoever has made hundreds of other groups, before the divided call or after it, counts in another era than the rest.

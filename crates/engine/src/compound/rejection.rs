@@ -9,6 +9,7 @@
 //! rejection to whoever waits in one. Since none of them can succeed, their order no longer matters.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use shoal_plan::Rank;
 
@@ -89,6 +90,7 @@ struct Rejection {
     settled: RangeSet,
     /// The program never made this call, but a peer waited in it. Other members may not have made it either.
     is_presumed: bool,
+    made_at: Duration,
 }
 
 #[derive(Default)]
@@ -105,9 +107,9 @@ impl Rejection {
 }
 
 impl Rejections {
-    /// For each rejected muster with this title, since the last that succeeded, to whom it is no longer owed.
-    pub(super) fn of_musters(&self, title: Title) -> impl Iterator<Item = &RangeSet> {
-        self.list.iter().filter(move |it| it.is_muster_with(title)).map(|it| &it.settled)
+    /// For each rejected muster with this title, since the last that succeeded, to whom it is no longer owed and when it was made.
+    pub(super) fn of_musters(&self, title: Title) -> impl Iterator<Item = (&RangeSet, Duration)> {
+        self.list.iter().filter(move |it| it.is_muster_with(title)).map(|it| (&it.settled, it.made_at))
     }
 
     pub(super) fn forget_musters(&mut self, title: Title) {
@@ -162,10 +164,12 @@ impl<F: Fabric> Engine<F> {
             {
                 self.rejections.bar(oldest.clues);
             }
+            self.host.read_clock();
             self.rejections.list.push_back(Rejection {
                 clues,
                 settled: RangeSet::default(),
                 is_presumed: false,
+                made_at: self.host.clock,
             });
         } else {
             self.rejections.bar(clues);

@@ -186,7 +186,11 @@ impl<F: Fabric> Engine<F> {
             // Any of its doubtful calls may be their last success.
             Ordering::Greater => (asked.failed + doubtful).saturating_sub(own.failed),
         };
+        // They may still be waiting for the news of a success that this process has forgotten.
+        let may_be_behind = asked.place.era < own.place.era && !own.follows_success_unknown_to(asked);
         let rejections = self.rejections.of_musters(asked.title).skip(skipped);
-        rejections.fold(RangeSet::default(), |owed, settled| owed.union(&askers.without(settled)))
+        rejections
+            .filter(|&(_, made_at)| !may_be_behind || self.host.clock >= made_at + ROLL_LIFE)
+            .fold(RangeSet::default(), |owed, (settled, _)| owed.union(&askers.without(settled)))
     }
 }
