@@ -62,3 +62,19 @@ The first column's failures are put down to processes that got no core, which wa
 
 **Three of the judge's 16 checks failed.** The script applies its first fault after 3 s, and at this size that fell in the phase `init`. So that phase was abandoned, the start has no time, and the freeze met no transpose.
 The script's times were left as they are, and nothing larger was tried.
+
+## 100,000 fresh seeds with small tables
+
+All figures are simulated. They ran once [revocations crossed a one-way cut](bugs/revoked-by-a-deaf-node.md) and [notices were no longer renewed early](bugs/renewed-notices.md),
+with the oracle of ed3f704. None failed, and nor did seed 1000005024481.
+
+| Family | First seed | Seeds |
+|---|--:|--:|
+| Plain faults | 97000000, and 98000000 | 30,000 each |
+| Links that swallow TCP | 1970000000 | 16,000 |
+| Every kind of call | 1000970000000 | 8,000 |
+| Overlapping communicators | 4000970000000 | 8,000 |
+| Exchanges, floods and crowds | 5000970000000 | 8,000 |
+
+Only the last family had passed the packet budget: one seed in 15,000 just before the mend. Another 30,000 of its seeds passed after it, most of them before the other mends.
+With the usual tables, 500 seeds of slow and lossy networks passed, and 40 of over 100 nodes.
