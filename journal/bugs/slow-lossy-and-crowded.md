@@ -1,6 +1,6 @@
 # A lossy link was called broken on a crowded machine
 
-Case: the testbed's 200x2 with a tenth of all packets lost, [once](../long-runs.md). Confined to four cores of a busy machine, it failed in 2 runs of 2.
+Case: the testbed's 200x2 with a tenth of all packets lost, [once](../long-runs.md). Confined to four cores of a busy machine, it failed in 2 runs of 4.
 
 **How it showed.** "The link is broken, and new connections fail too", with no fault. A trace showed round trips of up to 2 s, since the emulated switch was short of a core too,
 and ranks that did not run for 1 or 2 s. So the link was slow and lossy at once. One run had its error from a channel, and the other had none from a channel, which leaves the probes.
@@ -25,7 +25,7 @@ These are false alarms when both ends send their first frame, and a tenth of all
 | 0.6 s | None | 2,000 | 17 | 5 | 5 |
 | 1.2 s | None | 1,000 | 427 | 48 | 48 |
 
-**The real case is not fully mended.** On those four cores it now passed in 1 run of 2 (emulated). With four probes for every link from the start it had passed 2 of 5, and the other three took a node for paused.
+**The real case is not fully mended.** On those four cores it now passed in 4 runs of 5 (emulated). Those are too few to show a gain, and the machine's other load varied. With four probes for every link from the start it had passed 2 of 5, and the other three took a node for paused.
 The runs that fail carry three times the packets of those that pass. The likely reason is that one thread is the switch of all 200 nodes: once a stalled call has every link probed and answers take seconds, the repeats keep it full.
 So a node with 48 probes open keeps only two a link for the first 3 s, which is fewer SYNs than before the mend. That was not enough.
 
