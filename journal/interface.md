@@ -52,7 +52,7 @@ costs four lock round trips and a reference count.
   After 127 different errors of its class an old code gives a newer text.
 - A panic ends the process, whatever the handler. Returning `MPI_ERR_INTERN` would be a lie: the engine might still hold
   the caller's buffers.
-- `MPI_Waitall` goes on for a second after a failure, so that most often all buffers are free on return. Then it leaves the rest
+- `MPI_Waitall` goes on for up to a second after a failure, so that most often all buffers are free on return. Then it leaves the rest
   as `MPI_ERR_PENDING`: [going on for good could hang](bugs/waitany-outlasts-a-finalized-peer.md). It stops at once if the error is fatal. With `MPI_STATUSES_IGNORE` it returns the error itself, for the sake of its text.
 - An error with no communicator is returned if either `MPI_COMM_SELF` (MPI 4) or `MPI_COMM_WORLD` (before) asks for that.
 

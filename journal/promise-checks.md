@@ -389,7 +389,7 @@ lost one peer of a call while another computed. Those found the first two bugs h
 | Promise | Found by | What happened |
 |---|---|---|
 | P38, P53 | A short program | [A blocking `MPI_Sendrecv` hangs](bugs/sendrecv-kept-its-error.md) if its source is lost and its send is over 128 KiB. The earlier mend had reached only `MPI_Isendrecv` |
-| P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](bugs/waitany-outlasts-a-finalized-peer.md) while another request waits for a live rank |
+| P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](bugs/wait-for-all-kept-an-error.md) while another request waits for a live rank |
 | P29, P30, P34 | The history's `taking_turns` | Two nodes were paused in turn for under 2 s each, and a healthy rank was taken for paused. That came back in 2 of 93 more runs |
 | P22, P25 | Seed 29031 | [A link that drops large packets was not found](../tests/known/bad_link_to_an_exit_handler) while the receiver was in an exit handler |
 | P19, P26 | The history's `bridge_with_late_leader` | The error took 10.6 s. That is the known issue of a leader that computes |
@@ -400,13 +400,15 @@ The same seeds fail without 8d9149b. That the real runs failed for the same reas
 **Seed 531 probably was.** It is the other fresh seed that failed: a crash took 1.46 s to reach a rank, where the audit allows 1 s. That rank was finishing a transpose of 48 MB, which succeeded, and had the error 0.1 ms into its next call.
 
 **Seed 19524 stopped the audit itself,** and the totals of its batch were lost. They are not in the table. A killed rank had collected its shrink but not the agreement that it began first, and `one_outcome` read a flag that it never had.
-The check now leaves out agreements that never returned, and the kept record passes. That change has had no second reading.
+The check now leaves out agreements that never returned, and the kept record passes.
+A second reader found that as strict. Before, an agreement that it now leaves out always stopped the audit or counted as a disagreement, whatever the library had done. One that hangs in a live rank is still caught, by `scripts_end`.
+The flag of such a rank is allowed in the result but not required, which a later check could tighten.
 
 ### Three mends, attacked
 
 | Commit | Attack | Result |
 |---|---|---|
-| 86cbdc1 | A listener's `MPI_Waitall` with 2 to 201 requests | **Incomplete.** [It still fails](../tests/known/listener_fails_before_it_is_cancelled) if the first 64 are for ranks that have finalized |
+| 86cbdc1 | A listener's `MPI_Waitall` with 2 to 201 requests | **Incomplete.** [It still fails](bugs/wait-for-all-kept-an-error.md) if the first 64 are for ranks that have finalized |
 | 8d9149b | One to three suspensions in a row, of processes that stop and wake apart (simulated) | **A regression.** A healthy process was blamed in 4 of 1,500 runs, and in none without the commit. In all four the job had run for only 0.1 s between two suspensions |
 | 49ab66f | Six `_from_group` calls in a row, with rejecters, late members and pauses (simulated) | It held. In one of 300 runs a valid call failed for an old rejection, as it does without the commit |
 

@@ -7,13 +7,25 @@ If that rank was waiting to be told of the error, both hung. Also, a partitioned
 
 **Cause.** The request ended when both halves had. A failed send withdrew the receive, but a failed receive did nothing to the send.
 
-**Fix.** The send goes on from a copy, as those of a neighbourhood collective do, so a live destination still gets its message. A process that already
-buffers over 4 MiB waits as before, or a program that ignores its errors could fill its memory. The partitioned send has the usual text of a departure.
+**Fix.** The send goes on from a copy, as those of a neighbourhood collective do, so a live destination still gets its message. The partitioned send has the usual text of a departure.
 
 **Test.** `a_pair_whose_receive_has_failed_does_not_wait_for_its_send_which_still_arrives`, which hung, and
 `a_partitioned_send_to_a_rank_that_has_left_names_its_node`, in `crates/sim/tests/compounds.rs`.
 
 **Cost.** One copy of the message, after an error. Not measured.
 
-**The blocking calls were missed.** They have a path of their own, `Comm::exchange`, and still hung with a send of over 128 KiB. Both paths now share the step that copies the send.
-`half_failed` in [deadlines.c](../../tests/programs/deadlines.c) hangs without that. It costs a branch for each call; not measured.
+## The blocking calls, and sends beyond 4 MiB
+
+**How it showed.** [A check of the promises](../promise-checks.md) found that a blocking `MPI_Sendrecv` still hung. So did any form in a process that already buffered over 4 MiB.
+
+**Cause.** The blocking calls keep both halves themselves, to save a compound request, and so the fix had not reached them. Beyond 4 MiB it had left the wait as it was.
+
+**Fix.** After a failed receive, a blocking call hands its send to the same compound. Beyond 4 MiB that waits 0.2 s for the receiver, and then copies all the same.
+Taking the send back would need no memory, but a live receiver would then get the next message in its place.
+
+The other calls of several parts were read, and keep no error. A neighbourhood collective closes its group and copies its sends. A partitioned request has one peer, `MPI_Startall` does not wait, and
+a flush or detach of a buffer has no error to report.
+
+**Test.** `sendrecv` in [kept_errors.c](../../tests/programs/kept_errors.c) sends 5 MB in each of the four forms, overwrites the buffer after each, and checks what arrives. It hung without the fix, as does `half_failed` in deadlines.c.
+
+**Cost.** A program that repeats the failing call while its destination receives nothing used to hang. Now it keeps up to five more copies a second, without a bound.

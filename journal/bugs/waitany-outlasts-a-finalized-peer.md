@@ -10,8 +10,7 @@
 other requests wait for, and they do likewise. The request fails if all are blocked on each other, with no message on its way. That is a proof and no timeout, so a program that would have gone on gets no error, unless it took a later failure or revocation to wake it.
 Failing it at `SHOAL_DEADLINE` was weighed and dropped: an idle server one of whose clients has finished would get that error.
 
-`MPI_Waitall` returns a second after a failure, and marks the unfinished requests with `MPI_ERR_PENDING`, as MPI allows. It watches 64 requests at a time, and now looks through
-the rest whenever any request of the process has failed. `MPI_Testall` and `MPI_Request_get_status_all` kept an error too, until all were complete. They now report it at once, in the same way, with their flag false.
+`MPI_Waitall` returns a second after a failure, and marks the unfinished requests with `MPI_ERR_PENDING`, as MPI allows.
 
 **Tests.** [deadlocks.rs](../../crates/sim/tests/deadlocks.rs) has rings of up to 20 ranks, and 60 runs in which all ranks are blocked while a message crosses a slow link, which must give no error.
 `deadlocked` and `left_pending` in [deadlines.c](../../tests/programs/deadlines.c) hang without the fix.
@@ -21,4 +20,3 @@ waits for the other, and so a connection to each of up to 64 members for a recei
 After an error from `MPI_Waitall`, a program must see which requests are left before it reuses their buffers, or revoke their communicator.
 
 **Still open.** [Ranks that test or probe, have other threads, or listen to over 64](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.
-`MPI_Waitall` does not ask whether the peer of a request that it is not yet watching has finalized.

@@ -136,10 +136,10 @@ static void left_pending(void) {
         CHECK(class_of(code) == MPI_ERR_IN_STATUS && !is_done, "the failure was lost");
         for (int index = 0; index < MESSAGES; index++) {
             int expected = index == failing ? (failing ? MPIX_ERR_REVOKED : MPIX_ERR_PROC_FAILED)
-                           : index < MESSAGES - 1 ? MPI_ERR_PENDING : MPI_SUCCESS;
+                           : index < MESSAGES - 1 || argument == TEST_LATE ? MPI_ERR_PENDING : MPI_SUCCESS;
             CHECK(class_of(statuses[index].MPI_ERROR) == expected, "status %d", index);
-            if (argument == PEEK_LATE && expected != MPI_ERR_PENDING)
-                MPI_Wait(&requests[index], MPI_STATUS_IGNORE);
+            if (argument >= TEST_LATE && expected != MPI_ERR_PENDING)
+                CHECK(class_of(MPI_Wait(&requests[index], MPI_STATUS_IGNORE)) == expected, "request %d was changed", index);
             CHECK((requests[index] != MPI_REQUEST_NULL) == (expected == MPI_ERR_PENDING), "request %d", index);
         }
         MPI_Send(NULL, 0, MPI_INT, 2, 0, WORLD);

@@ -16,6 +16,7 @@ mod fortran;
 mod inquest;
 mod install;
 mod interface;
+mod kept_errors;
 mod launcher;
 mod left_out;
 mod messages;

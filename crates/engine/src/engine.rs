@@ -428,16 +428,6 @@ impl<F: Fabric> Engine<F> {
         self.host.requests.ended
     }
 
-    /// How many of those have failed.
-    pub fn failures(&self) -> u64 {
-        self.host.requests.failed
-    }
-
-    /// Whether a request has ended with an error, which is yet to be taken.
-    pub fn has_failed(&self, request: Request) -> bool {
-        self.host.requests.peek(request).is_some_and(Result::is_err)
-    }
-
     /// The result of a request that has ended, which can still be taken.
     pub fn peek(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         if !self.moved_outputs.is_empty() {

@@ -93,6 +93,11 @@ impl Error {
         self.failure().map(|failure| failure.culprit)
     }
 
+    /// Whether it comes of a silence or a broken link, which take seconds to find.
+    pub fn was_slow_to_find(&self) -> bool {
+        self.failure().is_some_and(|it| it.cause.breaks_link() || matches!(it.cause, Cause::Silent { .. }))
+    }
+
     /// With processes in place of ranks.
     pub(crate) fn failure(&self) -> Option<Failure> {
         self.finding().map(|finding| finding.failure)

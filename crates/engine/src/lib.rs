@@ -41,7 +41,7 @@ pub use compound::{Bridge, Channel, Crossing, Form, Leg, PartialBridge, Role};
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
-pub use fault::Membership;
+pub use fault::{Membership, Samples};
 pub use founding::Expected;
 pub use host::{Job, Notice};
 pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};

@@ -70,8 +70,6 @@ pub(crate) struct Requests {
     /// The pending ones that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
-    /// How many of those have failed.
-    pub failed: u64,
     /// The indices of the compound requests that have something new to look at.
     pub woken: VecDeque<usize>,
 }
@@ -113,7 +111,6 @@ impl Requests {
         debug_assert!(slot.serial == request.serial && slot.result.is_none(), "a request ends once");
         self.pending -= 1;
         self.ended += 1;
-        self.failed += u64::from(result.is_err());
         self.pending_remote -= usize::from(slot.remote);
         if let Some(waiter) = slot.waiter {
             self.woken.push_back(waiter as usize);
@@ -179,6 +176,10 @@ impl Requests {
 
     pub fn has_succeeded(&self, request: Request) -> bool {
         self.peek(request).is_some_and(Result::is_ok)
+    }
+
+    pub fn has_failed(&self, request: Request) -> bool {
+        self.peek(request).is_some_and(Result::is_err)
     }
 
     /// Changes whenever a request starts or ends.

@@ -9,7 +9,7 @@ use shoal::raw::{self, Outcome};
 
 use crate::abi::*;
 use crate::error::{Error, Result};
-use crate::limits::{WAIT_AFTER_FAILURE, WATCHED_REQUESTS};
+use crate::limits::{WAIT_AFTER_FAILURE, WAIT_AFTER_SLOW_FAILURE, WATCHED_REQUESTS};
 use crate::status::StatusOut;
 use crate::{errhandler, job, request};
 
@@ -88,11 +88,6 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
 /// Unless a failure is fatal this goes on for a moment after it, so that most often every buffer is the caller's again on
 /// return. It cannot wait for good, since a live rank may be waiting for this one to act on the failure.
 pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
-    finish_all(requests, statuses, WAIT_AFTER_FAILURE)
-}
-
-/// Requests that are unfinished for `patience` after a failure are left pending.
-fn finish_all(requests: Requests, statuses: Statuses, patience: Duration) -> Result {
     let (job, mut batch) = (job::get()?, Batch::new(statuses));
     any_active(requests)?;
     (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
@@ -101,7 +96,7 @@ fn finish_all(requests: Requests, statuses: Statuses, patience: Duration) -> Res
     }
     let mut unwatched = active(requests, 0);
     let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
-    let (mut limit, mut failures) = (None, 0);
+    let (mut samples, mut limit) = (raw::Samples::default(), None);
     loop {
         while watched.len() < WATCHED_REQUESTS
             && let Some((index, request)) = unwatched.next()
@@ -111,28 +106,46 @@ fn finish_all(requests: Requests, statuses: Statuses, patience: Duration) -> Res
         if watched.is_empty() || batch.is_doomed() {
             break;
         }
-        let (before, may_miss_failure) =
-            (watched.len(), limit.is_none() && requests.len() > WATCHED_REQUESTS);
-        let has_news = job.wait_all(&mut watched, limit, may_miss_failure.then_some(&mut failures));
+        if job.wait_all(&mut watched, unwatched.clone().map(|(_, request)| request), &mut samples, limit) {
+            let completed = job.test_some(unwatched.clone());
+            for failure in completed.iter().filter_map(|(_, result)| result.as_ref().err()) {
+                limit.get_or_insert_with(|| Instant::now() + wait_after(failure));
+            }
+            finish_complete(requests, completed, &mut batch);
+            continue;
+        }
+        if watched.iter().all(|entry| entry.2.is_none()) {
+            leave_pending(job, requests, &mut batch);
+            break;
+        }
         watched.retain(|(index, _, result)| {
             let Some(result) = result else { return true };
-            if result.is_err() {
-                limit.get_or_insert_with(|| Instant::now() + patience);
+            if let Err(failure) = result {
+                limit.get_or_insert_with(|| Instant::now() + wait_after(failure));
             }
             batch.record(*index, |status| request::finish(&requests[*index], result, status));
             false
         });
-        if has_news && job.has_any_failed(unwatched.clone().map(|(_, request)| request)) {
-            limit.get_or_insert_with(|| Instant::now() + patience);
-        } else if !has_news && watched.len() == before {
-            for (index, result) in job.test_some(active(requests, 0)) {
-                batch.record(index, |status| request::finish(&requests[index], &result, status));
-            }
-            mark_pending(requests, statuses);
-            break;
-        }
     }
     batch.result()
+}
+
+fn wait_after(failure: &shoal::Failure) -> Duration {
+    if failure.was_slow_to_find() { WAIT_AFTER_SLOW_FAILURE } else { WAIT_AFTER_FAILURE }
+}
+
+/// Finishes the requests that are complete, and says of the others that they are not.
+#[cold]
+fn leave_pending(job: &raw::Job, requests: Requests, batch: &mut Batch) {
+    finish_complete(requests, job.test_some(active(requests, 0)), batch);
+    mark_pending(requests, batch.statuses);
+}
+
+#[cold]
+fn finish_complete(requests: Requests, completed: Vec<Completed>, batch: &mut Batch) {
+    for (index, result) in completed {
+        batch.record(index, |status| request::finish(&requests[index], &result, status));
+    }
 }
 
 fn mark_pending(requests: Requests, statuses: Statuses) {
@@ -141,16 +154,35 @@ fn mark_pending(requests: Requests, statuses: Statuses) {
     }
 }
 
-pub fn testall(_count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {
-    any_active(requests)?;
-    flag.set(0);
-    let (job, started) = (job::get()?, active(requests, 0).map(|(_, request)| request));
-    if !job.are_complete(started.clone()) && !job.has_any_failed(started) {
-        return Ok(());
+/// For a test that has found some request pending. It tells of those that have failed once `MPI_Waitall` would have. No
+/// request is changed, so a program that looks only at the code of its last test still gets the error. Unless it
+/// `shows_successes`, those count as pending, or a program might take them for finished.
+fn preview_failures(requests: Requests, statuses: Statuses, shows_successes: bool) -> Result {
+    let (job, mut batch) = (job::get()?, Batch::new(statuses));
+    let Some(age) = job.failure_age(active(requests, 0).map(|(_, request)| request)) else { return Ok(()) };
+    statuses.iter().for_each(|status| status.set(Status::EMPTY));
+    mark_pending(requests, statuses);
+    let mut is_due = false;
+    for (index, result) in job.peek(active(requests, 0)) {
+        match &result {
+            Err(failure) => is_due |= age >= wait_after(failure),
+            Ok(_) if shows_successes => {}
+            Ok(_) => continue,
+        }
+        batch.record(index, |status| request::preview(requests[index].get(), &result, status));
     }
-    let result = finish_all(requests, statuses, Duration::ZERO);
-    flag.set((result.is_ok() || active(requests, 0).next().is_none()).into());
-    result
+    if is_due || batch.is_doomed() { batch.result() } else { Ok(()) }
+}
+
+pub fn testall(count: c_int, requests: Requests, flag: Int, statuses: Statuses) -> Result {
+    any_active(requests)?;
+    let all_complete = job::get()?.are_complete(active(requests, 0).map(|(_, request)| request));
+    flag.set(all_complete.into());
+    if all_complete {
+        waitall(count, requests, statuses)
+    } else {
+        preview_failures(requests, statuses, false)
+    }
 }
 
 pub fn waitsome(
@@ -208,12 +240,12 @@ pub fn request_get_status_all(_count: c_int, requests: Requests, flag: Int, stat
     let (completed, mut batch) = (job::get()?.peek(active(requests, 0)), Batch::new(statuses));
     let all_complete = completed.len() == active(requests, 0).count();
     flag.set(all_complete.into());
-    if all_complete || completed.iter().any(|(_, result)| result.is_err()) {
-        statuses.iter().for_each(|status| status.set(Status::EMPTY));
-        mark_pending(requests, statuses);
-        for (index, result) in completed {
-            batch.record(index, |status| request::preview(requests[index].get(), &result, status));
-        }
+    if !all_complete {
+        return preview_failures(requests, statuses, true);
+    }
+    statuses.iter().for_each(|status| status.set(Status::EMPTY));
+    for (index, result) in completed {
+        batch.record(index, |status| request::preview(requests[index].get(), &result, status));
     }
     batch.result()
 }

@@ -1,7 +1,9 @@
 //! A send and a receive as one request.
 
+use std::time::Duration;
+
 use super::{Ending, Work};
-use crate::limits::SEND_BUFFER_BYTES;
+use crate::limits::{OVERDRAFT_DELAY, SEND_BUFFER_BYTES};
 use crate::{Engine, Error, Fabric, GroupId, Outcome, Request};
 
 pub(super) struct Pair {
@@ -10,23 +12,27 @@ pub(super) struct Pair {
     receive: Option<Request>,
     /// The first error, or else the receive's outcome.
     result: Result<Outcome, Error>,
+    receive_failed_at: Option<Duration>,
 }
 
 impl<F: Fabric> Engine<F> {
     /// Takes over a send and a receive of `group`. The new request ends when both have, with the receive's outcome.
-    /// If the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, unless the
-    /// process has buffered all that it may.
+    /// If the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, since
+    /// its receiver may be waiting to be told of the error.
     pub fn pair(&mut self, group: GroupId, send: Option<Request>, receive: Option<Request>) -> Request {
-        self.begin(group, Work::Pair(Pair { group, send, receive, result: Ok(Outcome::Done) }))
+        let pair = Pair { group, send, receive, result: Ok(Outcome::Done), receive_failed_at: None };
+        self.begin(group, Work::Pair(pair))
     }
 
-    /// Completes a send whose paired receive has failed, if there is room for a copy. Its receiver may be waiting to be
-    /// told of the error.
+    /// Takes over the send of a caller that has kept both halves of a [pair](Self::pair), and whose receive has failed.
     #[cold]
-    pub fn stop_waiting_for(&mut self, group: GroupId, send: Option<Request>) {
-        if self.host.buffered_bytes <= SEND_BUFFER_BYTES {
-            self.buffer_sends(group, send.as_slice());
-        }
+    pub fn rest_of_pair(&mut self, group: GroupId, send: Request) -> Request {
+        self.host.read_clock();
+        let (result, receive_failed_at) = (Ok(Outcome::Done), Some(self.host.clock));
+        self.begin(
+            group,
+            Work::Pair(Pair { group, send: Some(send), receive: None, result, receive_failed_at }),
+        )
     }
 }
 
@@ -41,11 +47,15 @@ impl Pair {
             self.result = self.result.clone().and(Err(error));
         }
         if let Some(received) = collect(engine, &mut self.receive) {
-            if received.is_err() {
-                engine.stop_waiting_for(self.group, self.send);
-                collect(engine, &mut self.send);
-            }
+            self.receive_failed_at = received.is_err().then_some(engine.host.clock);
             self.result = self.result.clone().and(received);
+        }
+        if let Some(failed_at) = self.receive_failed_at
+            && (engine.host.buffered_bytes <= SEND_BUFFER_BYTES
+                || engine.host.clock >= failed_at + OVERDRAFT_DELAY)
+        {
+            engine.buffer_sends(self.group, self.send.as_slice());
+            collect(engine, &mut self.send);
         }
         (self.parts() == [None; 2]).then(|| self.result.clone())
     }

@@ -41,7 +41,7 @@ enum Subject {
     Probe(GroupId, Option<Rank>),
 }
 
-/// All but the first start again whenever the process sends, or any of its requests starts or ends.
+/// `Casual` and `Orphan` start again whenever the process sends, or any of its requests starts or ends.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Manner {
     /// A thread blocks on this alone.
@@ -49,6 +49,8 @@ enum Manner {
     /// It is tested, or is one of several.
     Casual,
     Orphan,
+    /// It has failed, and is tested with others that go on.
+    Failed,
 }
 
 impl<F: Fabric> Host<F> {
@@ -64,6 +66,7 @@ impl<F: Fabric> Host<F> {
         let has_sent = std::mem::take(&mut vigils.has_sent);
         if std::mem::replace(&mut vigils.history, requests.history()) != vigils.history || has_sent {
             vigils.since.retain(|&(subject, manner), _| match subject {
+                Subject::Request(request) if manner == Manner::Failed => requests.has_failed(request),
                 Subject::Request(request) => manner == Manner::Sole && requests.pending_in(request).is_some(),
                 Subject::Probe(..) => manner == Manner::Sole,
             });
@@ -106,15 +109,33 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// For a caller that is testing whether all of `requests` have completed. If one has failed, this is the time since
+    /// it first found so.
+    pub fn failure_age(&mut self, mut requests: impl Iterator<Item = Request> + Clone) -> Option<Duration> {
+        self.give_up_on_deserter(requests.clone());
+        let failed = requests.find(|&request| self.host.requests.has_failed(request))?;
+        self.host.read_clock();
+        Some(self.host.waited(Subject::Request(failed), Manner::Failed))
+    }
+
+    /// Fails the first of `requests` that waits for a deserter. Returns whether there was one.
+    fn give_up_on_deserter(&mut self, mut requests: impl Iterator<Item = Request>) -> bool {
+        if !self.host.deserters.is_empty()
+            && let Some((group, request, failure)) =
+                requests.find_map(|request| self.first_if_all([request], Group::betrayal))
+        {
+            self.with_group(group, |group, host| group.give_up(host, request, failure));
+            return true;
+        }
+        false
+    }
+
     #[cold]
     pub(crate) fn keep_vigil(&mut self, requests: impl Iterator<Item = Request> + Clone, is_blocking: bool) {
         let mut listed = requests.clone();
         let Some(first) = listed.next().filter(|&first| !self.is_complete(first)) else { return };
-        if !self.host.deserters.is_empty()
-            && let Some((group, request, failure)) =
-                requests.clone().find_map(|request| self.first_if_all([request], Group::betrayal))
-        {
-            return self.with_group(group, |group, host| group.give_up(host, request, failure));
+        if self.give_up_on_deserter(requests.clone()) {
+            return;
         }
         let (subject, is_one_of_several) = (Subject::Request(first), listed.next().is_some());
         if self.host.is_overdue(subject, is_blocking && !is_one_of_several) {

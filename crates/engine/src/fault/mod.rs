@@ -13,6 +13,7 @@
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
 //! | [`deadlines`] | Ends waits for messages that last too long |
 //! | [`deadlocks`] | Proves that a wait can end only with a request whose peer has left |
+//! | [`long_lists`] | Finds failures among more requests than a wait can watch |
 //! | [`spares`] | Brings spares into a rebuilt group |
 //! | [`ending`] | Finalizes and aborts |
 
@@ -21,6 +22,7 @@ mod deadlines;
 mod deadlocks;
 mod ending;
 mod futility;
+mod long_lists;
 mod overflow;
 mod recovery;
 mod revocations;
@@ -32,6 +34,7 @@ pub(crate) use self::answers::{Answer, Answers};
 pub(crate) use self::deadlines::Vigils;
 pub(crate) use self::deadlocks::{SurveyName, Surveys};
 pub(crate) use self::futility::Outages;
+pub use self::long_lists::Samples;
 pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;

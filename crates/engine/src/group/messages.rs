@@ -221,7 +221,18 @@ impl<F: Fabric> Group<F> {
         self.hopelessness(host, self.peer_of(request, |to| self.has_taken_all(to))?)
     }
 
-    /// The same, if the peer is a [deserter](Host::deserters).
+    /// All the unmatched requests that have a [prognosis](Self::prognosis), found in one pass.
+    pub fn hopeless_requests(&self, host: &Host<F>) -> impl Iterator<Item = (Request, Failure)> {
+        self.unmatched().filter_map(|(request, counterpart)| {
+            let peer = match counterpart {
+                Counterpart::Sender(from) => from,
+                Counterpart::Receiver(to) => Some(self.has_taken_all(to).then_some(to)?),
+            };
+            Some((request, self.hopelessness(host, peer)?))
+        })
+    }
+
+    /// The prognosis, if the peer is a [deserter](Host::deserters).
     pub fn betrayal(&self, host: &Host<F>, request: Request) -> Option<Failure> {
         let mut deserters = host.deserters.iter().filter_map(|&process| self.roster.members.rank_of(process));
         // Finding the request is slow, so it comes last.

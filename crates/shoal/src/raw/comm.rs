@@ -93,7 +93,7 @@ impl Comm {
     pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
         let mut turn = self.runtime.turn();
         let visit = turn.enter(self.group, deed_of_pair(&send, &receive, &turn, self.group));
-        let (receive, send) = (receive.start(&mut turn, self.group), send.start(&mut turn, self.group));
+        let (receive, mut send) = (receive.start(&mut turn, self.group), send.start(&mut turn, self.group));
         let (mut sent, mut received) = (None, None);
         turn.finish(visit, |engine| {
             if sent.is_none() {
@@ -105,8 +105,8 @@ impl Comm {
             if received.is_none() {
                 received = receive.insist(engine);
                 if sent.is_none() && matches!(received, Some(Err(_))) {
-                    engine.stop_waiting_for(self.group, send.0);
-                    sent = send.take(engine);
+                    send = Request(send.0.map(|send| engine.rest_of_pair(self.group, send)));
+                    sent = send.insist(engine);
                 }
             }
             // Both must have let go of their buffers, whichever fails.

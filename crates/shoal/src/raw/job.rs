@@ -1,9 +1,9 @@
 //! This process's part in a job: joining, completing requests, and leaving.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use shoal_engine::{GroupId, Outcome, Process};
+use shoal_engine::{GroupId, Outcome, Process, Samples};
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
@@ -119,22 +119,29 @@ impl Job {
     }
 
     /// Waits until all of the requests have completed or one has failed, and puts the results beside them. With a `limit`,
-    /// it returns by then in any case. With a count of the process's `failures`, it also does if that is out of date. It then
-    /// updates it, and returns true.
+    /// it returns by then in any case.
+    ///
+    /// `rest` are those that the caller will wait for next, with the same `samples`. It returns true if one of them has failed.
     #[inline]
     pub fn wait_all<K>(
         &self,
         requests: &mut [(K, Request, Option<Result<Outcome>>)],
+        rest: impl Iterator<Item = Request> + Clone,
+        samples: &mut Samples,
         limit: Option<Instant>,
-        mut failures: Option<&mut u64>,
     ) -> bool {
         let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
-        let (mut endings, mut has_news) = (None, false);
+        let mut endings = None;
         let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
+        let rest = rest.filter_map(|request| request.0);
+        let is_long = rest.clone().next().is_some();
         let mut look = |engine: &mut RealEngine| {
-            engine.insist_on_all(
-                requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0),
-            );
+            let watched = requests.iter().filter(|entry| entry.2.is_none()).filter_map(|entry| entry.1.0);
+            if !is_long {
+                engine.insist_on_all(watched);
+            } else if engine.insist_on_long_list(watched, rest.clone(), samples) {
+                return Some(true);
+            }
             if endings.replace(engine.endings()) == endings {
                 return None;
             }
@@ -149,24 +156,14 @@ impl Job {
                     have_all_ended = false;
                 }
             }
-            if let Some(known) = &mut failures {
-                has_news = std::mem::replace(*known, engine.failures()) != engine.failures();
-            }
-            (have_all_ended || has_failed || has_news).then_some(())
+            (have_all_ended || has_failed).then_some(false)
         };
         match limit {
             None => runtime.turn().wait(GroupId::JOB, deed, look),
             Some(limit) => {
-                runtime.poll_until(|engine| look(engine).or((Instant::now() >= limit).then_some(())))
+                runtime.poll_until(|engine| look(engine).or((Instant::now() >= limit).then_some(false)))
             }
         }
-        has_news
-    }
-
-    /// Whether any of the requests has failed. It takes no result.
-    pub fn has_any_failed(&self, requests: impl Iterator<Item = Request>) -> bool {
-        let mut started = requests.filter_map(|request| request.0);
-        self.runtime.with(|engine| engine.failures() > 0 && started.any(|request| engine.has_failed(request)))
     }
 
     /// Makes some progress, and takes the result of the first request that is complete.
@@ -203,6 +200,11 @@ impl Job {
             engine.test(pending.into_iter());
             pending.is_none()
         })
+    }
+
+    /// If one of the requests has failed, the time since a call of this first found so.
+    pub fn failure_age(&self, requests: impl Iterator<Item = Request> + Clone) -> Option<Duration> {
+        self.runtime.with(|engine| engine.failure_age(requests.filter_map(|request| request.0)))
     }
 
     #[inline]

@@ -1,0 +1,74 @@
+//! A wait for more requests than can be looked at in every pass.
+//!
+//! The caller watches a few at a time. The rest are read through now and then, for a failure, and for two *samples*:
+//! one that is hopeless and one that is not. With those beside it, the watched part is judged as the whole list would be.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::group::Group;
+use crate::limits::BEAT;
+use crate::{Engine, Fabric, Request};
+
+/// What one wait knows of the requests that it has yet to watch.
+#[derive(Default)]
+pub struct Samples {
+    taken_at: Option<Duration>,
+    /// How many of the process's requests had ended by then.
+    endings: u64,
+    hopeless: Option<Request>,
+    hopeful: Option<Request>,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Like [`insist_on_all`](Self::insist_on_all), for `watched` and `rest` together. Returns whether it has found that
+    /// one of `rest` has failed.
+    pub fn insist_on_long_list(
+        &mut self,
+        watched: impl Iterator<Item = Request> + Clone,
+        rest: impl Iterator<Item = Request> + Clone,
+        samples: &mut Samples,
+    ) -> bool {
+        let is_due = self.host.clock >= *samples.taken_at.get_or_insert(self.host.clock) + BEAT;
+        let seems_hopeless = self.host.anybody_spent
+            && self.first_if_all(watched.clone().chain(samples.hopeful), Group::prognosis).is_some();
+        if is_due || seems_hopeless {
+            *samples = self.take_samples(rest.clone());
+            if rest.into_iter().any(|request| self.host.requests.has_failed(request)) {
+                return true;
+            }
+            // Reading millions may take a beat, which must not make it due again.
+            self.host.read_clock();
+            samples.taken_at = Some(self.host.clock);
+        }
+        // A caller that sleeps must be woken until it has read the rest again.
+        self.has_news |= samples.endings != self.endings();
+        self.insist_on_all(watched.chain(samples.hopeful).chain(samples.hopeless));
+        false
+    }
+
+    #[cold]
+    fn take_samples(&self, requests: impl Iterator<Item = Request>) -> Samples {
+        let host = &self.host;
+        let mut samples =
+            Samples { taken_at: Some(host.clock), endings: self.endings(), ..Samples::default() };
+        if !host.anybody_spent {
+            return samples;
+        }
+        let mut culprits = FxHashMap::default();
+        for group in self.groups.values() {
+            let hopeless = group.hopeless_requests(host);
+            culprits.extend(hopeless.map(|(part, it)| (part, group.roster.members.process(it.culprit))));
+        }
+        for request in requests.filter(|&request| !self.is_complete(request)) {
+            match self.proxies(request).find_map(|part| culprits.get(&part)) {
+                None => samples.hopeful = samples.hopeful.or(Some(request)),
+                // A deserter's fails even where another thread could cancel it.
+                Some(culprit) if host.deserters.contains(culprit) => samples.hopeless = Some(request),
+                Some(_) => samples.hopeless = samples.hopeless.or(Some(request)),
+            }
+        }
+        samples
+    }
+}
