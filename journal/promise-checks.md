@@ -395,7 +395,7 @@ lost one peer of a call while another computed. Those found the first two bugs h
 | P19, P26 | The history's `bridge_with_late_leader` | The error took 10.6 s. That is the known issue of a leader that computes |
 
 **`taking_turns` is not starvation.** It shows in 15 of 1,000 simulated runs on six nodes, once a waking agent may take a turn before it has read its queue, or before its other process beats.
-The same seeds fail without 8d9149b. That the real runs failed for the same reason is inferred.
+The same seeds fail without 8d9149b. That the real runs failed for the same reason is inferred. It has since been [mended](bugs/taking-turns.md).
 
 **Seed 531 probably was.** It is the other fresh seed that failed: a crash took 1.46 s to reach a rank, where the audit allows 1 s. That rank was finishing a transpose of 48 MB, which succeeded, and had the error 0.1 ms into its next call.
 

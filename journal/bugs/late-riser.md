@@ -14,3 +14,5 @@ seems as old as the last one from before it, and `LONGEST_GAP` adds 1.5 s. So a 
 **Attacked.** Jobs of 2 to 20 nodes were suspended for 2 to 15 s, with one node up to 2 s early and all waking within 2 s. Nobody was blamed in 1,500 runs (simulated).
 But the fix also doubted heartbeats that had arrived before the suspension, whose age is certain. So after a pause of 2 s, a node noticed a stopped process on a frozen node 11.3 s after it had stopped.
 Now only one that arrives after the suspension is doubted (`but_a_pause_does_not_put_off_what_was_heard_before_it`, which failed before). The latest of 750 such runs then took 10.1 s from the first fault, and 3.5 s from the second.
+
+That let a second suspension [blame a healthy process](taking-turns.md). The doubt is now a grace of 2 s, and covers the heartbeats of the first 3 s after a pause.

@@ -15,3 +15,4 @@ Cases: none. It was caused by [the fix for faults in a row](faults-in-a-row.md).
 **Tried for halves that take turns, and not kept** (simulated). A node that wakes dates a heartbeat by the oldest question that it answers. To let the answer to a later question correct that date
 left 5 false alarms in 1,000 runs of `the_halves_of_a_job_may_take_turns`, where there are 15, and 18 in 40 for a job that is suspended again at once. All that were left have another cause.
 In its first turn after waking, a node lists a process that has only slept with it. Others count on from that status if no newer one reaches them. To list it later would put off the error for one that has really stopped.
+It was [mended another way](taking-turns.md).

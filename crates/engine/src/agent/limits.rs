@@ -25,6 +25,8 @@ pub const START_TICK: Duration = Duration::from_millis(10);
 pub const START_TICKS: u64 = 50;
 /// The most that the time between two turns counts for. It spans a takeover; a longer gap is a suspension of the node.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
+/// A gap of this length is a pause. The clock counts it, but the node has not been listening.
+pub const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 /// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
 /// the error comes on time even if the node then fails too, and their own agent has to be taken over.
 pub const QUIET: Duration = Duration::from_millis(1200);

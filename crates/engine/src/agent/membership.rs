@@ -14,7 +14,7 @@ use shoal_plan::Node;
 
 use super::limits::{
     AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET,
-    RISING, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
+    RISING, SHORTEST_PAUSE, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -37,9 +37,11 @@ pub struct Membership {
     status: Status,
     /// For each of this node's processes: its latest beat, and the clock when that was first seen.
     beats: Vec<(Duration, Duration)>,
-    /// The clock at the end of the latest suspension.
+    /// The clock at the end of the latest pause, and of the latest that was long enough to be a suspension.
+    resumed_at: Option<Duration>,
     woke_at: Option<Duration>,
-    /// What the clock has left out of all suspensions.
+    /// What the clock has left out of that suspension, and of all.
+    slept: Duration,
     suspended: Duration,
     /// What of that is yet to be made up for.
     arrears: Duration,
@@ -76,6 +78,8 @@ struct Heard {
     made_up_ms: u64,
     /// It arrived after a suspension of this node, and is dated before that.
     is_backdated: bool,
+    /// It arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
+    is_early: bool,
     work: Work,
     /// The node has said that its link is [swamped](super::load).
     is_swamped: bool,
@@ -128,7 +132,9 @@ impl Membership {
             status: Status::default(),
             beats: vec![Default::default(); job.own().len()],
             failed_at: Duration::ZERO,
+            resumed_at: None,
             woke_at: None,
+            slept: Duration::ZERO,
             suspended: Duration::ZERO,
             arrears: Duration::ZERO,
             doubted_since: None,
@@ -289,12 +295,19 @@ impl Membership {
         Some(clock - self.beats[local].1).filter(|&pause| pause >= QUIET).unwrap_or_default()
     }
 
-    pub fn note_suspension(&mut self, clock: Duration, length: Duration) {
-        self.woke_at = Some(clock);
-        self.suspended += length - LONGEST_GAP;
+    /// Takes the time since the last turn, of which the clock has counted at most [`LONGEST_GAP`].
+    pub fn note_gap(&mut self, clock: Duration, length: Duration) {
+        if length >= SHORTEST_PAUSE {
+            self.resumed_at = Some(clock);
+        }
+        if length <= LONGEST_GAP {
+            return;
+        }
+        (self.woke_at, self.slept) = (Some(clock), length - LONGEST_GAP);
+        self.suspended += self.slept;
         // After a longer one no error could be in time, and the rest of a suspended job gets all the patience.
-        self.arrears = if length < SILENCE { self.arrears + length - LONGEST_GAP } else { Duration::ZERO };
-        self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(length - LONGEST_GAP));
+        self.arrears = if length < SILENCE { self.arrears + self.slept } else { Duration::ZERO };
+        self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(self.slept));
     }
 
     /// A short suspension of this node must not put off the error for another. So it counts against those that are still
@@ -397,9 +410,11 @@ impl Membership {
         let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
         let heard = &mut self.heard[node];
         if counter > heard.counter {
-            // An answer that may have waited through a suspension of this node counts as old as its question.
-            let has_slept = self.woke_at.is_some_and(|woke_at| asked_at < woke_at);
-            let (clock, slept_ms) = if has_slept { (asked_at, heard.uncounted_ms) } else { (clock, 0) };
+            // An answer that may have waited through a suspension of this node counts as having come when that began.
+            let (clock, slept_ms) = match self.woke_at.filter(|&woke_at| asked_at < woke_at) {
+                Some(woke_at) => (woke_at - LONGEST_GAP, millis(self.slept)),
+                None => (clock, 0),
+            };
             let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
             let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
             let left_out_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
@@ -408,6 +423,7 @@ impl Membership {
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             heard.is_backdated = self.woke_at.is_some_and(|then| at_ms < millis(then));
+            heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) =
                 ((heartbeat.mark >> 3) as u32, Work::ALL[heartbeat.mark as usize & 3]);
             heard.is_swamped = heartbeat.mark & 4 != 0;
@@ -505,9 +521,9 @@ impl Membership {
                 && heard.counter - heard.confirmed <= STALE_TICKS
             {
                 // To count on from a status that may have been taken back would blame a process that has woken.
-                // So would the age of a heartbeat that only seems older than this node's own suspension.
-                let has_slept = self.only_seems_old(heard, clock);
-                let since_ms = if heard.confirmed == heard.counter && !has_slept { silence_ms } else { 0 };
+                let is_confirmed = heard.confirmed == heard.counter;
+                let since_ms =
+                    if is_confirmed { silence_ms.saturating_sub(self.grace_ms(heard, clock)) } else { 0 };
                 let (on, rest) = (job.on(node), Duration::from_millis(limit_ms - since_ms));
                 let overdue = status.silent_at(heard.confirmed, rest, on.len());
                 ranges.extend(overdue.map(|local| on.start + local..on.start + local + 1));
@@ -516,7 +532,15 @@ impl Membership {
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
     }
 
-    /// Whether a heartbeat was dated by its question, across a suspension so recent that a newer may be on its way.
+    /// An early heartbeat may list a process that had yet to wake. If this node has paused since its date, so may the other
+    /// have, before it could take that back. It gets time to wake, but no more than leaves an error on time.
+    fn grace_ms(&self, heard: &Heard, clock: Duration) -> u64 {
+        let is_rising = |then| heard.at_ms < millis(then) && clock < then + RISING;
+        let is_in_doubt = heard.is_early && heard.status.as_ref().is_some_and(|status| !status.was_watched());
+        if is_in_doubt && self.resumed_at.is_some_and(is_rising) { millis(RISING) } else { 0 }
+    }
+
+    /// Whether a heartbeat was dated before a suspension so recent that a newer may be on its way.
     fn only_seems_old(&self, heard: &Heard, clock: Duration) -> bool {
         heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING)
     }

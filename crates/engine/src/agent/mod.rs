@@ -311,9 +311,7 @@ impl Agent {
         let gap = last.map_or(Duration::ZERO, |last| now.saturating_sub(last));
         *clock += gap.min(LONGEST_GAP);
         *ticks += u64::from(is_tick);
-        if gap > LONGEST_GAP {
-            membership.note_suspension(*clock, gap);
-        }
+        membership.note_gap(*clock, gap);
         is_tick
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{LINK_SLACK_TICKS, LISTED_SILENCES, TICK, VERSIONS_PER_SERIES};
+use super::limits::{LINK_SLACK_TICKS, LISTED_SILENCES, QUIET, TICK, VERSIONS_PER_SERIES};
 use crate::range_set::RangeSet;
 
 /// Processes are given by their index on the node, so that a set takes at most a bit for each.
@@ -87,6 +87,11 @@ impl Status {
 
     pub fn has_quiet_processes(&self) -> bool {
         !self.quiet.is_empty()
+    }
+
+    /// Whether each silence was listed as soon as it was due. A node that has paused lists the time that it was away.
+    pub fn was_watched(&self) -> bool {
+        self.silences.iter().all(|&ticks| TICK * ticks.into() <= QUIET + TICK)
     }
 
     /// Whether all its silences still go on at a heartbeat that names this version.

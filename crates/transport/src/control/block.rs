@@ -316,6 +316,14 @@ impl Lease<'_> {
         self.block.word(LEASE_WORD).load(SeqCst) == self.word
     }
 
+    /// Beats, and foils whoever has already seen the lease lapse. False if this holder has been deposed.
+    pub fn renew(&mut self) -> bool {
+        if let Some(local) = self.local {
+            self.block.beat(local, self.block.now());
+        }
+        self.advance(Place::in_word(self.word))
+    }
+
     /// Makes a turn's state and view final, both or neither. False if this holder has been deposed.
     pub fn commit(&mut self, mut state: Vec<u8>, view: Option<&[u8]>) -> io::Result<bool> {
         let arena = &self.block.arena;

@@ -109,7 +109,8 @@ impl<'a> Driver<'a> {
         let until = self.next_turn.min(next_beat(block.now()));
         loop {
             let ready = self.network.wait(until);
-            if !self.lease.is_held() {
+            // After a pause of the node, others wake to a lapsed lease. If one took it now, all that has queued would be lost.
+            if !self.lease.renew() {
                 return false;
             }
             if ready.bell {

@@ -100,3 +100,23 @@ fn a_tray_gives_each_of_its_latest_letters_once_whoever_wrote_it() {
         assert_eq!(block.collect(0, Tray::In, &mut seen), letters[count.saturating_sub(TRAY_LETTERS)..]);
     }
 }
+
+/// A node wakes from a pause. One process has seen the lease lapse, and takes it just after the holder has read the queue.
+#[test]
+fn a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival() {
+    let (ip, secret) = (IpAddr::from(Ipv4Addr::LOCALHOST), Secret::random().unwrap());
+    let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
+    let listings = (0..2).map(|_| Listing { pid: 0, node: 0, port: 0 }).collect();
+    let directory = Arc::new(Directory::new(vec![Node::new("0".into(), ip, socket.port())], listings));
+    let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, switchboard: None };
+    let control = NodeControl::new(ControlFiles::create(2, socket).unwrap(), setup);
+    let (block, [mut own, mut rivals]) = (&control.files.block, [(); 2].map(|()| HolderBuffers::default()));
+    let mut holder = Driver::take_over(&control, Some(0), &mut own).unwrap().unwrap();
+    assert!(holder.turn().unwrap());
+    let lapsed = block.lapsed_lease(Duration::MAX).unwrap();
+    let woke_at = block.now();
+    assert!(holder.wait());
+    assert!(block.take_lease(lapsed, Some(1), &mut rivals).unwrap().is_none(), "the queue is lost");
+    assert!(block.lapsed_lease(woke_at + shoal_engine::limits::LEASE - Duration::from_nanos(1)).is_none());
+    assert!(holder.turn().unwrap());
+}

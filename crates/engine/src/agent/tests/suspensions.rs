@@ -1,6 +1,6 @@
 //! A job that is suspended as a whole blames nobody, though its nodes do not all resume at once.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -93,19 +93,16 @@ fn but_a_pause_does_not_put_off_what_was_heard_before_it() {
     }
 }
 
-/// The job is suspended twice, and between the two all of it runs for 0.1 s. Its processes stop and wake within 1 s of each other.
+/// When each of eight nodes is stopped, and then the last one's second process, in hundredths of a second.
+type Suspension = [Range<usize>; 9];
+
 /// Returns whether anybody was taken for silent.
-fn blames_after_a_short_turn(seed: u64) -> bool {
+fn blames_after_a_short_turn([first, second]: &[Suspension; 2], seed: u64) -> bool {
     const NODES: usize = 8;
-    // In hundredths of a second, for each node and then for the last one's second process.
-    const FIRST: [Range<usize>; NODES + 1] =
-        [0..800, 21..800, 15..773, 100..800, 0..800, 29..742, 100..700, 100..700, 100..800];
-    const SECOND: [Range<usize>; NODES + 1] =
-        [810..1160, 910..1060, 810..1060, 840..1060, 810..1127, 910..1060, 910..1060, 810..1160, 810..1065];
     let mut cluster = Cluster::with_companion(NODES);
     cluster.run(1.0 + Rng::with_seed(seed).f64());
     (0..1800).any(|step| {
-        let is_stopped = |process: usize| FIRST[process].contains(&step) || SECOND[process].contains(&step);
+        let is_stopped = |process: usize| first[process].contains(&step) || second[process].contains(&step);
         for (node, site) in cluster.sites.iter_mut().enumerate() {
             site.state = if is_stopped(node) { State::Frozen } else { State::Running };
         }
@@ -116,20 +113,64 @@ fn blames_after_a_short_turn(seed: u64) -> bool {
     })
 }
 
-/// A known issue. Once it is mended, expect no panic.
+/// Between the two suspensions all of it runs for 0.1 s. Its processes stop and wake within 1 s of each other.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn a_job_may_be_suspended_again_just_after_it_has_resumed() {
+    let suspensions = [
+        [0..800, 21..800, 15..773, 100..800, 0..800, 29..742, 100..700, 100..700, 100..800],
+        [810..1160, 910..1060, 810..1060, 840..1060, 810..1127, 910..1060, 910..1060, 810..1160, 810..1065],
+    ];
     for seed in 0..40 {
-        assert!(!blames_after_a_short_turn(seed), "a false alarm with seed {seed}");
+        assert!(!blames_after_a_short_turn(&suspensions, seed), "a false alarm with seed {seed}");
     }
 }
 
-/// Half of six nodes are paused for 1 to 1.8 s, then the other half, and so on. An agent that wakes may take a turn or two before
-/// it has read all that queued for it, and before its second process beats. Returns whether anybody was taken for silent.
-fn blames_the_other_half(seed: u64) -> bool {
-    const NODES: usize = 6;
-    let (mut cluster, mut rng) = (Cluster::with_companion(NODES), Rng::with_seed(seed));
+/// A known issue: node 1 listens for 3 s after the first suspension, though it is paused for 1.1 s of those.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn also_if_its_nodes_are_further_out_of_step() {
+    let suspensions = [
+        [200..772, 200..900, 200..750, 142..750, 84..750, 50..900, 200..788, 200..750, 79..880],
+        [
+            910..1310,
+            1049..1160,
+            1060..1160,
+            910..1160,
+            910..1160,
+            910..1254,
+            1060..1270,
+            910..1160,
+            1060..1286,
+        ],
+    ];
+    for seed in 0..200 {
+        assert!(!blames_after_a_short_turn(&suspensions, seed), "a false alarm with seed {seed}");
+    }
+}
+
+/// A process stops, and its node loses power just after a pause of the job. The job pauses again as the process is due.
+#[test]
+fn but_two_pauses_do_not_put_off_an_error() {
+    let mut cluster = Cluster::with_companion(3);
+    cluster.run(2.0);
+    cluster.sites[2].companion_stopped_at = Some(cluster.now);
+    for tenth in 0..100 {
+        let is_paused = (16..32).contains(&tenth) || (70..88).contains(&tenth);
+        for site in &mut cluster.sites {
+            site.state = if is_paused { State::Frozen } else { State::Running };
+        }
+        if tenth >= 38 {
+            cluster.sites[2].state = State::Off;
+        }
+        cluster.run(0.1);
+    }
+    assert!(cluster.sites[0].view.silent.contains(3));
+}
+
+/// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent that wakes may take a turn
+/// or two before it has read all that queued for it, and before its second process beats. Returns whether anybody was taken for silent.
+fn blames_the_other_half(nodes: usize, length: RangeInclusive<usize>, seed: u64) -> bool {
+    let (mut cluster, mut rng) = (Cluster::with_companion(nodes), Rng::with_seed(seed));
     let mut held = Vec::new();
     cluster.run(1.0 + rng.f64());
     (0..12).any(|turn| {
@@ -137,10 +178,10 @@ fn blames_the_other_half(seed: u64) -> bool {
         for (node, site) in cluster.sites.iter_mut().enumerate() {
             site.state = if is_paused(node) { State::Frozen } else { State::Running };
         }
-        if is_paused(NODES - 1) {
-            cluster.sites[NODES - 1].companion_stopped_at = Some(cluster.now);
+        if is_paused(nodes - 1) {
+            cluster.sites[nodes - 1].companion_stopped_at = Some(cluster.now);
         }
-        let (steps, mut queued) = (rng.usize(100..=180), std::mem::take(&mut held));
+        let (steps, mut queued) = (rng.usize(length.clone()), std::mem::take(&mut held));
         let mut read_at_once = rng.usize(..=queued.len()) * rng.usize(..2);
         let (reads_at, beats_at) = (rng.usize(..3), rng.usize(..3));
         (0..steps).any(|step| {
@@ -148,8 +189,8 @@ fn blames_the_other_half(seed: u64) -> bool {
             for (from, to, bytes) in queued.drain(..count) {
                 cluster.deliver(from, to, bytes);
             }
-            let last = &mut cluster.sites[NODES - 1];
-            last.companion_stopped_at.take_if(|_| !is_paused(NODES - 1) && step == beats_at);
+            let last = &mut cluster.sites[nodes - 1];
+            last.companion_stopped_at.take_if(|_| !is_paused(nodes - 1) && step == beats_at);
             cluster.run_with(0.01, |from, to, bytes| {
                 held.extend(is_paused(to).then(|| (from, to, bytes.clone())));
                 !is_paused(to)
@@ -159,12 +200,17 @@ fn blames_the_other_half(seed: u64) -> bool {
     })
 }
 
-/// A known issue, in 15 runs of 1,000. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "a false alarm")]
 fn the_halves_of_a_job_may_take_turns() {
     for seed in 0..1000 {
-        assert!(!blames_the_other_half(seed), "a false alarm with seed {seed}");
+        assert!(!blames_the_other_half(6, 100..=180, seed), "a false alarm with seed {seed}");
+    }
+}
+
+#[test]
+fn also_turns_of_two_seconds() {
+    for seed in 0..2000 {
+        assert!(!blames_the_other_half(2, 140..=200, seed), "a false alarm with seed {seed}");
     }
 }
 

@@ -1,0 +1,41 @@
+# Nodes that were paused in turn took each other for paused
+
+No case: [the check of the promises](../promise-checks.md) found it.
+
+**How it showed.** Two nodes were paused in turn for 1.1 to 1.8 s each, and a healthy rank "did not answer for 7.2 s" in 3 runs of 94 (measured).
+In simulation that also came to a job that was suspended again 0.1 s after it had resumed, which [the last fix](late-riser.md) had let in.
+
+**Causes.** Such nodes hear each other once in two turns, from the answers that queue while they are paused. There were three.
+
+1. **The queue could be lost.** All processes of a node wake to a lapsed lease. The holder read the queue before it beat, so another could depose it before its commit. One such loss makes a silence of five turns.
+   A staged test shows the race. That it caused two of the real failures, which blamed a whole node, is inferred.
+2. **Answers were dated too early.** One that had waited through a suspension counted as old as its question, which could be a whole turn older. It also inherited what the clock had left out of all earlier suspensions.
+3. **Others counted on from a listing that was never meant to last.** A node that wakes lists a process that has yet to beat, and takes that back a tick later. If it pauses first, nobody hears that.
+   The doubt about such listings covered only heartbeats dated before a suspension, and no gap of under 1.5 s.
+
+**Fix.**
+
+1. The holder renews the lease before it reads (`Lease::renew`).
+2. An answer cannot have come before the suspension began, or it would have been read. So that is its date, and only that suspension is left out.
+3. A heartbeat of the first 3 s after a pause is *early*. If the node pauses after its date, it gives the listed silences 2 s more, for 2 s after it wakes (`Membership::grace_ms`).
+   A silence that was listed as soon as it was due gets no grace. Not to count on at all was tried first, and put a real error off to 11.8 s.
+
+**Tests.** `a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival`, in [letter_tests.rs](../../crates/transport/src/control/letter_tests.rs).
+In [suspensions.rs](../../crates/engine/src/agent/tests/suspensions.rs): `the_halves_of_a_job_may_take_turns`, `also_turns_of_two_seconds`, `a_job_may_be_suspended_again_just_after_it_has_resumed`, and for the bound on the grace `but_two_pauses_do_not_put_off_an_error`.
+
+| Simulated runs with a false alarm | Before | After |
+|---|--:|--:|
+| 24 turns of 1 to 1.8 s, on 2, 6 and 20 nodes | 27 of 3,000, 59 of 1,500, 22 of 150 | 0, 0, 0 |
+| The same of 1.4 to 2 s | 460, 328, 128 | 0, 0, 2 |
+| One to three suspensions, with nodes up to 2 s apart | 12 of 6,000 | 2 |
+
+With real processes, none of 108 runs failed (measured).
+
+**Cost.** One more compare-and-swap each time the holder wakes. No packet changes. A process that stops, and whose node then loses power, is found up to 2 s later by a node that pauses meanwhile.
+With up to three pauses of 2 s among those two faults, 8 of 5,989 simulated runs took over 10 s, and as many did before. The latest took 10.6 s, and 10.7 s before.
+
+**What is left.**
+
+- A node listens for 3 s after a suspension, and a further pause of under 1.5 s counts as listening. So a job whose nodes are 1.5 s out of step, and that is suspended again at once, can still have a false alarm.
+  `also_if_its_nodes_are_further_out_of_step` is expected to fail. To listen afresh after each pause would, by the sum of the constants, put a real error off to 11.2 s if the agent is taken over just then.
+- The two runs on 20 nodes need a turn between waking and reading the queue, and pass without one. The real driver takes such a turn only if it is stopped between reading and looking at its clock.
