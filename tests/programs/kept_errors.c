@@ -114,7 +114,6 @@ static void list_with_a_leaver(void) {
 /* Rank 2 leaves a barrier undone, so even a request that is only tested fails. */
 static void list_with_a_deserter(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
-    MPI_Barrier(WORLD), usleep(300000);
     if (rank != LOST)
         CHECK(MPI_Barrier(WORLD) != MPI_SUCCESS, "the barrier passed without rank 2");
     finish_list(false);

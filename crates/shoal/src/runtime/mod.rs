@@ -278,6 +278,7 @@ impl Runtime {
         let me = thread::current();
         state.engine.fabric().stand_down();
         state.parked.push(me.clone());
+        state.keep_timers_running();
         state.alarm.ring();
         drop(state);
         // An `unpark` that comes first is not lost: it makes this return at once.

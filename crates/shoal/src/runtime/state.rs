@@ -253,6 +253,13 @@ impl State {
         self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
+    /// For a caller that is about to sleep. Its call may have begun since the last tick found nothing to watch.
+    pub fn keep_timers_running(&mut self) {
+        if self.is_dozing {
+            self.expect_tick(Instant::now());
+        }
+    }
+
     pub fn is_tick_due(&self, now: Instant) -> bool {
         self.next_tick.is_some_and(|due| due <= now)
     }

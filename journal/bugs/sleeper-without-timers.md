@@ -1,0 +1,13 @@
+# A caller went to sleep with no timer running
+
+**How it showed.** Two ranks entered `MPI_Barrier` straight after `MPI_Init`, and a third entered `MPI_Finalize`. The barrier should fail at once.
+With about 20 jobs starting together on five cores, some of which crash, 9 of 321 such jobs hung (measured). In one that was traced, the service threads of both waiting ranks slept with no timeout.
+
+**Cause.** The timers stop when a tick finds nothing to watch. A caller started them again when it returned, or made a round. One that blocked and fell asleep before its next round was due did neither.
+Its call was then never seen to stall, so nobody was asked about it. From the code, a pause or a broken link would have gone unreported too.
+
+**Fix.** A caller that parks starts the timers if they have stopped.
+
+**Test.** `list_with_a_deserter` in [kept_errors.c](../../tests/programs/kept_errors.c) is that job. With the fix it held in 486 of 486 runs under like load (measured). Without it, it fails only that rarely: no test stages the race.
+
+**Cost.** At most one more tick for each sleep of an idle process. Not measured.
