@@ -26,3 +26,7 @@ The tag had room to spare, and now carries 28 bits of the number. `an_exchange_n
 **Who hears of a mismatch late.** A receiver compares each block's kind, number and length, so whoever succeeds has the exact data of that call (`an_exchange_that_succeeds_beside_a_mismatch_is_exact`).
 But it may succeed though ranks further off disagree, or one that it only sends to. To know of the former it would have to wait for all, which these calls promise not to.
 That is a known issue, with a test. For the latter an empty message back along each one-way edge would do. It was not tried: no data depends on it, and a source could no longer run ahead.
+
+**The wider tag, attacked.** Four real processes in a chain made 20,000 nonblocking exchanges at once among barriers, and then 200,000 blocking ones, while one was late. Every result was right.
+The tag has one more cost, which was read and not measured. It no longer fits 32 bits, so a tiny block that comes early takes an allocation of its own in place of a cell. Credit still bounds their number.
+[Other short numbers](short-numbers.md) were looked for too.

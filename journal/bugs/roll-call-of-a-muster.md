@@ -47,3 +47,10 @@ of a lower era for `ROLL_LIFE`. Both runs are in `nor_does_a_new_one_fail_an_ear
 **What is left.** Members in different eras can compare only their failures. If a fault has failed the last call for the rejecter, it cannot know whether that call succeeded for an asker that has since forgotten it.
 It takes the asker to be in the retry, so the error comes by the tree and may be late. It used to guess the other way, which was on time here and failed valid retries elsewhere.
 Only a count for every kind of call ever made would tell the two apart, and that has no bound. It is a known issue, with a test.
+
+**Attacked again.** News that a pause of 6 s held up met the next call's rejection even if nobody had forgotten anything (simulated). In a small job a count excuses a process only for `ROLL_LIFE`,
+and after that the rejecter took a question about an earlier call for one about its own. Now it tells no rejection to those who ask about a call that it remembers to have succeeded.
+`not_if_the_news_comes_within_five_seconds_or_the_rejecter_remembers` failed before. That costs nothing.
+
+If the rejecter has forgotten the success, the false rejection still comes after 5 s. It cannot tell that question from one about the call that it has rejected, whose askers are owed an error within 10 s,
+and the member that could say is the one that is paused. Only a table without a bound would do. That is a known issue (`nor_however_long_the_news_is_held_up`).

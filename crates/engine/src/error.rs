@@ -292,7 +292,7 @@ impl Finding {
             ),
             Cause::OtherMembers => (
                 ErrorKind::Mismatch,
-                format!("{culprit} gave other members for a new group than its first did"),
+                format!("{culprit} gave other members for a new group than {witness} did"),
             ),
             Cause::Crossed => (
                 ErrorKind::Mismatch,

@@ -7,7 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{
-    Bridge, Buffer, Crossing, Error, ErrorKind, Form, GroupId, Members, Operator, Outcome, Role,
+    Bridge, Buffer, Crossing, Error, ErrorKind, Form, GroupId, Members, Operator, Outcome, PartialBridge,
+    Request, Role,
 };
 use shoal_plan::{Call, Collective, Counts, Layout, Rank};
 use shoal_sim::fabric::Memory;
@@ -179,6 +180,77 @@ fn members_that_muster_different_groups_get_no_group_that_works() {
             call_the_roll(&caller, group).await.unwrap_err();
         }
     });
+}
+
+/// The odd one is the root of the tree, a leaf, or in between. It swaps the last two members, which changes no edge.
+#[test]
+fn nor_does_the_call_succeed_for_any_of_them() {
+    for odd in [0, 1, 5, 9] {
+        simulate(async |caller, world| {
+            let mut ranks = Vec::from_iter(0..SIZE);
+            if caller.me() == odd {
+                ranks.swap(SIZE - 2, SIZE - 1);
+            }
+            let made = muster(&caller, world, caller.select(world, ranks)).await;
+            assert_eq!(made.map_err(|it| it.kind), Err(ErrorKind::Mismatch), "rank {odd} is the odd one");
+        });
+    }
+}
+
+/// Joins rank 0 to rank 1, with the tag that [`muster`] gives.
+fn connect_pair(caller: &Caller, world: GroupId) -> Request {
+    let bridge = Bridge { group: world, peer: 1 - caller.me(), tag: 0 };
+    caller.with(|engine| engine.connect(GroupId::ALONE, 0, Some(bridge)))
+}
+
+#[test]
+fn a_muster_does_not_take_the_letter_of_a_connection_that_it_follows() {
+    for rejecter in [0, 1] {
+        simulate(async |caller, world| {
+            if caller.me() == rejecter {
+                let bridge = PartialBridge { group: Some(world), peer: Some(1 - rejecter), tag: Some(0) };
+                caller.with(|engine| engine.reject_connection(bridge));
+            } else if caller.me() < 2 {
+                let connection = connect_pair(&caller, world);
+                assert_eq!(caller.run(|_| connection).await.unwrap_err().kind, ErrorKind::InvalidArgument);
+            }
+            let group = muster(&caller, world, caller.select(world, 0..SIZE)).await.unwrap();
+            call_the_roll(&caller, group).await.unwrap();
+        });
+    }
+}
+
+/// As two threads would. Only musters of one parent need different tags.
+#[test]
+fn nor_of_one_that_is_under_way_beside_it() {
+    simulate(async |caller, world| {
+        let early = (caller.me() == 0).then(|| connect_pair(&caller, world));
+        let members = caller.select(world, 0..SIZE);
+        let mustering = caller.with(|engine| engine.muster(world, members, 0));
+        caller.compute(Duration::from_millis(10)).await;
+        let late = (caller.me() == 1).then(|| connect_pair(&caller, world));
+        for request in [Some(mustering), early, late].into_iter().flatten() {
+            call_the_roll(&caller, created(caller.run(|_| request).await.unwrap())).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_muster_that_meets_a_connection_fails_with_it_in_time() {
+    for connecter in [0, 1] {
+        simulate(async |caller, world| {
+            let request = match caller.me() {
+                me if me == connecter => connect_pair(&caller, world),
+                0 | 1 => {
+                    let members = caller.select(world, 0..2);
+                    caller.with(|engine| engine.muster(world, members, 0))
+                }
+                _ => return,
+            };
+            assert_eq!(caller.run(|_| request).await.map_err(|it| it.kind), Err(ErrorKind::Mismatch));
+            assert!(caller.now() < PROMISED);
+        });
+    }
 }
 
 #[test]

@@ -430,6 +430,46 @@ fn nor_does_a_new_one_fail_an_earlier_call() {
     }
 }
 
+/// Rank 1 is paused with the news of a success, for too short a time to count as silent. Rank 4 has had it, and rejects the next call.
+/// It may make hundreds of other groups before the first call, and after it.
+fn news_is_held_up(seconds: u32, [forgets_before, forgets_after]: [bool; 2]) {
+    let program = async |caller: Caller| {
+        if caller.me() == 4 && forgets_before {
+            forget(&caller).await;
+        }
+        until(&caller, if caller.me() == 0 { 5 } else { 1 }).await;
+        muster(&caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+        if caller.me() == 4 && forgets_after {
+            forget(&caller).await;
+        }
+        call_rejected_by(&caller, &[4]).await;
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(SMALL), 0), program);
+    let start = 5 * SECOND - SECOND / 10;
+    for (at, is_paused) in [(start, true), (start + seconds * SECOND, false)] {
+        while simulation.step(at) {}
+        simulation.set_paused(1, is_paused);
+    }
+    simulation.run(100 * SECOND);
+}
+
+#[test]
+fn not_if_the_news_comes_within_five_seconds_or_the_rejecter_remembers() {
+    for forgets_before in [false, true] {
+        news_is_held_up(4, [forgets_before, true]);
+        news_is_held_up(6, [forgets_before, false]);
+    }
+}
+
+/// A known issue. Rank 4 cannot tell those behind rank 1 from members that wait in the call that it has rejected, and who are
+/// owed an error within 10 s. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn nor_however_long_the_news_is_held_up() {
+    news_is_held_up(6, [false, true]);
+}
+
 /// Whoever has made hundreds of other groups, before the divided call or after it, counts in another era than the rest.
 #[test]
 fn and_whoever_has_forgotten_what() {

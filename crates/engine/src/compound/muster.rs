@@ -33,6 +33,9 @@ use crate::{Buffer, Engine, Fabric, GroupId, Members, Outcome, Process, Request,
 
 pub(super) const CALL: &str = "making a group";
 
+/// A parent may be the bridge of a connection too, whose tag may be the same. This is above all that a program can give.
+const FIRST_TAG_IN_PARENT: Tag = 1 << 32;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Charter {
     name: u64,
@@ -86,8 +89,10 @@ impl<F: Fabric> Engine<F> {
         let above = rank.checked_sub(1).map(|rank| in_parent(rank / MUSTER_RADIX));
         let below: Vec<_> =
             (rank * MUSTER_RADIX + 1..members.size()).take(MUSTER_RADIX).map(in_parent).collect();
-        let address =
-            Address { group: parent, tag, members: (parent == GroupId::JOB).then_some(title.members) };
+        let address = match parent {
+            GroupId::JOB => Address { group: parent, tag, members: Some(title.members) },
+            _ => Address { group: parent, tag: tag + FIRST_TAG_IN_PARENT, members: None },
+        };
         if parent == GroupId::JOB {
             for &peer in below.iter().chain(&above) {
                 self.clear_rejections(address, peer);
@@ -215,13 +220,14 @@ impl<M: Clone> Muster<M> {
         {
             let neighbour = self.unheard.swap_remove(index);
             let (charter, roster) = (neighbour.read(engine, parent)?, &engine.groups[&parent].roster);
+            if charter.digest != self.charter.digest {
+                return Err(roster.blame(neighbour.rank, Cause::OtherMembers));
+            }
             if neighbour.is_below {
                 self.charter.origin.attempt = self.charter.origin.attempt.max(charter.origin.attempt);
                 self.charter.place = self.charter.place.max(charter.place);
-            } else if charter.digest == self.charter.digest {
-                self.charter = charter;
             } else {
-                return Err(roster.blame(roster.rank, Cause::OtherMembers));
+                self.charter = charter;
             }
         }
         self.call_roll(engine, parent, waited).map_or(Ok(()), Err)?;

@@ -26,7 +26,7 @@ use crate::{
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Address {
     pub group: GroupId,
-    /// The call's own.
+    /// The call's own, which a muster with a parent moves out of the way of connections.
     pub tag: Tag,
     /// Their digest, in a muster of the job. Not all need make a call that fails, and its letters must not reach the next,
     /// which has the same tag and fewer members.

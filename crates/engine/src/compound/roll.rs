@@ -59,6 +59,15 @@ impl Roll {
     fn follows_success_unknown_to(self, other: Self) -> bool {
         self.place.era > other.place.era && self.place.number > self.failed
     }
+
+    /// Whether `other` is a muster that is remembered to have succeeded here, or came before one. Its members only await the news.
+    fn has_overtaken(self, other: Self) -> bool {
+        if self.place.era == other.place.era {
+            other.place.number < self.place.number.saturating_sub(self.failed)
+        } else {
+            self.follows_success_unknown_to(other) && other.failed == 0
+        }
+    }
 }
 
 /// What is remembered of a kind of muster.
@@ -177,6 +186,9 @@ impl<F: Fabric> Engine<F> {
             return askers.clone();
         }
         let Record { next: own, doubtful, .. } = self.rolls.record(GroupId::JOB, asked.title);
+        if own.has_overtaken(asked) {
+            return RangeSet::default();
+        }
         let skipped = match asked.place.era.cmp(&own.place.era) {
             Ordering::Equal => asked.place.number.saturating_sub(own.place.number),
             // One of their failures is this process's last success, if it has had one.
