@@ -44,6 +44,9 @@ It always is inside `memmove`, and anywhere in the copier if the stream is only 
 That issue's test now aborts inside a flush, where the buffer is still lost.
 Aborting at each instruction of an `fwrite` to a file that is only for writing (measured): a short text lost the buffer at 27 of 140 before and at none now; one that fills the buffer at 116 of 558 before and 88 now, which are in the flush. Every file held a prefix of its text.
 
+A second reader aborted at each instruction of a long `fwrite`, in modes `w` and `r+`, with full and line buffering. Every file held a prefix of its text.
+With a handler that first adds text or flushes, about 50 of 585 places repeated text, as many as before the change. There the handler uses a stream that is in the middle of a flush.
+
 **Why no safe fix is left.** Inside a flush, the buffer is the same before and after its `write`. The only evidence is the place in glibc's unnamed code, and running on from there has damaged files, as told above.
 Comparing the file with the buffer cannot tell a repeated line from a written one, and cannot be done for a pipe.
 A hidden, stripped libgfortran has no name, note or fixed layout to be found by. Its destructor is among the program's own, and nothing tells which it is. Running them all may remove files, or write a buffer that is in use.

@@ -15,6 +15,14 @@ That thread never answered. In each run that lost output, the trace showed the e
 **Test.** `a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all` and `the_time_in_which_a_writer_has_no_core_does_not_count_against_it` in [saving.rs](../../tests/suite/saving.rs) are staged, and fail without the fixes.
 The crowd then lost nothing in 1,013 runs on one core (measured).
 
+**Attacked.** The same crowd still lost a buffer, in its 877th run on one core and in 1 of 3,500 more (measured). Traces showed two causes. In each a thread could not be halted, so every locked stream was left alone.
+- SIGTERM came to an aborting thread in an attempt that keeps halts out, and its handler waited for the end there. Requests to end now wait until such an attempt is over.
+  The test is `an_aborting_thread_can_be_halted_though_it_gets_a_signal_itself`.
+- To set up the halts, the ending gave the attempts' tick the signal stack, and left it so. A tick then went over the frames of a handler that was in an attempt, and that thread crashed.
+  The tick keeps its flags now. `a_halt_spares_the_frames_of_a_handler_that_has_left_its_signal_stack` had blocked the tick, and now lets one come.
+
+Both tests fail without their fixes. The crowd then lost nothing in about 10,000 runs, 1,141 of them by its own script on one core (measured). The staged tests do not replace that program for finding new races: it is `tests/known/output_lost_in_a_crowd_of_aborts` at cf0c79d.
+
 **Cost.** On a crowded machine, a thread that stays in I/O can delay the saving by 1.5 s instead of 0.1 s.
 
 **Still open.** [A writer that has no core for 1.5 s](../../tests/known/starved_writer_loses_its_buffer/README.md). Some limit must stay, since the other ranks have their errors only once this one has ended.

@@ -13,6 +13,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <ucontext.h>
 
 enum { MAIN, BYSTANDER, MANY = 12 };
 
@@ -559,6 +560,41 @@ static void signalled_in_an_abort(void) {
     call_abort(0);
 }
 
+/* It replaces the C library's, which the library calls as an attempt starts. */
+static _Thread_local void (*before_next_attempt)(void);
+void makecontext(ucontext_t *context, void (*run)(void), int count, ...) {
+    static typeof(makecontext) *real;
+    void (*first)(void) = before_next_attempt;
+    before_next_attempt = NULL;
+    if (first)
+        first();
+    if (!real)
+        real = dlsym(RTLD_NEXT, "makecontext");
+    real(context, run, count);
+}
+
+/* Another thread gets SIGTERM and begins the ending. Then this one gets it too. */
+static void take_a_second_sigterm(void) {
+    for (is_ready = 1; !is_asked_to_halt();)
+        continue;
+    raise(SIGTERM);
+}
+
+static void *terminate_when_ready(void *unused) {
+    while (!is_ready)
+        usleep(1000);
+    return raise(SIGTERM), unused;
+}
+
+static void signalled_as_an_abort_begins(void) {
+    pthread_t thread;
+    choose_writer();
+    put(MAIN);
+    pthread_create(&thread, NULL, terminate_when_ready, NULL);
+    before_next_attempt = take_a_second_sigterm;
+    call_abort(0);
+}
+
 /* The end of the signal stack has the frames of the handler that this thread is in. */
 static void watch_signal_stack(void) {
     enum { WATCHED_BYTES = 4096 };
@@ -572,6 +608,10 @@ static void watch_signal_stack(void) {
     for (is_ready = 1; !is_asked_to_halt();)
         if (memcmp(before, frames, WATCHED_BYTES) != 0)
             _exit(EXIT_FAILURE);
+    /* Nor may an attempt's tick come there, once the halting has begun. */
+    raise(SIGALRM), pthread_sigmask(SIG_UNBLOCK, &ticks, NULL);
+    if (memcmp(before, frames, WATCHED_BYTES) != 0)
+        _exit(EXIT_FAILURE);
 }
 
 static void *abort_when_ready(void *unused) {
@@ -621,7 +661,8 @@ int main(int argc, char **argv) {
                           CASE(handler_reopens_after_a_line), CASE(aborts_while_a_writer_has_no_core),
                           CASE(signalled_while_it_has_no_core), CASE(signalled_in_an_abort),
                           CASE(aborts_while_a_crash_is_handled), CASE(aborts_while_the_loader_is_locked),
-                          CASE(handler_aborts_deep_in_a_copy), CASE(handler_aborts_before_a_copy)};
+                          CASE(handler_aborts_deep_in_a_copy), CASE(handler_aborts_before_a_copy),
+                          CASE(signalled_as_an_abort_begins)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -273,6 +273,11 @@ fn a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all() {
 }
 
 #[test]
+fn an_aborting_thread_can_be_halted_though_it_gets_a_signal_itself() {
+    assert_eq!(lines("signalled_as_an_abort_begins", &cpp(), TERMINATED), [1, 1]);
+}
+
+#[test]
 fn the_time_in_which_a_writer_has_no_core_does_not_count_against_it() {
     for writer in [fortran(), cpp()] {
         assert_eq!(lines("aborts_while_a_writer_has_no_core", &writer, ABORTED), [1, 1], "{writer}");

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::signals::{self, FAULTS, TICK, Timer};
-use super::stack::{allow_halts, without_halts};
+use super::stack::{allow_halts, blocked_signals, without_halts};
 use super::{activity, halt};
 use crate::limits::{ATTEMPT_STACK_BYTES, ATTEMPT_TICK};
 
@@ -88,8 +88,9 @@ pub(super) unsafe fn attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
 /// The thread must have [abandoned its output](super::abandon_own_output), and the process must be about to end.
 /// A step that is given up leaves its locks held and its work half done.
 pub unsafe fn haltable_attempt(patience: Duration, step: &dyn Fn()) -> Outcome {
+    let blocked = blocked_signals();
     // SAFETY: the caller's contract.
-    unsafe { attempt(patience, &|| allow_halts(step)) }
+    unsafe { attempt(patience, &|| allow_halts(blocked, step)) }
 }
 
 /// An [`attempt`] on the caller's own stack, for a step that reads it.

@@ -104,11 +104,13 @@ pub fn handle_halts(handler: extern "C" fn(c_int)) {
         mask: u64,
     }
     let mut action = Action::default();
-    handle(TICK, libc::SA_ONSTACK);
-    // SAFETY: the action has the kernel's layout. Its flags and its way back from a handler are those of the tick.
+    // A tick must not use the signal stack, even for a moment: an attempt may have left frames there.
+    handle(TICK, 0);
+    // SAFETY: the action has the kernel's layout. Its way back from a handler is that of the tick.
     unsafe {
         libc::syscall(libc::SYS_rt_sigaction, TICK, 0usize, &raw mut action, size_of::<u64>());
         action.handler = handler as usize;
+        action.flags |= libc::SA_ONSTACK as u64;
         action.mask = FAULTS.into_iter().fold(u64::MAX, |mask, fault| mask & !(1 << (fault - 1)));
         libc::syscall(libc::SYS_rt_sigaction, HALT, &raw const action, 0usize, size_of::<u64>());
     }

@@ -1,15 +1,13 @@
 //! Room for a signal handler. The stack that it is called on may be a few kilobytes, such as Rust's runtime gives each thread.
 
 use std::arch::naked_asm;
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 use std::{mem, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-use super::signals::HALT;
+use super::signals::{HALT, REQUESTS_TO_END};
 use crate::limits::SIGNAL_STACK_BYTES;
-
-const HALT_BIT: u64 = 1 << (HALT - 1);
 
 struct Visit<'a> {
     work: &'a dyn Fn(),
@@ -51,6 +49,7 @@ pub fn with_room(work: &dyn Fn()) {
 }
 
 /// Runs `work`, which leaves for another stack. The frames of a halt's handler would then go over those on the signal stack.
+/// Requests to end wait too, since their handler may never return, and the thread could then not be halted at all.
 pub fn without_halts<T>(work: impl FnOnce() -> T) -> T {
     // SAFETY: zeroes are a valid `stack_t`, and the call only fills it in.
     let mut stack: libc::stack_t = unsafe { mem::zeroed() };
@@ -58,7 +57,7 @@ pub fn without_halts<T>(work: impl FnOnce() -> T) -> T {
     unsafe { libc::sigaltstack(ptr::null(), &mut stack) };
     stack.ss_flags &= !libc::SS_ONSTACK;
     let mask = set_mask(u64::MAX);
-    set_mask(mask | HALT_BIT);
+    set_mask(mask | deferred_signals());
     let result = work();
     // SAFETY: it is the thread's own, which `allow_halts` may have taken away.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
@@ -67,12 +66,27 @@ pub fn without_halts<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// For work that [`without_halts`] runs, once it is on that other stack. Handlers then use that one too.
-pub fn allow_halts(work: &dyn Fn()) {
+/// The signals that were `blocked` before stay so.
+pub fn allow_halts(blocked: u64, work: &dyn Fn()) {
     let none = libc::stack_t { ss_sp: ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
     // SAFETY: the call changes nothing if the signal stack is in use.
     unsafe { libc::sigaltstack(&none, ptr::null_mut()) };
-    set_mask(set_mask(u64::MAX) & !HALT_BIT);
+    set_mask(set_mask(u64::MAX) & !(deferred_signals() & !blocked | bit_of(HALT)));
     work();
+}
+
+pub fn blocked_signals() -> u64 {
+    let mask = set_mask(u64::MAX);
+    set_mask(mask);
+    mask
+}
+
+fn deferred_signals() -> u64 {
+    REQUESTS_TO_END.into_iter().fold(bit_of(HALT), |all, request| all | bit_of(request))
+}
+
+fn bit_of(signal: c_int) -> u64 {
+    1 << (signal - 1)
 }
 
 /// Returns the mask as it was. glibc's wrapper would leave out the signal that halts.
