@@ -53,3 +53,10 @@ Refusing every null was tried. It failed the valid libraries of three tests, amo
 **An old `MPI_BOTTOM`** is now seen in every form of alltoallw, in calls of `mpi_f08`, and from a library that calls no MPI. For that the sign is sharper: the offset of the data must lead out of the library's variables, and be itself an address that is mapped.
 A real buffer's offset hardly ever is, which also ends nearly all refusals of unused buffers. `the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi` crashed before.
 The cost is a second look for the library of each buffer in those calls; not measured. In [the two ways that are left](../../tests/known/old_bottom_passes_for_data/README.md), the library has the same bytes as one that passes a zero of its own as data.
+
+**Attacked,** with nine sets of flags, five kinds of call and three orders of loading and starting, against the build before.
+- A library that is optimised at link time in several parts has its pointer as a constant. Setting that crashed. It did so before at the first look at the library, and now came in every Fortran `MPI_Init`.
+  Such a pointer is now left null, as one that was optimised away. The test is `a_pointer_to_mpi_in_place_that_cannot_be_written_is_left_alone`.
+- With `-O2`, gfortran makes a jump of a routine's last call if that hands `MPI_IN_PLACE` on, or if the routine has seven arguments of its own. Such valid calls got the sum before, and now get the error with the remedy,
+  unless the library's pointer was set at `MPI_Init`. That is kept, since an error is better than a wrong success, and [the known issue's test](../../tests/known/hidden_in_place_is_refused/README.md) has it.
+- The same bytes prove that no fix is possible only with `-flto`. A library that has its symbols and is loaded late stays under suspicion even once its pointer is set, since it may have kept the null.

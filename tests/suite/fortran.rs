@@ -265,6 +265,17 @@ fn a_hidden_library_does_not_make_the_programs_unallocated_buffer_pass_for_mpi_i
     }
 }
 
+/// A large library is optimised in parts, as this one is told to be. The pointer that they share is then a constant.
+#[test]
+fn a_pointer_to_mpi_in_place_that_cannot_be_written_is_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libsum.so");
+    build_unlinked("tests/fortran/hidden_sum.f90", &format!("{HIDDEN} -O2 -flto -flto-partition=max"), &path);
+    let arguments = format!("tests/fortran/unallocated.f90 {}", path.display());
+    let run = Program::fortran("constant_pointer", &arguments).job("").layout("1x2").run();
+    assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
+}
+
 #[test]
 fn the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi() {
     let folder = tempfile::tempdir().unwrap();

@@ -295,7 +295,9 @@ impl<'a> Object<'a> {
         for symbol in unsafe { records::<Elf64_Sym>(&symbols) }.filter(|symbol| symbol.st_shndx != 0) {
             // Optimising at link time may add a suffix.
             let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
-            has_any |= search.note(name, self.base.wrapping_add(symbol.st_value as usize));
+            let address = self.base.wrapping_add(symbol.st_value as usize);
+            // It may also have made a constant of a pointer, which then stays null.
+            has_any |= self.can_write(address) && search.note(name, address);
             has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
@@ -325,6 +327,11 @@ impl<'a> Object<'a> {
 
     fn has(&self, address: usize) -> bool {
         self.segments(libc::PT_LOAD).any(|(_, span)| span.contains(&address))
+    }
+
+    fn can_write(&self, address: usize) -> bool {
+        self.segments(libc::PT_LOAD)
+            .any(|(header, span)| header.p_flags & libc::PF_W != 0 && span.contains(&address))
     }
 
     fn segments(&self, kind: u32) -> impl Iterator<Item = (&Elf64_Phdr, Range<usize>)> {
