@@ -39,3 +39,7 @@ By Hydra's source, no request makes the proxy stop watching with that option. No
 
 One more way was tried: the rank shuts the socket down as it exits, so that the news comes while all hosts are still there. It was worse. Hydra's SIGUSR1 killed the wrappers, all 8 jobs failed, and 7 lost six or more of their ten lines.
 With wrappers that ignore SIGUSR1 all 8 succeeded, against 2. But a rank cannot see the wrappers of other hosts, and hosts that finish a second apart would race as before.
+
+**The shell ran the user's `.bashrc`** where `/bin/sh` is bash, as on Red Hat's systems. Under another name than `sh`, and with a socket for its input, bash takes itself for a remote login.
+Each rank's `MPI_Finalize` then waited for that file. The shell now gets `SHLVL=1`, which tells it otherwise. `the_shell_that_holds_a_ranks_socket_does_not_run_the_users_bashrc` failed before.
+Three ranks also ended well, and left no holder, under valgrind, gdb and `strace -f`, with SIGCHLD ignored, with standard files closed, with no descriptor free, and when they waited for all their children.

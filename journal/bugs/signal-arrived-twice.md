@@ -51,3 +51,5 @@ The cost is that a job whose launcher alone has been signalled wakes each keeper
 
 What is left is the cost that was named above, and `a_signal_that_closely_follows_a_slow_senders_is_passed_on` shows it. Take signals to the launcher, then after over 0.25 s to all other processes, then at once to the launcher again.
 That may be a slow sender and a new signal, or a signal to the launcher and then one to every process. The calls are the same, and the second reading must not give a third signal. Either way two were meant, and the ranks get two.
+
+**The sentinel ran the user's `.bashrc`** where `/bin/sh` is bash, [as the holder did](hydra-died-as-hosts-finished.md), and has the same fix. `the_sentinel_does_not_run_the_users_bashrc` failed before.

@@ -126,6 +126,17 @@ fn nor_does_it_under_a_tracer_that_follows_all_that_it_starts() {
     assert!(run.status.success() && run.stdout.contains("left in peace"), "{run}");
 }
 
+#[test]
+fn the_shell_that_holds_a_ranks_socket_does_not_run_the_users_bashrc() {
+    let (folder, program) = (tempfile::tempdir().unwrap(), Program::test("launcher"));
+    let arguments =
+        format!("{} {} one_outlasts_the_others", folder.path().display(), program.path().display());
+    let wrapper = Program::at(repository().join("tests/programs/with_bash.sh"));
+    let run = wrapper.job(&arguments).run_under_tolerant_hydra(1);
+    assert!(run.status.success() && run.stdout.contains("left in peace"), "{run}");
+    assert!(!folder.path().join("mark").exists(), "{run}");
+}
+
 /// Hydra itself may die as this job ends, so neither its status nor its output is judged.
 fn assert_wrapper_ends(kind: &str) {
     let folder = tempfile::tempdir().unwrap();

@@ -1,6 +1,6 @@
 //! What passes from a process to the programs that it starts: descriptors, signals and its own fate.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -100,20 +100,25 @@ pub fn die_with_parent(command: &mut Command) {
     unsafe { command.pre_exec(arm) };
 }
 
-/// Runs a script of the shell under this name, and waits for it. It has a session of its own, no settings, all signals blocked,
-/// and no descriptors but its standard input and output. No tracer follows it, which `posix_spawn` has no way to ask.
+/// The one setting of a helper that is a shell. Without it bash, which may be `/bin/sh`, takes a socket on its standard input
+/// for a remote login, and runs the user's `.bashrc`.
+pub const NESTED_SHELL: (&str, &str) = ("SHLVL", "1");
+
+/// Runs a script of the shell under this name, and waits for it. It has a session of its own, none of the caller's settings,
+/// all signals blocked, and no descriptors but its standard input and output.
+/// No tracer follows it, which `posix_spawn` has no way to ask.
 pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: BorrowedFd) -> io::Result<()> {
     struct Start {
         standard: [OwnedFd; 2],
         highest: RawFd,
-        /// Its last word is also the empty list of settings.
         words: [*const c_char; 4],
+        settings: [*const c_char; 2],
     }
     /// It shares the memory of its parent, which waits. So it makes bare system calls, which nothing can have wrapped.
     extern "C" fn become_shell(start: *mut c_void) -> c_int {
         // SAFETY: the parent has passed a `Start`, whose words end in zeroes. The descriptors are this process's own.
         unsafe {
-            let Start { standard, highest, words } = &*start.cast();
+            let Start { standard, highest, words, settings } = &*start.cast();
             libc::syscall(libc::SYS_setsid);
             for (place, descriptor) in standard.iter().enumerate() {
                 libc::syscall(libc::SYS_dup3, descriptor.as_raw_fd(), place, 0);
@@ -123,7 +128,7 @@ pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: Borrowed
                     libc::syscall(libc::SYS_close, descriptor);
                 }
             }
-            libc::syscall(libc::SYS_execve, c"/bin/sh".as_ptr(), words.as_ptr(), &raw const words[3]);
+            libc::syscall(libc::SYS_execve, c"/bin/sh".as_ptr(), words.as_ptr(), settings.as_ptr());
         }
         1
     }
@@ -140,8 +145,9 @@ pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: Borrowed
     let standard = [inherited(input.as_raw_fd())?, inherited(output.as_raw_fd())?];
     let open = fs::read_dir("/proc/self/fd")?.flatten();
     let highest = open.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).max().unwrap_or(0);
-    let mut start =
-        Start { standard, highest, words: [name.as_ptr(), c"-c".as_ptr(), script.as_ptr(), ptr::null()] };
+    let setting = CString::new(format!("{}={}", NESTED_SHELL.0, NESTED_SHELL.1))?;
+    let words = [name.as_ptr(), c"-c".as_ptr(), script.as_ptr(), ptr::null()];
+    let mut start = Start { standard, highest, words, settings: [setting.as_ptr(), ptr::null()] };
     let mut stack = vec![0u128; SPAWN_STACK_BYTES / size_of::<u128>()];
     let mut spawn = |option| {
         let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::SIGCHLD | option;

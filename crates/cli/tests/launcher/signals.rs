@@ -250,6 +250,17 @@ fn whoever_picks_shells_by_name_does_not_pick_the_sentinel() {
 }
 
 #[test]
+fn the_sentinel_does_not_run_the_users_bashrc() {
+    let folder = format!("{}/bash-{}", env!("CARGO_TARGET_TMPDIR"), fastrand::u64(..));
+    fs::create_dir_all(&folder).unwrap();
+    let mut command = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/programs/with_bash.sh"));
+    let launcher = Launcher::start(command.args([&folder, SHOAL, "run", "sleep", "600"]));
+    family_with_sentinel(&launcher);
+    assert!(!fs::exists(format!("{folder}/mark")).unwrap());
+    fs::remove_dir_all(folder).unwrap();
+}
+
+#[test]
 fn a_signal_that_reaches_the_sentinel_too_late_does_not_swallow_the_next() {
     let mut launcher = counting_job("");
     let sentinel = family_with_sentinel(&launcher).pop().unwrap();

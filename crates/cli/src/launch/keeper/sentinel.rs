@@ -158,7 +158,7 @@ fn spawn() -> io::Result<(Pid, UnixStream)> {
          while read line || [ $again ]; do again=; done"
     );
     let mut command = Command::new("/bin/sh");
-    command.arg0("signal-sentinel").args(["-c", &script]).env_clear();
+    command.arg0("signal-sentinel").args(["-c", &script]).env_clear().envs([shoal_os::launch::NESTED_SHELL]);
     command.stdin(OwnedFd::from(theirs.try_clone()?)).stdout(OwnedFd::from(theirs));
     command.stderr(Stdio::null()).process_group(0);
     shoal_os::launch::die_with_parent(&mut command);
