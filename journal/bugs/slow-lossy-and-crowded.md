@@ -22,15 +22,31 @@ These are false alarms when both ends send their first frame, and a tenth of all
 | Round trip | Waits for a core | Runs | Before | Without the last mend | Now |
 |---|---|--:|--:|--:|--:|
 | 0.6 s | Up to 1.5 s | 2,000 | 30 | 8 | 0 |
-| 0.6 s | None | 2,000 | 17 | 5 | 5 |
-| 1.2 s | None | 1,000 | 427 | 48 | 48 |
+| 0.6 s | None | 2,000 | 17 | 5 | 4 |
+| 1.2 s | None | 1,000 | 427 | 48 | 177, see below |
 
 **The real case is not fully mended.** On those four cores it now passed in 4 runs of 5 (emulated). Those are too few to show a gain, and the machine's other load varied. With four probes for every link from the start it had passed 2 of 5, and the other three took a node for paused.
 The runs that fail carry three times the packets of those that pass. The likely reason is that one thread is the switch of all 200 nodes: once a stalled call has every link probed and answers take seconds, the repeats keep it full.
 So a node with 48 probes open keeps only two a link for the first 3 s, which is fewer SYNs than before the mend. That was not enough.
 
-**Cost.** A link that drops only large packets, and whose round trip is over 20 ms, is reported later by as long as the sender waits for a core. With a round trip of 0.2 s and waits of up to 0.8 s that is
-after 12.5 to 19 s, where it was at most 9.9 s (simulated). An error with no fault is the worse. A cut, a blocked port and a size limit on a fast link are reported as before.
+**Two bugs that the mends caused.** Each mend of the channels was switched off in turn, under cuts, size limits, flows that end after so many bytes, damage, dead flows and resets,
+with round trips from 2 ms to 2 s, and with and without waits for a core. All figures are simulated.
+
+| Bug | Before the mends | With them | Now |
+|---|--:|--:|--:|
+| A size limit is reported late. Round trip 0.2 s, waits of up to 0.6 s, worst of 12 runs | 9.0 s | 14.3 s | 9.0 s |
+| One flow dies while it is young, and the link is called broken. Round trips of 1 and 1.2 s, 120 runs | 0 | 36 | 0 |
+
+The first also put off the reports of damage and of flows that end after 3 kB. Now waits are excused only while at most 512 bytes are to be sent, and none were damaged.
+So the table's first row holds for short frames. With frames of 8 kB it has 8 false alarms.
+Excusing waits only after a handshake had lost a packet was tried too. It left 5 false alarms with short frames, and did not help with round trips over 1 s, where every SYN is repeated.
+
+For the second, the last spare that can still be in time replaces a connection of any age, if five round trips take over 2.4 s. That gives back a third of the gain in the lossy table's last row.
+But it leaves neither case worse than at first, and a single dead flow must not be an error. Keeping a connection for three or four round trips, for at most 3 s, or only if it had replaced another, each left more dead flows unrepaired.
+
+**Cost.** A link that passes handshakes but not even 512 bytes after them, and whose round trip is over 20 ms, is reported later by as long as the sender waits for a core. With a round trip of 0.2 s and waits of up to 0.6 s that is
+after up to 15 s, where it was 9.1 s (simulated). That fault is rare, and an error with no fault is the worse. Cuts are reported as before.
+Links that answer no probe are sent more SYNs. The peak over 5 s rose from 90 a second to 131 for 40 such links, and from 161 to 210 for 75. It is much the same for 16, 150 and 300 (measured against a full listener).
 A link that does not answer holds four descriptors and not two, unless 310 are open. Linux before 6.5 repeats a SYN less often, so there a link gets about 12 tries and not 16 (calculated).
 
 **Still open.** The table's last two rows. The kernel doubles its wait at each loss, and a new connection takes three round trips, so a few losses in a row outlast the 7.5 s.

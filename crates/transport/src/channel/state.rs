@@ -11,9 +11,9 @@ use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, LEAST_RATE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    MISSED_DIAL_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, SWEEP, WINDOW_BYTES,
-    YOUNG_ROUND_TRIPS,
+    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
+    LONG_QUEUE_DELAY, MISSED_DIAL_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES,
+    SWEEP, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
@@ -247,7 +247,7 @@ impl<S> Channel<S> {
         if !was_proved && open.is_proved() {
             self.watchdog.note_handshake(age);
             self.watchdog.resume_stall();
-            self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream));
+            self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream), self.outbox.bytes);
             // They would open before the first frame's receipt comes, and replace a connection that has just answered.
             self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
@@ -423,7 +423,7 @@ impl<S> Channel<S> {
             }
         };
         self.watchdog.held_back = Duration::ZERO;
-        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream));
+        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
         let is_queued = self.time_round_trips(cx, &mut stream);
         if let Some(open) = &mut self.connection
             && let receipt = cx.link.receipt(&mut open.stream)
@@ -457,10 +457,13 @@ impl<S> Channel<S> {
     }
 
     /// Whether the connection has had only a few round trips. Its successor, on `dial`, would begin them again and get no further.
-    /// They are timed by the dial, since the connection may remember a queue that has gone.
+    /// They are timed by the dial, since the connection may remember a queue that has gone. It may be dead, though, so
+    /// where those round trips take seconds, the last spare that can still be in time replaces it at any age.
     fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, dial: &mut S) -> bool {
-        let youth = cx.link.average_round_trip(dial).unwrap_or_default() * YOUNG_ROUND_TRIPS;
+        let round_trip = cx.link.average_round_trip(dial).unwrap_or_default();
+        let youth = round_trip * YOUNG_ROUND_TRIPS;
         self.connection.as_ref().is_some_and(|open| cx.running < open.opened_at + youth)
+            && !(youth > HURRY_AFTER && self.watchdog.is_last_chance(round_trip))
     }
 
     /// Returns whether a dial that has just opened has met a long queue. The connection may remember a quieter time.
@@ -494,7 +497,7 @@ impl<S> Channel<S> {
             cx.link.close(stream, Ending::Abort);
             return false;
         }
-        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream));
+        self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
         match &self.connection {
             // The two dials have crossed, which says nothing against the link.
             Some(open) if open.generation == generation => {}

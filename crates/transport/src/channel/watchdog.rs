@@ -11,8 +11,8 @@ use super::limits::{
     HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
     LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME,
     NODE_TURNSTILE_PATIENCE, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SMALL_PACKET_BYTES, SPARE_DELAY, STRUGGLE_BYTES, SWEEP,
+    TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -342,11 +342,19 @@ impl Watchdog {
 
     /// Part of a handshake has come, so the link is not cut. Whether it passes frames takes several more round trips to find
     /// out. If those are slow, a process that is short of a core gets back the time in which it could begin none.
-    pub fn excuse_absence(&mut self, round_trip: Option<Duration>) {
-        if self.absence >= NOTABLE_ABSENCE && round_trip > Some(LONG_QUEUE_DELAY) || self.is_excused() {
+    ///
+    /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged.
+    pub fn excuse_absence(&mut self, round_trip: Option<Duration>, waiting_bytes: usize) {
+        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(LONG_QUEUE_DELAY);
+        if (is_held_up || self.is_excused()) && waiting_bytes <= SMALL_PACKET_BYTES && !self.is_damaged() {
             let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
             (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
         }
+    }
+
+    /// Whether a spare that has just opened has the time for a handshake and a frame, and the next one would not.
+    pub fn is_last_chance(&self, round_trip: Duration) -> bool {
+        (2 * round_trip..3 * round_trip + SPARE_DELAY).contains(&LINK_TIMEOUT.saturating_sub(self.stall))
     }
 
     /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns

@@ -68,11 +68,38 @@ fn waits_for_a_core_put_off_no_report_of_a_cut_or_a_size_limit() {
     }
 }
 
-/// A known issue: until large packets pass, the channel sees just what it would on a slow link that loses some.
+#[test]
+fn nor_that_of_a_size_limit_on_a_slow_link() {
+    for (seed, latency) in seeds(32).flat_map(|seed| [15, 100, 300].map(|it| (seed, ms(it)))) {
+        assert!(is_reported_in_time(Some(1400), latency, seed), "seed {seed}, {latency:?}");
+    }
+}
+
+fn short_frame_is_reported_in_time(weather: Weather, seed: u64) -> bool {
+    let mut job = Job::connected_pair(seed);
+    job.world().weather = Weather { latency: ms(15), ..weather };
+    job.send(0, 1, 300);
+    run_in_turns(&mut job, ms(600), ms(9500), |job| !job.reports.is_empty())
+}
+
+#[test]
+fn nor_that_of_damage() {
+    for seed in seeds(8) {
+        assert!(
+            short_frame_is_reported_in_time(Weather { damage: 1000, ..Weather::FINE }, seed),
+            "seed {seed}"
+        );
+    }
+}
+
+/// A known issue: until a frame passes, the channel sees just what it would on a slow link that loses some.
 #[test]
 #[should_panic(expected = "late")]
-fn nor_that_of_a_size_limit_on_a_slow_link() {
-    assert!(is_reported_in_time(Some(1400), ms(100), 0), "the report is late");
+fn nor_that_of_a_slow_link_that_passes_only_handshakes() {
+    assert!(
+        short_frame_is_reported_in_time(Weather { flow_bytes: 250, ..Weather::FINE }, 0),
+        "the report is late"
+    );
 }
 
 /// Its first frame is lost until the first spare has opened.
@@ -85,6 +112,19 @@ fn a_connection_is_not_replaced_before_it_has_had_a_few_round_trips() {
     job.world().weather = long;
     job.deliver_within(ms(3000));
     assert!(job.world().written_bytes < 2 * 8000, "the frame has started again");
+}
+
+/// The flow dies at any time in its first five round trips.
+#[test]
+fn a_young_connection_that_has_died_is_replaced_in_time() {
+    for (seed, latency) in (0..60).flat_map(|seed| [400, 500, 600].map(|it| (seed, ms(it)))) {
+        let mut job = Job::new(2, Weather { latency, ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        job.run_for(latency * seed as u32 / 6);
+        job.world().kill_flows(0);
+        job.send(0, 1, 8);
+        job.deliver_within(MINUTE);
+    }
 }
 
 /// The end whose dial gives way waits 5 s for the proof. For a first connection that is no stall, so its frame has the whole time.

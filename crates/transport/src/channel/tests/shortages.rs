@@ -227,6 +227,11 @@ fn so_they_are_if_they_are_half_of_that_table() {
     seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_000, seed), "seed {seed} is late"));
 }
 
+#[test]
+fn nor_is_a_healthy_link_blamed_just_afterwards() {
+    seeds(32).for_each(|seed| assert!(only_the_stuck_are_reported(3, 10_500, seed), "seed {seed}"));
+}
+
 /// A known issue: they then make way for links that have not been tried, and only a part of their wait counts.
 #[test]
 #[should_panic(expected = "late")]
