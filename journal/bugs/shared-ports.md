@@ -28,3 +28,4 @@ The tests' reservation of a port now sets `SO_REUSEPORT`, which changes nothing 
 work, and the new one wants it refused as well. Both changes are confirmed.
 That test had lost two things, though: its long replays were a hello and zeroes, and a replay that could not have the recorded port came from any other.
 It now taps 4,096 bytes of a true connection, keeps the port for itself, and counts only the calls that were made.
+A second reader found it as strict as the first version. With the check of a hello's generation removed, it fails with 150 of 300 replays answered.

@@ -52,3 +52,6 @@ A link that does not answer holds four descriptors and not two, unless 310 are o
 **Still open.** The table's last two rows. The kernel doubles its wait at each loss, and a new connection takes three round trips, so a few losses in a row outlast the 7.5 s.
 Keeping connections for longer than five round trips helped at 1.2 s and hurt at 0.6 s. [Excusing handshakes](deep-queues.md) puts off the report of a size limit on every long link.
 Both this and the cost have a test that is expected to fail.
+
+Waits for a core put off some reports before these mends too, and still do by as much. With waits of up to 0.6 s at both ends, 400 runs each, damage took over 10 s in 23 runs and at most 19.1 s,
+a size limit in up to 3 and at most 10.7 s, and a cut at most 8.6 s (simulated). With waits of up to 1.5 s, size limits took up to 28 s and damage up to 52. The cause was not traced, and no mend was tried. The case of damage has a test that is expected to fail.

@@ -31,7 +31,7 @@ At first the shortest stall in the way was taken, which is a newcomer's, and 1 r
 
 **A second reading** of the first test, which was changed twice after it was written. Its size limit rose from 1,000 bytes to 3,500, and rightly: the short frames of a waiting channel add up to over 1,000,
 so all 40 links were stuck, which takes up to 29 s with the first version of the fix and with the last. Its time rose from 9.5 s to the 10 that are promised. But its three stuck channels became two without right.
-Since spares are spread, three take 10.1 s in 2 runs of 16, where they took at most 9.7. That case is back as `so_they_are_if_they_are_half_of_that_table`, which passes since [young connections are kept](slow-lossy-and-crowded.md). With six stuck channels it is still expected to fail.
+Since spares are spread, three take 10.1 s in 2 runs of 16, where they took at most 9.7. That case is back as `so_they_are_if_they_are_half_of_that_table`, which passes since [young connections are kept](slow-lossy-and-crowded.md). A second test watches the same case for 10.5 s. With six stuck channels it is still expected to fail.
 
 **What is left.** Each further tableful of stuck channels beyond three puts an error off by 3 s. Eighteen senders to one such table take 12 s, and 36 take 40. Where stuck channels are half of a table
 for which healthy ones queue, it took up to 14 s with a delay of 100 ms.

@@ -92,6 +92,21 @@ fn nor_that_of_damage() {
     }
 }
 
+/// A known issue, with or without the excuse for waits. The tests above meet it too if they are given more seeds.
+#[test]
+#[should_panic(expected = "late")]
+fn damage_is_reported_in_time_however_the_waits_fall() {
+    for seed in 0..100 {
+        let mut job = Job::connected_pair(seed);
+        job.world().weather = Weather { latency: ms(15), damage: 1000, ..Weather::FINE };
+        job.send(0, 1, 300);
+        assert!(
+            run_in_turns(&mut job, ms(600), ms(10_000), |job| !job.reports.is_empty()),
+            "seed {seed} is late"
+        );
+    }
+}
+
 /// A known issue: until a frame passes, the channel sees just what it would on a slow link that loses some.
 #[test]
 #[should_panic(expected = "late")]
