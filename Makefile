@@ -20,6 +20,7 @@
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
+# make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
 # make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
 #                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
@@ -73,7 +74,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: ten-seconds known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -251,6 +252,9 @@ proofs:
 
 forecast:
 	$(CARGO) run --release --locked --package shoal-sim --bin forecast -- $(FORECAST)
+
+aborts: all
+	taskset --cpu-list $$(sed -n 's/^Cpus_allowed_list:\s*\([0-9]*\).*/\1/p' /proc/self/status) tests/aborts/run $(STAGE)
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

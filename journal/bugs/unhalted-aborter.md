@@ -21,7 +21,7 @@ The crowd then lost nothing in 1,013 runs on one core (measured).
 - To set up the halts, the ending gave the attempts' tick the signal stack, and left it so. A tick then went over the frames of a handler that was in an attempt, and that thread crashed.
   The tick keeps its flags now. `a_halt_spares_the_frames_of_a_handler_that_has_left_its_signal_stack` had blocked the tick, and now lets one come.
 
-Both tests fail without their fixes. The crowd then lost nothing in about 10,000 runs, 1,141 of them by its own script on one core (measured). The staged tests do not replace that program for finding new races: it is `tests/known/output_lost_in_a_crowd_of_aborts` at cf0c79d.
+Both tests fail without their fixes. The crowd then lost nothing in about 10,000 runs, 1,141 of them by its own script on one core (measured). The staged tests do not replace that program for finding new races: `make aborts` runs [it](../../tests/aborts/run), unchanged.
 
 **Cost.** On a crowded machine, a thread that stays in I/O can delay the saving by 1.5 s instead of 0.1 s.
 
