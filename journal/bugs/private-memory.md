@@ -68,3 +68,6 @@ A program checked every element of persistent and nonblocking sums, a user's ope
 
 **Still open.** The large trial has not been repeated: on the 7 cores that were free it got no further than its first steps, even before the fix. By calculation a rank now holds 1,030 KiB less after the shrink, so about 3,500.
 The cache is still bounded by the number of plans and not by their size, so each further count of an ordered reduction adds 262 KiB in that job. A bound in bytes would have a model plan again at each call, and was not tried.
+
+**Attacked.** 1,200 communicators were revoked amid six kinds of nonblocking collective, with freed memory poisoned and the buffers unmapped as each call returned.
+No rank crashed or had a wrong result (measured, on one node and on two emulated ones).

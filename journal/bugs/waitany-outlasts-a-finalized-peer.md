@@ -19,4 +19,9 @@ Failing it at `SHOAL_DEADLINE` was weighed and dropped: an idle server one of wh
 waits for the other, and so a connection to each of up to 64 members for a receive from any rank. A deadlock that closes late can be found up to a minute later.
 After an error from `MPI_Waitall`, a program must see which requests are left before it reuses their buffers, or revoke their communicator.
 
+**A false proof.** A rank in `MPI_Waitall` with a request that had failed over a second earlier confirmed that it was stuck, though its call was about to return. A rank that waited for it
+then got an error for a request that it would have cancelled (6 of 6 runs, measured). Such a wait now drops its surveys, and so does a long one until it has read its whole list.
+`not_for_long` in deadlines.c fails without either. The cost is that a real deadlock may be found one survey later.
+No other false proof showed in 6 runs that passed a token among slow ranks, with every send mode and behind floods of short messages.
+
 **Still open.** [Ranks that test or probe, have other threads, or listen to over 64](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.

@@ -108,6 +108,32 @@ static void deadlocked(void) {
     }
 }
 
+/* Rank 0 finalizes. Rank 1 waits for either a message from it or one from rank 2. That waits for some from rank 1, as many
+ * as the argument says, but also for a request that has failed long before. So its wait will end, and there is no deadlock. */
+static void not_for_long(void) {
+    MPI_Request requests[argument + 1];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1) {
+        int index;
+        MPI_Irecv(NULL, 0, MPI_INT, 0, 0, WORLD, &requests[0]);
+        MPI_Irecv(NULL, 0, MPI_INT, 2, 0, WORLD, &requests[1]);
+        int code = MPI_Waitany(2, requests, &index, MPI_STATUS_IGNORE);
+        CHECK(code == MPI_SUCCESS, "request %d failed before it could be cancelled", index);
+        MPI_Cancel(&requests[0]), MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+        for (index = 0; index < argument; index++)
+            MPI_Send(NULL, 0, MPI_INT, 2, 0, WORLD);
+    } else if (rank == 2) {
+        MPI_Comm own;
+        MPI_Comm_dup(MPI_COMM_SELF, &own), MPI_Comm_set_errhandler(own, MPI_ERRORS_RETURN);
+        for (int index = 0; index <= argument; index++)
+            MPI_Irecv(NULL, 0, MPI_INT, index < argument, 0, index < argument ? WORLD : own, &requests[index]);
+        MPIX_Comm_revoke(own), usleep(3600000); /* Rank 1 asks again after 4 s. */
+        CHECK(MPI_Waitall(argument + 1, requests, MPI_STATUSES_IGNORE) != MPI_SUCCESS, "the failure was lost");
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+        CHECK(MPI_Waitall(argument, requests, MPI_STATUSES_IGNORE) == MPI_SUCCESS, "a receive from a live rank failed");
+    }
+}
+
 /* Rank 1 has more receives than are watched at once. Rank 2 sends only when told to. The argument picks the call, and
  * which receive fails: the first, as rank 0 finalizes, or a late one, whose communicator rank 0 revokes. */
 static void left_pending(void) {
@@ -172,6 +198,6 @@ static void half_failed(void) {
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(orphaned), CASE(overdue), CASE(deserted), CASE(deadlocked), CASE(left_pending),
-                          CASE(half_failed)};
+                          CASE(half_failed), CASE(not_for_long)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

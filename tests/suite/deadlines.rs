@@ -44,6 +44,13 @@ fn nor_does_it_outlast_a_finalized_peer_if_its_other_peers_wait_for_it() {
 }
 
 #[test]
+fn a_wait_for_all_that_holds_a_failure_is_no_part_of_a_deadlock() {
+    for case in ["not_for_long 1", "not_for_long 100"] {
+        Program::test("deadlines").job(case).layout("2,1").run().assert_passed();
+    }
+}
+
+#[test]
 fn a_wait_for_all_leaves_its_other_requests_pending_once_one_has_failed() {
     for way in 0..4 {
         Program::test("deadlines").job(&format!("left_pending {way}")).layout("2,1").run().assert_passed();

@@ -102,6 +102,11 @@ struct Impasse {
 }
 
 impl<F: Fabric> Engine<F> {
+    /// For a caller that is about to insist, but may return with its requests still pending. It is not stuck.
+    pub fn drop_surveys(&mut self) {
+        self.host.surveys.open.clear();
+    }
+
     /// For a caller that is blocked on any of `requests`. It begins a survey each time that its idleness has doubled.
     pub(super) fn look_for_deadlock(
         &mut self,
@@ -134,7 +139,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         let Some(Impasse { live_peers, orphan }) = self.impasse(requests) else {
-            return self.host.surveys.open.clear();
+            return self.drop_surveys();
         };
         let frames = self.groups.values().map(|it| it.roster.posted_frames + it.roster.taken_frames).sum();
         let (host, mut is_proven) = (&mut self.host, false);

@@ -42,8 +42,11 @@ impl<F: Fabric> Engine<F> {
             self.host.read_clock();
             samples.taken_at = Some(self.host.clock);
         }
-        // A caller that sleeps must be woken until it has read the rest again.
-        self.has_news |= samples.endings != self.endings();
+        if samples.endings != self.endings() {
+            // One of the rest may have failed. A caller that sleeps must be woken until it has read them again.
+            self.has_news = true;
+            self.drop_surveys();
+        }
         self.insist_on_all(watched.chain(samples.hopeful).chain(samples.hopeless));
         false
     }

@@ -160,9 +160,10 @@ impl Job {
         };
         match limit {
             None => runtime.turn().wait(GroupId::JOB, deed, look),
-            Some(limit) => {
-                runtime.poll_until(|engine| look(engine).or((Instant::now() >= limit).then_some(false)))
-            }
+            Some(limit) => runtime.poll_until(|engine| {
+                engine.drop_surveys();
+                look(engine).or((Instant::now() >= limit).then_some(false))
+            }),
         }
     }
 
