@@ -17,9 +17,9 @@ static void hear(void) {
     CHECK(MPI_Recv(NULL, 0, MPI_INT, CALLER, NEWS, WORLD, MPI_STATUS_IGNORE) == MPI_SUCCESS, "no news came");
 }
 
-/* The alarm only ends a hang. The others are asleep in their calls when the crash comes. */
+/* The caller's alarm holds it to the promised 10 s, and the others' only end a hang. They are asleep in their calls when the crash comes. */
 static void begin(bool crashes) {
-    alarm(90);
+    alarm(rank == CALLER ? 10 : 90);
     if (crashes && rank == LOST)
         hear(), usleep(400000), raise(SIGKILL);
     if (crashes && rank == CALLER)
