@@ -28,4 +28,14 @@ a flush or detach of a buffer has no error to report.
 
 **Test.** `sendrecv` in [kept_errors.c](../../tests/programs/kept_errors.c) sends 5 MB in each of the four forms, overwrites the buffer after each, and checks what arrives. It hung without the fix, as does `half_failed` in deadlines.c.
 
-**Cost.** A program that repeats the failing call while its destination receives nothing used to hang. Now it keeps up to five more copies a second, without a bound.
+## Copies without a bound
+
+**How it showed.** A program that repeated the failing call with 5 MB, while its destination computed for 10 s, reached 171 MB (measured), and would have gone on at five copies a second.
+
+**Fix.** A process keeps at most 16 copies beyond the 4 MiB. Then the call waits until its message or one of those is received. The same program peaks at 95 MB (measured).
+The bound counts messages, since one in bytes would make the second error of a program with long messages wait.
+
+**Test.** `pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none` in `crates/sim/tests/compounds.rs`, which fails without the fix.
+
+**Cost.** At the bound the next error waits for the destination, for good if that never receives. No way avoids every cost: a copy needs memory, dropping the send leaves a gap
+in the messages of two live ranks, and closing the communicator fails a destination that is only slow.

@@ -16,3 +16,14 @@ That delay is a second, but 0.2 s after a silence or a broken link, since findin
 
 **Cost.** A test for all that says no reads its list once more. A wait for over 64 requests reads them up to ten times a second. Neither was measured on a quiet machine.
 After an error from `MPI_Testall` a program must look at the flag before it reuses any buffer.
+
+## Attacked
+
+- 300 random jobs on three layouts had 2 to 301 sends and receives of 8 bytes to 1.5 MB, and a peer that crashed or finalized. Each buffer was made inaccessible as soon as its request had ended, or
+  straight after a revocation. None was touched, no message was wrong, and every failed request gave its error to the call that completed it (measured).
+- Fortran's sections with gaps, and mpi4py's `Sendrecv`, `Waitall` and `Testall`, held in four jobs each. The examples and the Rust API call neither `MPI_Waitall` nor `MPI_Testall`.
+- mpi4py's lower-case `sendrecv` lost its rank in 4 of 4 jobs. It is an `MPI_Isend` and a receive, and drops the send's buffer if the receive fails. [The page on Python](../../docs/python.md) now says so.
+- `MPI_Sendrecv` [kept copies without a bound](sendrecv-kept-its-error.md#copies-without-a-bound).
+- From the code: the delay of a test for all counts from the first test that sees the failure, so a program that seldom tests hears of it one test later.
+
+A second reader found the changed `left_pending` as strict. It pins every status and handle as before, still checks all the data, and now checks the code of the later wait too.

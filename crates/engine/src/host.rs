@@ -130,6 +130,8 @@ pub(crate) struct Host<F: Fabric> {
     pub buffered_bytes: usize,
     /// How many of those are for other nodes. No request stands for them, but their receivers may be waiting.
     pub buffered_remote: usize,
+    /// How many of them were copied when the buffer was already over its limit.
+    pub overdrafts: usize,
     /// The time for which this process is known to have been running. All timeouts use it, so that waking
     /// from a suspension blames nobody.
     pub clock: Duration,
@@ -182,6 +184,7 @@ impl<F: Fabric> Host<F> {
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             buffered_remote: 0,
+            overdrafts: 0,
             clock: Duration::ZERO,
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,

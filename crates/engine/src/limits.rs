@@ -211,8 +211,11 @@ pub(crate) const NEW_GROUPS: usize = 8;
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// How long the send of a pair whose receive has failed waits for its receiver, before it is copied beyond
-/// [`SEND_BUFFER_BYTES`]. A program that ignores its errors would otherwise fill its memory as fast as it can copy.
+/// [`SEND_BUFFER_BYTES`].
 pub(crate) const OVERDRAFT_DELAY: Duration = BEAT.saturating_mul(2);
+/// With this many copies beyond [`SEND_BUFFER_BYTES`], such a send waits until it or one of them is received. A program
+/// that ignores its errors would otherwise fill its memory.
+pub const OVERDRAFTS: usize = 16;
 /// For how long none of its requests must have started or ended before a process takes part in a survey for a deadlock.
 /// A send that is only traded has been buffered by then.
 pub(crate) const SURVEY_DELAY: Duration = Duration::from_secs(1);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::limits::EARLY_BYTES;
+use shoal_engine::limits::{EARLY_BYTES, OVERDRAFTS, SEND_BUFFER_BYTES};
 use shoal_engine::{Bridge, Buffer, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
@@ -184,6 +184,39 @@ fn a_pair_whose_receive_has_failed_does_not_wait_for_its_send_which_still_arrive
             assert!(data == [7; BYTES]);
         }
         _ => {}
+    });
+}
+
+/// Rank 0 ignores its errors, and rank 1 is long in coming to receive. Once it has, there is room for as many again.
+#[test]
+fn pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none() {
+    const BYTES: usize = 1 << 20;
+    const COPIES: usize = SEND_BUFFER_BYTES / BYTES + OVERDRAFTS;
+    const ROUND: Duration = Duration::from_secs(20);
+    simulate(async |caller, world| {
+        for round in 1..=2 {
+            let receiver_comes_at = round * ROUND;
+            if caller.me() == 1 {
+                caller.compute(receiver_comes_at - caller.now()).await;
+            }
+            for number in 0..=COPIES {
+                if caller.me() == 0 {
+                    let memory = Memory::from(vec![number as u8; BYTES]);
+                    let buffer = Buffer { memory: memory.clone(), bytes: BYTES };
+                    let send = caller.with(|engine| engine.send(world, 1, 0, buffer, SendMode::Standard));
+                    let receive = caller.receive(world, Some(2), None, 8).request;
+                    caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
+                    assert_eq!(caller.now() < receiver_comes_at, number < COPIES, "message {number}");
+                    memory.withdraw();
+                } else if caller.me() == 1 {
+                    let (_, data) = caller.finish(caller.receive(world, Some(0), None, BYTES)).await.unwrap();
+                    assert!(data == [number as u8; BYTES]);
+                }
+            }
+            if caller.me() == 0 {
+                caller.compute(Duration::from_secs(1)).await;
+            }
+        }
     });
 }
 

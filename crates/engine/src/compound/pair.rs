@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Ending, Work};
-use crate::limits::{OVERDRAFT_DELAY, SEND_BUFFER_BYTES};
+use crate::limits::{OVERDRAFT_DELAY, OVERDRAFTS, SEND_BUFFER_BYTES};
 use crate::{Engine, Error, Fabric, GroupId, Outcome, Request};
 
 pub(super) struct Pair {
@@ -18,7 +18,7 @@ pub(super) struct Pair {
 impl<F: Fabric> Engine<F> {
     /// Takes over a send and a receive of `group`. The new request ends when both have, with the receive's outcome.
     /// If the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, since
-    /// its receiver may be waiting to be told of the error.
+    /// its receiver may be waiting to be told of the error. Only [so many](OVERDRAFTS) copies are kept.
     pub fn pair(&mut self, group: GroupId, send: Option<Request>, receive: Option<Request>) -> Request {
         let pair = Pair { group, send, receive, result: Ok(Outcome::Done), receive_failed_at: None };
         self.begin(group, Work::Pair(pair))
@@ -52,7 +52,7 @@ impl Pair {
         }
         if let Some(failed_at) = self.receive_failed_at
             && (engine.host.buffered_bytes <= SEND_BUFFER_BYTES
-                || engine.host.clock >= failed_at + OVERDRAFT_DELAY)
+                || engine.host.clock >= failed_at + OVERDRAFT_DELAY && engine.host.overdrafts < OVERDRAFTS)
         {
             engine.buffer_sends(self.group, self.send.as_slice());
             collect(engine, &mut self.send);

@@ -28,6 +28,8 @@ struct Message<M> {
     request: Request,
     /// The request has completed, and `data` is a copy.
     buffered: bool,
+    /// That copy counts among the host's overdrafts.
+    is_overdraft: bool,
     /// The receiver has been asked to forget it, and has not answered. Only that answer may complete the request.
     is_retracted: bool,
     is_remote: bool,
@@ -44,8 +46,20 @@ impl<M: Clone> Message<M> {
         seal: Option<Seal>,
         request: Request,
     ) -> Self {
-        let (buffered, is_retracted, is_remote, head_bytes) = Default::default();
-        Self { number, tag, mode, data, seal, request, buffered, is_retracted, is_remote, head_bytes }
+        let (buffered, is_overdraft, is_retracted, is_remote, head_bytes) = Default::default();
+        Self {
+            number,
+            tag,
+            mode,
+            data,
+            seal,
+            request,
+            buffered,
+            is_overdraft,
+            is_retracted,
+            is_remote,
+            head_bytes,
+        }
     }
 
     /// Completes a short standard send that cannot leave yet, if there is room for a copy.
@@ -62,6 +76,8 @@ impl<M: Clone> Message<M> {
             return;
         }
         host.release_payloads();
+        self.is_overdraft = host.buffered_bytes > SEND_BUFFER_BYTES;
+        host.overdrafts += usize::from(self.is_overdraft);
         host.buffered_bytes += eager_cost_bytes(self.data.bytes);
         host.buffered_remote += usize::from(self.is_remote);
         (self.data, self.buffered) = (host.keep(At(&self.data.memory, 0), self.data.bytes), true);
@@ -73,6 +89,7 @@ impl<M: Clone> Message<M> {
         if self.buffered {
             host.buffered_bytes -= eager_cost_bytes(self.data.bytes);
             host.buffered_remote -= usize::from(self.is_remote);
+            host.overdrafts -= usize::from(self.is_overdraft);
             host.recycle(self.data);
         } else {
             host.requests.complete(self.request, result);

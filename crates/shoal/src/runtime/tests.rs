@@ -107,6 +107,30 @@ fn a_long_wait_sleeps_and_is_woken_by_a_message_or_a_collective() {
     }
 }
 
+/// The caller tires before its first pass, so it makes no round that would start them. News may start them by chance.
+#[test]
+fn a_caller_that_falls_asleep_at_once_starts_the_timers() {
+    let [runtime] = start([0], true);
+    for round in 0..10 {
+        until(&runtime, |state| state.next_tick.is_none());
+        let has_timers = thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut state = runtime.lock.enter();
+                let request = receive(&mut state.engine, 0, &Region::zeroed(8));
+                runtime.progress_until(state, |state| {
+                    state.patience.exhaust();
+                    state.engine.take(request)
+                })
+            });
+            until_asleep(&runtime);
+            let has_timers = runtime.lock.enter().next_tick.is_some();
+            runtime.with(|engine| send(engine, 0, 0, &Region::zeroed(8)));
+            has_timers
+        });
+        assert!(has_timers, "in round {round}");
+    }
+}
+
 #[test]
 fn a_transfer_completes_while_both_callers_are_away() {
     for [sender, receiver] in LAYOUTS.map(|nodes| start(nodes, false)) {
