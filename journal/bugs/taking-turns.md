@@ -39,3 +39,38 @@ With up to three pauses of 2 s among those two faults, 8 of 5,989 simulated runs
 - A node listens for 3 s after a suspension, and a further pause of under 1.5 s counts as listening. So a job whose nodes are 1.5 s out of step, and that is suspended again at once, can still have a false alarm.
   `also_if_its_nodes_are_further_out_of_step` is expected to fail. To listen afresh after each pause would, by the sum of the constants, put a real error off to 11.2 s if the agent is taken over just then.
 - The two runs on 20 nodes need a turn between waking and reading the queue, and pass without one. The real driver takes such a turn only if it is stopped between reading and looking at its clock.
+  `also_among_twenty_nodes` is expected to fail.
+
+## Attacked
+
+**The grace makes some errors late that were on time.** The totals above hide that: the late runs before and after are mostly different ones.
+A process stops. The job pauses from 2.4 to 4.4 s and from 6.8 to 8.8 s, and the rest of the process's node stops at 5.6 s.
+With real processes the error came after 9.0 to 9.1 s before the fix, and after 10.4 to 10.9 s with it (measured, 4 runs each).
+The listing of 5.6 s is early, so it gets 2 s, and the clock has left out 0.5 s of each pause. `nor_do_two_pauses_of_two_seconds` is expected to fail, and would pass without the fix.
+
+| Simulated, 3,000 runs each, with pauses of up to 2 s | Late before | Late after | Late only after | Latest before, after |
+|---|--:|--:|--:|--:|
+| A node is lost, up to 8 pauses | 0 | 0 | 0 | 9.4 s, 9.4 s |
+| A process stops, up to 3 pauses | 0 | 0 | 0 | under 10 s |
+| The same, up to 8 | 7 | 8 | 1 | 10.6 s, 11.5 s |
+| A process stops and then its node is lost, up to 2 pauses | 7 | 5 | 5 | 11.4 s, 10.4 s |
+| The same, up to 3 | 29 | 28 | 21 | 12.6 s, 10.7 s |
+| The same, up to 8 | 132 | 112 | 89 | 15.0 s, 12.7 s |
+
+A run counts as late if the observer was running after 10 s and had not found the process. No fault went unreported: the grace is taken off a silence once, and does not add up.
+
+**An older cause.** A node that never runs for 2 s on end counts a process's silence by its own clock, from the turn in which it saw the last beat. That can be a whole pause after the beat.
+`nor_do_four_if_the_node_lives` is expected to fail, and would also without the fix. To count more is to blame a process that only sleeps with its node.
+
+**Tried and not kept** (simulated). Each buys time with false alarms, which are worse. For the same reason the fix stays.
+
+| Instead | Late runs | False alarms |
+|---|---|---|
+| A grace of 1.5 s | 2 of 3,000, for 28 | 8 of 5,000 double suspensions, for 7. In turns on 20 nodes, 2 of 200, for 1 |
+| A grace of 1 s | none | In turns on 6 and 20 nodes, 9 of 1,200, for 1 |
+| No grace for a listing of over `WAKING_SILENCE` | 386 of 2,500 that aim at the grace, for 731 | None more in those double suspensions, but new ones if the job runs for only 0.1 s between them |
+| No grace | none of those 2,500 | 179 of the 5,000 |
+
+**The lease held.** `renew` is the same compare-and-swap as a commit, with the same buffer. So a deposed holder still commits nothing, and a packet is read once.
+A holder that is stopped between renewing and committing still loses what it reads, as the network might. That is by reading the code.
+With real processes, one of a node's two was stopped or killed within 10 ms of the node's waking, or was stopped while the rest paused three times. All 24 runs had their errors in time (measured).

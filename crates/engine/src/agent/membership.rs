@@ -533,7 +533,7 @@ impl Membership {
     }
 
     /// An early heartbeat may list a process that had yet to wake. If this node has paused since its date, so may the other
-    /// have, before it could take that back. It gets time to wake, but no more than leaves an error on time.
+    /// have, before it could take that back. It gets time to wake, which puts off a real error by as much.
     fn grace_ms(&self, heard: &Heard, clock: Duration) -> u64 {
         let is_rising = |then| heard.at_ms < millis(then) && clock < then + RISING;
         let is_in_doubt = heard.is_early && heard.status.as_ref().is_some_and(|status| !status.was_watched());

@@ -148,23 +148,43 @@ fn also_if_its_nodes_are_further_out_of_step() {
     }
 }
 
-/// A process stops, and its node loses power just after a pause of the job. The job pauses again as the process is due.
-#[test]
-fn but_two_pauses_do_not_put_off_an_error() {
+/// A process stops at `stop_s`, the job has these pauses, and the process's node may lose power, in tenths of a second from then.
+/// Returns whether another node has found the process silent after 10 s.
+fn is_on_time(stop_s: f64, pauses: &[Range<usize>], off_at: Option<usize>) -> bool {
     let mut cluster = Cluster::with_companion(3);
-    cluster.run(2.0);
+    cluster.run(stop_s);
     cluster.sites[2].companion_stopped_at = Some(cluster.now);
     for tenth in 0..100 {
-        let is_paused = (16..32).contains(&tenth) || (70..88).contains(&tenth);
+        let is_paused = pauses.iter().any(|pause| pause.contains(&tenth));
         for site in &mut cluster.sites {
             site.state = if is_paused { State::Frozen } else { State::Running };
         }
-        if tenth >= 38 {
+        if off_at.is_some_and(|off_at| tenth >= off_at) {
             cluster.sites[2].state = State::Off;
         }
         cluster.run(0.1);
     }
-    assert!(cluster.sites[0].view.silent.contains(3));
+    cluster.sites[0].view.silent.contains(3)
+}
+
+/// The node loses power just after the first pause, and the second comes as the process is due.
+#[test]
+fn but_two_pauses_do_not_put_off_an_error() {
+    assert!(is_on_time(2.0, &[16..32, 70..88], Some(38)));
+}
+
+/// A known issue: the clock leaves out 0.5 s of each pause, and the grace comes on top of that.
+#[test]
+#[should_panic(expected = "a late error")]
+fn nor_do_two_pauses_of_two_seconds() {
+    assert!(is_on_time(2.0, &[24..44, 68..88], Some(56)), "a late error");
+}
+
+/// A known issue: the node never runs for the 2 s in which the process may wake. So only its clock counts, from when it saw the last beat.
+#[test]
+#[should_panic(expected = "a late error")]
+fn nor_do_four_if_the_node_lives() {
+    assert!(is_on_time(2.05, &[0..20, 25..45, 50..70, 75..95], None), "a late error");
 }
 
 /// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent that wakes may take a turn
@@ -211,6 +231,15 @@ fn the_halves_of_a_job_may_take_turns() {
 fn also_turns_of_two_seconds() {
     for seed in 0..2000 {
         assert!(!blames_the_other_half(2, 140..=200, seed), "a false alarm with seed {seed}");
+    }
+}
+
+/// A known issue, in 1 run of 600. It needs a turn between waking and reading the queue.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn also_among_twenty_nodes() {
+    for seed in 0..2000 {
+        assert!(!blames_the_other_half(20, 140..=200, seed), "a false alarm with seed {seed}");
     }
 }
 
