@@ -220,6 +220,32 @@ fn pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none() {
     });
 }
 
+/// A known issue: bounded memory comes before the 10 s here.
+#[test]
+#[should_panic(expected = "an error took")]
+fn a_pair_has_its_error_in_time_however_many_failed_before() {
+    const BYTES: usize = 1 << 20;
+    const CALLS: usize = SEND_BUFFER_BYTES / BYTES + OVERDRAFTS + 1;
+    simulate(async |caller, world| {
+        if caller.me() == 1 {
+            caller.compute(Duration::from_secs(20)).await;
+        }
+        for _ in 0..CALLS {
+            if caller.me() == 0 {
+                let start = caller.now();
+                let buffer = Buffer { memory: Memory::from(vec![0; BYTES]), bytes: BYTES };
+                let send = caller.with(|engine| engine.send(world, 1, 0, buffer, SendMode::Standard));
+                let receive = caller.receive(world, Some(2), None, 8).request;
+                caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
+                let time = caller.now() - start;
+                assert!(time <= Duration::from_secs(10), "an error took {time:?}");
+            } else if caller.me() == 1 {
+                caller.finish(caller.receive(world, Some(0), None, BYTES)).await.unwrap();
+            }
+        }
+    });
+}
+
 #[test]
 fn a_partitioned_send_to_a_rank_that_has_left_names_its_node() {
     simulate(async |caller, world| {
