@@ -174,6 +174,77 @@ fn it_does_so_though_many_more_groups_are_made_meanwhile() {
     });
 }
 
+/// The same known issue: only rank 2 would ask rank 3, and it has forgotten the group.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn it_does_so_though_the_member_before_has_freed_the_group() {
+    let has_failed = Cell::new(false);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(ENTRY_AT).await;
+        let made = split(&caller, world).await;
+        assert_eq!(made.is_ok(), caller.me() < 3);
+        match made {
+            Ok(group) if caller.me() == 2 => {
+                caller.with(|engine| engine.free(group));
+                for _ in 0..100 {
+                    let copy = create(&caller, |engine| engine.duplicate(GroupId::ALONE)).await.unwrap();
+                    caller.with(|engine| engine.free(copy));
+                }
+            }
+            Ok(group) => has_failed.set(wait_in_vain(&caller, group, 2 * PROMISED).await || has_failed.get()),
+            Err(_) => {}
+        }
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[3, 1]), 1), program);
+    while simulation.step(ENTRY_AT / 2) {}
+    simulation.damage(0, Damage::EveryFrame);
+    while simulation.step(ENTRY_AT + PROMISED) {}
+    simulation.end_damage(0);
+    while simulation.step(3 * PROMISED) {}
+    assert!(has_failed.get(), "the error is late");
+}
+
+/// From `start` on, rank 0 waits for any rank, and the others for rank 0. Returns whether this is rank 0.
+async fn wait_in_vain(caller: &Caller, group: GroupId, start: Duration) -> bool {
+    caller.compute(start - caller.now()).await;
+    caller.finish(caller.receive(group, (caller.me() > 0).then_some(0), None, 0)).await.unwrap_err();
+    caller.me() == 0
+}
+
+/// The cut loses the questions that follow the error, and its notices lapse before it heals.
+#[test]
+fn it_does_so_after_a_long_partition_has_divided_the_call() {
+    let healed_at = 6 * PROMISED;
+    let is_divided = |cut_us| {
+        let (made, has_failed) = (Cell::new(0), Cell::new(false));
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(ENTRY_AT - caller.now()).await;
+            let members = caller.select(world, 0..3);
+            if let Ok(group) = create(&caller, |engine| engine.muster(world, members, 0)).await {
+                made.set(made.get() | 1 << caller.me());
+                caller.finish(caller.collective(world, Call::BARRIER, &[])).await.ok();
+                if wait_in_vain(&caller, group, healed_at + PROMISED / 2).await {
+                    has_failed.set(true);
+                }
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 1), program);
+        for (is_cut, time) in [(true, ENTRY_AT + Duration::from_micros(cut_us)), (false, healed_at)] {
+            while simulation.step(time) {}
+            simulation.set_cut(0, 1, is_cut);
+        }
+        while simulation.step(healed_at + PROMISED / 2 + PROMISED) {}
+        let is_divided = made.get() == 0b011;
+        assert!(!is_divided || has_failed.get(), "the error is late");
+        is_divided
+    };
+    assert!((0..200).step_by(20).filter(|&us| is_divided(us)).count() > 0, "no cut hit the call");
+}
+
 /// The same where rank 2's call fails because it revokes the parent, which loses no message.
 #[test]
 fn it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided() {

@@ -40,6 +40,7 @@ use self::agreement::{Agreements, Attendance};
 use self::gossip::Gossip;
 use self::inquiries::Inquiries;
 use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
+pub(crate) use self::limits::{NOTICE_LIFE, NOTICES};
 use self::membership::Membership;
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::Members;
+use crate::agent::{NOTICE_LIFE, NOTICES};
 use crate::control::{ErrorNotice, View};
 use crate::limits::REVOCATION_GAP;
 
@@ -21,11 +22,19 @@ struct Revocation {
     may_be_missed: bool,
     /// It is not repeated again before then.
     due: Duration,
+    /// Until then, a full view may lack it only because it has made way.
+    expiry: Duration,
 }
 
 impl Revocations {
-    pub fn keep(&mut self, notice: ErrorNotice, members: Arc<Members>) {
-        self.0.push(Revocation { notice, members, may_be_missed: false, due: Duration::ZERO });
+    pub fn keep(&mut self, notice: ErrorNotice, members: Arc<Members>, now: Duration) {
+        self.0.push(Revocation {
+            notice,
+            members,
+            may_be_missed: false,
+            due: Duration::ZERO,
+            expiry: now + NOTICE_LIFE,
+        });
     }
 
     /// Of those that the view has dropped, adds to `unreported` or forgets each. `old` is the view before.
@@ -42,16 +51,19 @@ impl Revocations {
         let mut shown: Vec<_> = view.errors.iter().chain(&*unreported).map(ErrorNotice::subject).collect();
         shown.sort_unstable();
         let silent = old.silent.union(&view.silent);
-        self.0.retain_mut(|Revocation { notice, members, may_be_missed, due }| {
+        self.0.retain_mut(|Revocation { notice, members, may_be_missed, due, expiry }| {
             *may_be_missed |=
                 !silent.is_empty() && !members.positions(everybody).intersection(&silent).is_empty();
             if shown.binary_search(&notice.subject()).is_ok() || now < *due {
                 return true;
             }
+            if !std::mem::take(may_be_missed) {
+                // A member that has missed it may be yet to fall silent.
+                return view.errors.len() >= NOTICES && now < *expiry;
+            }
             *due = now + REVOCATION_GAP;
-            let is_repeated = std::mem::take(may_be_missed);
-            unreported.extend(is_repeated.then(|| notice.clone()));
-            is_repeated
+            unreported.push(notice.clone());
+            true
         });
     }
 }

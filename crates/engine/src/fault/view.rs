@@ -137,7 +137,9 @@ impl<F: Fabric> Engine<F> {
         if has_other_errors {
             self.take_errors();
         }
-        if has_other_errors || ledger.failed() != old.ledger.failed() {
+        // Questions that a partition has lost must be put again when it heals.
+        let has_heard_again = !self.host.view.silent.covers(&old.silent);
+        if has_other_errors || has_heard_again || ledger.failed() != old.ledger.failed() {
             self.new_groups.note_fault(now);
         }
         let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;

@@ -55,7 +55,7 @@ impl<F: Fabric> Group<F> {
             self.enforce(host, verdict.failure);
             if verdict.revoked && !self.closure.is_quiet && self.roster.size() > 1 {
                 let notice = self.notice(host, self.closure.verdict.unwrap_or(verdict));
-                host.revocations.keep(notice, self.roster.members.clone());
+                host.revocations.keep(notice, self.roster.members.clone(), host.fabric.now());
             }
         }
         is_news

@@ -195,3 +195,28 @@ fn a_cut_link_among_hundreds_of_nodes_is_found_in_time_though_its_prober_then_lo
     let view = &cluster.sites[1].view;
     assert!(!view.abandoned_links.is_empty() || !view.silent.is_empty(), "the error is late");
 }
+
+/// Node 0's link to node 1 is cut, and node 0 loses power just before it would say so. Node 2 is paused from `pause.start`
+/// to `pause.end`, in tenths of a second. Returns whether node 2 knows of a fault within 10 s.
+fn is_in_time_beside(pause: std::ops::Range<usize>) -> bool {
+    let mut cluster = started(3, 0);
+    let waits = Waits { collective_nodes: (0..3).into(), ..Waits::default() };
+    cluster.report(0, &Report { waits, ..Report::default() });
+    cluster.run(3.0);
+    cluster.cut_interfaces.push((1, 0));
+    (0..100).any(|tenth| {
+        cluster.sites[0].state = if tenth < 76 { State::Running } else { State::Off };
+        cluster.sites[2].state = if pause.contains(&tenth) { State::Frozen } else { State::Running };
+        cluster.run(0.1);
+        let view = &cluster.sites[2].view;
+        !view.abandoned_links.is_empty() || !view.silent.is_empty()
+    })
+}
+
+/// A known issue: see journal/bugs/pause-behind-a-queue.md. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused() {
+    assert!(is_in_time_beside(0..0));
+    assert!(is_in_time_beside(74..94), "the error is late");
+}
