@@ -25,6 +25,25 @@ These older changes stay:
 
 The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the audit](promise-checks.md), and `make large-simulations` runs the ignored tests.
 
+### Three changes to the simulator's oracle
+
+| Commit | What it excuses | Was the old check wrong? |
+|---|---|---|
+| 41f3235 | A group's majority may get an error from a vote, if ranks that have left it are out of reach and the job has no majority | Yes. It demanded the very rule by which [both sides of a partition went on](bugs/crossed-evictions.md), and one side comes before availability. A group that no fault has touched is still excused nothing |
+| 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [futility.rs](../crates/sim/tests/futility.rs) does |
+| 8cdcb5c | Damage to a paused process's frames counts from its waking | Yes. Until then there is no frame to damage |
+| 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [swaps.rs](../crates/sim/tests/swaps.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
+
+### A second reading of six later changes
+
+| Commit | As strict as before? |
+|---|---|
+| cbd17ee | Stricter. The oracle loses an excuse, and a deaf node's revocation is due in 3 s, not after the healing |
+| 3d43d5a, ae9c380 | Yes. Expected failures became ordinary tests with the same assertions, and the second has three more cases |
+| 0340097 | Stricter. The oracle loses an excuse |
+| ed3f704 | Stricter. It can only make an answer due sooner |
+| 557bd7f | Stricter about calls in weather and the largest flood. `peek_and_meet` still checks every element, and an error still fails the test that wants data. Seeds that are both lossy and forced keep their excuse |
+
 ## Sentences of docs/promises.md
 
 Where a promise collides with another, a right answer comes first, then one side of a partition, and the 10 s before the budget of packets.

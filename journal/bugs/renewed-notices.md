@@ -14,3 +14,7 @@ Without that limit, a first version never came to rest beyond 8,192 revocations:
 **Test.** [renewals.rs](../../crates/sim/tests/renewals.rs), and `errors_that_have_made_way_take_more_turns` in the agent's tests of notices.
 
 **Cost.** No change of format. While a node holds over 4,096 notices its view is up to twice as long, and beyond 8,192 it changes every 2 s.
+
+**Attacked** with 1, 4,200 and 9,000 revocations, which a paused rank, a paused node or either side of a cut missed for 4 to 59 s. In 9 runs of 72, up to 4,904 were still unknown 10 s after its return.
+All had 9,000, and an absence of over 30 s. Beyond two turns' worth a notice leaves the view within seconds, before the member counts as silent, and the ranks forgot such a revocation for good.
+They now keep it for a notice's life while the view is full. `so_it_does_of_more_than_two_views_show` failed before. It costs 16 bytes for each revocation.

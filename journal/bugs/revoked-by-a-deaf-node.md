@@ -16,3 +16,7 @@ It carries the first failure that its author knew of, which on a deaf node is th
 **Cost.** Protocol: one more kind of packet, and one more field in the view. While a revocation lives, each of a suspect's neighbours sends it one packet every 1 to 4 s, and a node sends at most 10 of those a second.
 
 **What it does not do.** The revocation of a rank that is known to be evicted is still ignored, since nothing that a failed rank sends may be used.
+
+**Attacked** in 600 runs of 3 to 19 nodes. Up to just under half were deaf or mute, alone or together, for 60 to 100 s. In half of the runs they revoked the world and their own group, before or after the others had shrunk.
+No healthy rank was left out, no group of healthy ranks was closed before or after the healing, each revocation crossed within 10 s, and no node passed 200 packets a second.
+Forged and stale packets were only read about in the code: the new kind carries no ledger, an accusation in it is dropped as in a ping, and a revocation names one incarnation of one group.

@@ -41,3 +41,10 @@ They now hand them over at once, at no cost in packets. `of_many_pending_duplica
 in which no collective has ended asks just the next one whether the call failed for it. Some member that has the group is followed by one that lacks it, and closes the group for all.
 `it_does_so_in_ten_seconds_after_a_split` failed before, and the oracle no longer excuses such a receive. The cost is one more kind of inquiry, which goes to one node for each group, and only after an error.
 A process asks about its last 8 groups only, and older ones are left to the slow way. `it_does_so_though_many_more_groups_are_made_meanwhile` is expected to fail.
+
+**Attacked again** (simulated), with splits and both kinds of muster. The error was in time where the member before had just freed the group, had finalized or had exited. Two cases were late.
+
+- A partition of 60 s divided a muster. It lost the questions, and the notices had lapsed when it healed, so the error took 30.9 s. The end of a silence now starts the 10 s of questions too.
+  `it_does_so_after_a_long_partition_has_divided_the_call` failed before. It costs those inquiries once more after a pause or a cut.
+- The member before has freed the group, and so many others that it has forgotten it: 30.6 s. Nobody else asks the one that lacks it, and to ask further would cost every new group more packets after each fault.
+  No mend was tried. `it_does_so_though_the_member_before_has_freed_the_group` is expected to fail.
