@@ -78,3 +78,8 @@ with the oracle of ed3f704. None failed, and nor did seed 1000005024481.
 
 Only the last family had passed the packet budget: one seed in 15,000 just before the mend. Another 30,000 of its seeds passed after it, most of them before the other mends.
 With the usual tables, 500 seeds of slow and lossy networks passed, and 40 of over 100 nodes.
+
+## Fresh seeds with the last mends together
+
+All figures are simulated, and no seed failed. At ebf91b5, 40,400 seeds ran, half of them with small tables: 8,000 of each family of small jobs, from 97300000, 1973000000, 1000973000000, 4000973000000 and 5000973000000 on, and 400 in weather, from 2000973000000 on.
+After [ranks kept revocations that had made way](bugs/renewed-notices.md), 4,500 more ran with small tables, 3,000 of them with exchanges and crowds, and 1,500 with the usual ones. No fresh seed had over 100 nodes.
