@@ -127,6 +127,48 @@ static void mismatch_closes_the_family(void) {
     expect_all_to_fail(2, MPI_ERR_NOT_SAME);
 }
 
+/* Rank 0 fails to start a round, and goes on to the next. That must not stand in for the one that the others are in. */
+static void failed_start(void) {
+    enum { IS_ACTIVE, BEHIND_NO_REQUEST, BEHIND_A_FAILED_SEND, WAYS };
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    for (int way = 0; way < WAYS; way++) {
+        MPI_Comm comm = forgiving_comm();
+        make_sums(1, comm);
+        MPI_Barrier(WORLD);
+        if (way == IS_ACTIVE) {
+            MPI_Start(requests);
+            for (int is_done = false; !is_done;)
+                MPI_Request_get_status(requests[0], &is_done, MPI_STATUS_IGNORE);
+            MPI_Barrier(WORLD);
+        }
+        if (rank == 0) {
+            MPI_Request both[] = {MPI_REQUEST_NULL, requests[0]};
+            if (way == BEHIND_A_FAILED_SEND) /* No buffer is attached. */
+                MPI_Bsend_init(inputs, 1, MPI_LONG, 0, 0, MPI_COMM_SELF, &both[0]);
+            CHECK((way == IS_ACTIVE ? MPI_Start(requests) : MPI_Startall(2, both)) != MPI_SUCCESS, "way %d", way);
+            if (way == BEHIND_A_FAILED_SEND)
+                MPI_Request_free(&both[0]);
+        }
+        MPI_Wait(requests, MPI_STATUS_IGNORE);
+        MPI_Start(requests);
+        CHECK(MPI_Wait(requests, MPI_STATUS_IGNORE) != MPI_SUCCESS, "way %d summed two rounds", way);
+        CHECK(MPI_Barrier(comm) != MPI_SUCCESS, "way %d left the parent open", way);
+        free_all(1);
+    }
+}
+
+/* A start that fails for a message, and leaves out no collective, concerns its own rank alone. */
+static void failed_start_of_a_message(void) {
+    MPI_Comm comm = forgiving_comm();
+    make_sums(1, comm);
+    MPI_Bsend_init(inputs, 1, MPI_LONG, rank, 0, comm, &requests[1]);
+    inputs[0] = 1;
+    CHECK(class_of(MPI_Startall(2, requests)) == MPI_ERR_BUFFER, "no buffer is attached");
+    CHECK(MPI_Wait(requests, MPI_STATUS_IGNORE) == MPI_SUCCESS && sums[0] == size, "the sum before it");
+    CHECK(MPI_Barrier(comm) == MPI_SUCCESS, "the parent");
+    free_all(2);
+}
+
 /* The last rank raises the signal in `argument`. A child of its own kills it later, in case that only stops it. */
 static void lost_member(void) {
     MPI_Comm comm = forgiving_comm();
@@ -149,6 +191,6 @@ static void lost_member(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(any_order),      CASE(thousands_wait_for_a_late_rank), CASE(transposes),
                           CASE(revoked_parent), CASE(mismatch_closes_the_family),     CASE(lost_member),
-                          CASE(between_two_groups)};
+                          CASE(between_two_groups), CASE(failed_start), CASE(failed_start_of_a_message)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

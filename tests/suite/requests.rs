@@ -108,6 +108,16 @@ fn a_mismatch_in_a_persistent_collective_closes_its_parent_and_siblings() {
 }
 
 #[test]
+fn a_persistent_collective_that_one_rank_fails_to_start_is_not_matched_by_its_next_round() {
+    passes_on("3,2", "block", "persistent", "failed_start");
+}
+
+#[test]
+fn a_start_that_fails_only_for_a_message_leaves_the_communicator_open() {
+    passes_on("3,2", "block", "persistent", "failed_start_of_a_message");
+}
+
+#[test]
 fn a_dead_or_stopped_member_fails_thousands_of_persistent_collectives_in_time() {
     for signal in [SIGKILL, SIGSTOP] {
         let run = Program::test("persistent").job(&format!("lost_member {signal}")).layout("3,1,2").run();

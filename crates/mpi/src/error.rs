@@ -39,6 +39,8 @@ struct Details {
     /// Whose handler applies, if the call's arguments do not say.
     comm: Option<Arc<Communicator>>,
     failure: Option<shoal::Failure>,
+    /// The communicators of the persistent collectives that the call has failed to start.
+    unstarted: Vec<Arc<Communicator>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +65,7 @@ impl Error {
                 exact_code: None,
                 comm: None,
                 failure: None,
+                unstarted: Vec::new(),
             }))
         })
     }
@@ -88,6 +91,15 @@ impl Error {
     pub fn on(mut self, comm: Arc<Communicator>) -> Self {
         self.0.comm = Some(comm);
         self
+    }
+
+    pub fn leaving_unstarted(mut self, comms: impl Iterator<Item = Arc<Communicator>>) -> Self {
+        self.0.unstarted.extend(comms);
+        self
+    }
+
+    pub fn unstarted(&self) -> &[Arc<Communicator>] {
+        &self.0.unstarted
     }
 
     /// The error of a call that has put this one's code in a status.

@@ -58,6 +58,9 @@ fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int 
         reject();
         release_the_others(entry, owner);
     }
+    for comm in error.unstarted() {
+        comm.reject();
+    }
     let code = error.code();
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code });
     code

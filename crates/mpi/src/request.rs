@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::slice;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, Ordering};
 
@@ -250,6 +251,18 @@ pub fn preview(request: Request, result: &raw::Result<Outcome>, status: StatusOu
 
 #[inline]
 pub fn start(request: &Cell<Request>) -> Result {
+    activate(request).map_err(|error| give_up(error, slice::from_ref(request)))
+}
+
+pub fn startall(_count: c_int, requests: &[Cell<Request>]) -> Result {
+    for (index, request) in requests.iter().enumerate() {
+        activate(request).map_err(|error| give_up(error, &requests[index..]))?;
+    }
+    Ok(())
+}
+
+#[inline]
+fn activate(request: &Cell<Request>) -> Result {
     // SAFETY: as in `get`.
     let pending = unsafe { REQUESTS.get(request.get())? };
     let raw = pending.start().map_err(|error| pending.blame(error))?;
@@ -257,8 +270,17 @@ pub fn start(request: &Cell<Request>) -> Result {
     unsafe { REQUESTS.change(request.get(), |pending| pending.raw = Some(raw)) }
 }
 
-pub fn startall(_count: c_int, requests: &[Cell<Request>]) -> Result {
-    requests.iter().try_for_each(start)
+/// Has `error` close the communicators of the collectives among `unstarted`. Otherwise this rank's next round would
+/// match the one that the others have started.
+#[cold]
+fn give_up(error: Error, unstarted: &[Cell<Request>]) -> Error {
+    let comm_of_collective = |pending: &Pending| match &pending.kind {
+        Kind::Persistent(standing) if matches!(**standing, Standing::Collective(..)) => {
+            Some(Arc::clone(&pending.comm))
+        }
+        _ => None,
+    };
+    error.leaving_unstarted(unstarted.iter().filter_map(|each| inspect(each.get(), comm_of_collective).ok()?))
 }
 
 pub fn cancel(request: &Cell<Request>) -> Result {
