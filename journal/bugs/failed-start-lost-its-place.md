@@ -24,3 +24,24 @@ All with real processes, and nothing was changed for it.
 - Duplicates of `MPI_COMM_SELF` have the same name in every process. To revoke, shrink or agree on one did not touch another's.
 - A partitioned message that is shorter than its receive succeeds like any short message, and its status has the true count. `MPI_Parrived` is then true of every partition, even one beyond that count.
 - Sessions are not implemented.
+
+## A call on a communicator that was still being made
+
+**How it showed.** With four real processes. Rank 0 summed on the result of `MPI_Comm_idup` before it had waited for it, which MPI forbids, and got `MPI_ERR_COMM`.
+It then waited, and its second sum was added to the others' first. All had success.
+
+**Cause.** The error found no group to close, since the handle had none yet. Agree, shrink and rebuild took the same path.
+
+**Fix.** The handle notes such calls, and their places are used up in order when its request completes, before any other call can use it (`miss` in `mpi/src/comm.rs`).
+
+**Test.** `before_it_is_made` in `tests/programs/rejections.c`, which failed before.
+
+**Cost.** None for a valid program. The others hear of the error only once that rank has completed its request: until then they wait as for a late rank.
+
+**Tried beside it,** with no wrong answer. Each round carried its number, and one rank of four erred.
+- 136 cases in C, on one node and on two: blocking, nonblocking and persistent forms of ordinary, uneven, large-count, neighbourhood and intercommunicator calls. The errors were a null request or buffer,
+  an uncommitted type, a negative count, a start of an active request, a bad handle or the same request earlier in `MPI_Startall`, and cancelling or freeing an active collective.
+- 6 cases in Fortran with sections: a failed `MPI_Startall`, sections that were too short, an uncommitted type and a negative large count.
+- Only read, not run: the Rust API's checks, each of which closes the communicator, and the paths of a full table of handles or a failed mapping.
+
+A call whose handle stands for no communicator at all is not a call on any, so it has no place to keep.

@@ -128,10 +128,46 @@ static void agreements(void) {
     CHECK(MPIX_Comm_shrink(comm, &made) == MPI_SUCCESS && MPI_Barrier(made) == MPI_SUCCESS, "the next shrink failed");
 }
 
+/* Rank 0 uses a duplicate before it has waited for it. Its next call must not stand in for the one that it missed. */
+static void before_it_is_made(void) {
+    enum { SUM, AGREEMENT, SHRINK, WAYS };
+    return_errors();
+    for (int way = 0; way < WAYS; way++) {
+        MPI_Comm comm;
+        MPI_Request request;
+        int flag = 1, sum;
+        MPI_Comm_idup(WORLD, &comm, &request);
+        if (rank != 0)
+            MPI_Wait(&request, MPI_STATUS_IGNORE);
+        MPI_Barrier(WORLD);
+        int error = way == SUM         ? MPI_Allreduce(&flag, &sum, 1, MPI_INT, MPI_SUM, comm)
+                    : way == AGREEMENT ? MPIX_Comm_agree(comm, &flag)
+                                       : MPIX_Comm_shrink(comm, &made);
+        if (rank == 0) {
+            CHECK(class_of(error) == MPI_ERR_COMM, "way %d gave class %d", way, class_of(error));
+            CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, "the duplicate");
+        } else if (way == SUM) {
+            CHECK(error != MPI_SUCCESS, "two rounds were summed");
+        } else if (way == AGREEMENT) {
+            CHECK(error == MPI_SUCCESS && flag == 0, "two agreements were matched, with the flag %d", flag);
+        } else {
+            CHECK(error != MPI_SUCCESS || MPI_Barrier(made) != MPI_SUCCESS, "two shrinks were matched");
+        }
+        if (way == SUM)
+            CHECK(MPI_Allreduce(&flag, &sum, 1, MPI_INT, MPI_SUM, comm) != MPI_SUCCESS, "two rounds were summed");
+        flag = 1;
+        if (way == AGREEMENT)
+            CHECK(MPIX_Comm_agree(comm, &flag) == MPI_SUCCESS && flag == 1, "the next agreement failed");
+        CHECK(MPIX_Comm_shrink(comm, &made) == MPI_SUCCESS && MPI_Barrier(made) == MPI_SUCCESS, "the next shrink failed");
+        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the parent is closed");
+    }
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
         CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
+        CASE(before_it_is_made),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

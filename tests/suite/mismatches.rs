@@ -59,6 +59,11 @@ fn nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument() {
 }
 
 #[test]
+fn a_call_on_a_communicator_that_is_still_being_made_keeps_its_place() {
+    Program::test("rejections").job("before_it_is_made").layout("2x2").run().assert_passed();
+}
+
+#[test]
 fn a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it() {
     for case in ["retried_without_a_parent", "retried_between_leaders", "other_calls_go_on"] {
         Program::test("rejections")

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
 use shoal::raw::{self, Action, Purpose};
@@ -14,6 +14,7 @@ use crate::annotation::{Annotated, Annotations};
 use crate::buffered::Berth;
 use crate::errhandler::{Handled, Handler, Slot};
 use crate::error::{Result, fail};
+use crate::guard::lock;
 use crate::handle::Table;
 use crate::request::{Mode, Sequel};
 use crate::topology::Shape;
@@ -26,6 +27,8 @@ use crate::{attribute, environment, group, info};
 pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
+    /// The calls that were refused for that, in order. Locked while `raw` is set.
+    missed: Mutex<Vec<Missed>>,
     pub shape: Option<Arc<Shape>>,
     /// For buffered sends.
     pub berth: Berth,
@@ -91,6 +94,7 @@ impl Communicator {
     pub fn new(raw: OnceLock<raw::Comm>, handler: Handler) -> Self {
         Self {
             raw,
+            missed: Mutex::default(),
             handle: OnceLock::new(),
             errhandler: Slot::new(handler),
             annotations: Annotations::default(),
@@ -181,8 +185,47 @@ fn fill(parent: &Arc<Communicator>, action: Action, handle: &Cell<Comm>, mode: i
 
 /// Puts the new communicator behind its handle. A handle that gets none stays good only for freeing.
 pub fn finish_creating(child: Comm, raw: raw::Comm) -> Result {
-    get_even_unfinished(child)?.raw.get_or_init(|| raw);
+    let child = get_even_unfinished(child)?;
+    let mut missed = lock(&child.missed);
+    for call in missed.drain(..) {
+        call.decline(&raw);
+    }
+    child.raw.get_or_init(|| raw);
     Ok(())
+}
+
+/// A call that this rank has left for an invalid argument, and that the others may be in.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Missed {
+    Collective,
+    Agreement,
+    Shrink,
+    Rebuild,
+}
+
+impl Missed {
+    fn decline(self, comm: &raw::Comm) {
+        match self {
+            Self::Collective => comm.reject(),
+            // No flag may stay set that this rank has not vouched for.
+            Self::Agreement => comm.decline_agreement(Action::Agree { flags: 0 }),
+            Self::Shrink => comm.decline_agreement(Action::Shrink),
+            Self::Rebuild if comm.is_inter() => {}
+            Self::Rebuild => comm.decline_agreement(Action::Rebuild),
+        }
+    }
+}
+
+/// Uses up the place of `call` among a communicator's calls: at once, or else as soon as the communicator is made.
+pub fn miss(comm: Comm, call: Missed) {
+    let Ok(comm) = get_even_unfinished(comm) else { return };
+    let mut missed = lock(&comm.missed);
+    if let Some(raw) = comm.raw.get() {
+        drop(missed);
+        call.decline(raw);
+    } else if call != Missed::Collective || !missed.contains(&call) {
+        missed.push(call);
+    }
 }
 
 pub fn comm_rank(comm: Comm, rank: &Cell<c_int>) -> Result {

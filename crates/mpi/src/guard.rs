@@ -4,9 +4,8 @@ use std::ffi::c_int;
 use std::panic;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal::raw::Action;
-
 use crate::abi::*;
+use crate::comm::Missed;
 use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
 use crate::{comm, job};
@@ -70,15 +69,14 @@ fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int 
 /// communicator does that, but for the calls that are never refused.
 fn release_the_others(entry: &Entry, owner: Owner) {
     let Owner::Comm(comm) = owner else { return };
-    let Ok(comm) = comm::get(comm) else { return };
-    match entry.name {
-        // No flag may stay set that this rank has not vouched for.
-        "MPIX_Comm_agree" | "MPIX_Comm_iagree" => comm.decline_agreement(Action::Agree { flags: 0 }),
-        "MPIX_Comm_shrink" | "MPIX_Comm_ishrink" => comm.decline_agreement(Action::Shrink),
-        "MPIX_Comm_rebuild" if !comm.is_inter() => comm.decline_agreement(Action::Rebuild),
-        _ if entry.collective => comm.reject(),
-        _ => {}
-    }
+    let missed = match entry.name {
+        "MPIX_Comm_agree" | "MPIX_Comm_iagree" => Missed::Agreement,
+        "MPIX_Comm_shrink" | "MPIX_Comm_ishrink" => Missed::Shrink,
+        "MPIX_Comm_rebuild" => Missed::Rebuild,
+        _ if entry.collective => Missed::Collective,
+        _ => return,
+    };
+    comm::miss(comm, missed);
 }
 
 /// A panic ends the process, so no lock is ever found poisoned.
