@@ -39,3 +39,16 @@ The bound counts messages, since one in bytes would make the second error of a p
 
 **Cost.** At the bound the next error waits for the destination, for good if that never receives. No way avoids every cost: a copy needs memory, dropping the send leaves a gap
 in the messages of two live ranks, and closing the communicator fails a destination that is only slow.
+
+## Copies for a rank that has left filled the bound for good
+
+**How it showed.** Rank 0 had 17 failed calls, whose destination then finalized without receiving. Its next one, for a live rank that waited to be told of the error, hung (measured, on one node and on two emulated ones).
+
+**Cause.** Sends to a member that had left were dropped only once the sender had left the group too, or waited for one of them. The bound made that a hang.
+
+**Fix.** At the bound they are dropped too, unless the program still holds the request of one. Nobody could have received them.
+
+**Test.** `copies_for_a_rank_that_has_left_make_room_for_others` hangs without the fix. The real program now ends well on three layouts.
+It also got its room back when the destination was killed, received or truncated the messages, or was the sender itself, and when either end revoked the communicator or both freed it.
+
+**Cost.** None. A copy that is made while the buffer is over its limit counts until it ends, even once the older ones have gone. So the bound can come one message sooner.

@@ -220,6 +220,33 @@ fn pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none() {
     });
 }
 
+/// Rank 1 finalizes without the messages that fill the buffer. Rank 3 takes the next only when it has been told of the error.
+#[test]
+fn copies_for_a_rank_that_has_left_make_room_for_others() {
+    const BYTES: usize = 1 << 20;
+    const COPIES: usize = SEND_BUFFER_BYTES / BYTES + OVERDRAFTS;
+    const LEAVES_AT: Duration = Duration::from_secs(20);
+    simulate(async |caller, world| match caller.me() {
+        0 => {
+            for to in [1; COPIES].into_iter().chain([3]) {
+                let buffer = Buffer { memory: Memory::from(vec![7; BYTES]), bytes: BYTES };
+                let send = caller.with(|engine| engine.send(world, to, 0, buffer, SendMode::Standard));
+                let receive = caller.receive(world, Some(2), None, 8).request;
+                caller.run(|engine| engine.pair(world, Some(send), Some(receive))).await.unwrap_err();
+            }
+            assert!((LEAVES_AT..LEAVES_AT + PROMISED).contains(&caller.now()));
+            caller.finish(caller.send(world, 3, 1, Vec::new(), SendMode::Synchronous)).await.unwrap();
+        }
+        1 => caller.compute(LEAVES_AT).await,
+        3 => {
+            caller.finish(caller.receive(world, Some(0), Some(1), 0)).await.unwrap();
+            let (_, data) = caller.finish(caller.receive(world, Some(0), Some(0), BYTES)).await.unwrap();
+            assert!(data == [7; BYTES]);
+        }
+        _ => {}
+    });
+}
+
 /// A known issue: bounded memory comes before the 10 s here.
 #[test]
 #[should_panic(expected = "an error took")]

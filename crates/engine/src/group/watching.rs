@@ -15,8 +15,8 @@ use crate::error::{Cause, Failure};
 use crate::fault::Answer;
 use crate::host::Host;
 use crate::limits::{
-    LATE_WARNING, LINK_TIMEOUT, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL, WILDCARD_PATIENCE,
-    WILDCARD_TURN,
+    LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL,
+    WILDCARD_PATIENCE, WILDCARD_TURN,
 };
 use crate::miscarriage::{Miscarriage, Origin};
 use crate::range_set::RangeSet;
@@ -537,9 +537,10 @@ impl<F: Fabric> Group<F> {
         host.requests.wake_all();
     }
 
-    /// Lets a group that this member has left retire. A send that the program still holds may yet be cancelled.
+    /// Drops sends to members that have left, so that a group which this member has left too can retire, or to make room
+    /// for more [copies](OVERDRAFTS). A send that the program still holds may yet be cancelled.
     fn drop_unwanted_sends(&mut self, host: &mut Host<F>) {
-        if self.tenure == Tenure::InUse || self.watch.departures == 0 {
+        if self.tenure == Tenure::InUse && host.overdrafts < OVERDRAFTS || self.watch.departures == 0 {
             return;
         }
         for (peer, _) in self.outgoing.waits().collect::<Vec<_>>() {
