@@ -17,3 +17,6 @@ Twelve real processes also made eight random series of 600 calls of all four kin
 
 **Cost.** Protocol: the tag of such letters. Two ranks that wait for each other in these two calls are now [crossed](crossed-calls.md), and have their errors after 4.3 s (measured), where one had it at once.
 If either has another thread, they wait for the deadline.
+
+**Attacked.** Six jobs of 6 to 12 real processes made 600 rounds each of both calls, among overlapping groups in random orders, with the tags 0 and `MPI_TAG_UB`. Two used one tag in turn, with ranks that were 5.5 s late.
+Four had four threads, of which two shared each tag. No call failed, and every sum was right.

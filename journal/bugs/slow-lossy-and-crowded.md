@@ -55,3 +55,9 @@ Both this and the cost have a test that is expected to fail.
 
 Waits for a core put off some reports before these mends too, and still do by as much. With waits of up to 0.6 s at both ends, 400 runs each, damage took over 10 s in 23 runs and at most 19.1 s,
 a size limit in up to 3 and at most 10.7 s, and a cut at most 8.6 s (simulated). With waits of up to 1.5 s, size limits took up to 28 s and damage up to 52. The cause was not traced, and no mend was tried. The case of damage has a test that is expected to fail.
+
+**Cuts that go one way** were tried with round trips from 2 ms to 2 s, with and without waits of up to 0.6 s for a core, 120 runs each (simulated). An idle connection's was always reported within 8.6 s.
+If the dialler falls mute amid a first handshake, it took up to 9.4 s with round trips of up to 0.2 s, 10.8 s with 0.6 s and 11.9 s with 2 s. With the waits it took up to 13.5 s, and over 10 s from 30 ms on. All that is as before these mends.
+The likely cause is that the kernel's last acknowledgement still arrives, and the stall begins only with the probe 2 s later. No mend was tried, and it has a test that is expected to fail. These runs had no agents, whose own probes may find such a cut sooner.
+
+A cut of 2 s amid a first handshake can be reported though it heals. With a round trip of 1.2 s that happened in 147 runs of 360 before the mends, 55 with them, and 86 now. With 0.6 s or less it happened in none now.

@@ -25,3 +25,5 @@ then got an error for a request that it would have cancelled (6 of 6 runs, measu
 No other false proof showed in 6 runs that passed a token among slow ranks, with every send mode and behind floods of short messages.
 
 **Still open.** [Ranks that test or probe, have other threads, or listen to over 64](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.
+
+**Attacked.** In 32 jobs with lists of 3 to 20,000 requests, a true deadlock was still found after 1.1 s, and a failure anywhere in the list gave no false proof (measured).

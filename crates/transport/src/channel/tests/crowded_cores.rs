@@ -75,6 +75,32 @@ fn nor_that_of_a_size_limit_on_a_slow_link() {
     }
 }
 
+#[test]
+fn nor_that_of_a_cut_that_goes_one_way() {
+    for (seed, mute) in seeds(32).flat_map(|seed| [(seed, 0), (seed, 1)]) {
+        let mut job = Job::connected_pair(seed);
+        job.world().weather = Weather { latency: ms(100), ..Weather::FINE };
+        job.world().hosts[mute].is_mute = true;
+        job.send(0, 1, 8);
+        let is_in_time = run_in_turns(&mut job, ms(600), ms(9500), |job| !job.reports.is_empty());
+        assert!(is_in_time, "seed {seed}, {mute} is mute");
+    }
+}
+
+/// A known issue, even with no waits for a core. The dialler falls mute at any time in its first five round trips.
+#[test]
+#[should_panic(expected = "late")]
+fn a_cut_that_goes_one_way_is_reported_in_time_amid_a_handshake() {
+    for seed in 0..120 {
+        let mut job = Job::new(2, Weather { latency: ms(300), ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        job.run_for(ms(25 * seed));
+        job.world().hosts[0].is_mute = true;
+        job.send(0, 1, 8);
+        assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "seed {seed} is late");
+    }
+}
+
 fn short_frame_is_reported_in_time(weather: Weather, seed: u64) -> bool {
     let mut job = Job::connected_pair(seed);
     job.world().weather = Weather { latency: ms(15), ..weather };

@@ -101,6 +101,8 @@ pub struct Host {
     pub is_gone: bool,
     /// Whether its full packets are lost.
     pub loses_full_packets: bool,
+    /// Whether all that it sends is lost.
+    pub is_mute: bool,
     pub streams: Vec<usize>,
     /// How many streams its program has left it the files for.
     pub files: Option<usize>,
@@ -213,7 +215,8 @@ impl World {
         }
         let passes = weather.passes_bytes.is_some_and(|most| bytes <= most) && !self.ends[from].is_dead;
         let is_full = bytes == weather.packet_bytes;
-        let passes = passes && !(is_full && self.hosts[self.ends[from].host].loses_full_packets);
+        let sender = &self.hosts[self.ends[from].host];
+        let passes = passes && !sender.is_mute && !(is_full && sender.loses_full_packets);
         if passes && self.draw(1000) as u64 >= weather.loss {
             let port = &mut self.hosts[self.ends[from ^ 1].host].port_free_at;
             match weather.queue {
