@@ -414,3 +414,32 @@ The flag of such a rank is allowed in the result but not required, which a later
 
 **35 of the 60 promises hold, as far as is known.** With each known issue counted, these 25 are broken: P1, P10, P18 to P26, P29, P30, P32, P34 to P38, P41, P42, P46, P53, P58 and P59.
 P20, P21 and P53 are new. P34 now counts too, for seed 15003 and the false alarms. P57 counts among the 35, but is only simulated.
+
+## The repeat at 0d0051d and 7678c24
+
+The first was a release build, and the second had no link-time optimization. The runs shared 14 cores of a machine whose load was between 20 and 550.
+No run got a wrong answer, lost or doubled a message, or hung. None failed for want of a core, and none showed a regression. All figures are measured.
+
+| Check | Commit | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|---|
+| The history check | 0d0051d | 72 of 73 | 1.8 million | 10.6 s | 24.6 s |
+| The history check | 7678c24 | 73 of 73 | 1.8 million | 8.2 s | 25.1 s |
+| Seeds of `make audit`, from every family | 0d0051d | 452 of 452 | 4.9 million | 8.6 s | 14.5 s |
+| Other seeds of it, from every family that had any left | 7678c24 | 379 of 379 | 3.7 million | 8.5 s | 9.3 s |
+
+That is 831 of the audit's 1,475 seeds, 195 of them on the kernel's network. The other 644 were not run, for lack of time, and no family was added.
+The library changed again after 7678c24, in ffa2485 and 4203b5e. These runs do not cover that.
+
+**The one failure is `bridge_with_late_leader`** (P19, P26). In ten more runs each it failed twice at 0d0051d and twice at cf0c79d, so its pass at 7678c24 shows no mend.
+All five records were traced. Four ranks waited in a second `MPI_Intercomm_create`, their own leader entered it 10.6 s after them, and they had the error within 10 ms of that.
+So it is [the known issue](../tests/known/connection_waits_for_a_late_leader), and the load was not the cause.
+
+**P53 holds again.** A short program stopped one peer of a call while the other slept, under the default handler. With `MPI_Sendrecv` and with `MPI_Testall`, the job still ran after 20 s at cf0c79d.
+At 7678c24 it ended after 8 s, with the error and status 1. With `MPI_Waitall` it did so at both. Each was run once.
+
+**36 of the 60 promises hold, as far as is known.** With each known issue at d77af7b counted, these 24 are broken: P1, P7, P10, P18 to P26, P29, P30, P32, P34 to P38, P42, P46, P58 and P59.
+
+- P41 and P53 have left the list. For P41 that rests on its known issue having gone and on these runs, none of which was written for that mend.
+- P7 has joined it: a known issue now says that a rank can succeed in a neighbourhood collective on which others disagree.
+- P32 and P42 have no line among the known issues, but [the promises](../docs/promises.md) say less than the list does: a rank that is cut off ends its whole side by an abort, and the fifth shrink on a broken link fails.
+- P57 counts among the 36, but is only simulated.
