@@ -1,0 +1,19 @@
+/* Rank 0 gives its first sum no communicator, ignores the error, and goes on to its second. */
+#include <mpi.h>
+#include <stdio.h>
+
+int main(int argc, char **argv) {
+    int rank, round = 1, sum = 0;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    if (rank == 0) {
+        MPI_Allreduce(&round, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_NULL);
+        round++;
+    }
+    int error = MPI_Allreduce(&round, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 1)
+        puts(error == MPI_SUCCESS ? "BUG: the first sum took another rank's second" : "held");
+    MPI_Finalize();
+}
