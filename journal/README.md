@@ -102,6 +102,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
+- [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
@@ -115,6 +116,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
@@ -164,6 +166,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
+- [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
 - [Containers and tight limits](bugs/odd-surroundings.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
@@ -177,19 +180,23 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
-- [Notices that push each other out of a full view are announced again and again](bugs/renewed-notices.md)
+- [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
-- [The oracle expected a revocation from a node that had long been deaf](bugs/revoked-by-a-deaf-node.md)
+- [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [Numbers that are cut short, or wrap](bugs/short-numbers.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
+- [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
+- [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
@@ -218,10 +225,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Suspicions about strangers](bugs/suspicions-strangers.md)
 - [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
+- [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
+- [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
+- [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
 - [`MPI_Waitany` outlasts a peer that has finalized](bugs/waitany-outlasts-a-finalized-peer.md)
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)

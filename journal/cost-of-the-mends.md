@@ -18,3 +18,19 @@ turn to warm up. The nodes are emulated. Each figure is the median of the five r
 All the ranges overlap. Inside one node the medians are worse: a transpose by 4%, and a step during it by 10%. The same comparison at 31cc326 had them 2% worse and 4% better.
 Outside the main job, [the bound on idle buffers](bugs/private-memory.md) makes sums of 1 to 4 MiB take 1.2 to 1.6 times as long on a busy machine.
 Start-up of a large job, point to point, recovery and real networks were not timed. Each file in [bugs/](README.md#bugs) says what its mend costs in availability and protocol.
+
+## Again at d77af7b
+
+The same commands and turns, against 6873b5f.
+
+| | Before | After |
+|---|---|---|
+| 8x3: a step, in us | 124 (84 to 125) | 123 (123 to 127) |
+| 8x3: a transpose, in ms | 107.1 (107.0 to 107.2) | 107.4 (107.1 to 108.2) |
+| 8x3: a step during a transpose, in us | 301 (199 to 312) | 324 (299 to 333) |
+| 1x24: a step, in us | 6.4 (5.7 to 6.8) | 6.3 (4.7 to 6.8) |
+| 1x24: a transpose, in ms | 10.7 (10.0 to 11.6) | 10.1 (9.8 to 11.0) |
+| 1x24: a step during a transpose, in us | 48 (44 to 53) | 47 (44 to 51) |
+
+All the ranges overlap. On 8x3 the median step during a transpose is 8% worse, and only the old build had runs that were a third faster than the rest.
+The main job has no nonblocking sends. [Their checksums](bugs/seals.md) make long ones take 60 to 80% longer inside a node, and up to 23% between nodes.

@@ -83,3 +83,11 @@ With the usual tables, 500 seeds of slow and lossy networks passed, and 40 of ov
 
 All figures are simulated, and no seed failed. At ebf91b5, 40,400 seeds ran, half of them with small tables: 8,000 of each family of small jobs, from 97300000, 1973000000, 1000973000000, 4000973000000 and 5000973000000 on, and 400 in weather, from 2000973000000 on.
 After [ranks kept revocations that had made way](bugs/renewed-notices.md), 4,500 more ran with small tables, 3,000 of them with exchanges and crowds, and 1,500 with the usual ones. No fresh seed had over 100 nodes.
+
+## At 0d0051d and 7678c24
+
+At 0d0051d, side by side and at load averages of up to 440 on 32 cores, all 105 cases of the known bugs held, and so did the 22 earlier reproductions.
+So did the acceptance runs: 8 for exact results, 18 with faults and 6 in weather (measured, emulated nodes). `make aborts`, at 91170bc, lost nothing in 1,317 jobs.
+
+At 7678c24, 100,000 fresh seeds passed (simulated): 20,000 each from 1980000000, 1000980000000, 4000980000000 and 5000980000000 on, 19,500 from 98000000, and 500 in weather from 2000980000000.
+Of the trials of `make endurance` only that of 513 uneven nodes was repeated, at d77af7b. It [passed narrowly](bugs/private-memory.md#plans-among-scattered-ranks).

@@ -66,7 +66,7 @@ A program checked every element of persistent and nonblocking sums, a user's ope
 
 **Cost.** One more branch as a strand enters a round. Not timed.
 
-**Still open.** The large trial has not been repeated: on the 7 cores that were free it got no further than its first steps, even before the fix. By calculation a rank now holds 1,030 KiB less after the shrink, so about 3,500.
+**Still open.** The large trial passed in its one run since, on an idle machine, with 4,068 KiB of the 4,096 after the shrink (measured, emulated nodes). That is far less room than the 3,500 that had been calculated, and why was not traced.
 The cache is still bounded by the number of plans and not by their size, so each further count of an ordered reduction adds 262 KiB in that job. A bound in bytes would have a model plan again at each call, and was not tried.
 
 **Attacked.** 1,200 communicators were revoked amid six kinds of nonblocking collective, with freed memory poisoned and the buffers unmapped as each call returned.
