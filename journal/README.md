@@ -71,6 +71,8 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
 - [long-runs](long-runs.md): the last runs of the known cases, half a million seeds, the trials of endurance and the fleet's faults, with every miss.
+- [loosened-checks](loosened-checks.md): the tests and promises that had been made less strict, and what became of each.
+- [ten-seconds](ten-seconds.md): how soon a fault is an error everywhere, on up to 1,000 nodes.
 - [endurance](endurance.md): slow ranks, floods, strangers and fuzzing.
 - [conformance](conformance.md): MPICH's own tests, why 11 of 642 fail, and eight real programs.
 - [tidal](tidal.md): an example whose digest shows something.
@@ -82,6 +84,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
 - [bench](bench.md): rival algorithms take turns within one job.
 - [cost-of-the-mends](cost-of-the-mends.md): the main job before and after the bugs were mended.
+- [control-packets](control-packets.md): how many the busiest node sends a second, on the wire.
 - [footprint](footprint.md): memory and start-up, on up to 8,192 ranks.
 - [flood](flood.md): 32,767 senders to one rank, in 1.4 MiB and without a storm of dials.
 - [forecast](forecast.md): the main job at full size, simulated.

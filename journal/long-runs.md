@@ -91,3 +91,15 @@ So did the acceptance runs: 8 for exact results, 18 with faults and 6 in weather
 
 At 7678c24, 100,000 fresh seeds passed (simulated): 20,000 each from 1980000000, 1000980000000, 4000980000000 and 5000980000000 on, 19,500 from 98000000, and 500 in weather from 2000980000000.
 Of the trials of `make endurance` only that of 513 uneven nodes was repeated, at d77af7b. It [passed narrowly](bugs/private-memory.md#plans-among-scattered-ranks).
+
+## At 1a47bcb
+
+Side by side, at load averages of up to 589 on 32 cores (measured, emulated nodes), nothing failed:
+
+| Check | Held |
+|---|---|
+| The known bugs' cases | Wrong answers 39 of 39, three times in a row. Hangs 31 of 31, twice. False alarms 19 of 19. Late errors 16 of 16 |
+| The earlier reproductions | 22 of 22 |
+| Acceptance runs | 8 for exact results, 18 with faults and 6 in weather. Those in weather held again on a quiet machine |
+| Recorded histories | 73 of 73. The one with [a late leader](bugs/guesses-about-a-late-leader.md) fails in about 2 runs of 10 |
+| `make audit` | 1,475 of 1,475 |
