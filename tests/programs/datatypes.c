@@ -269,8 +269,42 @@ static void typeless(void) {
     CHECK(value == size, "%d", value);
 }
 
+/* A struct that has grown by one field at a time, until it has more levels than the stack has room for frames. */
+static void deep(void) {
+    enum { FIELDS = 100000, STACK_BYTES = 1 << 20 };
+    struct rlimit stack;
+    getrlimit(RLIMIT_STACK, &stack);
+    stack.rlim_cur = STACK_BYTES;
+    setrlimit(RLIMIT_STACK, &stack);
+
+    static uint64_t sent[FIELDS], received[FIELDS], packed[FIELDS];
+    MPI_Datatype type = MPI_CHAR, longer;
+    sent[0] = 'a';
+    for (int field = 1; field < FIELDS; field++) {
+        MPI_Datatype members[] = {type, field % 2 ? MPI_INT : MPI_CHAR};
+        MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, field * sizeof *sent}, members, &longer);
+        if (field > 1)
+            MPI_Type_free(&type);
+        type = longer;
+        sent[field] = field % 2 ? field : field % 101;
+    }
+    MPI_Type_commit(&type);
+    if (argument) {
+        MPI_Aint written = 0, read = 0;
+        MPI_Pack_external("external32", sent, 1, type, packed, sizeof packed, &written);
+        MPI_Unpack_external("external32", packed, written, &read, received, 1, type);
+        CHECK(memcmp(sent, received, sizeof sent) == 0, "external32 has changed the data");
+        memset(received, 0, sizeof received);
+    }
+    MPI_Request request;
+    MPI_Isendrecv(sent, 1, type, (rank + 1) % size, 0, received, 1, type, MPI_ANY_SOURCE, 0, WORLD, &request);
+    MPI_Type_free(&type);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(memcmp(sent, received, sizeof sent) == 0, "a message has changed the data");
+}
+
 int main(int argc, char **argv) {
     static const Case cases[] = {CASE(every_call), CASE(no_second_buffer), CASE(pairs), CASE(packing),
-                                 CASE(typeless)};
+                                 CASE(typeless),   CASE(deep)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -48,3 +48,13 @@ fn packed_data_is_the_data_of_a_message() {
 fn an_empty_buffer_needs_no_type() {
     passes_on("2,1", "block", "datatypes", "typeless");
 }
+
+#[test]
+fn a_type_of_very_many_levels_can_be_sent_and_freed() {
+    passes_on("1x2", "block", "datatypes", "deep 0");
+}
+
+#[test]
+fn a_type_of_very_many_levels_can_be_converted_to_external32() {
+    passes_on("1x1", "block", "datatypes", "deep 1");
+}

@@ -69,6 +69,18 @@ impl Contents {
     }
 }
 
+/// Types may nest deeper than the stack has frames.
+impl Drop for Definition {
+    fn drop(&mut self) {
+        let members = &mut self.contents.datatypes;
+        while let Some(member) = members.pop() {
+            if let Some(mut last) = Arc::into_inner(member) {
+                members.append(&mut last.contents.datatypes);
+            }
+        }
+    }
+}
+
 pub fn type_get_envelope(
     datatype: Datatype,
     integers: &Cell<c_int>,

@@ -224,3 +224,14 @@ impl ShapeBuilder {
         self.parts.last().map_or(0, |last| last.offset + last.bytes())
     }
 }
+
+/// Each shape keeps the one that it was made from, so the chain may be longer than the stack has frames.
+impl Drop for ShapeBuilder {
+    fn drop(&mut self) {
+        while let Some(Shape(owner)) = self.nested.pop() {
+            if let Some(mut last) = Arc::into_inner(owner) {
+                self.nested.append(&mut last.nested);
+            }
+        }
+    }
+}

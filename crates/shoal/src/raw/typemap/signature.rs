@@ -64,13 +64,21 @@ impl Signature {
 
     /// Shows `visit` each stretch of like values in `count` of this, in order.
     pub(super) fn each(&self, count: usize, visit: &mut impl FnMut(Scalar, usize)) {
-        let (rounds, factor) = if self.terms.len() > 1 { (count, 1) } else { (1, count) };
-        for (repeats, term) in (0..rounds).flat_map(|_| self.terms.iter()) {
-            match term {
-                Term::Scalar(scalar) => visit(*scalar, repeats * factor),
-                Term::Nested(nested) => nested.each(repeats * factor, visit),
+        // No recursion, since signatures may nest deeper than the stack has frames.
+        let mut levels = vec![self.repeated(count)];
+        while let Some(level) = levels.last_mut() {
+            match level.next() {
+                Some((repeats, Term::Scalar(scalar))) => visit(*scalar, repeats),
+                Some((repeats, Term::Nested(nested))) => levels.push(nested.repeated(repeats)),
+                None => drop(levels.pop()),
             }
         }
+    }
+
+    /// The terms of `count` of this, each with its repeats.
+    fn repeated(&self, count: usize) -> impl Iterator<Item = (usize, &Term)> {
+        let (rounds, factor) = if self.terms.len() > 1 { (count, 1) } else { (1, count) };
+        (0..rounds).flat_map(|_| self.terms.iter()).map(move |(repeats, term)| (repeats * factor, term))
     }
 
     /// The start of an endless repetition of this that comes to exactly `amount` by `measure`.
@@ -90,6 +98,20 @@ impl Signature {
             }
         }
         Some(tally)
+    }
+}
+
+/// Without recursion, like [`each`](Self::each).
+impl Drop for Signature {
+    fn drop(&mut self) {
+        let Some(terms) = Arc::get_mut(&mut self.terms) else { return };
+        while let Some((_, term)) = terms.pop() {
+            if let Term::Nested(mut nested) = term
+                && let Some(inner) = Arc::get_mut(&mut nested.terms)
+            {
+                terms.append(inner);
+            }
+        }
     }
 }
 
