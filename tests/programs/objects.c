@@ -227,9 +227,23 @@ static void names(void) {
     CHECK(length == 0 && !name[0], "%s", name);
 }
 
+/* It makes more keys than come before a number is used again. */
+static void freed_key(void) {
+    int keyval;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &keyval, NULL);
+    MPI_Comm_set_attr(WORLD, keyval, (void *)7);
+    MPI_Comm_free_keyval(&keyval);
+    for (int made = 0; made < 20000000; made++) {
+        MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, &keyval, NULL);
+        CHECK(attribute_of(WORLD, keyval) == -1, "key %d has the attribute of the first", made);
+        MPI_Comm_free_keyval(&keyval);
+    }
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(copies),  CASE(failing_callbacks),   CASE(finalizing), CASE(handlers),
-                                 CASE(windows), CASE(unsupported_objects), CASE(infos),      CASE(names)};
+                                 CASE(windows), CASE(unsupported_objects), CASE(infos),      CASE(names),
+                                 CASE(freed_key)};
     MPI_Info_create(&early);
     MPI_Info_set(early, "mpi_minimum_memory_alignment", "65536");
     return run_case(argc, argv, CASES, LENGTH(CASES));

@@ -41,3 +41,8 @@ fn names_begin_as_the_headers_and_are_not_inherited() {
 fn a_window_has_attributes_and_handlers_of_its_own_kind() {
     passes_on("2,1", "block", "objects", "windows");
 }
+
+#[test]
+fn a_new_key_never_finds_the_attribute_of_a_freed_one() {
+    passes_on("1x1", "block", "objects", "freed_key");
+}

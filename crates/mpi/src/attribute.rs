@@ -21,6 +21,8 @@ const DUP_FN: usize = 1;
 
 /// What a keyval stands for. Its attributes share it, so it outlasts `MPI_Comm_free_keyval` for them.
 struct Key {
+    /// Its place in the table, which no other key may take while an attribute has this one.
+    handle: Keyval,
     /// The kind of the objects that it is for.
     kind: &'static str,
     /// Gives the duplicate's value, if it is to have one.
@@ -38,12 +40,18 @@ pub struct Attribute {
     value: Address,
 }
 
-static KEYS: Table<Keyval, Arc<Key>> = Table::new(ERR_KEYVAL);
+/// `None` once the program has freed it.
+static KEYS: Table<Keyval, Option<Arc<Key>>> = Table::new(ERR_KEYVAL);
+
+impl Drop for Key {
+    fn drop(&mut self) {
+        drop(KEYS.remove(self.handle));
+    }
+}
 
 fn key<H: Annotated>(keyval: c_int) -> Result<Arc<Key>> {
-    // SAFETY: by the caller's contract no other thread frees it, and the reference ends here.
-    match unsafe { KEYS.get(from_int(keyval)) } {
-        Ok(key) if key.kind == H::KIND => Ok(key.clone()),
+    match KEYS.inspect(from_int(keyval), Clone::clone) {
+        Ok(Some(key)) if key.kind == H::KIND => Ok(key),
         _ => fail!(ERR_KEYVAL, "{keyval} is not a key that the program has made for an MPI_{}", H::KIND),
     }
 }
@@ -71,13 +79,17 @@ pub fn create_keyval<H: Annotated>(
         let code = delete.map(|delete| unsafe { delete(H::from_bits(object), keyval, value, state) });
         Error::of_callback(code.unwrap_or(SUCCESS), "an attribute's delete function")
     });
-    keyval.set(to_int(KEYS.insert(Arc::new(Key { kind: H::KIND, copy, delete }))?));
+    let key = |handle| Some(Arc::new(Key { handle, kind: H::KIND, copy, delete }));
+    keyval.set(to_int(KEYS.insert_named(key)?));
     Ok(())
 }
 
 pub fn free_keyval<H: Annotated>(keyval: &Cell<c_int>) -> Result {
-    key::<H>(keyval.get())?;
-    KEYS.remove(from_int(keyval.replace(KEYVAL_INVALID))).map(drop)
+    // Held until the table is unlocked, since dropping a key locks it.
+    let key = key::<H>(keyval.get())?;
+    keyval.set(KEYVAL_INVALID);
+    // SAFETY: keys are only ever inspected.
+    unsafe { KEYS.change(key.handle, |place| *place = None) }
 }
 
 /// An attribute is found even if its key has been freed, since its callbacks are still given the keyval.
