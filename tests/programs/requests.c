@@ -362,11 +362,36 @@ static void taking_many_one_by_one(void) {
     }
 }
 
+/* The two ends disagree on the size, which MPI forbids. The send covers one partition and a half. */
+static void short_partitioned(void) {
+    static char out[15], in[30];
+    MPI_Request requests[2];
+    MPI_Comm comm;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    MPI_Psend_init(out, 1, 15, MPI_BYTE, next(), 0, comm, MPI_INFO_NULL, &requests[0]);
+    MPI_Precv_init(in, 3, 10, MPI_BYTE, previous(), 0, comm, MPI_INFO_NULL, &requests[1]);
+    MPI_Startall(2, requests);
+    MPI_Pready(0, requests[0]);
+    for (int flag = 0; !flag;)
+        CHECK(MPI_Parrived(requests[1], 0, &flag) == MPI_SUCCESS, "the full partition failed");
+    for (int partition = 1, flag = 0; partition < 3; partition++) {
+        int error = MPI_Parrived(requests[1], partition, &flag);
+        CHECK(class_of(error) == MPI_ERR_COUNT && !flag, "partition %d has arrived", partition);
+    }
+    MPI_Status statuses[2];
+    MPI_Waitall(2, requests, statuses);
+    CHECK(bytes_of(&statuses[1]) == 15, "the status hides that it was short");
+    MPI_Request_free(&requests[0]);
+    MPI_Request_free(&requests[1]);
+    MPI_Comm_free(&comm);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(buffered),        CASE(replacing),           CASE(matched),
                           CASE(cancelled_sends), CASE(cancelling_races),    CASE(persistent),
                           CASE(partitioned),     CASE(previewed_duplicate), CASE(generalized),
-                          CASE(finished_sends),  CASE(stalled_trades),
+                          CASE(finished_sends),  CASE(stalled_trades),      CASE(short_partitioned),
                           CASE(taking_many_one_by_one)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

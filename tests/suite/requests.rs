@@ -68,6 +68,11 @@ fn partitioned_messages_match_in_order_of_creation() {
 }
 
 #[test]
+fn a_partition_that_the_message_does_not_fill_never_arrives() {
+    passes("requests", "short_partitioned");
+}
+
+#[test]
 fn a_generalized_request_is_freed_once_and_only_when_complete() {
     passes_on("1x1", "block", "requests", "generalized");
 }

@@ -6,11 +6,11 @@ use std::iter;
 use std::sync::Arc;
 
 use shoal::Rank;
-use shoal::raw::{Action, PartitionedSend};
+use shoal::raw::{Action, Outcome, PartitionedSend};
 
 use crate::abi::*;
 use crate::comm::{self, Communicator};
-use crate::error::{Result, fail};
+use crate::error::{Error, Result, fail};
 use crate::message::checked_tag;
 use crate::persistent::Standing;
 use crate::request::{self, Kind, Pending, Sequel};
@@ -47,8 +47,9 @@ pub fn precv_init(
 ) -> Result {
     let (comm, sequel, tag) = (comm::get(comm)?, Sequel::Partitioned(tag as isize), checked_tag(tag)?);
     let space = datatype::get(datatype)?.output(buffer, total_count(partitions, count)?)?;
+    let (partitions, bytes) = (partitions as usize, space.len());
     let action = peer(comm, from)?.map_or(Action::Nothing, |from| comm.partitioned_receive(from, tag, space));
-    Standing::PartitionedReceive { action, partitions: partitions as usize }.register(comm, sequel, request)
+    Standing::PartitionedReceive { action, partitions, bytes }.register(comm, sequel, request)
 }
 
 pub fn pready(partition: c_int, request: Request) -> Result {
@@ -70,16 +71,24 @@ pub fn parrived(request: Request, partition: c_int, flag: &Cell<c_int>) -> Resul
         return Ok(());
     }
     let found = request::inspect(request, |pending| match *standing(pending)? {
-        Standing::PartitionedReceive { partitions, .. } => Some((pending.raw, partitions)),
+        Standing::PartitionedReceive { partitions, bytes, .. } => Some((pending.raw, partitions, bytes)),
         _ => None,
     });
-    let Some((raw, partitions)) = found? else {
+    let Some((raw, partitions, bytes)) = found? else {
         fail!(ERR_REQUEST, "the request is not a partitioned receive")
     };
     if !(0..partitions).contains(&(partition as usize)) {
         fail!(ERR_ARG, "there is no partition {partition} among {partitions}");
     }
     let result = job::get()?.peek(iter::repeat(()).zip(raw)).pop().map(|((), result)| result).transpose()?;
+    if let Some(Outcome::Received(message)) = &result
+        && message.bytes < bytes / partitions * (partition as usize + 1)
+    {
+        let sent = message.bytes;
+        let text =
+            format_args!("partition {partition} will never be full: {sent} of {bytes} bytes were sent");
+        return request::blame(request, Error::new(ERR_COUNT, text));
+    }
     flag.set((raw.is_none() || result.is_some()).into());
     Ok(())
 }

@@ -19,6 +19,8 @@ pub enum Standing {
     PartitionedReceive {
         action: Action,
         partitions: usize,
+        /// The size of all partitions together.
+        bytes: usize,
     },
 }
 

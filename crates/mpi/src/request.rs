@@ -190,6 +190,11 @@ pub fn inspect<T>(request: Request, look: impl FnOnce(&Pending) -> T) -> Result<
     REQUESTS.inspect(request, look)
 }
 
+/// Has the handler of the request's communicator hear of `error`.
+pub fn blame(request: Request, error: Error) -> Result {
+    Err(inspect(request, |pending| pending.blame(error))?)
+}
+
 /// None if it is null or inactive.
 #[inline]
 pub fn get(request: Request) -> Result<Option<raw::Request>> {
