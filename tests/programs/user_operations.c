@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 
 /* An element has `words` of data, each between two that are not part of it if the type has gaps. */
 static MPI_Datatype type;
@@ -165,8 +166,38 @@ static void local(void) {
     free(right);
 }
 
+static void do_nothing(void *input, void *inout, int *count, MPI_Datatype *handle) {
+    (void)input, (void)inout, (void)count, (void)handle;
+}
+
+/* One element reaches from a static variable to the stack. The limit is for machines that would grant any amount. */
+static void far_apart(void) {
+    static int low;
+    int high = 0;
+    MPI_Aint addresses[2];
+    MPI_Op op;
+    MPI_Get_address(&low, &addresses[0]);
+    MPI_Get_address(&high, &addresses[1]);
+    rlim_t half_bytes = labs(addresses[1] - addresses[0]) / 2;
+    setrlimit(RLIMIT_DATA, &(struct rlimit){half_bytes, half_bytes});
+    MPI_Type_create_hindexed_block(2, 1, addresses, MPI_INT, &type);
+    MPI_Type_commit(&type);
+    MPI_Op_create(do_nothing, 1, &op);
+    /* These need no copies. */
+    MPI_Allreduce(MPI_IN_PLACE, MPI_BOTTOM, 1, type, op, MPI_COMM_SELF);
+    MPI_Allreduce(MPI_IN_PLACE, MPI_BOTTOM, 0, type, op, WORLD);
+
+    MPI_Comm comm;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    int error = MPI_Allreduce(MPI_IN_PLACE, MPI_BOTTOM, 1, type, op, comm);
+    CHECK(class_of(error) == MPI_ERR_NO_MEM, "class %d", class_of(error));
+    MPI_Barrier(WORLD);
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(small_elements), CASE(huge_elements), CASE(freed_while_in_use),
-                          CASE(slow_function), CASE(local)};
+                          CASE(slow_function), CASE(local), CASE(far_apart)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

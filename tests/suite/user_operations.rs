@@ -30,3 +30,8 @@ fn a_rank_is_not_blamed_while_its_function_computes() {
 fn local_reductions_work_and_invalid_pairs_are_refused() {
     passes_on("1x1", "block", PROGRAM, "local");
 }
+
+#[test]
+fn a_type_too_wide_to_lay_out_is_an_error_and_not_the_end_of_the_process() {
+    passes_on("2,1", "block", PROGRAM, "far_apart");
+}

@@ -44,7 +44,8 @@ pub fn reduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
+    let comm = comm::get(comm)?;
+    let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
     let root = comm.member(root, ERR_ROOT)?;
     if input.is_in_place() && root != comm.rank() {
         return Err(block::in_place_off_root());
@@ -65,7 +66,8 @@ pub fn allreduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
+    let comm = comm::get(comm)?;
+    let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
     let collective = Collective::Allreduce(shoal::raw::reduction(&operator));
     let action =
         action(comm, collective, (input, count, datatype), (output, count, datatype), Some(operator))?;

@@ -212,11 +212,12 @@ pub fn reduce(
     let (buffers, operator) = match role {
         Role::Bystander => Default::default(),
         Role::Root => {
-            let (operator, datatype) = op::resolve(op, datatype)?;
+            // The other side does all the reducing.
+            let (operator, datatype) = op::resolve(op, datatype, 0, comm)?;
             ([Region::default(), datatype.output(output, count)?], Some(operator))
         }
         Role::Facing(_) => {
-            let (operator, datatype) = op::resolve(op, datatype)?;
+            let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
             ([datatype.input(apart(input)?, count)?, Region::default()], Some(operator))
         }
     };
@@ -232,9 +233,10 @@ pub fn allreduce(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (operator, datatype) = op::resolve(op, datatype)?;
+    let comm = comm::get(comm)?;
+    let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
     let buffers = [datatype.input(apart(input)?, count)?, datatype.output(output, count)?];
-    cross(comm::get(comm)?, Crossing::Allreduce, buffers, Some(operator), mode)
+    cross(comm, Crossing::Allreduce, buffers, Some(operator), mode)
 }
 
 pub fn reduce_scatter_block(
@@ -287,7 +289,7 @@ fn reduce_and_cut(
     op: Op,
     mode: impl Mode,
 ) -> Result {
-    let (operator, datatype) = op::resolve(op, datatype)?;
+    let (operator, datatype) = op::resolve(op, datatype, counts.clone().max().unwrap_or(0), comm)?;
     let (sizes, all) = sizes(counts.clone(), datatype)?;
     let own = counts.nth(comm.rank()).expect("each rank has a count");
     let buffers = [datatype.input(apart(input)?, all)?, datatype.output(output, own)?];

@@ -25,6 +25,9 @@ pub const WATCHED_REQUESTS: usize = 64;
 /// No variable lies below this, so data that would is at a null pointer, and not relative to `MPI_BOTTOM`.
 pub const LOWEST_ADDRESS: isize = 4096;
 
+/// If one element of a datatype spans more, a reduction with a user's operation first asks the kernel whether it has the room.
+pub const UNCHECKED_SPAN_BYTES: usize = 1 << 30;
+
 /// The least alignment of what `MPI_Alloc_mem` gives: a cache line.
 pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 

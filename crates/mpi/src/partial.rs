@@ -90,7 +90,8 @@ pub fn reduce_scatter_block(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
+    let comm = comm::get(comm)?;
+    let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
     let all = for_each_rank(count, comm)?;
     let call = Call::new(Collective::ReduceScatter(raw::reduction(&operator)), datatype.bytes(all)?);
     mode.perform(comm, reducing(call, (input, all), (output, count), datatype, operator)?, Sequel::Nothing)
@@ -105,8 +106,9 @@ pub fn reduce_scatter<C: Integer>(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let (comm, (operator, datatype)) = (comm::get(comm)?, op::resolve(op, datatype)?);
+    let comm = comm::get(comm)?;
     let mut counts = counts.integers(comm.size())?;
+    let (operator, datatype) = op::resolve(op, datatype, counts.clone().max().unwrap_or(0), comm)?;
     let (sizes, all) = sizes(counts.clone(), datatype)?;
     let own = counts.nth(comm.rank()).expect("each rank has a count");
     let call = Call::with_counts(Collective::ReduceScatter(raw::reduction(&operator)), sizes);
@@ -173,7 +175,7 @@ fn scanning(
     op: Op,
     is_exclusive: bool,
 ) -> Result<Action> {
-    let (operator, datatype) = op::resolve(op, datatype)?;
+    let (operator, datatype) = op::resolve(op, datatype, count, comm)?;
     let collective = Collective::Scan { reduction: raw::reduction(&operator), is_exclusive };
     let output_count = if is_exclusive && comm.rank() == 0 { 0 } else { count };
     reducing(

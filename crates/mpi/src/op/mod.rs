@@ -11,6 +11,7 @@ use shoal_os::Operation;
 
 use self::user::{Bound, Function, Pointer};
 use crate::abi::*;
+use crate::comm::Communicator;
 use crate::datatype::{self, Type};
 use crate::error::{Result, fail};
 use crate::handle::Table;
@@ -23,13 +24,19 @@ struct Created {
     is_commutative: bool,
 }
 
-/// An operation on a datatype, and that type.
+/// An operation on a datatype, and that type, for a call that reduces `count` elements on `comm`.
 #[inline(always)]
-pub fn resolve(op: Op, handle: Datatype) -> Result<(Operator, Type)> {
+pub fn resolve(op: Op, handle: Datatype, count: Count, comm: &Communicator) -> Result<(Operator, Type)> {
     let datatype = datatype::get(handle)?;
     match predefined(op) {
         Some(operation) => Ok((Operator::Predefined(kernel(operation, datatype)?), datatype)),
-        None => Ok((Operator::User(Arc::new(bind(op, handle)?)), datatype)),
+        None => {
+            let bound = bind(op, handle)?;
+            if count > 0 && comm.size() > 1 {
+                bound.require_room()?;
+            }
+            Ok((Operator::User(Arc::new(bound)), datatype))
+        }
     }
 }
 

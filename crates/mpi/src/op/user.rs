@@ -9,7 +9,8 @@ use shoal_os::Region;
 
 use crate::abi::*;
 use crate::datatype::{Access, Held};
-use crate::error::Result;
+use crate::error::{Result, fail};
+use crate::limits::UNCHECKED_SPAN_BYTES;
 
 /// No C type asks for more, and every [`Region::zeroed`] has it.
 const ALIGNMENT_BYTES: isize = 64;
@@ -69,6 +70,20 @@ impl Bound {
                 }
             }
         }
+    }
+
+    /// Refuses a type of which not even one element can be laid out, as when its addresses reach from the heap to the stack.
+    /// Once the call is under way, a lack of memory ends the process.
+    pub fn require_room(&self) -> Result {
+        let bytes = self.datatype.typemap().span(1).len();
+        if bytes > UNCHECKED_SPAN_BYTES && Region::try_sparse(bytes).is_none() {
+            fail!(
+                ERR_NO_MEM,
+                "a user's operation needs copies of the data in the datatype's layout, which spans {bytes} bytes; \
+                 move the data into one array or struct"
+            );
+        }
+        Ok(())
     }
 
     /// Room for an array of `count` elements, gaps included, since the function may copy whole structs.
