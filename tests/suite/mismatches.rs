@@ -64,6 +64,13 @@ fn a_call_on_a_communicator_that_is_still_being_made_keeps_its_place() {
 }
 
 #[test]
+fn a_collective_whose_buffers_overlap_gives_the_exact_result() {
+    for layout in ["1x4", "2x2"] {
+        Program::test("overlapping").job("one_buffer_for_both").layout(layout).run().assert_passed();
+    }
+}
+
+#[test]
 fn a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it() {
     for case in ["retried_without_a_parent", "retried_between_leaders", "other_calls_go_on"] {
         Program::test("rejections")

@@ -121,8 +121,13 @@ impl Act for Action {
     fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
         Request(Some(match self {
             Self::Nothing => return Request(engine.refuse_if_revoked(group)),
-            Self::Collective { call, input, output, operator } => engine
-                .collective(group, Invocation { call, input, output, operator: operator.map(with_code) }),
+            Self::Collective { call, mut input, output, operator } => {
+                if let (Some(input), Some(output)) = (&mut input, &output) {
+                    set_apart(input, output);
+                }
+                let operator = operator.map(with_code);
+                engine.collective(group, Invocation { call, input, output, operator })
+            }
             Self::Send { to, tag, data, mode } => {
                 return Sending { to, tag, data, mode }.start(engine, group);
             }
@@ -156,6 +161,14 @@ pub(super) fn whole(memory: Region) -> Buffer<Region> {
     Buffer { bytes: memory.len(), memory }
 }
 
+/// Replaces an input that the call would overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.
+#[inline(always)]
+fn set_apart(input: &mut Region, output: &Region) {
+    if input.overlaps(output) {
+        *input = input.snapshot();
+    }
+}
+
 #[inline(always)]
 fn with_code(operator: Operator) -> (Operator, u16) {
     let code = operator::code(&operator);
@@ -177,10 +190,16 @@ fn start_exchange(
     engine: &mut RealEngine,
     group: GroupId,
     trade: Trade,
-    transfers: [Vec<Transfer>; 2],
+    [mut sends, receives]: [Vec<Transfer>; 2],
 ) -> shoal_engine::Request {
+    // To compare every pair would take too long. These show one buffer that is given for both.
+    if sends.iter().zip(&receives).any(|(send, receive)| send.region.overlaps(&receive.region)) {
+        for send in &mut sends {
+            send.region = send.region.snapshot();
+        }
+    }
     let leg = |Transfer { peer, label, region }| Leg { peer, label, buffer: whole(region) };
-    let [sends, receives] = transfers.map(|transfers| transfers.into_iter().map(leg).collect());
+    let [sends, receives] = [sends, receives].map(|transfers| transfers.into_iter().map(leg).collect());
     engine.exchange(group, trade as u8, sends, receives)
 }
 
@@ -188,10 +207,11 @@ fn start_exchange(
 fn start_crossing(
     engine: &mut RealEngine,
     group: GroupId,
-    (crossing, buffers, operator): (Crossing, [Region; 2], Option<Operator>),
+    (crossing, [mut input, output], operator): (Crossing, [Region; 2], Option<Operator>),
 ) -> shoal_engine::Request {
+    set_apart(&mut input, &output);
     let operator = operator.map(|operator| (operator::reduction(&operator), with_code(operator)));
-    engine.cross(group, crossing, buffers.map(whole), operator)
+    engine.cross(group, crossing, [input, output].map(whole), operator)
 }
 
 impl Request {

@@ -1,0 +1,26 @@
+# A collective overwrote its own input, and succeeded
+
+**How it showed.** With four real processes that gave one buffer for both ends of a call, without `MPI_IN_PLACE`. MPI forbids that, but it is a common slip. Small calls were right, and larger ones had success and wrong data on some ranks.
+They were the all-to-alls, allgatherv, gather, gatherv, scatter, a sum whose buffers partly overlapped, a neighbourhood all-to-all, and one between two groups.
+
+**Cause.** Only reductions, allgather and all-to-all refused such buffers, and only for the same address and a predefined type. Plans take their input to be steady.
+
+**Fix.** An input that overlaps the output is copied as the call starts (`set_apart` in `shoal/src/raw/action.rs`). An error would have failed programs that work, such as a gather whose root sends its own block of the output.
+
+**Test.** `tests/programs/overlapping.c`. Each of its ten kinds of call failed before, on one node or on two.
+
+**Cost.** Two comparisons for each call, and a copy only for an invalid one.
+
+**Limits.** To prove that two buffers with gaps are apart would take a walk over both, so only their first bytes are compared. And a neighbourhood collective compares each block only with the one in the same place of its other list.
+That finds one buffer that is given twice in the same way, and not every overlap. [The rest](../../tests/known/gapped_buffers_overlap/README.md) is a known issue.
+
+## What else was tried
+
+With real processes, and no wrong answer showed.
+
+- Three threads each made and freed 150 communicators, on three layouts. They ran about 2,000 checked collectives of seven kinds in a job: blocking, nonblocking and persistent, in place or not, with types that differed by rank.
+  Each type and operation was freed as soon as its call had been made, and others were made in their place. One operation called MPI. Half the communicators were revoked or closed midway, and some were shrunk.
+  Half had shared windows, which began as zeroes. All this ran again under `ulimit -f`, where rooms are reused.
+- One rank had 0.25 to 50 MiB of address space left, in 24 jobs. Calls were exact or failed, and in four jobs the rank ended with the message for a lack of memory.
+- An operation that leaves by `longjmp` is like one that never returns: its collective waits for ever, since the rank has entered it. MPI does not allow that, and nothing was changed.
+- Only read: the keys of cached plans, the halves of a room, loans, and the Rust API's scopes.
