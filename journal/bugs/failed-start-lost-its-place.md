@@ -6,7 +6,7 @@ It went on to round 3, which was summed with rank 1's round 2, and both had succ
 **Cause.** An invalid argument closes the communicator that a collective names, but these two calls name none. So nobody was told.
 
 **Fix.** Their error lists the communicators of the collectives that were not started, and those are closed just before the program's handler runs (`mpi/src/request.rs`).
-A handle that stands for no request names no collective, so nothing can be closed for it, as for an invalid communicator.
+A handle that stands for no request names no collective, so nothing is closed for it [until the next start](stray-collectives.md).
 
 **Test.** `failed_start` in `tests/programs/persistent.c`, which failed before. `failed_start_of_a_message` holds that nothing else is closed.
 
@@ -44,4 +44,4 @@ It then waited, and its second sum was added to the others' first. All had succe
 - 6 cases in Fortran with sections: a failed `MPI_Startall`, sections that were too short, an uncommitted type and a negative large count.
 - Only read, not run: the Rust API's checks, each of which closes the communicator, and the paths of a full table of handles or a failed mapping.
 
-A call whose handle stands for no communicator at all is not a call on any, so it has no place to keep.
+A call whose handle stands for no communicator at all is not a call on any, so it has no place to keep. [The next call finds it out](stray-collectives.md).

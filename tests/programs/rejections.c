@@ -163,11 +163,130 @@ static void before_it_is_made(void) {
     }
 }
 
+enum { LARGE = 100000 };
+enum { SMALL_SUM, LARGE_SUM, SUMS_AT_ONCE, HALO, BARRIER, DUPLICATE, PERSISTENT, START, MUSTER, FENCE, KINDS };
+
+static int own[LARGE], got[LARGE];
+/* A persistent sum on the chain. */
+static MPI_Request standing;
+
+/* A directed chain, whose first rank hears from nobody and so can run ahead. It has a window on each node. */
+static MPI_Comm make_chain(MPI_Win *window) {
+    MPI_Comm chain, node;
+    int before = rank - 1, after = rank + 1;
+    void *base;
+    MPI_Dist_graph_create_adjacent(WORLD, rank > 0, &before, MPI_UNWEIGHTED, after < size, &after, MPI_UNWEIGHTED,
+                                   MPI_INFO_NULL, 0, &chain);
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+    MPI_Win_allocate_shared(0, 1, MPI_INFO_NULL, node, &base, window);
+    MPI_Win_set_errhandler(*window, MPI_ERRORS_RETURN);
+    MPI_Comm_free(&node);
+    MPI_Allreduce_init(own, got, 1, MPI_INT, MPI_SUM, chain, MPI_INFO_NULL, &standing);
+    return chain;
+}
+
+/* One round of a kind of call. What succeeds must have the data of that very round. */
+static int play(int kind, int round, MPI_Comm comm, MPI_Win window) {
+    MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    int error, small, expected = round * size;
+    own[0] = round;
+    switch (kind) {
+    case SMALL_SUM:
+    case LARGE_SUM:
+        error = MPI_Allreduce(own, got, kind == SMALL_SUM ? 1 : LARGE, MPI_INT, MPI_SUM, comm);
+        break;
+    case SUMS_AT_ONCE:
+        MPI_Iallreduce(own, &small, 1, MPI_INT, MPI_SUM, comm, &requests[0]);
+        error = MPI_Iallreduce(own, got, LARGE, MPI_INT, MPI_SUM, comm, &requests[1]);
+        error |= MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+        MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+        break;
+    case HALO:
+        got[0] = rank == 0 ? round : -1;
+        error = MPI_Neighbor_allgather(own, 1, MPI_INT, got, 1, MPI_INT, comm);
+        expected = round;
+        break;
+    case START:
+        error = MPI_Start(comm == MPI_COMM_NULL ? requests : &standing);
+        error |= MPI_Wait(&standing, MPI_STATUS_IGNORE);
+        break;
+    case MUSTER:
+        return MPI_Comm_create_group(comm, range(0, size - 1), 0, &made);
+    case BARRIER:
+        return MPI_Barrier(comm);
+    case DUPLICATE:
+        return MPI_Comm_dup(comm, &made);
+    case PERSISTENT:
+        return MPI_Barrier_init(comm, MPI_INFO_NULL, &requests[0]);
+    default:
+        return MPI_Win_fence(0, window);
+    }
+    CHECK(error != MPI_SUCCESS || got[0] == expected, "round %d of kind %d gave %d", round, kind, got[0]);
+    return error;
+}
+
+/* Rank 1 gives its first round no handle and goes on, or its first two while rank 0 does so with one. */
+static void one_names_no_communicator(void) {
+    return_errors();
+    for (int slips = 1; slips <= 2; slips++)
+        for (int kind = 0; kind < KINDS; kind++) {
+            MPI_Win window;
+            MPI_Comm chain = make_chain(&window);
+            MPI_Barrier(WORLD);
+            int skipped = rank == 1 ? slips : rank == 0 ? slips - 1 : 0, error = MPI_SUCCESS;
+            for (int round = 1; round <= 3; round++) {
+                error = round <= skipped ? play(kind, round, MPI_COMM_NULL, MPI_WIN_NULL) : play(kind, round, chain, window);
+                bool needs_rank_1 = kind == FENCE ? rank < 2 : kind != HALO;
+                CHECK(error != MPI_SUCCESS || !needs_rank_1, "round %d of kind %d succeeded", round, kind);
+            }
+            CHECK(MPI_Barrier(chain) != MPI_SUCCESS || kind == FENCE, "kind %d left it open", kind);
+            /* These are of another kind than any slip. */
+            int flag = 1;
+            CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS, "kind %d closed the world", kind);
+            MPI_Request_free(&standing);
+            MPI_Win_free(&window);
+            MPI_Comm_free(&chain);
+        }
+}
+
+static void all_name_no_communicator(void) {
+    return_errors();
+    for (int kind = 0; kind < KINDS; kind++) {
+        MPI_Win window;
+        MPI_Comm chain = make_chain(&window);
+        for (int round = 1; round <= 6; round++)
+            if (round % 3 == 1)
+                CHECK(play(kind, round, MPI_COMM_NULL, MPI_WIN_NULL) != MPI_SUCCESS, "kind %d took no handle", kind);
+            else
+                CHECK(play(kind, round, chain, window) == MPI_SUCCESS, "round %d of kind %d failed", round, kind);
+    }
+    /* The comparison does not make a nonblocking call wait. */
+    MPI_Request request;
+    MPI_Barrier(MPI_COMM_NULL);
+    if (rank == 1) MPI_Recv(NULL, 0, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    MPI_Ibarrier(WORLD, &request);
+    if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+    CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, "the barrier failed");
+}
+
+/* A split has left rank 1 out of a call, which it makes all the same. */
+static void one_is_left_without_a_communicator(void) {
+    MPI_Comm part, later;
+    int flag = 1;
+    return_errors();
+    MPI_Comm_split(WORLD, rank == 1 ? MPI_UNDEFINED : 0, 0, &part);
+    CHECK((MPI_Bcast(&flag, 1, MPI_INT, 0, part) == MPI_SUCCESS) == (rank != 1), "the part's broadcast");
+    CHECK(MPI_Comm_dup(WORLD, &later) == MPI_SUCCESS, "a call of another kind failed");
+    CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS, "the call after that failed");
+    CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, later) == MPI_SUCCESS, "a later communicator was closed");
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
         CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
-        CASE(before_it_is_made),
+        CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_no_communicator),
+        CASE(one_is_left_without_a_communicator),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

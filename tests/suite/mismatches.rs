@@ -64,6 +64,20 @@ fn a_call_on_a_communicator_that_is_still_being_made_keeps_its_place() {
 }
 
 #[test]
+fn the_call_after_one_that_named_no_communicator_does_not_stand_in_for_it() {
+    for layout in ["1x4", "2x2"] {
+        Program::test("rejections").job("one_names_no_communicator").layout(layout).run().assert_passed();
+    }
+}
+
+#[test]
+fn ranks_go_on_after_a_call_that_named_no_communicator_if_all_made_it_or_the_next_is_of_another_kind() {
+    for case in ["all_name_no_communicator", "one_is_left_without_a_communicator"] {
+        Program::test("rejections").job(case).layout("2x2").run().assert_passed();
+    }
+}
+
+#[test]
 fn a_collective_whose_buffers_overlap_gives_the_exact_result() {
     for layout in ["1x4", "2x2"] {
         Program::test("overlapping").job("one_buffer_for_both").layout(layout).run().assert_passed();

@@ -15,7 +15,7 @@ use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, POLLED_STALLS};
+use crate::limits::{BEAT, DISTINCT_STRAYS, NUMBERS_PER_STRAY, POLLED_STALLS};
 use crate::mailbox::Pattern;
 use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
@@ -213,6 +213,17 @@ impl<F: Fabric> Engine<F> {
         self.with_group(group, |group, host| {
             group.close(host, group.roster.blame(group.roster.rank, Cause::InvalidArgument))
         });
+    }
+
+    /// Starts a barrier, for nobody to collect, that only members with as many `strays` match. Those are calls that named
+    /// no group, and may have been meant for this one.
+    pub fn compare_strays(&mut self, group: GroupId, strays: u64) {
+        let barrier = self.collective_as(group, Purpose::Strays.with(strays), Invocation::barrier());
+        self.detach(barrier);
+        // An exchange, or a call on the other lane, does not wait for the barrier. With such a number it matches
+        // nothing of a member that differs.
+        let gap = strays.min(DISTINCT_STRAYS) * NUMBERS_PER_STRAY;
+        self.with_group(group, |group, _| group.collectives.calls += gap);
     }
 
     /// Closes a group because a call that makes others has shown that `culprit`'s arguments do not fit `witness`'s.

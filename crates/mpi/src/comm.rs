@@ -17,6 +17,7 @@ use crate::error::{Result, fail};
 use crate::guard::lock;
 use crate::handle::Table;
 use crate::request::{Mode, Sequel};
+use crate::stray::{self, Watch};
 use crate::topology::Shape;
 use crate::{attribute, environment, group, info};
 
@@ -29,6 +30,9 @@ pub struct Communicator {
     raw: OnceLock<raw::Comm>,
     /// The calls that were refused for that, in order. Locked while `raw` is set.
     missed: Mutex<Vec<Missed>>,
+    pub strays: Watch,
+    /// Never settled, since members differ in which of those calls they make.
+    pub stray_musters: Watch,
     pub shape: Option<Arc<Shape>>,
     /// For buffered sends.
     pub berth: Berth,
@@ -95,6 +99,8 @@ impl Communicator {
         Self {
             raw,
             missed: Mutex::default(),
+            strays: stray::COLLECTIVES.watch(),
+            stray_musters: stray::MUSTERS.watch(),
             handle: OnceLock::new(),
             errhandler: Slot::new(handler),
             annotations: Annotations::default(),
@@ -217,8 +223,9 @@ impl Missed {
 }
 
 /// Uses up the place of `call` among a communicator's calls: at once, or else as soon as the communicator is made.
-pub fn miss(comm: Comm, call: Missed) {
-    let Ok(comm) = get_even_unfinished(comm) else { return };
+/// It fails if the handle names none.
+pub fn miss(comm: Comm, call: Missed) -> Result {
+    let comm = get_even_unfinished(comm)?;
     let mut missed = lock(&comm.missed);
     if let Some(raw) = comm.raw.get() {
         drop(missed);
@@ -226,6 +233,7 @@ pub fn miss(comm: Comm, call: Missed) {
     } else if call != Missed::Collective || !missed.contains(&call) {
         missed.push(call);
     }
+    Ok(())
 }
 
 pub fn comm_rank(comm: Comm, rank: &Cell<c_int>) -> Result {

@@ -10,6 +10,7 @@ use shoal::raw::window::Access;
 use crate::abi::*;
 use crate::error::{Result, fail};
 use crate::guard::lock;
+use crate::stray;
 use crate::window::{self, Window};
 
 /// For each target, the call by which this process has locked it or is about to.
@@ -42,7 +43,8 @@ impl Epochs {
 }
 
 pub fn win_fence(assertions: c_int, window: Win) -> Result {
-    let window = window::get(window)?;
+    let window = window::get(window).inspect_err(|_| _ = stray::FENCES.add())?;
+    window.strays.settle(window.raw.comm());
     let may_enter = check(assertions, MODE_NOSTORE | MODE_NOPUT | MODE_NOPRECEDE | MODE_NOSUCCEED);
     // The others would wait for this rank.
     may_enter.inspect_err(|_| window.raw.comm().reject())?;

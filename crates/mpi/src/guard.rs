@@ -8,7 +8,7 @@ use crate::abi::*;
 use crate::comm::Missed;
 use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
-use crate::{comm, job};
+use crate::{comm, job, stray};
 
 /// A call's name, and its flags from `abi.table`.
 pub struct Entry {
@@ -36,6 +36,9 @@ pub fn call_or_reject(
     work: impl FnOnce() -> Result,
     reject: impl Fn(),
 ) -> c_int {
+    if let (true, Owner::Comm(comm)) = (entry.collective, owner) {
+        stray::settle(comm, entry.name);
+    }
     let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
     result.map_or_else(|error| raise(entry, owner, error, &reject), |()| SUCCESS)
 }
@@ -76,7 +79,9 @@ fn release_the_others(entry: &Entry, owner: Owner) {
         _ if entry.collective => Missed::Collective,
         _ => return,
     };
-    comm::miss(comm, missed);
+    if comm::miss(comm, missed).is_err() && entry.collective {
+        stray::note(entry.name);
+    }
 }
 
 /// A panic ends the process, so no lock is ever found poisoned.

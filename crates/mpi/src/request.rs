@@ -15,9 +15,9 @@ use crate::comm::{self, Communicator};
 use crate::error::{Error, Result, fail};
 use crate::generalized::Generalized;
 use crate::handle::{Table, UNTABLED};
-use crate::job;
 use crate::persistent::Standing;
 use crate::status::StatusOut;
+use crate::{job, stray};
 
 /// How a call carries out its action. An implementation takes this last, and so serves every form of its
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
@@ -285,7 +285,10 @@ fn give_up(error: Error, unstarted: &[Cell<Request>]) -> Error {
         }
         _ => None,
     };
-    error.leaving_unstarted(unstarted.iter().filter_map(|each| inspect(each.get(), comm_of_collective).ok()?))
+    let comm = |request: &Cell<Request>| {
+        inspect(request.get(), comm_of_collective).inspect_err(|_| _ = stray::STARTS.add()).ok()?
+    };
+    error.leaving_unstarted(unstarted.iter().filter_map(comm))
 }
 
 pub fn cancel(request: &Cell<Request>) -> Result {

@@ -1,0 +1,28 @@
+# The call after one without a communicator stood in for it
+
+**How it showed.** With two real processes that had asked for error codes. Rank 0 gave `MPI_COMM_NULL` to a sum and ignored the error. Its next sum was added to rank 1's first, and both had success.
+The same went for a fence without a window, a start without a request, and `MPI_Comm_create_group` without a parent.
+
+**Cause.** An invalid argument closes the communicator that the call names, and such a *stray* names none.
+
+**What cannot be had.** A rank that only tries a null handle on a sum, and then sums with everybody, makes the very same calls. No rule lets that succeed and the other fail.
+Both programs are invalid, and an error is better than a wrong answer. So the rule fails that one too, and as few others as it can.
+
+**Fix.** A process counts its strays (`mpi/src/stray.rs`). Before its next collective on each communicator that it had then, it starts a hidden barrier whose signature has the count.
+A member with another count, or with none, is in another call, so the communicator closes. Ranks that all made the same slip go on.
+- A call that waits for all members needs no barrier if no stray was of its kind. Had one been meant for this communicator, the others would be in that other kind of call.
+- Nobody waits for the barrier, or a nonblocking call could deadlock. So the communicator then skips 100,000 numbers for each stray, and neither an exchange nor a call on the other lane can match one of a member that differs.
+- Windows and persistent collectives compare their own counts in the same way. `MPI_Comm_create_group` is not made by all members, so it has its count in its tag.
+
+**Test.** `one_names_no_communicator` in `tests/programs/rejections.c`, each of whose ten kinds of call failed before. The two cases after it hold what must go on working.
+
+**Cost.** For a valid program, one more load in each collective. Together with [the check for overlap](overlapping-buffers.md), a sum on one rank took 175 ns in place of 174 (measured, without link-time optimisation).
+Availability, after a stray that not all members made: a communicator closes if its next call is of that kind, nonblocking or a neighbourhood collective.
+After a start with no request, so does that of each persistent collective that existed then and is started again, even if a message was meant.
+After `MPI_Comm_create_group` without a parent, the next ones with that rank are [crossed](crossed-calls.md). They fail after about 4.5 s (measured), or at the deadline if a member has another thread.
+Protocol: one more signature, and that tag. Calls' numbers in errors include the gap.
+
+**Still open.** [Two cases](../../tests/known/stray_calls_cancel_out/README.md).
+- Every member makes as many strays, but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
+- Agree, shrink and rebuild have a sequence of their own and are never refused, so a barrier cannot guard them. A hidden agreement was worked through, and not built.
+  It would fail once, and then leave the ranks a round apart in one of the two programs above. The count would have to travel with every agreement's flags.
