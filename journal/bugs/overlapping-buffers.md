@@ -1,13 +1,13 @@
 # A collective overwrote its own input, and succeeded
 
 **How it showed.** With four real processes that gave one buffer for both ends of a call, without `MPI_IN_PLACE`. MPI forbids that, but it is a common slip. Small calls were right, and larger ones had success and wrong data on some ranks.
-They were the all-to-alls, allgatherv, gather, gatherv, scatter, a sum whose buffers partly overlapped, a neighbourhood all-to-all, and one between two groups.
+They were the all-to-alls, allgatherv, gather, gatherv, scatter, a sum whose buffers partly overlapped, a neighbourhood all-to-all, and one between two groups. `MPI_Sendrecv` did the same.
 
 **Cause.** Only reductions, allgather and all-to-all refused such buffers, and only for the same address and a predefined type. Plans take their input to be steady.
 
-**Fix.** An input that overlaps the output is copied as the call starts (`set_apart` in `shoal/src/raw/action.rs`). An error would have failed programs that work, such as a gather whose root sends its own block of the output.
+**Fix.** An input that overlaps the output is copied as the call starts (`set_apart` in `shoal/src/raw/action.rs`, and `sendrecv` in `mpi/src/message.rs`). An error would have failed programs that work, such as a gather whose root sends its own block of the output.
 
-**Test.** `tests/programs/overlapping.c`. Each of its ten kinds of call failed before, on one node or on two.
+**Test.** `tests/programs/overlapping.c`. Each of its eleven kinds of call failed before, on one node or on two.
 
 **Cost.** Two comparisons for each call, and a copy only for an invalid one.
 

@@ -1,7 +1,7 @@
-/* Collectives that are given one buffer for both ends, which MPI forbids. Each is held against the same call with two. */
+/* Calls that are given one buffer for both ends, which MPI forbids. Each is held against the same call with two. */
 #include "check.h"
 
-enum { ALLTOALL, ALLTOALLV, GAPPED_ALLTOALLV, SHIFTED_SUM, ALLGATHERV, GATHER, GATHERV, SCATTER, HALO, CROSSING, KINDS };
+enum { ALLTOALL, ALLTOALLV, GAPPED_ALLTOALLV, SHIFTED_SUM, ALLGATHERV, GATHER, GATHERV, SCATTER, HALO, CROSSING, SHIFT, KINDS };
 enum { MOST_RANKS = 16 };
 
 static MPI_Comm ring, sides;
@@ -51,6 +51,10 @@ static void call(int kind, const int *input, int *output, int pairs) {
         break;
     case CROSSING:
         MPI_Alltoall(input, pairs, pair, output, pairs, pair, sides);
+        break;
+    case SHIFT:
+        MPI_Sendrecv(input, pairs, pair, (rank + 1) % size, 0, output, pairs, pair, (rank + size - 1) % size, 0, WORLD,
+                     MPI_STATUS_IGNORE);
         break;
     }
 }

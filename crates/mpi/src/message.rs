@@ -81,8 +81,14 @@ pub fn sendrecv(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let send = sending(comm, (input, input_count, input_type), to, send_tag, SendMode::Standard)?;
+    let mut send = sending(comm, (input, input_count, input_type), to, send_tag, SendMode::Standard)?;
     let receive = receiving(comm, (output, output_count, output_type), from, receive_tag)?;
+    // MPI forbids it, but the receiver would get success and the wrong data.
+    if let (Action::Send { data, .. }, Action::Receive { space, .. }) = (&mut send, &receive)
+        && data.overlaps(space)
+    {
+        *data = data.snapshot();
+    }
     mode.perform_pair(comm, send, receive)
 }
 
