@@ -443,3 +443,44 @@ At 7678c24 it ended after 8 s, with the error and status 1. With `MPI_Waitall` i
 - P7 has joined it: a known issue now says that a rank can succeed in a neighbourhood collective on which others disagree.
 - P32 and P42 have no line among the known issues, but [the promises](../docs/promises.md) say less than the list does: a rank that is cut off ends its whole side by an abort, and the fifth shrink on a broken link fails.
 - P57 counts among the 36, but is only simulated.
+
+## The repeat at 1a47bcb
+
+The build had no link-time optimization. All runs shared 5 cores, at times with far more work than those could do, on a machine whose load reached 380. All figures are measured.
+No program that keeps MPI's rules got a wrong answer, or lost or doubled a message.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 73 of 73 | 1.8 million | 8.3 s | 25.1 s |
+| Every fifth seed of `make audit`, with 15003 and 25005 | 295 of 296 | 3.1 million | 10.5 s | 11.3 s |
+| Two new families: rows 166 and 167 of [its tables](../tests/audit/README.md) | 24 of 24 | 26,000 | Not timed | Under 0.1 s |
+
+**Seed 20052 counts as failed.** A host lost power, and the first of 64 survivors had its error after 7.6 s, but the last after 10.5 s. They shared four cores with over a hundred other processes.
+Replayed once on those cores alone, it took 7.3 s. That points to the cores, and does not prove it.
+
+### Variants of the known bugs
+These were throwaway programs, with real processes on emulated nodes.
+
+| Attack | Runs | Result |
+|---|---|---|
+| 50 kinds of wait, with a peer that is killed, stopped, cut off or late, or that revokes, frees or finalizes | 366 | As [the design's table](../docs/design/failures.md#what-ends-each-wait) says. A flush of buffered sends succeeds though their receiver is lost |
+| Overlapping teams on threads derive groups three deep, and agree, shrink or rebuild, among cuts, pauses, kills, desertions and frees | 251, with 1.3 million calls | No wrong answer, hang or split. In five a call took 10.4 to 11.1 s while the cores were overloaded, and was in time when replayed. One more failed for a mistake in the program |
+| Streams that ignore errors and never revoke, across outages of 5 to 12 s | 48, with 95,000 messages | No gap, double or silent loss |
+| One rank gives one of 30 collectives one of 17 wrong arguments, and goes on | 3,500 | No stale data and no hang |
+| One rank makes another collective than the rest | 857 | The known issue of neighbourhood collectives. `MPI_Alltoallv` also matches `MPI_Alltoallw`, with no error |
+| Members come to agreements, and messages to receives, just as the deadline passes | 12 | One verdict in all of 1,120 agreements, and no gap |
+| Random nested datatypes in 16 kinds of call | 3, with 1,197 rounds | Exact |
+| Spares join other teams by an intercommunicator; threads cancel and probe against each other; stalled readers of the output | About 40 | Nothing |
+| Odd ways to end, unusual misuse, and tens of thousands of requests | About 170 | Seven bugs |
+
+| Promise | Bug |
+|---|---|
+| P1, P18 | [`quick_exit`, and `errx` in another thread, send a buffer that a handler has reused](../tests/known/exit_goes_unheard) |
+| P7, P37 | [An unsupported collective has no place in the order](../tests/known/unsupported_call_closes_nothing) |
+| P19, P38 | A signal handler that finalizes hangs its rank unseen |
+| P19, P38 | A rank whose last thread has ended passes for one that computes |
+| P29, P38 | A forked child hangs in `MPI_Finalize` |
+| P7 | `MPI_Comm_create` against `MPI_Comm_create_group` gives no error in time |
+| P23 | 35,000 halos take 30 s to fail |
+
+The first two are known issues, with tests. The other five were handed on to be mended. All of those promises were counted as broken already, so the count stays at 36 of 60. No new attack by a stranger was tried.

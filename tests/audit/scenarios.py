@@ -11,6 +11,7 @@ import founding_scenarios
 import host_scenarios
 import mail_scenarios
 import network_scenarios
+import outage_scenarios
 import recovery_scenarios
 import scripted_scenarios
 import stall_scenarios
@@ -43,6 +44,7 @@ LATER_FAMILIES = {
     19700: stall_scenarios.EMULATED_FAMILIES,
     19800: recovery_scenarios.LAST_AGREEMENTS,
     19900: batch_scenarios.FAMILIES,
+    19950: outage_scenarios.FAMILIES,
     FIRST_KERNEL_SEED: network_scenarios.KERNEL_FAMILIES,
     25000: agent_scenarios.KERNEL_FAMILIES,
     26000: scripted_scenarios.KERNEL_FAMILIES,
