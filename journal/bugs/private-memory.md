@@ -67,7 +67,32 @@ A program checked every element of persistent and nonblocking sums, a user's ope
 **Cost.** One more branch as a strand enters a round. Not timed.
 
 **Still open.** The large trial passed in its one run since, on an idle machine, with 4,068 KiB of the 4,096 after the shrink (measured, emulated nodes). That is far less room than the 3,500 that had been calculated, and why was not traced.
-The cache is still bounded by the number of plans and not by their size, so each further count of an ordered reduction adds 262 KiB in that job. A bound in bytes would have a model plan again at each call, and was not tried.
 
 **Attacked.** 1,200 communicators were revoked amid six kinds of nonblocking collective, with freed memory poisoned and the buffers unmapped as each call returned.
 No rank crashed or had a wrong result (measured, on one node and on two emulated ones).
+
+## A bound in bytes
+
+**How it showed.** In that job each further size of sum added 262 KiB.
+
+**Cause.** A lane kept 512 plans, whatever their size.
+
+**Fix.** It keeps as many bytes as its largest plan has had, and 256 KiB more. Plans are dropped only between calls, roughly the oldest first.
+The largest is not counted, or a model whose one sum is over the bound would plan it again at each step.
+
+**Test.** Those of [plans.rs](../../crates/engine/src/collective/plans.rs) make the plans of 3,591 ranks placed at random on 513 nodes, and run none. The heap that rank 0's lane then held (measured):
+
+| KiB | One size | 16, before | 16, now | 100, before | 100, now |
+|---|--:|--:|--:|--:|--:|
+| Sums of up to 800 bytes | 234 | 3,903 | 515 | 5,751 | 354 |
+| Sums of 800 kB | 615 | 9,829 | 615 | 61,429 | 615 |
+| All-to-alls | 77 | 1,225 | 307 | 7,660 | 308 |
+| Scans of up to 800 bytes | 35 | 851 | 336 | 90,567 | 2,271 |
+
+The test of 40 real ranks has lower limits. Its heap grew by 905 KiB without the bound, and by 519 to 565 in 30 runs with it (measured, emulated nodes).
+
+**Cost.** Calls whose plans do not fit together are planned again. In that layout it takes 0.23 ms for a short sum, 0.38 ms for a long one and 2 us for a broadcast (measured, the best of 10).
+So a model that uses three sizes of sum in turn pays that at each. About 120 plans of a broadcast fit, where 512 did.
+
+**Still open.** The trial of 513 nodes was not repeated, and it had only 28 KiB to spare. The bound is for each lane of each communicator, and one plan can be large by itself.
+It leaves out the tables that a strand's writer has captured. The ranks of a node must replace the plans of uneven calls in step, so those are still bounded only in number.

@@ -43,13 +43,14 @@ fn buffers_that_are_kept_for_reuse_leave_a_rank_within_its_4_mib() {
     }
 }
 
-/// With their steps held twice, the plans took 1,480 KiB. With those of the three closed groups kept too, 5,250.
+/// The heap grows by about 540 KiB. With no bound on the plans' bytes it was 905, and 1,480 with their steps held twice.
+/// With those of the three closed groups kept too, it was 5,250.
 #[test]
 fn a_plan_is_held_once_and_goes_when_its_group_is_closed() {
     let job = job("memory_of_plans").layout("8x5").place("cyclic");
     let run = job.env("SHOAL_ALGORITHM", "exchange:radix=8,leaders=1").run();
     let kib = |stage| run.value(stage).parse::<usize>().unwrap();
-    assert!(kib("first") <= 1200 && kib("shrunk") <= 1600, "{run}");
+    assert!(kib("first") <= 750 && kib("shrunk") <= 1000, "{run}");
 }
 
 #[test]

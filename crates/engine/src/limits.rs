@@ -19,6 +19,8 @@ pub(crate) const FRUITLESS_PASSES: u32 = 64;
 pub(crate) const POLLED_STALLS: usize = table(128, 2);
 /// Plans kept for each lane of a group.
 pub(crate) const CACHED_PLANS: usize = table(512, 2);
+/// The memory that they may hold beyond the size of the largest. One ordered sum among thousands of scattered ranks takes as much.
+pub(crate) const CACHED_PLAN_BYTES: usize = table(256 << 10, 1 << 10);
 /// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
 pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
 /// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.

@@ -141,6 +141,16 @@ impl<M: Clone> Program<M> {
         }
     }
 
+    /// Its steps and lists. What a strand's writer has captured is left out, since it cannot be seen from here.
+    pub fn heap_bytes(&self) -> usize {
+        fn bytes<T>(list: &Vec<T>) -> usize {
+            list.capacity() * size_of::<T>()
+        }
+        let steps = self.cursors.iter().map(|cursor| bytes(&cursor.steps) + bytes(&cursor.listening));
+        let partners = self.partners.iter().filter_map(OnceCell::get).map(bytes);
+        bytes(&self.cursors) + steps.chain(partners).sum::<usize>()
+    }
+
     pub fn rewind(&mut self) {
         self.cursors.iter_mut().for_each(|cursor| cursor.enter(0));
         self.unfinished = self.cursors.len();

@@ -1,4 +1,7 @@
 //! The plans that a lane keeps, so that a repeated call allocates nothing.
+//!
+//! Plans differ in size from rank to rank, so ranks drop different ones. That does no harm: a plan is a pure function
+//! of its call.
 
 use std::ops::{Index, IndexMut};
 
@@ -7,28 +10,39 @@ use shoal_plan::{Call, Chooser};
 
 use super::executor::Program;
 use crate::host::Host;
-use crate::limits::CACHED_PLANS;
+use crate::limits::{CACHED_PLAN_BYTES, CACHED_PLANS};
 use crate::roster::Roster;
 use crate::signature::Signature;
 use crate::{Fabric, Observation};
+
+struct Kept<M> {
+    call: Call,
+    program: Program<M>,
+    /// The memory that it held when it was last weighed.
+    bytes: usize,
+}
 
 pub(super) struct Plans<M> {
     chooser: Chooser,
     /// What the members have agreed on in place of the job's algorithm.
     pub algorithm: Option<Option<String>>,
-    kept: Vec<(Call, Program<M>)>,
+    kept: Vec<Kept<M>>,
     /// Where each call is in `kept`. If it is empty, what is there is out of date, though one may still be running.
     index: FxHashMap<Call, usize>,
     /// The one that was used last. Models repeat a call, and comparing is cheaper than hashing.
     latest: Option<usize>,
-    /// The one to replace next, once there is no room for more.
+    /// The one to drop next, once there is no room for more.
     oldest: usize,
+    /// The memory that all hold together.
+    bytes: usize,
+    /// The most that any one has held. There is always room for that, or a model would plan its largest call at each step.
+    largest_bytes: usize,
 }
 
 impl<M> Default for Plans<M> {
     fn default() -> Self {
         let (chooser, kept, index) = Default::default();
-        Self { chooser, algorithm: None, kept, index, latest: None, oldest: 0 }
+        Self { chooser, algorithm: None, kept, index, latest: None, oldest: 0, bytes: 0, largest_bytes: 0 }
     }
 }
 
@@ -43,7 +57,7 @@ impl<M: Clone> Plans<M> {
         signature: Signature,
     ) -> usize {
         match self.latest {
-            Some(latest) if self.kept[latest].0 == *call => latest,
+            Some(latest) if self.kept[latest].call == *call => latest,
             _ => self.look_up(host, roster, call, signature),
         }
     }
@@ -56,7 +70,7 @@ impl<M: Clone> Plans<M> {
         call: &Call,
         signature: Signature,
     ) -> usize {
-        let index = self.index.get(call).copied().unwrap_or_else(|| {
+        self.find_or_make(call, |plans| {
             let Host { job, observations, .. } = host;
             let note = |name: &str, cost: shoal_plan::Cost| {
                 if let Some(observations) = observations {
@@ -69,15 +83,28 @@ impl<M: Clone> Plans<M> {
                     });
                 }
             };
-            let plan = self.chooser.plan(
+            let plan = plans.chooser.plan(
                 roster.layout(),
                 call,
                 &job.machine,
-                self.algorithm.as_ref().unwrap_or(&job.algorithm).as_deref(),
+                plans.algorithm.as_ref().unwrap_or(&job.algorithm).as_deref(),
                 roster.rank,
                 note,
             );
-            self.keep(call, Program::new(plan, call, roster))
+            Program::new(plan, call, roster)
+        })
+    }
+
+    fn find_or_make(&mut self, call: &Call, make: impl FnOnce(&mut Self) -> Program<M>) -> usize {
+        // A plan is first weighed with the steps of its first round, and may have grown as it ran.
+        if let Some(latest) = self.latest.take() {
+            self.weigh(latest);
+            self.trim(latest);
+        }
+        let index = self.index.get(call).copied().unwrap_or_else(|| {
+            let mut program = make(self);
+            program.rewind();
+            self.keep(call, program)
         });
         self.latest = Some(index);
         index
@@ -87,16 +114,38 @@ impl<M: Clone> Plans<M> {
         if self.index.is_empty() {
             self.kept.clear();
         }
-        let mut index = self.kept.len();
-        if index < CACHED_PLANS {
-            self.kept.push((call.clone(), program));
-        } else {
-            (index, self.oldest) = (self.oldest, (self.oldest + 1) % CACHED_PLANS);
-            let (replaced, _) = std::mem::replace(&mut self.kept[index], (call.clone(), program));
-            self.index.remove(&replaced);
-        }
+        let index = self.kept.len();
+        self.kept.push(Kept { call: call.clone(), program, bytes: 0 });
         self.index.insert(call.clone(), index);
-        index
+        self.weigh(index);
+        self.trim(index)
+    }
+
+    fn weigh(&mut self, index: usize) {
+        let Kept { call, program, bytes } = &mut self.kept[index];
+        self.bytes -= *bytes;
+        *bytes = size_of::<Kept<M>>() + size_of_val(call.counts.offsets()) + program.heap_bytes();
+        self.bytes += *bytes;
+        self.largest_bytes = self.largest_bytes.max(*bytes);
+    }
+
+    /// Drops other plans than `spared` until the rest are within their bounds. Returns where that one is then.
+    fn trim(&mut self, mut spared: usize) -> usize {
+        while self.kept.len() > CACHED_PLANS || self.bytes > self.largest_bytes + CACHED_PLAN_BYTES {
+            // The last is the newest, and takes the place of the one that goes.
+            let last = self.kept.len() - 1;
+            let index = if self.oldest < last { self.oldest } else { 0 };
+            self.oldest = index + 1;
+            let index = if index == spared { index + 1 } else { index };
+            let dropped = self.kept.swap_remove(index);
+            self.bytes -= dropped.bytes;
+            self.index.remove(&dropped.call);
+            if let Some(moved) = self.kept.get(index) {
+                self.index.insert(moved.call.clone(), index);
+            }
+            spared = if spared == last { index } else { spared };
+        }
+        spared
     }
 
     pub fn latest(&self) -> Option<&Program<M>> {
@@ -118,13 +167,90 @@ impl<M> Index<usize> for Plans<M> {
 
     #[inline(always)]
     fn index(&self, index: usize) -> &Program<M> {
-        &self.kept[index].1
+        &self.kept[index].program
     }
 }
 
 impl<M> IndexMut<usize> for Plans<M> {
     #[inline(always)]
     fn index_mut(&mut self, index: usize) -> &mut Program<M> {
-        &mut self.kept[index].1
+        &mut self.kept[index].program
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use shoal_plan::{Collective, Machine, Reduction};
+
+    use super::*;
+    use crate::{GroupId, Members};
+
+    /// 513 uneven nodes, with 3,591 ranks placed at random.
+    fn scattered(rank: usize) -> Roster {
+        let mut nodes: Vec<_> = (0..513).flat_map(|node| vec![node as u32; 1 + node * 5 % 13]).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut nodes);
+        let members = Members::new(0..nodes.len(), &nodes.into_iter().collect());
+        Roster::new(GroupId::WORLD, Arc::new(members), rank)
+    }
+
+    fn sum(count: usize) -> Call {
+        Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: true }), 8 * count)
+    }
+
+    fn broadcast(bytes: usize) -> Call {
+        Call::new(Collective::Broadcast { root: 0 }, bytes)
+    }
+
+    /// Returns whether the call had to be planned.
+    fn start(plans: &mut Plans<()>, roster: &Roster, call: &Call) -> bool {
+        let (layout, mut is_new) = (roster.layout(), false);
+        let index = plans.find_or_make(call, |plans| {
+            is_new = true;
+            let plan = plans.chooser.plan(layout, call, &Machine::default(), None, roster.rank, |_, _| {});
+            Program::new(plan, call, roster)
+        });
+        assert_eq!(plans.kept[index].call, *call);
+        plans[index].rewind();
+        is_new
+    }
+
+    fn held_bytes(roster: &Roster, calls: impl Iterator<Item = Call>) -> usize {
+        let mut plans = Plans::default();
+        let all = || calls.for_each(|call| _ = start(&mut plans, roster, &call));
+        allocation_counter::measure(all).bytes_current as usize
+    }
+
+    /// With no bound in bytes, 16 short sums held 3,903 KiB and 16 long ones 9,829.
+    #[test]
+    fn further_sizes_of_sum_take_little_more_memory_among_scattered_ranks() {
+        let roster = scattered(0);
+        for first in [1, 100_000] {
+            let [one, many] = [1, 16].map(|sizes| held_bytes(&roster, (first..first + sizes).map(sum)) >> 10);
+            // The plans differ a little, and the chooser remembers its winners.
+            assert!(one > 200 && many <= one + 256 + 64, "one takes {one} KiB, and 16 take {many}");
+        }
+    }
+
+    #[test]
+    fn a_model_plans_nothing_twice_though_its_sum_is_large() {
+        let (roster, mut plans) = (scattered(0), Plans::default());
+        let step = [broadcast(8), sum(1), Call::BARRIER, broadcast(800)];
+        let planned = [(); 3].map(|()| step.iter().filter(|call| start(&mut plans, &roster, call)).count());
+        assert_eq!(planned, [4, 0, 0]);
+    }
+
+    #[test]
+    fn a_call_gets_its_own_plan_whichever_have_been_dropped() {
+        let (roster, mut plans, mut rng) = (scattered(0), Plans::default(), fastrand::Rng::with_seed(0));
+        for _ in 0..3000 {
+            match rng.usize(..400) {
+                0 => plans.forget(),
+                count @ 1..4 => _ = start(&mut plans, &roster, &sum(count)),
+                bytes => _ = start(&mut plans, &roster, &broadcast(bytes)),
+            }
+            assert!(plans.index.iter().all(|(call, &index)| plans.kept[index].call == *call));
+        }
     }
 }
