@@ -6,7 +6,7 @@
 
 | Commit | What it loosened | Now |
 |---|---|---|
-| 82b90a2 | In weather, the 60 s of a call left out one member's timeouts, in every seed | The plain 60 s are back. Only a seed that loses a tenth of its packets, and also forces an algorithm or tiny slabs, has the excuse. There the old limit was wrong: it timed TCP, and nothing promises a speed. No seed is exempt by name |
+| 82b90a2 | In weather, the 60 s of a call left out one member's timeouts, in every seed | The plain 60 s are back, [in every seed](#the-simulator-as-a-whole) |
 | 39ac684, 969e86c | Five budgets of packets while a call is stalled | They stay: the old figures held only because errors came late, and the 10 s come first. The simulated peaks are now 829 of 840, 3,494 of 3,500 and 640 of 650 a second, and the fourth limit is down again from 285 to 230. [On the wire](control-packets.md) 48 nodes sent 225 of 234 |
 | 7a1bb25, 7b2524e | Exit handlers that call a barrier before they collect a collective exited with 0, not 1 | The old cases are back in [exiting.rs](../tests/suite/exiting.rs), as expected failures. They also hold that nobody gets wrong data or hangs. [To pass them](../tests/known/exit_handler_cannot_finish_request/README.md) gave wrong sums, and an error is better than that |
 | Older | The flood of 4,095 senders allowed its receiver 64 MiB | 24, like the small ones. At c292fd0 it grew by under 8 |
@@ -31,7 +31,7 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 |---|---|---|
 | 41f3235 | A group's majority may get an error from a vote, if ranks that have left it are out of reach and the job has no majority | Yes. It demanded the very rule by which [both sides of a partition went on](bugs/crossed-evictions.md), and one side comes before availability. A group that no fault has touched is still excused nothing |
 | 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [futility.rs](../crates/sim/tests/futility.rs) does |
-| 8cdcb5c | Damage to a paused process's frames counts from its waking | Yes. Until then there is no frame to damage |
+| 8cdcb5c | Damage to a paused process's frames counts from its waking | No, though it seemed so. [The old check is back](#the-simulator-as-a-whole) |
 | 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [swaps.rs](../crates/sim/tests/swaps.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
 
 ### A second reading of six later changes
@@ -42,7 +42,38 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | 3d43d5a, ae9c380 | Yes. Expected failures became ordinary tests with the same assertions, and the second has three more cases |
 | 0340097 | Stricter. The oracle loses an excuse |
 | ed3f704 | Stricter. It can only make an answer due sooner |
-| 557bd7f | Stricter about calls in weather and the largest flood. `peek_and_meet` still checks every element, and an error still fails the test that wants data. Seeds that are both lossy and forced keep their excuse |
+| 557bd7f | Stricter about calls in weather and the largest flood. `peek_and_meet` still checks every element, and an error still fails the test that wants data. Seeds that are both lossy and forced kept their excuse, which has since gone |
+
+### The simulator as a whole
+
+A reader who wrote none of it held `oracles.rs`, `troubles.rs`, `pace.rs` and `workload.rs`, each as a whole, against 6873b5f. Then each run of a soak was judged three times:
+by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figures are simulated. These were looser:
+
+| Excuse | Was the old check wrong? | Now |
+|---|---|---|
+| Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which is a known issue |
+| Seeds that are both lossy and forced had over 60 s for a call | No. Nothing promises a speed, but the limit was the test's | It is gone, and so is the exemption of two seeds by name. Four seeds are expected to fail. They are still held to every other check, and to 60 s apart from one member's timeouts |
+| In weather, a late doom such as a revocation put off the error of an earlier fault that had passed. This had not been noticed | No | The error is due from its first cause again, if that is sooner. No seed fails |
+| Any shrink from the fifth generation on could fail, if its group had felt any broken link (59d8733). The workload then tries once more | Yes. It wanted every shrink to succeed, and so a loop without end | It may fail only as [documented](../docs/recovery.md#a-broken-link): five groups in a row with the same members, a broken link in each, and 48 s since the first. No seed fails |
+| Ranks that had left the group counted against its majority when out of reach (41f3235) | Yes. It counted in the group, by which both sides of a partition went on | Those within reach now count for it, so only an excess of lost ones excuses anything. No seed fails |
+| A swap was not timed from the loss of one peer while the other was late (8cdcb5c) | There were no swaps at 6873b5f. To time all would be wrong, since that half may be over | Every error that blames a peer is timed from that peer's loss: also in a neighbourhood collective, and also for a kill, a pause or a cut. No seed fails. The rest is staged, as above |
+
+Every other change to the four files is stricter, or concerns only calls that the old workload did not make. No act or fault has been taken from the workload.
+Two changes outside them stay: above 256 nodes `budget.rs` allows a stalled call more packets, and the model's dials are [up to 32 ms late](bugs/failing-seeds.md), without which seed 2000000031420 fails.
+
+The seeds that had failed:
+
+| Seed | Oracle of 6873b5f | Of 1a47bcb | Now |
+|---|---|---|---|
+| 2000000000395, 2000000011748, 2000000031420, 2000000034374, 1000005024481, 5016341, 6040096 | Pass | Pass | Pass |
+| 2000000032318 | An error after 12.2 s | Pass | Expected to fail |
+| 2000000013334, 2000000030243, 2000088000088 | Calls of 65 to 68 s | Pass | Expected to fail |
+| 2000000001522 | Exempt by name | Pass | Expected to fail, with 60.5 s |
+
+35,000 fresh seeds passed: 15,000 from 99000000 on, 6,000 each from 1990000000, 1000990000000 and 5000990000000, and 2,000 in weather from 2000990000000.
+The excuse for damage, which only weather has, was then only narrowed, so the first 1,200 of those ran again without it, and passed. No fresh seed had over 100 nodes.
+The oracle of 6873b5f cannot judge exchanges. Apart from futile shrinks, it failed two of the other 29,000: 1990001379 and 1000990005711, for "no majority".
+In the first, three ranks remain of a job of six, one of which had left their group of five. The second was not traced.
 
 ## Sentences of docs/promises.md
 

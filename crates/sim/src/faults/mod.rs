@@ -215,7 +215,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let world = simulation.world.borrow();
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
-    let pace = has_weather.then(|| Pace::new(&world.hosts, &setup));
+    let pace = has_weather.then(|| Pace::new(&world.hosts));
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
 }
 

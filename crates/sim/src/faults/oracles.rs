@@ -22,6 +22,12 @@ const INSTANT: Duration = Duration::from_micros(200);
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
 const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
+/// "The fifth shrink or rebuild in a row that follows a broken link, leaves nobody out and takes no spare fails."
+const FUTILE_ROUNDS: usize = 5;
+
+/// "The link has at least 48 seconds to come back."
+const PATIENCE_WITH_A_LINK: Duration = Duration::from_secs(48);
+
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
     history: &'a History,
@@ -92,6 +98,9 @@ pub fn judge(
     }
     history.verdicts.iter().for_each(|verdict| judge.only_the_troubled_are_failed(verdict));
     history.surrenders.iter().for_each(|&(team, at)| judge.only_a_broken_link_defeats_rebuilding(team, at));
+    if let Some(pace) = pace_in_weather {
+        pace.no_call_took_over_a_minute();
+    }
     tally
 }
 
@@ -175,9 +184,7 @@ impl<'a> Judge<'a> {
         let (team, troubles) = (&history.teams[&id], &self.troubles[&id]);
         let is_excused = match wait.activity {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
-            Activity::Vote if error.kind == ErrorKind::BrokenLink => {
-                id.generation >= 4 && troubles.felt(at).any(Incident::breaks_a_link)
-            }
+            Activity::Vote if error.kind == ErrorKind::BrokenLink => self.is_futile(id.generation, at),
             Activity::Vote => troubles.may_stop(wait.process, at),
             Activity::Finalize => false,
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
@@ -200,6 +207,27 @@ impl<'a> Judge<'a> {
         let names_culprit = text.contains("rank ") && text.contains("node");
         let must_name = matches!(error.kind, ErrorKind::ProcessFailed | ErrorKind::Revoked);
         assert!(!must_name || names_culprit, "an error names no culprit: {text}");
+    }
+
+    /// Whether a shrink may fail for all alike, so that a loop of recoveries ends.
+    fn is_futile(&self, generation: usize, at: Duration) -> bool {
+        let Some(first) = (generation + 1).checked_sub(FUTILE_ROUNDS) else { return false };
+        let members = |generation| &self.history.teams[&TeamId::whole(generation)].members;
+        let broken_since = |generation| {
+            let breaks = self.troubles[&TeamId::whole(generation)].felt(at).filter(|it| it.breaks_a_link());
+            breaks.map(|it| it.span.start).min()
+        };
+        (first..=generation).all(|it| members(it) == members(generation) && broken_since(it).is_some())
+            && broken_since(first).is_some_and(|since| since + PATIENCE_WITH_A_LINK <= at)
+    }
+
+    /// When the first thing happened that could make a call fail.
+    fn first_cause(&self, wait: &Wait, at: Duration) -> Option<Duration> {
+        let (team, troubles) = (&self.history.teams[&wait.meeting.0], &self.troubles[&wait.meeting.0]);
+        let no_shows = team.no_shows.iter().filter(|&&(member, _)| wait.needs(member));
+        let deeds = team.revocations.iter().chain(no_shows).map(|&(_, since)| since);
+        let faults = troubles.felt(at).map(|incident| incident.span.start);
+        faults.chain(troubles.first_left_at).chain(deeds).min().filter(|&since| since <= at)
     }
 
     /// "A rank that is failed stays failed." So the error that says so, and that is excused in every group, must be true.
@@ -280,19 +308,21 @@ impl<'a> Judge<'a> {
         }
         let doomed_at = self.doomed_at(wait, since, ended_at, result);
         let all_entered_at = self.all_entered_at(wait).unwrap_or(Duration::MAX);
-        let damage = self.incidents_in(wait).filter(|it| matches!(it.fault, Fault::Damage(_)));
-        let strikes = damage.map(|it| self.struck_at(it)).filter(|&at| at <= ended_at);
-        let undisturbed_at =
-            strikes.fold(all_entered_at.max(last_fault(self.incidents_in(wait), ended_at)), Duration::max);
+        let undisturbed_at = all_entered_at.max(last_fault(self.incidents_in(wait), ended_at));
         let due = doomed_at.unwrap_or(Duration::MAX).min(undisturbed_at).max(since).min(ended_at);
         let Some(pace) = pace_in_weather else { return ended_at - due };
         // However slow the call, no error is due before its cause. What puts a process out may be in another team.
+        // Nor does a late doom, such as a revocation, put off the error of a fault that has passed.
+        let quiet_since = all_entered_at.max(last_fault(&self.history.incidents, ended_at));
         let sound_until = match result {
             Ok(()) => ended_at,
             Err(error) if says_out(error) => {
-                doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at))
+                doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)).min(quiet_since)
             }
-            Err(_) => doomed_at.unwrap_or(due),
+            Err(_) => {
+                let first_cause = self.first_cause(wait, ended_at).unwrap_or_default();
+                doomed_at.unwrap_or(due).min(first_cause.max(quiet_since))
+            }
         };
         let sound_until = sound_until.clamp(due, ended_at);
         pace.is_kept(self.history, wait, due..sound_until);
@@ -332,10 +362,10 @@ impl<'a> Judge<'a> {
         let leavers = peers.filter_map(|process| Some((process, *history.outcasts.get(&process)?)));
         // Either half of a swap may be over, unless its sender never came, or the call itself has failed for that peer.
         let missed_at = |(member, at): (Process, Duration)| match wait.activity {
-            Activity::Swap { to, from, is_collective } => {
+            Activity::Swap { to, from, .. } => {
                 let other = if member == from { to } else { from };
                 let is_awaited = member == from && history.entered_at(wait.meeting, from).is_none()
-                    || !is_collective && result.as_ref().is_err_and(|error| blames(error, member));
+                    || result.as_ref().is_err_and(|error| blames(error, member));
                 Some(if is_awaited { at } else { history.entered_at(wait.meeting, other)?.max(at) })
             }
             _ => Some(at),
@@ -349,7 +379,7 @@ impl<'a> Judge<'a> {
                 (Activity::Wildcard(sender), Fault::BlackHole { .. }) => {
                     history.entered_at((id, wait.meeting.1 - 1), sender)?.max(incident.span.start)
                 }
-                _ => self.struck_at(incident),
+                _ => incident.span.start,
             };
             let is_needed = self.needs(wait, incident, since.max(start) + PROMISED, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
@@ -365,13 +395,6 @@ impl<'a> Judge<'a> {
         faults.chain(deeds).min().filter(|&at| at <= ended_at)
     }
 
-    /// A process that is paused sends nothing. So damage to its frames makes the same run as damage that begins as it wakes.
-    fn struck_at(&self, incident: &Incident) -> Duration {
-        let Fault::Damage(sender) = incident.fault else { return incident.span.start };
-        let pause = self.history.pauses(sender).find(|pause| pause.contains(&incident.span.start));
-        pause.map_or(incident.span.start, |pause| pause.end)
-    }
-
     /// Whether a wait needs what one of the faults among its processes stops or breaks. A collective is taken to need
     /// every link that has, at both ends, a member with no result by the `deadline`.
     fn needs(
@@ -384,10 +407,15 @@ impl<'a> Judge<'a> {
         let (history, members) = (self.history, &self.history.teams[&wait.meeting.0].members);
         let is_waiting =
             |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
-        // The other half of a swap may be over.
-        if let Activity::Swap { from, .. } = wait.activity {
+        // Either half of a swap may be over, unless its sender has yet to come, or the call has failed for that peer.
+        if let Activity::Swap { to, from, .. } = wait.activity {
             let has_sent = history.entered_at(wait.meeting, from).is_some_and(|at| at <= incident.span.start);
-            if has_sent || !incident.touches(&[wait.process, from], history) {
+            let is_blamed = |peer: Process| {
+                result.as_ref().is_err_and(|error| blames(error, peer))
+                    && incident.touches(&[wait.process, peer], history)
+            };
+            let is_awaited = !has_sent && incident.touches(&[wait.process, from], history);
+            if !(is_awaited || is_blamed(to) || is_blamed(from)) {
                 return false;
             }
         }

@@ -1,16 +1,13 @@
 //! How long a call may take in weather while nothing is wrong with it. No promise says how fast a poor network is, so
 //! the time that TCP takes is told apart from the time that the library takes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_plan::Machine;
-
 use super::history::{History, TeamId, Wait};
 use super::troubles::PROMISED;
-use crate::Setup;
 use crate::fabric::Host;
 
 /// What a call gets in all.
@@ -18,19 +15,20 @@ const LONGEST_CALL: Duration = Duration::from_secs(60);
 
 pub struct Pace<'a> {
     hosts: &'a [Host],
-    /// A forced algorithm or tiny slabs make a thousand round trips in a row. Where a tenth of all packets are lost, hundreds of
-    /// those wait 200 ms for TCP, whatever the library does. Only there do the unluckiest member's timeouts not count.
-    is_slow_by_setup: bool,
+    longest_call: Cell<Duration>,
     /// When any member of each team had frames in transit: disjoint, and in order.
     transits: RefCell<BTreeMap<TeamId, Vec<Range<Duration>>>>,
 }
 
 impl<'a> Pace<'a> {
-    pub fn new(hosts: &'a [Host], setup: &Setup) -> Self {
-        let is_lossy = setup.hardware.weather.as_ref().is_some_and(|weather| weather.loss >= 0.1);
-        let is_forced = setup.algorithm.is_some()
-            || setup.machine.link_bytes_per_ms < Machine::default().link_bytes_per_ms;
-        Self { hosts, is_slow_by_setup: is_lossy && is_forced, transits: RefCell::default() }
+    pub fn new(hosts: &'a [Host]) -> Self {
+        Self { hosts, longest_call: Cell::default(), transits: RefCell::default() }
+    }
+
+    /// This comes after all other checks, so that a seed which is known to fail it is still held to them.
+    pub fn no_call_took_over_a_minute(&self) {
+        let time = self.longest_call.get();
+        assert!(time <= LONGEST_CALL, "a call took over a minute, if only by TCP's timeouts: {time:?}");
     }
 
     /// Apart from the time in which its team's frames are in transit, a call gets only as long as it would on a good network.
@@ -41,7 +39,7 @@ impl<'a> Pace<'a> {
         }
         let overlap = |it: &Range<Duration>| it.end.min(span.end).saturating_sub(it.start.max(span.start));
         if time > LONGEST_CALL {
-            assert!(self.is_slow_by_setup, "a call went on for {time:?} in all: {wait:?}");
+            self.longest_call.set(time.max(self.longest_call.get()));
             let lost = |&member: &usize| self.hosts[member].timeouts.iter().map(overlap).sum::<Duration>();
             let time = time - history.teams[&id].members.iter().map(lost).max().unwrap_or_default();
             assert!(time <= LONGEST_CALL, "a call went on for {time:?} apart from TCP's timeouts: {wait:?}");
@@ -71,21 +69,11 @@ mod tests {
     use shoal_plan::Layout;
 
     use super::*;
-    use crate::fabric::Weather;
+    use crate::Setup;
     use crate::faults::history::Activity;
 
     /// Processes 0 and 1 are the team, and 2 is a spare.
     fn judge(transits: [&[(u64, u64)]; 3], timeouts: [&[(u64, u64)]; 3], seconds: u64) {
-        judge_in(0.1, Some("flat"), transits, timeouts, seconds);
-    }
-
-    fn judge_in(
-        loss: f64,
-        algorithm: Option<&str>,
-        transits: [&[(u64, u64)]; 3],
-        timeouts: [&[(u64, u64)]; 3],
-        seconds: u64,
-    ) {
         let span = |&(start, end)| Duration::from_secs(start)..Duration::from_secs(end);
         let hosts = [0, 1, 2].map(|process| {
             let mut host = Host::default();
@@ -93,21 +81,17 @@ mod tests {
             host.timeouts.extend(timeouts[process].iter().map(span));
             host
         });
-        let mut setup = Setup {
-            spares: 1,
-            algorithm: algorithm.map(str::to_owned),
-            ..Setup::new(&Layout::block(&[1; 3]), 0)
-        };
-        setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: Duration::ZERO, loss });
-        let history = History::new(&setup);
+        let history = History::new(&Setup { spares: 1, ..Setup::new(&Layout::block(&[1; 3]), 0) });
         let (meeting, activity) = ((TeamId::whole(0), 1), Activity::Collective);
         let wait = Wait { process: 0, meeting, activity, since: Duration::ZERO, end: None };
-        Pace::new(&hosts, &setup).is_kept(&history, &wait, span(&(0, seconds)));
+        let pace = Pace::new(&hosts);
+        pace.is_kept(&history, &wait, span(&(0, seconds)));
+        pace.no_call_took_over_a_minute();
     }
 
     #[test]
     fn time_in_transit_is_not_held_against_a_call() {
-        judge([&[(0, 40)], &[(30, 60)], &[]], [&[(0, 10)], &[], &[]], 70);
+        judge([&[(0, 40)], &[(30, 50)], &[]], [&[]; 3], 60);
     }
 
     #[test]
@@ -117,20 +101,14 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "went on for 61s")]
-    fn beyond_a_minute_only_the_timeouts_of_one_member_are_excused() {
+    #[should_panic(expected = "went on for 61s apart from")]
+    fn a_minute_beside_the_timeouts_of_one_member_is_a_failure_of_its_own() {
         judge([&[(0, 71)], &[], &[]], [&[(0, 10)], &[(20, 30)], &[(0, 71)]], 71);
     }
 
     #[test]
-    #[should_panic(expected = "went on for 61s in all")]
-    fn none_are_if_the_library_chose_the_plan() {
-        judge_in(0.1, None, [&[(0, 61)], &[], &[]], [&[(0, 30)], &[], &[]], 61);
-    }
-
-    #[test]
-    #[should_panic(expected = "went on for 61s in all")]
-    fn nor_if_few_packets_are_lost() {
-        judge_in(0.01, Some("flat"), [&[(0, 61)], &[], &[]], [&[(0, 30)], &[], &[]], 61);
+    #[should_panic(expected = "over a minute")]
+    fn nothing_excuses_over_a_minute() {
+        judge([&[(0, 61)], &[], &[]], [&[(0, 30)], &[], &[]], 61);
     }
 }

@@ -6,11 +6,20 @@ use shoal_engine::Process;
 
 use super::history::{History, Incident, Team};
 use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
+use super::script::LONG_COMPUTATION;
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
 pub const PROMISED: Duration = Duration::from_secs(10);
 
 const NEVER: Duration = Duration::MAX;
+
+/// A process that left an earlier group, but is still in the job.
+struct Voter {
+    /// When it got out of the members' reach.
+    lost_since: Duration,
+    /// Until when it is sure to be running, and within their reach.
+    present_until: Duration,
+}
 
 /// Which members of a team something has happened to, and since when.
 pub struct Troubles<'a> {
@@ -27,8 +36,7 @@ pub struct Troubles<'a> {
     victim_since: Vec<Duration>,
     /// The same times for the members alone, in order.
     victims: Vec<Duration>,
-    /// When processes that left an earlier group, but are still in the job, got out of the other members' reach.
-    lost_voters: Vec<Duration>,
+    voters: Vec<Voter>,
     /// By process: since when it has been on either side of a cut.
     cut_off_since: Vec<Duration>,
     /// Until when the others could confirm of every victim that it is dead.
@@ -85,7 +93,7 @@ impl<'a> Troubles<'a> {
             touching,
             first_left_at: departures.first().copied(),
             departures,
-            lost_voters: lost_voters(history, team, &members_since),
+            voters: voters(history, team, &members_since),
             victim_since: members_since,
             victims,
             cut_off_since,
@@ -110,10 +118,11 @@ impl<'a> Troubles<'a> {
         self.cut_off_since[process] <= at
     }
 
-    /// Whether the members that nothing has happened to outnumber the rest, and the lost voters with them.
+    /// Whether the members that nothing has happened to outnumber the rest, and any excess of lost voters over present ones.
     pub fn leave_a_majority(&self, at: Duration) -> bool {
-        let lost_voters = self.lost_voters.iter().filter(|&&since| since <= at).count();
-        2 * self.victims(at) + lost_voters < self.victims.len()
+        let lost = self.voters.iter().filter(|voter| voter.lost_since <= at).count();
+        let present = self.voters.iter().filter(|voter| at < voter.present_until).count();
+        2 * self.victims(at) + lost.saturating_sub(present) < self.victims.len()
     }
 
     /// Whether a vote may tell a process that it cannot go on.
@@ -150,7 +159,7 @@ fn last_detour_lost(history: &History, team: &Team, cut: &Incident) -> Duration 
 }
 
 /// It takes a majority of the job to evict. A process that has freed its groups or finalized still counts in that.
-fn lost_voters(history: &History, team: &Team, victim_since: &[Duration]) -> Vec<Duration> {
+fn voters(history: &History, team: &Team, victim_since: &[Duration]) -> Vec<Voter> {
     let lost_since = |voter: Process| {
         let loses = |incident: &&Incident| {
             let is_parted = |&member: &Process| {
@@ -164,11 +173,24 @@ fn lost_voters(history: &History, team: &Team, victim_since: &[Duration]) -> Vec
         };
         history.incidents.iter().filter(loses).map(|incident| incident.span.start).min()
     };
-    let voters = history.incidents.iter().filter_map(|incident| match incident.fault {
-        Fault::Misdeed(voter, Misdeed::Free | Misdeed::Finalize) => Some(voter),
-        _ => None,
-    });
-    voters.filter(|voter| !team.members.contains(voter)).filter_map(lost_since).collect()
+    let voter = |leaving: &Incident| {
+        let (process, exits_at) = match leaving.fault {
+            Fault::Misdeed(process, Misdeed::Free) => (process, leaving.span.start + LONG_COMPUTATION),
+            Fault::Misdeed(process, Misdeed::Finalize) => (process, NEVER),
+            _ => return None,
+        };
+        let strikes = |it: &&Incident| {
+            !matches!(it.fault, Fault::Misdeed(..))
+                && !it.is_harmless()
+                && (it.victims().contains(&process)
+                    || team.members.iter().any(|&member| it.sides(&[process, member], history).is_some()))
+        };
+        let present_until =
+            history.incidents.iter().filter(strikes).map(|it| it.span.start).fold(exits_at, Duration::min);
+        (!team.members.contains(&process))
+            .then(|| Voter { lost_since: lost_since(process).unwrap_or(NEVER), present_until })
+    };
+    history.incidents.iter().filter_map(voter).collect()
 }
 
 impl Incident {
