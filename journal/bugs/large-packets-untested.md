@@ -34,3 +34,8 @@ On the wire, each node of a stalled barrier on 8x1 sent up to 74. Full nodes wer
 A third reader attacked that mend. Ends that had met before, and then lost their connection and their files, raised no alarm. But it had hidden a link that opens connections
 and passes no hello, which the probes pass too. A host takes a hello even if its process has no file, so a sounding whose hellos are ignored is now reported again.
 The test is `a_sounding_finds_a_link_that_opens_connections_and_passes_no_hello`, which failed before. Both were simulated.
+
+**A cut between processes with no descriptor and no connection** was then still found only by data, 24.7 s after it happened (measured). Each process now keeps up to 16 sockets for each interface from its start,
+and probes with those when it gets no new one. They are disconnected and used again, since the program could take the number of one that was closed.
+The test is `test_so_does_one_that_has_no_connection_either_and_not_before_the_cut` in test_faults.py. The cost is those descriptors, at most a sixteenth of the limit, and none in a job of one node.
+A limit below 64 leaves too few for one link, on which chance losses could then pass for a cut, so none are kept. The known issue's test now has such a limit. And four silent links can hold all 16.

@@ -99,6 +99,18 @@ class Faults(JobTest):
         self.assertEqual([event.error for event in ends], [PROC_FAILED])
         self.assertLessEqual(ends[0].exit_s - self.outcome.fault_s, delay_s + ERROR_S)
 
+    def test_so_does_one_that_has_no_connection_either_and_not_before_the_cut(self):
+        delay_s = 9
+
+        def fault(network):
+            time.sleep(delay_s)
+            network.black_hole([2], [1], "ip protocol tcp", both_ways=False)
+
+        self.run_job(3, 2, "no-files-or-connections", fault, limit_s=ERROR_S)
+        ends = self.events("outcome")
+        self.assertEqual([event.error for event in ends], [PROC_FAILED])
+        self.assertTrue(delay_s <= ends[0].exit_s - self.outcome.fault_s <= delay_s + ERROR_S, ends)
+
     def test_a_link_that_loses_only_jumbo_frames_is_found_while_the_sender_computes(self):
         def fault(network):
             network.drop("meta length gt 8000")

@@ -217,6 +217,17 @@ static void step_for_ever(void) {
     record("error", code, 0);
 }
 
+/* On three nodes of two, rank 3 waits for rank 5, which computes. Neither has a connection to give up, and no process of
+ * their nodes has a descriptor left. */
+static void receive_without_files(void) {
+    enum { PER_NODE = 2, RECEIVER = 3, SENDER = 5 };
+    struct rlimit limit = {MOST_FILES, MOST_FILES};
+    if (process == RECEIVER) close(creat("ready", 0666));
+    if (process >= PER_NODE && !setrlimit(RLIMIT_NOFILE, &limit))
+        while (dup(log_file) >= 0) continue;
+    if (process == RECEIVER) record("outcome", TIMED(MPI_Recv(NULL, 0, MPI_BYTE, SENDER, 0, comm, MPI_STATUS_IGNORE)), 0);
+}
+
 int main(int argc, char **argv) {
     if (argc < 3 || chdir(argv[1])) return fputs("usage: trials DIRECTORY TRIAL [NUMBER]...\n", stderr), 2;
     const char *trial = argv[2];
@@ -235,6 +246,8 @@ int main(int argc, char **argv) {
     } else if (!strcmp(trial, "no-files") || !strcmp(trial, "no-files-anywhere")) {
         warm_up();
         wait_without_files(!strcmp(trial, "no-files-anywhere"));
+    } else if (!strcmp(trial, "no-files-or-connections")) {
+        receive_without_files();
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
     } else if (!strcmp(trial, "pairs")) {

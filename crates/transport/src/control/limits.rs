@@ -50,6 +50,14 @@ pub const BUSY_PROBES: usize = 48;
 /// While so many are open, a link's third or fourth takes the place of the one before it.
 pub const CROWDED_PROBES: usize = 310;
 
+/// How many sockets a process keeps for the probes of each rail, in case its program uses up the descriptors: enough for
+/// four silent links, or for one and a burst of others. They take at most a sixteenth of its files. With too few for one link,
+/// chance losses could pass for a cut, so then it keeps none.
+pub fn reserved_probes(file_limit: Option<u64>, rails: usize) -> usize {
+    let count = (file_limit.unwrap_or(u64::MAX) as usize / 16 / rails).min(4 * PROBES_PER_LINK);
+    count - count % PROBES_PER_LINK
+}
+
 /// The fewest repetitions of a SYN with which the kernel keeps a socket open for [`PROBE_LIFE`].
 pub const SYN_RETRIES: u8 = 2;
 

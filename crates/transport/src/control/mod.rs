@@ -36,6 +36,7 @@ pub use self::letters::{Author, LetterHandler, Mailbox};
 use self::limits::LAST_WORD_TIME;
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
 pub use self::packets::{Keys, Kind, OWNER};
+use self::probes::Reserve;
 pub use self::pulse::Pulse;
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::Switchboard;
@@ -133,6 +134,7 @@ pub struct NodeControl {
     files: ControlFiles,
     setup: AgentSetup,
     keys: Keys,
+    reserve: Reserve,
 }
 
 impl NodeControl {
@@ -140,7 +142,7 @@ impl NodeControl {
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
         let keys = Keys::of_job(&setup.secret);
         packets::narrow(&files.socket, &keys, setup.node);
-        Self { files, keys, setup }
+        Self { files, keys, setup, reserve: Reserve::default() }
     }
 
     /// Whether `process` is one of the node's.

@@ -46,8 +46,8 @@ impl<'a> ControlNetwork<'a> {
             Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
         });
         let sender = Sender::new(directory.interface(setup.node, 0).clone());
-        let (probes, delayed, buffer) =
-            (Probes::new(dscp_of(&control.files.socket)), Vec::new(), vec![0; PACKET_BYTES]);
+        let probes = Probes::new(dscp_of(&control.files.socket)).with_reserve(control.reserve.clone());
+        let (delayed, buffer) = (Vec::new(), vec![0; PACKET_BYTES]);
         Self {
             control,
             sender,
@@ -92,7 +92,7 @@ impl<'a> ControlNetwork<'a> {
     /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether any needs a turn.
     /// An answer to a probe does not: the agent reads those at its next tick, and each turn saves all its state.
     pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
-        let NodeControl { files, setup, keys } = self.control;
+        let NodeControl { files, setup, keys, .. } = self.control;
         let now = files.block.now();
         for probe in self.probes.finish(&ready.probes, now) {
             agent.probe_answered(probe);
@@ -153,7 +153,7 @@ impl<'a> ControlNetwork<'a> {
 
     /// Sends it at once, past the emulator.
     pub fn transmit_packet(&mut self, node: usize, packed: &[u8]) {
-        let NodeControl { files, setup, keys } = self.control;
+        let NodeControl { files, setup, keys, .. } = self.control;
         self.sender.send(&files.socket, keys, packed, setup.directory.agent_address(node));
     }
 }

@@ -3,14 +3,16 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::io::Errno;
+use rustix::net::connect_unspec;
 use shoal_engine::Probe;
 use socket2::{Domain, Socket, Type};
 
-use super::limits::{BUSY_PROBES, CROWDED_PROBES, PROBE_LIFE, PROBES_PER_LINK, SYN_RETRIES};
-use crate::directory::Interface;
+use super::limits::{BUSY_PROBES, CROWDED_PROBES, PROBE_LIFE, PROBES_PER_LINK, SYN_RETRIES, reserved_probes};
+use crate::directory::{Directory, Interface};
 use crate::tcp::endpoint::mark_urgent;
 
 pub struct Probes {
@@ -19,20 +21,65 @@ pub struct Probes {
     open: Vec<Open>,
     /// Those whose answers have yet to be taken.
     answered: Vec<Probe>,
+    reserve: Reserve,
+}
+
+/// Sockets from a process's start, each with its rail, for when the program has used up the descriptors. They are used
+/// again and again, since the program could take the number of one that was closed.
+#[derive(Clone, Default)]
+pub struct Reserve(Vec<(usize, Arc<Socket>)>);
+
+impl Reserve {
+    /// For the process of `node` that may open `file_limit` files.
+    pub fn new(directory: &Directory, node: usize, file_limit: Option<u64>) -> Self {
+        let rails = directory.rails();
+        let open = |rail| {
+            let interface = directory.interface(node, rail);
+            let socket = new_socket(interface.at(0)).ok()?;
+            if rails > 1 {
+                interface.bind_to_dial(&socket).ok()?;
+            }
+            // Not every sandbox lets a socket be used twice.
+            connect_unspec(&socket).ok()?;
+            Some((rail, Arc::new(socket)))
+        };
+        let count = if directory.nodes().len() > 1 { reserved_probes(file_limit, rails) } else { 0 };
+        Self((0..rails).flat_map(|rail| (0..count).filter_map(move |_| open(rail))).collect())
+    }
+}
+
+fn new_socket(address: SocketAddr) -> io::Result<Socket> {
+    shoal_os::descriptor::above_standard(|| {
+        Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
+    })
 }
 
 struct Open {
     link: Probe,
-    socket: Socket,
+    socket: Arc<Socket>,
     started: Duration,
+}
+
+/// A socket of the reserve sends no more, and is as good as new.
+impl Drop for Open {
+    fn drop(&mut self) {
+        if Arc::strong_count(&self.socket) > 1 {
+            let _ = connect_unspec(&*self.socket);
+            let _ = self.socket.take_error();
+        }
+    }
 }
 
 impl Probes {
     pub fn new(dscp: u8) -> Self {
-        Self { dscp, open: Vec::new(), answered: Vec::new() }
+        Self { dscp, open: Vec::new(), answered: Vec::new(), reserve: Reserve::default() }
     }
 
-    /// Without a descriptor to spare there is no probe. That is not held against the link, unless an earlier probe waits.
+    pub fn with_reserve(self, reserve: Reserve) -> Self {
+        Self { reserve, ..self }
+    }
+
+    /// Without a descriptor to spare or a socket in reserve there is no probe. That is not held against the link, unless an earlier probe waits.
     /// Nor is there one from a `source` that has gone, which is.
     pub fn start(&mut self, link: Probe, source: Option<&Interface>, address: SocketAddr, now: Duration) {
         // The kernel repeats the SYN of each open socket. So a few make tries enough, and on a slow link their answers still count.
@@ -49,22 +96,31 @@ impl Probes {
         {
             self.open.remove(newest);
         }
-        let open = || Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None);
-        let Ok(socket) = shoal_os::descriptor::above_standard(open) else {
-            return self.answered.extend((seen == 0).then_some(link));
-        };
-        if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) {
-            return;
+        match new_socket(address) {
+            Ok(socket) if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) => {}
+            Ok(socket) => self.send(Open { link, socket: Arc::new(socket), started: now }, address),
+            Err(_) => self.start_from_reserve(link, address, now),
         }
-        mark_urgent(&socket, self.dscp);
-        let _ = shoal_os::socket::limit_syn_retries(&socket, SYN_RETRIES);
+    }
+
+    fn start_from_reserve(&mut self, link: Probe, address: SocketAddr, now: Duration) {
+        let is_free = |socket| !self.open.iter().any(|probe| Arc::ptr_eq(&probe.socket, socket));
+        match self.reserve.0.iter().find(|(rail, socket)| *rail == link.rail && is_free(socket)) {
+            Some((_, socket)) => self.send(Open { link, socket: socket.clone(), started: now }, address),
+            None if self.open.iter().any(|probe| probe.link == link) => {}
+            None => self.answered.push(link),
+        }
+    }
+
+    fn send(&mut self, probe: Open, address: SocketAddr) {
+        let socket = &*probe.socket;
+        mark_urgent(socket, self.dscp);
+        let _ = shoal_os::socket::limit_syn_retries(socket, SYN_RETRIES);
         // Should somebody listen there after all, closing leaves nothing behind.
         let _ = socket.set_linger(Some(Duration::ZERO));
         match socket.connect(&address.into()).err() {
-            Some(error) if Errno::from_io_error(&error) == Some(Errno::INPROGRESS) => {
-                self.open.push(Open { link, socket, started: now });
-            }
-            error => self.answered.extend(is_answer(error).then_some(link)),
+            Some(error) if Errno::from_io_error(&error) == Some(Errno::INPROGRESS) => self.open.push(probe),
+            error => self.answered.extend(is_answer(error).then_some(probe.link)),
         }
     }
 
@@ -111,6 +167,7 @@ mod tests {
     use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
     use super::*;
+    use crate::directory::{Listing, Node};
 
     /// A listener whose queue is full drops SYNs. Once it is closed, their repetitions are answered a second late.
     fn full_listener() -> ((Socket, TcpStream), SocketAddr) {
@@ -134,6 +191,32 @@ mod tests {
             answered.extend(probes.finish(&have_ended, Duration::ZERO));
         }
         answered
+    }
+
+    /// Each socket is used after an answer, and after a probe that was given up.
+    #[test]
+    fn the_sockets_in_reserve_tell_a_silent_link_from_one_that_answers_time_after_time() {
+        let ((_deaf, lost), (listener, refusing)) = (full_listener(), full_listener());
+        listener.0.shutdown(std::net::Shutdown::Read).unwrap();
+        for ips in [&[Ipv4Addr::LOCALHOST][..], &[Ipv4Addr::LOCALHOST, Ipv4Addr::new(127, 0, 0, 2)]] {
+            let interfaces = ips.iter().map(|&ip| Interface::from(std::net::IpAddr::from(ip))).collect();
+            let node = Node { interfaces, ..Node::new(String::new(), Ipv4Addr::LOCALHOST.into(), 0) };
+            let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
+            let reserve = Reserve::new(&Directory::new(vec![node; 2], listings), 0, Some(1024));
+            let (mut probes, rail) = (Probes::new(0).with_reserve(reserve), ips.len() - 1);
+            let links: Vec<_> = (0..reserved_probes(None, 1)).map(|node| Probe { node, rail }).collect();
+            for _ in 0..3 {
+                links.iter().for_each(|&link| probes.start_from_reserve(link, lost, Duration::ZERO));
+                let source = probes.open[0].socket.local_addr().unwrap().as_socket().unwrap();
+                assert_eq!((source.ip(), probes.sockets().count()), (ips[rail].into(), links.len()));
+                assert_eq!(probes.finish(&[], PROBE_LIFE), []);
+
+                links.iter().for_each(|&link| probes.start_from_reserve(link, refusing, Duration::ZERO));
+                let mut answered = wait_for_all(&mut probes);
+                answered.sort_unstable();
+                assert_eq!(answered, links);
+            }
+        }
     }
 
     #[test]

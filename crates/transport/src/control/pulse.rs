@@ -10,12 +10,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use rustix::process::{Resource, getrlimit};
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
 use super::block::{HolderBuffers, Tray};
 use super::driver::{Driver, next_beat};
 use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
+use super::probes::Reserve;
 use super::{Bell, ControlFiles, LetterHandler, Mailbox, NodeControl};
 
 /// What the thread and its handle share.
@@ -37,7 +39,9 @@ pub struct Pulse {
 
 impl Pulse {
     /// The pulse of the node's process number `local`. It does not beat yet.
-    pub fn new(control: NodeControl, local: usize) -> io::Result<Self> {
+    pub fn new(mut control: NodeControl, local: usize) -> io::Result<Self> {
+        let file_limit = getrlimit(Resource::Nofile).current;
+        control.reserve = Reserve::new(&control.setup.directory, control.setup.node, file_limit);
         let (control, view_bell) = (Arc::new(control), Arc::new(Bell::new()?));
         let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_bell });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
