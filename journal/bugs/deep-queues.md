@@ -34,7 +34,7 @@ That attack also showed that a flow's count of lost packets is forgotten at each
 That can give a size limit on one channel [its 20 s](size-limit-beside-full-link.md) although the link has room again.
 With losses that had ended 10 s before, the report took up to 27.8 s in 23 runs of 32 (simulated). Keeping the count across acknowledgements was tried, and all 32 then took at most 7.8 s.
 But those struggles also keep a slow link from false alarms: in the 3,000 crowds below, the 19 alarms became 34. An error with no fault is the worse, so it was not kept.
-Nor did it help where the neighbours go on losing 2% of their packets. `so_it_is_if_its_neighbours_once_lost_packets` and `so_it_is_if_they_lose_a_few_now` are expected to fail.
+Nor did it help where the neighbours go on losing 2% of their packets. [Old losses have since been mended](size-limit-beside-full-link.md#losses-on-a-link-that-has-room).
 
 **Attacked** once more, with and without the rule that a struggling flow ends the belief. Nothing was found against it (all simulated).
 
@@ -61,6 +61,25 @@ That mends the lone flow. But a link that has become longer looks just like a qu
 
 It left the 19 alarms of the crowds as they were. With real TCP it was not measured to the end, and some runs in which nodes also paused still failed. We suspect the agent's probes in those:
 only the oldest and the newest of a link are kept, and such a queue may drop the few that count.
+
+**Tried again, with real TCP, and not kept.** These are the same transposes, with queues of 3.6 and 4.8 s, BBR, and every stall traced.
+
+| Changes | Runs with an alarm |
+|---|--:|
+| None | 2 of 11 |
+| The first three below | 1 of 10 |
+| All five | 2 of 17 |
+
+1. A flow that makes way can fall silent for 21 s. On a short path Linux sends bursts of 64 KiB at any rate, and then waits for as long as they would take, even if the limit is lifted.
+   Both alarms of the first row were of flows with nothing in flight. So the rate was kept at half a burst a second or more. That makes less room, and BBR's own pacing still left flows idle for 5 s.
+2. In both, the dial that opened was signed, and so passed for one that had met no queue. So behind a queue a spare was signed only if a plain one was waiting.
+3. What a deep queue had excused during a handshake came back with the welcome. So it was taken off that too.
+4. Any delivery of 1 kB through a deep queue counted as a struggle.
+5. Each step of a handshake through such a queue was excused as a dial that opens is.
+
+The runs are too few to show a small gain, and there was no large one. In the last row's two alarms, no flow of the node had been seen to deliver for over 7 s. The dial opened after 5 to 6 s of the stall, and the hello needed 2 to 4 s more.
+Until then the sender sees what it would of a size limit behind that queue, so an excuse for the one makes the other late. Two ideas are untried, and each would cover only some of the traces:
+to count large packets that are acknowledged selectively, and to send one on the other lane of the same two processes.
 
 **What else is left** has no fix, and two tests that are expected to fail. If other nodes fill the queue at once, a node hears nothing for 12 s. That is all it would hear of a cut, which it must report within 10.
 And behind a queue that is known to be that deep, a healthy flow is silent for 12 s, so a broken one cannot be told from it within 10.

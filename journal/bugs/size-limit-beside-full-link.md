@@ -25,3 +25,12 @@ Requests of 1.3 s would shorten those, but not all to 10. The attack also found 
 We tried once more for the single channel: a neighbour's struggle set its stall back only to 3.4 s, and it went on asking for room. That brought 13 reports of 16 within 10 s, and the rest within 16.
 But some healthy flow is nearly always starved, so the others yielded without end, and healthy full links took up to half as long again. It failed an existing test for that, and was not kept.
 Where the traffic makes no way, no fix is possible: a full queue may drop every large packet of a healthy flow for 10 s, and both ends then see just what they see of a size limit.
+
+## Losses on a link that has room
+
+**Old losses.** A flow forgot its count of losses at each acknowledgement, so [old ones passed for a struggle](deep-queues.md). Merely keeping the count had caused false alarms on slow links, which have long queues.
+So old losses now count only while the flow's round trips show a queue of over 20 ms. Reports that were late went from 17 of 32 to none.
+In 480 crowds at eight rates and queues the false alarms were as many as before: none, but for 52 in the 60 at 170 kbit/s (all simulated). The test is `so_it_is_if_its_neighbours_once_lost_packets`. It costs nothing.
+
+**Present losses: tried, and not kept.** Without a long queue, a flow struggled only if it had lately lost over a sixteenth of its packets, and six in all. With 0.5% loss that brought all 32 reports within 10 s, and with 2% loss 25 of them.
+But flows that lose few then no longer make way, which failed `flows_make_way_for_a_stalled_acknowledgement`. Asking for two losses in a sweep helped in no run. `so_it_is_if_they_lose_a_few_now` is still expected to fail.

@@ -12,7 +12,7 @@ and ranks that did not run for 1 or 2 s. So the link was slow and lossy at once.
 | Only a link's oldest and newest probes stayed open. Where a round trip is longer than the 400 ms between probes, the newest never counted, and 14 tries were really the few SYNs of one | Up to four stay open, the oldest, and the kernel repeats their SYNs. No more start meanwhile |
 | When both ends dial at once, one connection gives way. That counted as a failure, so the first handshake was a stall | It is no failure |
 | A spare replaced a connection that had had one round trip. Its successor was then replaced in the same way, by either end | A connection is kept for five round trips, as the spare times them |
-| Time in which a process did not run counted as a stall, though it made no tries | Once that is a second, each handshake that has taken over 20 ms gives it back, within the 20 s of a full link |
+| Time in which a process did not run counted as a stall, though it made no tries | Once that is a second, each handshake that has taken over 100 ms gives it back, within the 20 s of a full link |
 
 The third was first timed by the connection's own average. That remembered a queue which had gone, kept a stuck connection for 5 s, and caused an alarm.
 
@@ -44,8 +44,10 @@ Excusing waits only after a handshake had lost a packet was tried too. It left 5
 For the second, the last spare that can still be in time replaces a connection of any age, if five round trips take over 2.4 s. That gives back a third of the gain in the lossy table's last row.
 But it leaves neither case worse than at first, and a single dead flow must not be an error. Keeping a connection for three or four round trips, for at most 3 s, or only if it had replaced another, each left more dead flows unrepaired.
 
-**Cost.** A link that passes handshakes but not even 512 bytes after them, and whose round trip is over 20 ms, is reported later by as long as the sender waits for a core. With a round trip of 0.2 s and waits of up to 0.6 s that is
+**Cost.** A link that passes handshakes but not even 512 bytes after them, and whose round trip is over 100 ms, is reported later by as long as the sender waits for a core. With a round trip of 0.2 s and waits of up to 0.6 s that is
 after up to 15 s, where it was 9.1 s (simulated). That fault is rare, and an error with no fault is the worse. Cuts are reported as before.
+The bound was first 20 ms. But with round trips of 22 to 100 ms, 50,000 lossy runs had no false alarm without the excuse, while at 200 and 300 ms there were 2 and 3 in 10,000.
+So it was raised, and at 30 and 100 ms the late reports went from 100 in 100 to none (simulated). The test is `nor_that_of_a_slow_link_that_passes_only_handshakes`.
 Links that answer no probe are sent more SYNs. The peak over 5 s rose from 90 a second to 131 for 40 such links, and from 161 to 210 for 75. It is much the same for 16, 150 and 300 (measured against a full listener).
 A link that does not answer holds four descriptors and not two, unless 310 are open. Linux before 6.5 repeats a SYN less often, so there a link gets about 12 tries and not 16 (calculated).
 
@@ -54,10 +56,17 @@ Keeping connections for longer than five round trips helped at 1.2 s and hurt at
 Both this and the cost have a test that is expected to fail.
 
 Waits for a core put off some reports before these mends too, and still do by as much. With waits of up to 0.6 s at both ends, 400 runs each, damage took over 10 s in 23 runs and at most 19.1 s,
-a size limit in up to 3 and at most 10.7 s, and a cut at most 8.6 s (simulated). With waits of up to 1.5 s, size limits took up to 28 s and damage up to 52. The cause was not traced, and no mend was tried. The case of damage has a test that is expected to fail.
+a size limit in up to 3 and at most 10.7 s, and a cut at most 8.6 s (simulated). With waits of up to 1.5 s, size limits took up to 28 s and damage up to 52. The case of damage has a test that is expected to fail.
+Its cause is that a hello which lies unread for a second passes for a pause, and clears the stall. We tried bringing that stall back when the connection fails or is answered. All 400 then took at most 9.1 s.
+But on a link that damages a tenth of its packets, with waits of up to 1.5 s, the false alarms went from 0 to 8 in 2,000, and with a fifth from 9 to 105. Doing so only after 3 to 6 failures left both more alarms and some late reports, so it was not kept.
 
 **Cuts that go one way** were tried with round trips from 2 ms to 2 s, with and without waits of up to 0.6 s for a core, 120 runs each (simulated). An idle connection's was always reported within 8.6 s.
 If the dialler falls mute amid a first handshake, it took up to 9.4 s with round trips of up to 0.2 s, 10.8 s with 0.6 s and 11.9 s with 2 s. With the waits it took up to 13.5 s, and over 10 s from 30 ms on. All that is as before these mends.
-The likely cause is that the kernel's last acknowledgement still arrives, and the stall begins only with the probe 2 s later. No mend was tried, and it has a test that is expected to fail. These runs had no agents, whose own probes may find such a cut sooner.
+These runs had no agents, whose own probes may find such a cut sooner.
+
+The cause was that the peer's process acknowledges a frame a second or more after its kernel has taken it, and that cleared the stall of the frames behind. Now up to 2 s of that stall count after all, unless a dial opens or more bytes arrive.
+Without waits, every run takes under 10 s. With them, 4 or 5 of 120 are still late at round trips of 1.2 and 2 s, by up to 1.6 s, and have a test that is expected to fail.
+The tests of the mend are `a_cut_that_goes_one_way_is_reported_in_time_amid_a_handshake` and `a_late_acknowledgement_does_not_put_off_the_report_of_such_a_cut`. It costs a system call when a silent connection is acknowledged.
+In 4,000 exchanges with a tenth of all packets lost, the false alarms were 3 before and 2 after at a round trip of 0.6 s, and 344 and 346 at 1.2 s. Counting the whole stall made that 378, and counting it whether or not a dial opens 384.
 
 A cut of 2 s amid a first handshake can be reported though it heals. With a round trip of 1.2 s that happened in 147 runs of 360 before the mends, 55 with them, and 86 now. With 0.6 s or less it happened in none now.

@@ -90,6 +90,13 @@ impl<S> Connection<S> {
         !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
     }
 
+    /// Whether the peer's host has taken nothing since the last receipt, though bytes wait that it has room for.
+    #[cold]
+    pub fn is_still_silent(&mut self, link: &mut impl Link<Stream = S>) -> bool {
+        let receipt = link.receipt(&mut self.stream);
+        receipt.zero_window_age.is_none() && self.flow.is_unmoved(self.written_bytes, receipt)
+    }
+
     /// Whether all of the peer's handshake has come.
     pub fn is_greeted(&self) -> bool {
         self.is_proved() && (self.has_heard || !self.is_dialler)

@@ -21,7 +21,10 @@ pub const LONGEST_SWEEP: Duration = ms(1000);
 /// A process is short of a core if the sweeps of one stall have been this late in all. One suspension is not enough.
 pub const NOTABLE_ABSENCE: Duration = LONGEST_SWEEP;
 
-/// Its waits for a core are excused only while no more than this is to be sent. Every IPv4 host takes a packet that holds it.
+/// Its waits for a core are excused only if round trips take longer than this. Shorter ones leave it tries enough.
+pub const SLOW_ROUND_TRIP: Duration = ms(100);
+
+/// And only while no more than this is to be sent. Every IPv4 host takes a packet that holds it.
 pub const SMALL_PACKET_BYTES: usize = 512;
 
 /// How long an acknowledgement waits for a frame to ride on.

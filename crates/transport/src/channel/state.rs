@@ -257,7 +257,12 @@ impl<S> Channel<S> {
             }
             open.skip_to(ack, &self.outbox);
             self.outbox.release(ack, &mut cx.store);
-            self.watchdog = Watchdog::default();
+            // The peer's host may have taken these frames long ago, and none of the next since.
+            let is_old_news = open.flow.is_silent()
+                && !self.outbox.is_empty()
+                && !cx.traffic(self.route.peer).has_queue()
+                && open.is_still_silent(&mut cx.link);
+            self.watchdog.note_ack(is_old_news);
             self.drop_dials(&mut cx.link);
         }
         if flags & YIELD != 0 {
@@ -689,7 +694,10 @@ impl<S> Channel<S> {
             if open.flow.is_struggling && (open.flow.has_recovered || cx.traffic(self.route.peer).has_queue())
             {
                 let round_trip = cx.link.average_round_trip(&mut open.stream);
-                cx.traffic(self.route.peer).note_struggle(round_trip, now);
+                // Behind a long queue few get far enough to lose packets and recover, so old losses count too.
+                if open.flow.has_new_losses || cx.traffic(self.route.peer).is_queued(round_trip) {
+                    cx.traffic(self.route.peer).note_struggle(round_trip, now);
+                }
             }
             if receipt.undelivered_bytes >= STRUGGLE_BYTES && cx.traffic(self.route.peer).should_yield(now) {
                 let rate = open.flow.fresh_bytes * 1000 / step.max(SWEEP).as_millis() as u64;

@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::limits::{DEEP_QUEUE_DELAY, FLOW_MEMORY, QUEUE_DELAY, YIELD_TIME};
+use super::limits::{DEEP_QUEUE_DELAY, FLOW_MEMORY, LONG_QUEUE_DELAY, QUEUE_DELAY, YIELD_TIME};
 
 /// Each word has a time, in milliseconds, above a number of 24 bits. Zero is unknown.
 pub(super) struct Traffic<'a> {
@@ -103,6 +103,11 @@ impl Traffic<'_> {
     /// By how much a round trip exceeds twice the shortest.
     fn delay_of(&self, round_trip: Option<Duration>) -> Option<Duration> {
         Some(round_trip?.saturating_sub(2 * self.shortest_round_trip()?))
+    }
+
+    /// Whether a round trip has been through a long queue.
+    pub fn is_queued(&self, round_trip: Option<Duration>) -> bool {
+        self.delay_of(round_trip) > Some(LONG_QUEUE_DELAY)
     }
 
     /// Takes note of the average round trip of a flow that has been answered after seconds of silence. Dials cannot

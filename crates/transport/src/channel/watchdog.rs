@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
-    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME,
-    NODE_TURNSTILE_PATIENCE, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SMALL_PACKET_BYTES, SPARE_DELAY, STRUGGLE_BYTES, SWEEP,
-    TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
+    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE,
+    NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL,
+    SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
+    TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -33,6 +33,9 @@ pub(super) struct Flow {
     pub is_struggling: bool,
     /// Whether it had lost packets before that too. A link that passes only the start of each connection never allows that.
     pub has_recovered: bool,
+    /// The same as `resent_packets`, but kept when frames are acknowledged. And whether the last receipt showed more.
+    known_losses: u32,
+    pub has_new_losses: bool,
 }
 
 impl Flow {
@@ -48,6 +51,8 @@ impl Flow {
             fresh_bytes: 0,
             is_struggling: false,
             has_recovered: false,
+            known_losses: 0,
+            has_new_losses: false,
         }
     }
 
@@ -73,6 +78,12 @@ impl Flow {
         Self { delivered_bytes: Some(written_bytes), ..Self::new() }
     }
 
+    /// Whether bytes wait, and a receipt shows no more delivered than the last.
+    pub fn is_unmoved(&self, written_bytes: u64, receipt: Receipt) -> bool {
+        let delivered_bytes = written_bytes.checked_sub(receipt.undelivered_bytes as u64);
+        receipt.undelivered_bytes > 0 && delivered_bytes.is_some() && delivered_bytes == self.delivered_bytes
+    }
+
     /// Takes a receipt, and returns whether it shows that the stream works.
     pub fn observe(&mut self, written_bytes: u64, receipt: Receipt) -> bool {
         let delivered_bytes = written_bytes.saturating_sub(receipt.undelivered_bytes as u64);
@@ -82,7 +93,9 @@ impl Flow {
             && receipt.resent_packets > self.resent_packets;
         self.has_recovered = self.resent_packets > 0;
         self.fresh_bytes = fresh_bytes;
+        self.has_new_losses = receipt.resent_packets > self.known_losses;
         if has_advanced {
+            self.known_losses = self.known_losses.max(receipt.resent_packets);
             self.resent_packets = self.resent_packets.max(receipt.resent_packets);
         }
         self.delivered_bytes = self.delivered_bytes.max(Some(delivered_bytes));
@@ -139,7 +152,7 @@ pub(super) struct Watchdog {
     pub stall: Duration,
     /// How long it has waited for a place in the table, beyond what `stall` holds.
     queued: Duration,
-    /// How long it has waited at a node's turnstile, if no dial has opened since.
+    /// How long it has waited at a node's turnstile, or was stalled before a late acknowledgement, if no dial has opened since.
     pub held_back: Duration,
     /// How much of `stall` is such a wait.
     shared: Duration,
@@ -177,6 +190,14 @@ impl Watchdog {
     /// Counts time afresh. If a connection has failed, the next hello is still no progress by itself.
     pub fn restart(&mut self) {
         *self = Self { failures: self.failures.min(1), ..Self::default() };
+    }
+
+    /// The peer has acknowledged frames. If that `is_old_news`, the way there may have been cut since they arrived.
+    /// So the stall so far counts after all, unless a dial opens or more bytes are delivered.
+    pub fn note_ack(&mut self, is_old_news: bool) {
+        let held_back = if is_old_news { self.held_back + self.stall } else { Duration::ZERO };
+        // No acknowledgement waits for longer, and a slow link needs the rest of the time for a dial.
+        *self = Self { held_back: held_back.min(PROBE_INTERVAL), ..Self::default() };
     }
 
     pub fn is_broken(&self) -> bool {
@@ -315,7 +336,9 @@ impl Watchdog {
         }
         match flow {
             Some(flow) if was_swept => (flow.age, flow.silence) = (flow.age + step, flow.silence + step),
-            Some(flow) => *flow = Flow { delivered_bytes: None, ..Flow::new() },
+            Some(flow) => {
+                *flow = Flow { delivered_bytes: None, known_losses: flow.known_losses, ..Flow::new() }
+            }
             None => {}
         }
         was_swept
@@ -334,7 +357,7 @@ impl Watchdog {
             (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
                 (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
-                self.is_crowded_out = false;
+                (self.is_crowded_out, self.held_back) = Default::default();
             }
         }
         is_progress && !flow.is_silent()
@@ -345,7 +368,7 @@ impl Watchdog {
     ///
     /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged.
     pub fn excuse_absence(&mut self, round_trip: Option<Duration>, waiting_bytes: usize) {
-        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(LONG_QUEUE_DELAY);
+        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(SLOW_ROUND_TRIP);
         if (is_held_up || self.is_excused()) && waiting_bytes <= SMALL_PACKET_BYTES && !self.is_damaged() {
             let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
             (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);

@@ -45,6 +45,11 @@ fn a_slow_and_lossy_link_is_not_broken_by_waits_for_a_core() {
     assert_eq!(false_alarms(ms(300), ms(1500), 2000), 0);
 }
 
+#[test]
+fn nor_is_the_slowest_on_which_such_waits_are_not_excused() {
+    assert_eq!(false_alarms(limits::SLOW_ROUND_TRIP / 2, ms(1500), 2000), 0);
+}
+
 /// A known issue: three losses in a row, or a new connection after two, take longer than a fault may.
 #[test]
 #[should_panic(expected = "false alarms")]
@@ -87,9 +92,8 @@ fn nor_that_of_a_cut_that_goes_one_way() {
     }
 }
 
-/// A known issue, even with no waits for a core. The dialler falls mute at any time in its first five round trips.
+/// The dialler falls mute at any time in its first five round trips.
 #[test]
-#[should_panic(expected = "late")]
 fn a_cut_that_goes_one_way_is_reported_in_time_amid_a_handshake() {
     for seed in 0..120 {
         let mut job = Job::new(2, Weather { latency: ms(300), ..Weather::FINE }, seed);
@@ -101,9 +105,37 @@ fn a_cut_that_goes_one_way_is_reported_in_time_amid_a_handshake() {
     }
 }
 
+/// The peer's host has the first frame before the cut, and its process acknowledges that a second later.
+#[test]
+fn a_late_acknowledgement_does_not_put_off_the_report_of_such_a_cut() {
+    for seed in seeds(12) {
+        let mut job = Job::connected_pair(seed);
+        job.send(0, 1, 8);
+        job.run_for(ms(1));
+        job.world().hosts[0].is_mute = true;
+        job.send(0, 1, 8);
+        assert!(job.run_until(ms(8200), |job| !job.reports.is_empty()), "seed {seed} is late");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_do_waits_for_a_core_amid_a_handshake_whose_round_trips_take_over_a_second() {
+    for seed in 0..120 {
+        let mut job = Job::new(2, Weather { latency: ms(600), ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        run_in_turns(&mut job, ms(600), ms(75 * seed), |_| false);
+        job.world().hosts[0].is_mute = true;
+        job.send(0, 1, 8);
+        let is_in_time = run_in_turns(&mut job, ms(600), ms(10_000), |job| !job.reports.is_empty());
+        assert!(is_in_time, "seed {seed} is late");
+    }
+}
+
 fn short_frame_is_reported_in_time(weather: Weather, seed: u64) -> bool {
     let mut job = Job::connected_pair(seed);
-    job.world().weather = Weather { latency: ms(15), ..weather };
+    job.world().weather = Weather { latency: weather.latency.max(ms(15)), ..weather };
     job.send(0, 1, 300);
     run_in_turns(&mut job, ms(600), ms(9500), |job| !job.reports.is_empty())
 }
@@ -133,14 +165,20 @@ fn damage_is_reported_in_time_however_the_waits_fall() {
     }
 }
 
-/// A known issue: until a frame passes, the channel sees just what it would on a slow link that loses some.
+#[test]
+fn nor_that_of_a_slow_link_that_passes_only_handshakes() {
+    for (seed, latency) in seeds(16).flat_map(|seed| [15, 50].map(|it| (seed, ms(it)))) {
+        let weather = Weather { flow_bytes: 250, latency, ..Weather::FINE };
+        assert!(short_frame_is_reported_in_time(weather, seed), "seed {seed}, {latency:?} is late");
+    }
+}
+
+/// A known issue: until a frame passes, the channel sees just what it would on so slow a link that loses some.
 #[test]
 #[should_panic(expected = "late")]
-fn nor_that_of_a_slow_link_that_passes_only_handshakes() {
-    assert!(
-        short_frame_is_reported_in_time(Weather { flow_bytes: 250, ..Weather::FINE }, 0),
-        "the report is late"
-    );
+fn nor_that_of_a_slower_one() {
+    let weather = Weather { flow_bytes: 250, latency: ms(100), ..Weather::FINE };
+    assert!(short_frame_is_reported_in_time(weather, 0), "the report is late");
 }
 
 /// Its first frame is lost until the first spare has opened.

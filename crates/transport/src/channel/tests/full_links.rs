@@ -190,15 +190,13 @@ fn a_size_limit_on_one_channel_is_reported_in_time_if_the_link_has_room() {
     assert!(seeds(8).all(|seed| size_limit_on_a_roomy_link_is_reported_in_time(0, 0, seed)));
 }
 
-/// A known issue: a flow forgets its count of losses at each acknowledgement, so old ones pass for a struggle.
 #[test]
-#[should_panic(expected = "the report is late")]
 fn so_it_is_if_its_neighbours_once_lost_packets() {
     let is_in_time = |seed| size_limit_on_a_roomy_link_is_reported_in_time(100, 0, seed);
     assert!(seeds(8).all(is_in_time), "the report is late");
 }
 
-/// A known issue: so do losses that no full queue has caused.
+/// A known issue: losses that no full queue has caused pass for a struggle.
 #[test]
 #[should_panic(expected = "the report is late")]
 fn so_it_is_if_they_lose_a_few_now() {
