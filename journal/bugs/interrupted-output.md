@@ -52,4 +52,7 @@ Comparing the file with the buffer cannot tell a repeated line from a written on
 A hidden, stripped libgfortran has no name, note or fixed layout to be found by. Its destructor is among the program's own, and nothing tells which it is. Running them all may remove files, or write a buffer that is in use.
 Calling a function that was guessed from its bytes could do anything to the files, and another compiler's runtime cannot be flushed safely without knowing its locks.
 
+**Stepping was weighed, and not built.** The library could run the interrupted flush one instruction at a time, and let it go on only if it comes to a `write` of just what the buffer holds. That would save the buffer wherever the `write` is still ahead.
+But the evidence comes only after those instructions have run. If the handler has closed the stream, they store into freed memory, which may now be another file's buffer. To lose a buffer is better than that.
+
 **Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

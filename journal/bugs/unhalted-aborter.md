@@ -9,8 +9,9 @@ That thread never answered. In each run that lost output, the trace showed the e
 
 **Found beside it.**
 - A writer had 0.1 s by the clock to finish, even if it had no core for all that time. Now [a gap between two looks at it](../../crates/os/src/exit/patience.rs) counts for at most 1 ms. The same holds for a thread that sleeps without answering.
-- From reading the code, with no test of their own: a thread that was once seen in a slow write cost its file's buffer even if it later halted at rest. A request to end made a writer give up its buffer if another thread was just putting off the same request.
+- From reading the code: a thread that was once seen in a slow write cost its file's buffer even if it later halted at rest. A request to end made a writer give up its buffer if another thread was just putting off the same request.
   And an attempt inside another let a halt in as it ended.
+  The first two are staged by [ending_races.c](../../tests/programs/ending_races.c), which lost its line in 20 runs of 20 without each mend. The third has a unit test in [attempt.rs](../../crates/os/src/exit/attempt.rs).
 
 **Test.** `a_signal_that_overtakes_an_abort_halts_the_aborting_thread_and_saves_all` and `the_time_in_which_a_writer_has_no_core_does_not_count_against_it` in [saving.rs](../../tests/suite/saving.rs) are staged, and fail without the fixes.
 The crowd then lost nothing in 1,013 runs on one core (measured).
@@ -26,3 +27,6 @@ Both tests fail without their fixes. The crowd then lost nothing in about 10,000
 **Cost.** On a crowded machine, a thread that stays in I/O can delay the saving by 1.5 s instead of 0.1 s.
 
 **Still open.** [A writer that has no core for 1.5 s](../../tests/known/starved_writer_loses_its_buffer/README.md). Some limit must stay, since the other ranks have their errors only once this one has ended.
+
+**Why no fix is possible.** A thread that is stopped just before its `write` and one that is stopped just after it have the same buffer, and another thread cannot read their registers. To flush repeats the text of one, and not to flush loses that of the other.
+Only running the thread tells them apart, and a process without privileges cannot make the kernel do that. So the rank can only wait, and any limit is passed by some thread. Telling the others first would allow a longer wait, but only up to the 5 s after which launchers kill.

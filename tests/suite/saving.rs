@@ -286,6 +286,18 @@ fn the_time_in_which_a_writer_has_no_core_does_not_count_against_it() {
 }
 
 #[test]
+fn a_thread_that_was_seen_in_a_slow_write_costs_no_buffer_if_it_halts_later() {
+    let program = Program::test("ending_races");
+    assert_eq!(lines_of(&program, "", "aborts_during_a_slow_write", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_writer_finishes_though_another_thread_is_weighing_the_same_request_to_end() {
+    let program = Program::test("ending_races");
+    assert_eq!(lines_of(&program, "", "two_threads_are_signalled", "c", TERMINATED), [1, 1]);
+}
+
+#[test]
 fn a_halt_spares_the_frames_of_a_handler_that_has_left_its_signal_stack() {
     assert_eq!(lines("aborts_while_a_crash_is_handled", "c", ABORTED), [1, 1]);
 }

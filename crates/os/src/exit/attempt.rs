@@ -209,3 +209,21 @@ fn with_innermost(act: impl FnOnce(&Attempt)) {
         act(attempt);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_attempt_inside_another_lets_no_halt_in_as_it_ends() {
+        let (patience, blocked) = (Duration::from_secs(3600), Cell::new(0));
+        // SAFETY: neither step is given up.
+        unsafe {
+            attempt(patience, &|| {
+                attempt_in_place(patience, &|| ());
+                blocked.set(blocked_signals());
+            })
+        };
+        assert_eq!(blocked.get() >> (signals::HALT - 1) & 1, 1);
+    }
+}
