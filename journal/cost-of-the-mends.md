@@ -34,3 +34,4 @@ The same commands and turns, against 6873b5f.
 
 All the ranges overlap. On 8x3 the median step during a transpose is 8% worse, and only the old build had runs that were a third faster than the rest.
 The main job has no nonblocking sends. [Their checksums](bugs/seals.md) make long ones take 60 to 80% longer inside a node, and up to 23% between nodes.
+Its transposes got [checksums](bugs/sealed-collectives.md) after these runs. On four cores that made them 62% longer inside a node, and 22 to 36% between nodes.

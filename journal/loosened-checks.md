@@ -8,7 +8,7 @@
 |---|---|---|
 | 82b90a2 | In weather, the 60 s of a call left out one member's timeouts, in every seed | The plain 60 s are back, [in every seed](#the-simulator-as-a-whole) |
 | 39ac684, 969e86c | Five budgets of packets while a call is stalled | They stay: the old figures held only because errors came late, and the 10 s come first. The simulated peaks are now 829 of 840, 3,494 of 3,500 and 640 of 650 a second, and the fourth limit is down again from 285 to 230. [On the wire](control-packets.md) 48 nodes sent 225 of 234 |
-| 7a1bb25, 7b2524e | Exit handlers that call a barrier before they collect a collective exited with 0, not 1 | The old cases are back in [exiting.rs](../tests/suite/exiting.rs), as expected failures. They also hold that nobody gets wrong data or hangs. [To pass them](../tests/known/exit_handler_cannot_finish_request/README.md) gave wrong sums, and an error is better than that |
+| 7a1bb25, 7b2524e | Exit handlers that call a barrier before they collect a collective exited with 0, not 1 | The old cases are back in [exiting.rs](../tests/suite/exiting.rs), and pass since collectives have [seals](bugs/sealed-collectives.md) |
 | Older | The flood of 4,095 senders allowed its receiver 64 MiB | 24, like the small ones. At c292fd0 it grew by under 8 |
 
 The program of 7b2524e ignored what `MPI_Request_get_status` returned, and so took an error for wrong data. It now looks.

@@ -163,7 +163,7 @@ link_then_partition, three_faults and bridge_with_late_leader were as late as be
 | Limit 8: different groups, labels or tags wait until the deadline | Yes: they look like correct calls whose other members are late |
 | Limit 8: a group hears of no fault in the other until all its members have entered | Only if the late member is the leader |
 | Limit 8: the other group fails after 5 s, even if the late leader would have shrunk first | No. It is a new false alarm |
-| At `exit`, buffers must be intact, and sends beyond 64 MiB fail | In part. Two known issues have the arguments, and tests: [the first](../tests/known/exit_is_heard_too_late), [the second](../tests/known/exit_handler_cannot_finish_request) |
+| At `exit`, buffers must be intact, and sends beyond 64 MiB fail | In part. Two known issues have the arguments, and tests: [the first, since mended](bugs/sealed-collectives.md), [the second](../tests/known/exit_handler_cannot_finish_request) |
 | Limit 3: a full link that drops large packets can add 20 s, where it promised 10 for stuck data | No |
 | Limit 4: receives from more than 180 nodes, or 90, are late, where it said jobs of more than 400 | No. The figure is calculated |
 | Limit 5: ten thousand agreements can pass 30 s | No. It replaces a crash |
@@ -196,7 +196,7 @@ The slowest agreement took 27.3 s, in the history check. The four runs that did 
 On a busier machine these two families failed in 9 of 12 runs without those fixes, and in none of 12 with them. Five of six hosts that crash in a row
 killed Hydra in 3 of 6 runs, and with the fix in none of 15.
 
-A third finding breaks a rule of MPI, and is part of [a known issue](../tests/known/exit_is_heard_too_late). If one exit handler starts a send and registers another,
+A third finding breaks a rule of MPI, and is part of [an issue that was mended later](bugs/sealed-collectives.md). If one exit handler starts a send and registers another,
 that one runs before the send is copied, and the receiver gets whatever it writes. The player did so at first, and now registers all its handlers before it exits.
 
 Two new scenarios were wrong at first, and were mended before they were counted. Seed 19517 made hundreds of groups one after another while a tenth of all packets were lost,

@@ -17,8 +17,8 @@ The library also stands in for `__libc_start_main`, and so hears when `main` ret
 **Cost.** One branch for each request that is collected; not measured. An exit copies up to 1 GiB where it was 64 MiB, but within half of the node's free memory. It does not look at a cgroup's limit.
 Beyond that size, a status of 0 no longer lets requests go on. Stack traces have one more frame below `main`. Programs get the new export without being linked again.
 
-**Still open.** [Buffers that are freed before the library can hear](../../tests/known/exit_is_heard_too_late/README.md), and
-[two cases in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
+**Still open.** [A case in which a handler must wait first](../../tests/known/exit_handler_cannot_finish_request/README.md).
+Buffers that are freed before the library can hear [were mended later](sealed-collectives.md).
 
 **Attacked.** A second reader found three faults that the fix had brought, and mended two older ones.
 

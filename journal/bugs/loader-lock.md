@@ -14,4 +14,9 @@ No case. It was found by reading the code that hears of exits.
 
 **Attacked.** A second reader made the constructor wait for that thread. It [hangs](../../tests/known/constructor_waits_for_a_thread/README.md), as it did before the fix.
 
-[Seals](seals.md) do not make the destructor needless. They guard neither collectives, nor a receive that would write into freed memory.
+[Seals](seals.md) do not make the destructor needless. They keep wrong data from other ranks, but do not keep a receive from writing into freed memory.
+
+**Two mends were weighed, and not built.** The destructor serves only exits that pass the library's `exit` by, as `errx` does, and there it makes the library's handler the newest.
+- Standing in for `__cxa_atexit` and `on_exit` would keep it the newest without the loader's lock. But each static object of every C++ program would then add a second handler, which `dlclose` would have to remove without taking that for an exit.
+  And the hang would stay wherever Shoal is loaded with `dlopen`.
+- Another thread could try the lock first, with a time limit. A `dlopen` may begin just after that, so the hang would only become rare.

@@ -34,7 +34,7 @@ A program that writes to the buffer of a pending send and does not care what arr
 **Attacked.** No false error showed in about 6,000 rounds of legal programs (measured on one machine, with emulated nodes). They mixed twelve kinds of send, five of receive and eight datatypes whose gaps were overwritten, with lengths
 at each threshold, on every route, with threads, and with resets and damaged frames. Nor did one with Fortran sections. An `MPI_Isend` of 40 GiB in single bytes took 14 s to seal, and nobody took its rank for failed.
 
-**Still open.** [Other collectives, and the blocking send of another thread](../../tests/known/exit_is_heard_too_late/README.md).
+Other collectives, and the blocking send of another thread, [were mended later](sealed-collectives.md).
 
 **Attacked again.** About 180,000 rounds of a random program were compared byte for byte with a model (measured on 1 to 13 ranks, with emulated nodes). They had random datatypes of every constructor, in messages of every mode and in every collective,
 also between groups and among neighbours. Sends shared their buffers, and persistent collectives were refilled. None failed, nor did 18,000 freed sends whose buffers were made unreadable once a third rank had said that they had arrived.

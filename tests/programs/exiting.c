@@ -101,6 +101,14 @@ static void wake_the_others(void) {
         kill(pids[other], SIGUSR1);
 }
 
+/* It makes no call, and lasts until the others have their results. */
+static void spoil_and_linger(void) {
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR1);
+    memset(field, 0xff, sizeof field), memset(result, 0xff, sizeof result), wake_the_others();
+    sigtimedwait(&signals, NULL, &(struct timespec){.tv_sec = 30});
+}
+
 static void use_mpi(void) { MPI_Barrier(MPI_COMM_SELF); }
 
 static void spoil(void) {
@@ -181,7 +189,10 @@ int main(int argc, char **argv) {
         field[index] = 1;
     if (rank > 0) {
         sigwait(&signals, &(int){0});
-        start(), finish(), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
+        start(), finish();
+        if (strcmp(name, "lingers") == 0)
+            kill(pids[0], SIGUSR1);
+        MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
         return 0;
     }
     if (strcmp(name, "starts_in_a_handler") == 0)
@@ -203,6 +214,8 @@ int main(int argc, char **argv) {
         __cxa_thread_atexit_impl(free, NULL, &__dso_handle), atexit(meet_and_finish), errx(0, "done");
     if (strcmp(name, "spoils_and_exits") == 0)
         memset(field, 0xff, sizeof field), atexit(meet), exit(1);
+    if (strcmp(name, "lingers") == 0)
+        atexit(spoil_and_linger), exit(0);
     if (strcmp(name, "reuses") == 0)
         atexit(reuse_and_meet), exit(0);
     if (strcmp(name, "frees_the_request") == 0)

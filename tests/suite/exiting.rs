@@ -37,6 +37,13 @@ fn no_send_succeeds_whose_buffer_a_local_variables_destructor_frees_before_main_
 }
 
 #[test]
+fn nor_does_such_a_sum() {
+    for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("in_place", "2x1"), ("sides", "2x1")] {
+        all_get("an error", 1, &format!("has_a_local {kind}"), layout);
+    }
+}
+
+#[test]
 fn a_handler_may_make_other_calls_before_it_waits_for_a_send_though_main_has_returned_a_failure() {
     for kind in ["send", "partitioned"] {
         all_get("the data", 4, &format!("returns_meets_and_finishes {kind}"), "2x2");
@@ -59,6 +66,13 @@ fn so_may_it_if_the_buffers_were_lent_or_cannot_be() {
 }
 
 #[test]
+fn requests_go_on_while_a_handler_computes_if_the_status_is_0() {
+    for (kind, layout) in [("send", "2x1"), ("sum", "2x1"), ("transpose", "1x2")] {
+        all_get("the data", 1, &format!("lingers {kind}"), layout);
+    }
+}
+
+#[test]
 fn a_request_that_one_handler_starts_is_safe_from_the_next() {
     for kind in ["send", "sum"] {
         all_get("the data", 1, &format!("starts_in_a_handler {kind}"), "2x1");
@@ -78,29 +92,16 @@ fn asking_for_the_status_also_brings_the_result_back() {
     all_get("the data", 2, "peeks sum", "2x1");
 }
 
-/// Whether any rank gets an error. None may get wrong data, or hang.
-#[track_caller]
-fn has_errors(lines: usize, case: &str, layout: &str) -> bool {
-    let run = Program::test("exiting").job(case).layout(layout).run();
-    let got = |outcome| run.stdout.lines().filter(|&line| line == outcome).count();
-    assert!(got("the data") + got("an error") == lines, "{run}");
-    got("an error") > 0
-}
-
-/// A known issue: the collectives fail. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "errors with no fault, in 8 kinds")]
 fn after_a_failing_exit_a_handler_may_make_other_calls_before_it_waits() {
-    let fails = |kind: &&str| has_errors(4, &format!("fails_meets_and_finishes {kind}"), "2x2");
-    let failed: Vec<_> = KINDS.into_iter().filter(fails).collect();
-    assert!(failed.is_empty(), "errors with no fault, in {} kinds: {failed:?}", failed.len());
+    for kind in KINDS {
+        all_get("the data", 4, &format!("fails_meets_and_finishes {kind}"), "2x2");
+    }
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "errors with no fault")]
 fn or_before_it_asks_for_the_status() {
-    assert!(!has_errors(2, "fails_and_peeks sum", "2x1"), "errors with no fault");
+    all_get("the data", 2, "fails_and_peeks sum", "2x1");
 }
 
 #[test]

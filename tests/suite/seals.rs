@@ -1,4 +1,4 @@
-//! A send whose buffer changes while it is pending gives its receiver the original data or an error.
+//! A send or collective whose buffer changes while it is pending gives the others the original data or an error.
 
 use shoal_tests::Program;
 
@@ -35,5 +35,39 @@ fn a_short_send_that_was_held_back_fails_alone_if_it_has_changed() {
 fn receives_that_share_their_space_do_not_break_each_others_seals() {
     for layout in ["1x2", "2x1"] {
         passes_on(layout, "block", "seals", "one_space 5000000");
+    }
+}
+
+/// The lengths are in words: part of one block, a few blocks, and many slices with a ragged end.
+fn collectives_pass_on_every_route(case: &str) {
+    for words in [3, 1_500, 100_001] {
+        for (layout, single_copy) in [("1x4", "on"), ("1x4", "off"), ("4x1", "on"), ("3,1,2", "on")] {
+            let job = Program::test("sealed_collectives").job(&format!("{case} {words}")).layout(layout);
+            job.env("SHOAL_SINGLE_COPY", single_copy).run().assert_passed();
+        }
+    }
+}
+
+#[test]
+fn no_kind_of_collective_passes_on_a_buffer_that_has_changed() {
+    collectives_pass_on_every_route("changed");
+}
+
+#[test]
+fn nor_does_one_pass_on_what_is_written_over_its_result() {
+    for layout in ["1x4", "4x1"] {
+        passes_on(layout, "block", "sealed_collectives", "scribbled 300000");
+    }
+}
+
+#[test]
+fn no_kind_of_collective_fails_for_a_write_that_mpi_allows() {
+    collectives_pass_on_every_route("intact");
+}
+
+#[test]
+fn the_blocking_call_of_another_thread_passes_on_no_buffer_that_has_changed() {
+    for layout in ["1x2", "2x1"] {
+        passes_on(layout, "block", "sealed_collectives", "changed_beside_a_thread 2000000");
     }
 }

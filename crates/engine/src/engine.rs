@@ -264,11 +264,11 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// Lets `start` begin requests that outlive the program's call. If the program changes the buffer of a send among
-    /// them before it has left, the receive fails.
+    /// Lets `start` begin requests. If they are `at_risk` and the program changes the buffer of a send among them before
+    /// it has left, the receive fails. So does a collective whose data it changes before that has been read.
     #[inline(always)]
-    pub fn sealing<T>(&mut self, start: impl FnOnce(&mut Self) -> T) -> T {
-        self.host.is_sealing = true;
+    pub fn sealing<T>(&mut self, at_risk: bool, start: impl FnOnce(&mut Self) -> T) -> T {
+        self.host.is_sealing = at_risk;
         let started = start(self);
         self.host.is_sealing = false;
         started

@@ -55,7 +55,7 @@ pub enum ErrorKind {
     Mismatch,
     /// A member gave a collective invalid arguments.
     InvalidArgument,
-    /// Data was damaged on the network, or changed in the buffer of a pending send.
+    /// Data was damaged on the network, or changed in the buffer of a pending send or collective.
     Damaged,
     /// A live member missed a deadline.
     Late,
@@ -190,6 +190,8 @@ pub(crate) enum Cause {
     Unreadable,
     /// The call's plan has more rounds than a counter can count.
     TooManyRounds,
+    /// What the culprit gave to a collective no longer fits its [seals](crate::collective::seals).
+    Changed,
 }
 
 impl Cause {
@@ -323,6 +325,10 @@ impl Finding {
             Cause::TooManyRounds => (
                 ErrorKind::Exhausted,
                 format!("{culprit} would need over a billion rounds for it; split the call"),
+            ),
+            Cause::Changed => (
+                ErrorKind::Damaged,
+                format!("{culprit} changed or freed a buffer while its collective was pending"),
             ),
             Cause::Revoked => (ErrorKind::Revoked, format!("{culprit} revoked the group")),
             Cause::Exhausted => {

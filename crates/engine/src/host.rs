@@ -114,7 +114,7 @@ pub(crate) struct Host<F: Fabric> {
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_early_message: bool,
     pub is_finalizing: bool,
-    /// Whether the sends that start now are to be [sealed](crate::Engine::sealing).
+    /// Whether the sends and collectives that start now are to be [sealed](crate::Engine::sealing).
     pub is_sealing: bool,
     /// Whether this pass leaves bulk data for a later one.
     pub holds_bulk: bool,
@@ -294,6 +294,14 @@ impl<F: Fabric> Host<F> {
 
     /// A private copy, to be handed back to [`recycle`](Self::recycle).
     pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+        let copy = self.spare_buffer(bytes);
+        self.copy(from, At(&copy.memory, 0), bytes);
+        copy
+    }
+
+    /// The same with any contents.
+    #[inline]
+    pub fn spare_buffer(&mut self, bytes: usize) -> Buffer<F::Memory> {
         let size = footprint(bytes);
         let pooled = self.pool[size.ilog2() as usize].pop();
         if pooled.is_some() {
@@ -301,7 +309,6 @@ impl<F: Fabric> Host<F> {
             self.pooled_buffers -= 1;
         }
         let memory = pooled.unwrap_or_else(|| self.fabric.allocate(size));
-        self.copy(from, At(&memory, 0), bytes);
         Buffer { memory, bytes }
     }
 

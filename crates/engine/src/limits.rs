@@ -237,6 +237,10 @@ pub(crate) const TOMBSTONES: usize = table(4096, 2);
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
+/// How much of a nonblocking collective's data has one seal. A step checks whole blocks, and a large job's transpose reads
+/// about this much at a time. The seals of its 48 MiB take 96 KiB.
+pub(crate) const SEALED_BLOCK_BYTES: usize = 2 << 10;
+
 /// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
 pub const PACKED_LOAN_BYTES: usize = 4 << 20;
 

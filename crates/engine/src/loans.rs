@@ -7,21 +7,36 @@
 //!
 //! The system may refuse a read at any time, as when the program enters a sandbox. The reader then sends the lender on an
 //! *errand* for each piece, which comes back in a frame. No lender finishes before its readers, so it is still in the call.
+//!
+//! Data that has [seals](crate::collective::seals) is checked by its reader, who finds a *notice* of them beside the posting.
+//! If they do not hold it sends an errand, and the lender finds out for itself.
 
 use std::ops::Range;
 
+use shoal_plan::limits::COUNTER_BYTES;
 use shoal_plan::{Lane, Rank};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use crate::collective::seals::{self, Excerpt, Seals};
 use crate::error::Cause;
 use crate::host::Host;
 use crate::limits::PACKED_LOAN_BYTES;
 use crate::roster::Roster;
 use crate::wire::Frame;
-use crate::{At, Buffer, Counter, Fabric, Loan, Request};
+use crate::{At, Buffer, Counter, Fabric, Loan, Process, Request};
 
 /// A posting's counter is odd while it is up.
 fn is_up(posting: Counter) -> bool {
     posting.value % 2 == 1
+}
+
+/// What follows a posting. It is written first, so the posting's counter publishes it.
+#[derive(FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct Notice {
+    /// The size of the lent data, or 0 if it has no seals.
+    sealed_bytes: u64,
+    table: Loan,
 }
 
 struct Posting<M> {
@@ -29,12 +44,20 @@ struct Posting<M> {
     board: (M, usize),
     buffer: (M, usize),
     bytes: usize,
+    seals: Option<Seals<M>>,
     loan: Loan,
 }
 
 impl<M> Posting<M> {
     fn put_up<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) -> Option<()> {
         self.loan = fabric.lend(At(&self.buffer.0, self.buffer.1))?;
+        let notice = match &self.seals {
+            Some(Seals { table, bytes }) => {
+                Notice { sealed_bytes: *bytes as u64, table: fabric.lend(At(&table.memory, 0))? }
+            }
+            None => Notice::new_zeroed(),
+        };
+        fabric.write(At(&self.board.0, self.board.1 + COUNTER_BYTES), notice.as_bytes());
         self.write(fabric, true);
         Some(())
     }
@@ -75,13 +98,14 @@ impl<M: Clone> Loans<M> {
         board: At<M>,
         from: At<M>,
         bytes: usize,
+        seals: Option<Seals<M>>,
     ) -> Result<(), Cause> {
         let [board, mut buffer] = [board, from].map(|At(memory, offset)| (memory.clone(), offset));
         if bytes <= PACKED_LOAN_BYTES && fabric.is_fragmented(from.0) {
             buffer = (fabric.allocate(bytes), 0);
             fabric.copy(from, At(&buffer.0, 0), bytes);
         }
-        let mut posting = Posting { request, board, buffer, bytes, loan: Loan::default() };
+        let mut posting = Posting { request, board, buffer, bytes, seals, loan: Loan::default() };
         posting.put_up(fabric).ok_or(Cause::Unreadable)?;
         self.postings.push(posting);
         Ok(())
@@ -131,12 +155,54 @@ impl<F: Fabric> Host<F> {
         request: Request,
         errand: u64,
         wanted: Range<usize>,
-    ) {
+    ) -> Result<(), Cause> {
         let covers = |posting: &&Posting<_>| posting.request == request && wanted.end <= posting.bytes;
-        let Some(posting) = self.loans.postings.iter().find(covers) else { return };
+        let Some(posting) = self.loans.postings.iter().find(covers) else { return Ok(()) };
         let ((memory, start), bytes) =
             (posting.buffer.clone(), wanted.len().min(roster.frame_bytes(self, reader)));
-        roster.send(self, reader, lane, Frame::Fetched { errand }, At(&memory, start + wanted.start), bytes);
+        let frame = Frame::Fetched { errand };
+        let Some(seals) = posting.seals.clone() else {
+            roster.send(self, reader, lane, frame, At(&memory, start + wanted.start), bytes);
+            return Ok(());
+        };
+        let piece = wanted.start..wanted.start + bytes;
+        let excerpt = seals.excerpt(self, At(&memory, start), piece).ok_or(Cause::Changed)?;
+        roster.send(self, reader, lane, frame, excerpt.at(), bytes);
+        self.recycle(excerpt.blocks);
+        Ok(())
+    }
+
+    /// Reads `part` of what is lent at `board`. False if that failed.
+    fn borrow(
+        &mut self,
+        lender: Process,
+        loan: Loan,
+        board: At<F::Memory>,
+        part: Range<usize>,
+        to: At<F::Memory>,
+    ) -> bool {
+        let mut notice = Notice::new_zeroed();
+        self.fabric.read(At(board.0, board.1 + COUNTER_BYTES), notice.as_mut_bytes());
+        if notice.sealed_bytes == 0 {
+            return self.fabric.fetch(lender, loan, part.start, to, part.len());
+        }
+        if part.end as u64 > notice.sealed_bytes {
+            return false;
+        }
+        let around = seals::around(&part, notice.sealed_bytes as usize);
+        let in_table = seals::in_table(&around);
+        let (blocks, table) = (self.spare_buffer(around.len()), self.spare_buffer(in_table.len()));
+        let excerpt = Excerpt { blocks, offset: part.start - around.start };
+        let (data, seals) = (At(&excerpt.blocks.memory, 0), At(&table.memory, 0));
+        let is_sound = self.fabric.fetch(lender, loan, around.start, data, around.len())
+            && self.fabric.fetch(lender, notice.table, in_table.start, seals, in_table.len())
+            && seals::hold(&mut self.fabric, seals, data, around.len());
+        if is_sound {
+            self.copy(excerpt.at(), to, part.len());
+        }
+        self.recycle(excerpt.blocks);
+        self.recycle(table);
+        is_sound
     }
 
     /// Keeps what an errand has brought, unless its call has failed meanwhile.
@@ -191,7 +257,13 @@ impl Borrower {
             return false;
         }
         if bytes == 0
-            || host.fabric.fetch(roster.members.process(lender), posting.signature, offset, to, bytes)
+            || host.borrow(
+                roster.members.process(lender),
+                posting.signature,
+                board,
+                offset..offset + bytes,
+                to,
+            )
         {
             self.done_bytes = 0;
             return true;

@@ -1,5 +1,7 @@
 //! What becomes of unfinished requests when a process parts from a group, or from the job.
 
+use rustc_hash::FxHashSet;
+
 use crate::error::Cause;
 use crate::host::Host;
 use crate::{Engine, Fabric, GroupId, Invocation, Outcome, Request};
@@ -20,10 +22,14 @@ pub struct Traffic {
 pub struct Exposure {
     /// Those that still use the program's memory.
     pub uncopied: Vec<Request>,
-    /// Whether the program has yet to collect any, copied or not, that is not [sealed](Engine::sealing).
+    /// Whether the program has yet to collect any send, copied or not, that is not [sealed](Engine::sealing).
     pub is_any_in_doubt: bool,
     /// Whether any is a collective with data.
     pub has_collectives: bool,
+    /// Whether such a collective might pass on what the program has changed.
+    pub is_a_collective_in_doubt: bool,
+    /// Whether a receive still writes to the program's memory.
+    pub has_uncopied_receives: bool,
 }
 
 /// The output of a collective or receive that was moved onto copies. The program gets it when it collects the request.
@@ -37,7 +43,7 @@ pub(crate) struct MovedOutput<M> {
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
     Input,
-    /// An input whose receiver will notice if it was freed before the copy.
+    /// An input of which it will be noticed if it was freed before the copy.
     Sealed,
     Output,
 }
@@ -80,7 +86,7 @@ impl<F: Fabric> Engine<F> {
         let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));
         let mut relocate = |part: Request, memory: &mut F::Memory, role: Role| {
             let Some(request) = owner_of(part).filter(|_| !fabric.is_empty(memory)) else { return false };
-            exposure.is_any_in_doubt |= role != Role::Sealed && requests.is_attended(request);
+            exposure.is_any_in_doubt |= role == Role::Input && requests.is_attended(request);
             let Some(copy) = copy(fabric, memory) else {
                 exposure.uncopied.push(request);
                 return true;
@@ -91,12 +97,12 @@ impl<F: Fabric> Engine<F> {
             }
             true
         };
-        let mut has_collectives = false;
+        let mut with_data = FxHashSet::default();
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             for (request, Invocation { input, output, .. }) in group.collectives.invocations() {
-                for (buffer, role) in [(input, Role::Input), (output, Role::Output)] {
-                    if let Some(buffer) = buffer {
-                        has_collectives |= relocate(request, buffer, role);
+                for (buffer, role) in [(input, Role::Sealed), (output, Role::Output)] {
+                    if buffer.as_mut().is_some_and(|buffer| relocate(request, buffer, role)) {
+                        with_data.insert(request);
                     }
                 }
             }
@@ -105,26 +111,34 @@ impl<F: Fabric> Engine<F> {
             }
         }
         for (request, buffer) in loans.lent() {
-            relocate(request, buffer, Role::Input);
+            relocate(request, buffer, Role::Sealed);
         }
         for (request, buffer) in self.compounds.values_mut().filter_map(|it| it.waiting_message(requests)) {
             relocate(request, buffer, Role::Sealed);
         }
+        // A buffer that has no copy may be unmapped, and cannot be read.
+        exposure.is_a_collective_in_doubt = !exposure.uncopied.is_empty()
+            || !self
+                .groups
+                .values()
+                .all(|group| group.collectives.are_sound(fabric, |call| with_data.contains(&call)));
         // These come last, since one without a copy can go on all the same. A freed one is never collected, so it stays.
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             for (part, is_programs, memory) in group.incoming.buffers() {
-                if let Some(request) = owner_of(part)
-                    && (is_programs || request != part)
+                let Some(request) = owner_of(part) else { continue };
+                if (is_programs || request != part)
                     && requests.is_attended(part)
                     && requests.is_attended(request)
                     && let Some(copy) = copy(fabric, memory)
                 {
                     let buffer = std::mem::replace(memory, copy.clone());
                     self.moved_outputs.entry(request).or_default().push(MovedOutput { part, copy, buffer });
+                } else {
+                    exposure.has_uncopied_receives |= !fabric.is_empty(memory);
                 }
             }
         }
-        Exposure { has_collectives, ..exposure }
+        Exposure { has_collectives: !with_data.is_empty(), ..exposure }
     }
 
     /// Must come before the program learns that `request` has succeeded.

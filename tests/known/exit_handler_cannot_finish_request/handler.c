@@ -2,7 +2,6 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <string.h>
 #include <unistd.h>
 
 static MPI_Request request;
@@ -14,9 +13,8 @@ static void finish(void) {
     MPI_Finalize();
 }
 
-int main(int argc, char **argv) {
-    int rank, is_vast = !strcmp(argv[1], "vast"), count = is_vast ? 270000000 : 600000;
-    int is_collective = !strcmp(argv[1], "collective");
+int main(void) {
+    int rank, count = 270000000;
     int *field = calloc(count, sizeof(int));
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -24,8 +22,6 @@ int main(int argc, char **argv) {
     atexit(finish);
     if (rank == 1)
         usleep(500000);
-    if (is_collective)
-        MPI_Ibcast(field, count, MPI_INT, 0, MPI_COMM_WORLD, &request), exit(rank == 0);
     if (rank == 0)
         MPI_Isend(field, count, MPI_INT, 1, 0, MPI_COMM_WORLD, &request);
     else

@@ -1,12 +1,14 @@
 //! Runs the steps of one plan.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_plan::limits::MARK_BITS;
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, loan_offset};
 use shoal_plan::{Call, Collective, Flow, Lane, Layout, Place, Plan, Rank, Space, Step, Strand};
 
+use super::seals::{Excerpt, Seals};
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
 use crate::host::Host;
@@ -29,6 +31,8 @@ pub(super) struct Early<M> {
 pub(super) struct Spaces<'a, F: Fabric> {
     /// By [`Space`].
     pub memory: [Option<&'a F::Memory>; 4],
+    /// Where the data that has seals starts, and those.
+    pub sealed: Option<(Place, &'a Seals<F::Memory>)>,
     pub shared_offset: usize,
     /// Which of the call's plans is running. All but uneven calls have only one.
     pub stage: u64,
@@ -37,15 +41,97 @@ pub(super) struct Spaces<'a, F: Fabric> {
     pub signature: Signature,
 }
 
+/// What a step reads.
+enum Source<'a, M> {
+    Plain(At<'a, M>),
+    Checked(Excerpt<M>),
+}
+
+impl<M: Clone> Source<'_, M> {
+    #[inline(always)]
+    fn at(&self) -> At<'_, M> {
+        match self {
+            Self::Plain(at) => *at,
+            Self::Checked(excerpt) => excerpt.at(),
+        }
+    }
+
+    #[inline(always)]
+    fn release<F: Fabric<Memory = M>>(self, host: &mut Host<F>) {
+        if let Self::Checked(excerpt) = self {
+            host.recycle(excerpt.blocks);
+        }
+    }
+}
+
 impl<'a, F: Fabric> Spaces<'a, F> {
+    /// What `bytes` at `place` have of the sealed data, counted from its start, unless that is nothing.
+    #[inline(always)]
+    fn sealed_part(&self, place: Place, bytes: usize) -> Option<Range<usize>> {
+        let (start, seals) = self.sealed.filter(|(start, _)| start.space == place.space)?;
+        let [from, to] = [place.offset, place.offset + bytes].map(|at| at.saturating_sub(start.offset));
+        Some(from..to.min(seals.bytes)).filter(|part| !part.is_empty())
+    }
+
+    #[inline(always)]
+    fn source(
+        &self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        place: Place,
+        bytes: usize,
+    ) -> Result<Source<'a, F::Memory>, Failure> {
+        match self.sealed_part(place, bytes).filter(|part| part.len() == bytes).zip(self.sealed) {
+            Some((part, (start, seals))) => seals
+                .excerpt(host, self.at(start), part)
+                .map(Source::Checked)
+                .ok_or_else(|| roster.blame(roster.rank, Cause::Changed)),
+            None => Ok(Source::Plain(self.at(place))),
+        }
+    }
+
+    /// Has `write` fill `bytes` at `place`.
+    #[inline(always)]
+    fn writing<T>(
+        &self,
+        host: &mut Host<F>,
+        place: Place,
+        bytes: usize,
+        write: impl FnOnce(&mut Host<F>, At<'a, F::Memory>) -> T,
+    ) -> T {
+        let to = self.at(place);
+        match self.sealed_part(place, bytes).zip(self.sealed) {
+            Some((part, (start, seals))) => seals.renew(host, self.at(start), part, |host| write(host, to)),
+            None => write(host, to),
+        }
+    }
+
+    /// Sealed data goes in slices, so that its copies are small.
+    #[inline(always)]
+    fn copy(
+        &self,
+        host: &mut Host<F>,
+        roster: &Roster,
+        [from, to]: [Place; 2],
+        bytes: usize,
+        is_output_uncached: bool,
+    ) -> Result<(), Failure> {
+        if self.sealed_part(from, bytes).is_none() {
+            self.store(host, self.at(from), to, bytes, is_output_uncached);
+            return Ok(());
+        }
+        for done in (0..bytes).step_by(SLICE_BYTES) {
+            let bytes = SLICE_BYTES.min(bytes - done);
+            let slice = self.source(host, roster, from + done, bytes)?;
+            self.store(host, slice.at(), to + done, bytes, is_output_uncached);
+            slice.release(host);
+        }
+        Ok(())
+    }
+
     fn at(&self, place: Place) -> At<'a, F::Memory> {
         let memory = self.memory[place.space as usize].expect("a call has the buffers that its plan names");
         At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
-    }
-
-    /// The place of an empty message means nothing, and may be in a buffer that the call lacks.
-    fn payload_at(&self, place: Place, bytes: usize) -> At<'a, F::Memory> {
-        self.at(if bytes == 0 { Space::Shared.at(0) } else { place })
     }
 
     /// Where one of the node's ranks posts its loan.
@@ -53,6 +139,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         self.at(Space::Shared.at(loan_offset(locals, local)))
     }
 
+    #[inline(always)]
     pub fn store(
         &self,
         host: &mut Host<F>,
@@ -61,10 +148,11 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         bytes: usize,
         is_output_uncached: bool,
     ) {
-        if is_output_uncached && to.space == Space::Output && bytes > 0 {
-            host.fabric.copy_uncached(payload, self.at(to), bytes);
-        } else {
-            host.copy(payload, self.payload_at(to, bytes), bytes);
+        if bytes > 0 {
+            self.writing(host, to, bytes, |host, at| match is_output_uncached && to.space == Space::Output {
+                true => host.fabric.copy_uncached(payload, at, bytes),
+                false => host.fabric.copy(payload, at, bytes),
+            });
         }
     }
 
@@ -304,25 +392,30 @@ impl<M: Clone> Cursor<M> {
         let Context { host, roster, spaces, .. } = context;
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
-                let is_uncached = self.is_output_uncached && to.first.space == Space::Output;
                 for row in 0..count {
-                    let (from, to) = (spaces.at(from.row(row)), spaces.at(to.row(row)));
-                    if is_uncached {
-                        host.fabric.copy_uncached(from, to, bytes);
-                    } else {
-                        host.fabric.copy(from, to, bytes);
-                    }
+                    spaces.copy(
+                        host,
+                        roster,
+                        [from.row(row), to.row(row)],
+                        bytes,
+                        self.is_output_uncached,
+                    )?;
                 }
                 count * bytes
             }
             Step::Combine { left, right, to, bytes } => {
-                let operands = [spaces.at(left), spaces.at(right)];
                 match spaces.operator() {
                     Operator::Predefined(kernel) => {
-                        host.fabric.combine(kernel, operands, spaces.at(to), bytes)
+                        let left = spaces.source(host, roster, left, bytes)?;
+                        let right = spaces.source(host, roster, right, bytes)?;
+                        spaces.writing(host, to, bytes, |host, to| {
+                            host.fabric.combine(kernel, [left.at(), right.at()], to, bytes)
+                        });
+                        left.release(host);
+                        right.release(host);
                     }
                     Operator::User(function) => {
-                        return Ok(self.delegate(context, function, [left, right].into_iter(), to, bytes));
+                        return self.delegate(context, function, [left, right].into_iter(), to, bytes);
                     }
                 }
                 bytes
@@ -330,20 +423,20 @@ impl<M: Clone> Cursor<M> {
             Step::Fold { from, count, to, bytes } => {
                 match spaces.operator() {
                     Operator::Predefined(kernel) => {
-                        host.fabric.fold(
-                            kernel,
-                            spaces.at(from.first),
-                            from.stride,
-                            count,
-                            spaces.at(to),
-                            bytes,
-                        );
+                        let rows =
+                            spaces.source(host, roster, from.first, (count - 1) * from.stride + bytes)?;
+                        spaces.writing(host, to, bytes, |host, to| {
+                            host.fabric.fold(kernel, rows.at(), from.stride, count, to, bytes)
+                        });
+                        rows.release(host);
                     }
                     Operator::User(_) if count == 1 && from.first == to => {}
-                    Operator::User(_) if count == 1 => host.copy(spaces.at(from.first), spaces.at(to), bytes),
+                    Operator::User(_) if count == 1 => {
+                        spaces.copy(host, roster, [from.first, to], bytes, false)?
+                    }
                     Operator::User(function) => {
                         let rows = (0..count).map(|row| from.row(row));
-                        return Ok(self.delegate(context, function, rows, to, bytes));
+                        return self.delegate(context, function, rows, to, bytes);
                     }
                 }
                 count * bytes
@@ -375,7 +468,9 @@ impl<M: Clone> Cursor<M> {
             }
             Step::Lend { from, bytes } => {
                 let board = spaces.board(self.locals, roster.layout().local_of(roster.rank));
-                let lent = host.loans.lend(&mut host.fabric, spaces.request, board, spaces.at(from), bytes);
+                let seals = spaces.sealed.filter(|&(start, _)| start == from).map(|(_, seals)| seals.clone());
+                let lent =
+                    host.loans.lend(&mut host.fabric, spaces.request, board, spaces.at(from), bytes, seals);
                 lent.map_err(|cause| roster.blame(roster.rank, cause))?;
                 0
             }
@@ -396,9 +491,17 @@ impl<M: Clone> Cursor<M> {
                 }
                 let frame = Frame::Collective { signature: spaces.signature, tag };
                 // No plan writes its input.
-                let is_steady = lane == Lane::Bulk && from.space == Space::Input;
+                let is_steady = lane == Lane::Bulk && from.space == Space::Input && spaces.sealed.is_none();
                 let lifetime = if is_steady { Lifetime::UntilReleased } else { Lifetime::Call };
-                roster.send_for(lifetime, host, (to, lane), frame, spaces.payload_at(from, bytes), bytes);
+                // The place of an empty message means nothing, and may be in a buffer that the call lacks.
+                let payload = spaces.source(
+                    host,
+                    roster,
+                    if bytes == 0 { Space::Shared.at(0) } else { from },
+                    bytes,
+                )?;
+                roster.send_for(lifetime, host, (to, lane), frame, payload.at(), bytes);
+                payload.release(host);
                 bytes
             }
             Step::Receive { .. } => return self.receive(context),
@@ -422,19 +525,26 @@ impl<M: Clone> Cursor<M> {
     #[cold]
     fn delegate<F: Fabric<Memory = M>>(
         &mut self,
-        Context { host, spaces, .. }: &mut Context<F>,
+        Context { host, roster, spaces, .. }: &mut Context<F>,
         function: &Arc<dyn UserFunction<M>>,
         rows: impl Iterator<Item = Place>,
         to: Place,
         bytes: usize,
-    ) -> Option<usize> {
-        let rows = rows.map(|row| spaces.at(row));
-        let upcall =
-            self.upcall.get_or_insert_with(|| Upcall::post(host, spaces.request, function, rows, bytes));
-        upcall.collect(host, spaces.at(to)).then(|| {
-            (self.upcall, self.next) = (None, self.next + 1);
-            bytes
-        })
+    ) -> Result<Option<usize>, Failure> {
+        let Some(upcall) = &self.upcall else {
+            let rows: Vec<_> =
+                rows.map(|row| spaces.source(host, roster, row, bytes)).collect::<Result<_, _>>()?;
+            self.upcall =
+                Some(Upcall::post(host, spaces.request, function, rows.iter().map(Source::at), bytes));
+            rows.into_iter().for_each(|row| row.release(host));
+            return Ok(None);
+        };
+        if !upcall.is_done() {
+            return Ok(None);
+        }
+        spaces.writing(host, to, bytes, |host, to| upcall.collect(host, to));
+        (self.upcall, self.next) = (None, self.next + 1);
+        Ok(Some(bytes))
     }
 
     /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.

@@ -7,18 +7,20 @@
 mod executor;
 mod memory;
 mod plans;
+pub(crate) mod seals;
 mod uneven;
 mod upcall;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use shoal_plan::{Call, Collective, Flow, Lane, Layout, Rank};
+use shoal_plan::{Call, Collective, Flow, Lane, Layout, Place, Rank, Space};
 
 use self::executor::{Context, Early, Program, Spaces};
 use self::memory::LaneMemory;
 pub(crate) use self::memory::{LargeLanes, ROOM_BYTES};
 use self::plans::Plans;
+use self::seals::Seals;
 use self::uneven::Uneven;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use crate::error::{Cause, Failure};
@@ -48,6 +50,11 @@ impl<F: Fabric> Invocation<F> {
         Self { call, input: None, output: None, operator: None }
     }
 
+    fn at(&self, Place { space, offset }: Place) -> Option<At<'_, F::Memory>> {
+        let buffer = if space == Space::Input { &self.input } else { &self.output };
+        buffer.as_ref().map(|buffer| At(buffer, offset))
+    }
+
     /// What the members compare, numbered 0.
     #[inline(always)]
     pub(crate) fn signature(&self) -> Signature {
@@ -61,6 +68,52 @@ struct Pending<F: Fabric> {
     invocation: Invocation<F>,
     /// It keeps its place, and all behind it wait, until it is released.
     is_held: bool,
+    guard: Guard<F::Memory>,
+}
+
+/// What keeps a call from passing on data that the program has changed since it started.
+enum Guard<M> {
+    /// Nothing does: the main thread is blocked in the call.
+    Absent,
+    /// It is held, and an earlier stage has yet to write its data.
+    Due,
+    /// It brings nothing, or runs on a copy.
+    Needless,
+    /// The seals of what it brings, and where that lies.
+    Sealed(Place, Seals<M>),
+}
+
+impl<F: Fabric> Pending<F> {
+    #[inline]
+    fn seal(&mut self, host: &mut Host<F>, roster: &Roster) {
+        let Guard::Due = self.guard else { return };
+        let call = &self.invocation.call;
+        let in_output = call.offset_in_output(roster.rank, roster.size());
+        let start = in_output.map_or(Space::Input.at(0), |offset| Space::Output.at(offset));
+        let bytes = call.contribution_bytes(roster.rank, roster.size());
+        let Some(data) = self.invocation.at(start).filter(|_| bytes > 0) else {
+            self.guard = Guard::Needless;
+            return;
+        };
+        // A broadcast has an input only if an earlier stage has kept its data from the program until now.
+        let is_broadcast = matches!(call.collective, Collective::Broadcast { .. });
+        let withheld = self.invocation.at(Space::Input.at(0)).filter(|_| is_broadcast);
+        self.guard = Guard::Sealed(start, Seals::of(host, withheld.unwrap_or(data), bytes));
+        if let Some(withheld) = withheld {
+            host.copy(withheld, data, bytes);
+        }
+    }
+
+    /// Whether it has nothing to pass on that the program may have changed. It reads all that is sealed.
+    fn is_sound(&self, fabric: &mut F) -> bool {
+        match &self.guard {
+            Guard::Absent => false,
+            Guard::Due | Guard::Needless => true,
+            Guard::Sealed(start, seals) => {
+                self.invocation.at(*start).is_some_and(|data| seals.hold(fabric, data))
+            }
+        }
+    }
 }
 
 /// Where the running call's program is.
@@ -139,16 +192,22 @@ impl<F: Fabric> Track<F> {
         let Invocation { input, output, operator, .. } = &pending.invocation;
         let buffers = [input.as_ref(), output.as_ref(), self.memory.scratch()];
         let shared = self.memory.half(self.finished % 2)?;
+        let mut sealed = match &pending.guard {
+            Guard::Sealed(start, seals) => Some((*start, seals)),
+            _ => None,
+        };
         let (program, stage, [input, output, scratch]) = match current {
             Current::Cached(index) => (&mut self.plans[index], 0, buffers),
             Current::Uneven => {
                 let uneven = self.uneven.as_mut()?;
                 let (stage, (program, stocks)) = (uneven.stage as u64, uneven.running());
+                sealed = sealed.filter(|_| stocks.is_none());
                 (program, stage, stocks.map_or(buffers, |stocks| stocks.map(Some)))
             }
         };
         let spaces = Spaces {
             memory: [input, output, scratch, Some(&shared.memory)],
+            sealed,
             stage,
             shared_offset: shared.offset,
             operator: operator.as_ref().map(|operator| &operator.0),
@@ -204,6 +263,12 @@ impl<F: Fabric> Collectives<F> {
         calls.map(|pending| (pending.request, &mut pending.invocation))
     }
 
+    /// Whether those of the pending calls that `matter` will pass on only what they were given.
+    pub fn are_sound(&self, fabric: &mut F, matter: impl Fn(Request) -> bool) -> bool {
+        let calls = self.tracks.iter().flat_map(|track| &track.queue);
+        calls.filter(|pending| matter(pending.request)).all(|pending| pending.is_sound(fabric))
+    }
+
     pub fn forget_plans(&mut self) {
         for track in &mut self.tracks {
             track.plans.forget();
@@ -253,7 +318,8 @@ impl<F: Fabric> Collectives<F> {
         mut invocation: Invocation<F>,
         is_held: bool,
     ) -> Result<(), Failure> {
-        let call = &mut invocation.call;
+        let (call, mut guard) =
+            (&mut invocation.call, if host.is_sealing { Guard::Due } else { Guard::Absent });
         if call.in_place
             && matches!(call.collective, Collective::Alltoall | Collective::Uneven(Flow::AllToAll))
         {
@@ -262,22 +328,35 @@ impl<F: Fabric> Collectives<F> {
             let (bytes, output) = (call.input_bytes(roster.rank, roster.size()), invocation.output.as_ref());
             let input = host.fabric.allocate(bytes);
             output.inspect(|output| host.copy(At(output, 0), At(&input, 0), bytes));
-            invocation.input = Some(input);
+            (invocation.input, guard) = (Some(input), Guard::Needless);
         }
-        self.tracks[call.lane(roster.size()) as usize].queue.push_back(Pending {
-            request,
-            signature,
-            invocation,
-            is_held,
-        });
+        let lane = call.lane(roster.size());
+        let mut pending = Pending { request, signature, invocation, is_held, guard };
+        if !is_held {
+            pending.seal(host, roster);
+        }
+        self.tracks[lane as usize].queue.push_back(pending);
         self.early.iter().try_for_each(|early| self.compare(roster, early.from, early.signature))
     }
 
     /// Lets a held call run. Returns its lane, unless it has failed.
-    pub fn release(&mut self, request: Request) -> Option<Lane> {
+    pub fn release(&mut self, host: &mut Host<F>, roster: &Roster, request: Request) -> Option<Lane> {
+        let (pending, lane) = self.find(request)?;
+        pending.seal(host, roster);
+        pending.is_held = false;
+        Some(lane)
+    }
+
+    /// Says that a held call's data is there already.
+    pub fn seal(&mut self, host: &mut Host<F>, roster: &Roster, request: Request) {
+        if let Some((pending, _)) = self.find(request) {
+            pending.seal(host, roster);
+        }
+    }
+
+    fn find(&mut self, request: Request) -> Option<(&mut Pending<F>, Lane)> {
         self.tracks.iter_mut().zip([Lane::Small, Lane::Bulk]).find_map(|(track, lane)| {
-            track.queue.iter_mut().find(|pending| pending.request == request)?.is_held = false;
-            Some(lane)
+            Some((track.queue.iter_mut().find(|pending| pending.request == request)?, lane))
         })
     }
 
@@ -323,7 +402,9 @@ impl<F: Fabric> Collectives<F> {
                     host.large_lanes.scratch_bytes += track.memory.count_scratch();
                 }
                 track.current = None;
-                track.queue.pop_front();
+                if let Some(Pending { guard: Guard::Sealed(_, seals), .. }) = track.queue.pop_front() {
+                    host.recycle(seals.table);
+                }
                 host.requests.complete(request, Ok(Outcome::Done));
                 host.observe(|fabric| Observation::Ended { request, at: fabric.now() });
             }

@@ -58,7 +58,7 @@ impl<Memory: Clone> Upcall<Memory> {
     /// Calls the function. The engine's next pass finds the result.
     pub fn run(&self) {
         self.fold(&self.rows);
-        // Release: pairs with the acquire in `collect`.
+        // Release: pairs with the acquire in `is_done`.
         self.is_done.store(true, Ordering::Release);
     }
 
@@ -73,16 +73,18 @@ impl<Memory: Clone> Upcall<Memory> {
         right
     }
 
-    /// Stores the result, if it is there.
-    pub(crate) fn collect<F: Fabric<Memory = Memory>>(&self, host: &mut Host<F>, to: At<Memory>) -> bool {
+    pub(crate) fn is_done(&self) -> bool {
         // Acquire: pairs with the release in `run`.
-        let is_done = self.is_done.load(Ordering::Acquire);
-        if let Some(result) = self.rows.last().filter(|_| is_done) {
+        self.is_done.load(Ordering::Acquire)
+    }
+
+    /// Stores the result of one that [is done](Self::is_done).
+    pub(crate) fn collect<F: Fabric<Memory = Memory>>(&self, host: &mut Host<F>, to: At<Memory>) {
+        if let Some(result) = self.rows.last() {
             host.copy(At(&result.memory, 0), to, result.bytes);
             for Buffer { memory, bytes } in &self.rows {
                 host.recycle(Buffer { memory: memory.clone(), bytes: *bytes });
             }
         }
-        is_done
     }
 }

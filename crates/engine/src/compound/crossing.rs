@@ -122,11 +122,13 @@ impl<F: Fabric> Engine<F> {
         {
             route.compare_counts(crossing.name(), counts);
         }
+        let first_with_data = route.stages.len();
         let input = match operator.filter(|_| crossing.role() != Some(Role::Root)) {
             Some((reduction, operator)) => route.reduce(input, reduction, operator),
             None => input,
         };
         route.carry(&crossing, input, output);
+        route.stages[first_with_data].reads_program = true;
         route.roll_call(group, Signature::roll_call(crossing.name(), None, 0, 0));
         let stages = route.stages;
         self.sequence(group, crossing.name(), stages, claims)
@@ -154,11 +156,8 @@ impl<F: Fabric> Route<'_, F> {
         };
         let (own, members) = (Signature::roll_call(name, root, bytes, operator), members.clone());
         let (claims, invocation) = Claims::new(self.engine.fabric(), own, &members);
-        self.stages.push(Stage {
-            group: self.whole,
-            invocation,
-            signature: Signature::roll_call(name, None, 0, 0),
-        });
+        let signature = Signature::roll_call(name, None, 0, 0);
+        self.stages.push(Stage { signature, ..Stage::new(self.whole, invocation) });
         Some(claims)
     }
 
@@ -168,7 +167,7 @@ impl<F: Fabric> Route<'_, F> {
     }
 
     fn roll_call(&mut self, group: GroupId, signature: Signature) {
-        self.stages.push(Stage { group, invocation: Invocation::barrier(), signature });
+        self.stages.push(Stage { signature, ..Stage::new(group, Invocation::barrier()) });
     }
 
     fn carry(&mut self, crossing: &Crossing, input: Buffer<F::Memory>, output: Buffer<F::Memory>) {
@@ -176,8 +175,7 @@ impl<F: Fabric> Route<'_, F> {
         match *crossing {
             Crossing::Broadcast(Role::Root) => self.trade(one(input, 0), nothing),
             Crossing::Broadcast(Role::Facing(root)) => {
-                self.trade(nothing, self.if_first(one(output.clone(), root)));
-                self.broadcast(output);
+                self.trade_and_spread(nothing, output, |landing| one(landing, root))
             }
             Crossing::Gather(Role::Root, _, ref counts) => self.trade(nothing, each(output, counts)),
             Crossing::Gather(Role::Facing(root), ..) => self.trade(one(input, root), nothing),
@@ -192,12 +190,10 @@ impl<F: Fabric> Route<'_, F> {
                 self.trade(each(input, sent), each(output, received))
             }
             Crossing::Allgather(_, ref counts) => {
-                self.trade(one(input, 0), self.if_first(each(output.clone(), counts)));
-                self.broadcast(output);
+                self.trade_and_spread(one(input, 0), output, |landing| each(landing, counts))
             }
             Crossing::Allreduce => {
-                self.trade(self.if_first(one(input, 0)), self.if_first(one(output.clone(), 0)));
-                self.broadcast(output);
+                self.trade_and_spread(self.if_first(one(input, 0)), output, |landing| one(landing, 0))
             }
             Crossing::ReduceScatter(_, ref counts) => {
                 let result = self.scratch(counts.total_bytes());
@@ -221,8 +217,18 @@ impl<F: Fabric> Route<'_, F> {
         result
     }
 
-    fn broadcast(&mut self, Buffer { memory, bytes }: Buffer<F::Memory>) {
-        self.add(self.side, Call::new(Collective::Broadcast { root: 0 }, bytes), None, memory);
+    /// The first member receives the blocks that `cut` makes of the output, and broadcasts them. If the program might
+    /// write there meanwhile, they land in scratch until they can be [sealed](crate::collective::seals).
+    fn trade_and_spread(
+        &mut self,
+        sent: Blocks<F::Memory>,
+        output: Buffer<F::Memory>,
+        cut: impl FnOnce(Buffer<F::Memory>) -> Blocks<F::Memory>,
+    ) {
+        let withheld = (self.engine.host.is_sealing && self.is_first()).then(|| self.scratch(output.bytes));
+        self.trade(sent, self.if_first(cut(withheld.as_ref().unwrap_or(&output).clone())));
+        let call = Call::new(Collective::Broadcast { root: 0 }, output.bytes);
+        self.add(self.side, call, withheld.map(|it| it.memory), output.memory);
     }
 
     fn scatter(&mut self, input: Buffer<F::Memory>, counts: &Counts, output: Buffer<F::Memory>) {

@@ -26,11 +26,13 @@ pub(super) struct Stage<F: Fabric> {
     pub invocation: Invocation<F>,
     /// What the members compare, numbered 0.
     pub signature: Signature,
+    /// Whether its data is the program's, and not what an earlier stage writes.
+    pub reads_program: bool,
 }
 
 impl<F: Fabric> Stage<F> {
     pub fn new(group: GroupId, invocation: Invocation<F>) -> Self {
-        Self { group, signature: invocation.signature(), invocation }
+        Self { group, signature: invocation.signature(), invocation, reads_program: false }
     }
 }
 
@@ -49,9 +51,14 @@ impl<F: Fabric> Engine<F> {
             stages.retain(|stage| stage.group == group);
         }
         let claims = claims.map(|claims| (claims, self.collectives_called(group) + 1));
-        let queue = |Stage { group, invocation, signature }| {
-            let sign = |number| signature.numbered(number);
-            (group, self.with_group(group, |group, host| group.enqueue(host, invocation, sign, true)))
+        let queue = |Stage { group: id, invocation, signature, reads_program }| {
+            self.with_group(id, |group, host| {
+                let stage = group.enqueue(host, invocation, |number| signature.numbered(number), true);
+                if reads_program {
+                    group.collectives.seal(host, &group.roster, stage);
+                }
+                (id, stage)
+            })
         };
         let sequence = Sequence { call, stages: stages.into_iter().map(queue).collect(), claims };
         sequence.release_first(self);

@@ -145,7 +145,7 @@ impl<F: Fabric> Group<F> {
     }
 
     pub fn release(&mut self, host: &mut Host<F>, call: Request) {
-        if let Some(lane) = self.collectives.release(call) {
+        if let Some(lane) = self.collectives.release(host, &self.roster, call) {
             self.advance(host, lane);
         }
     }
@@ -209,14 +209,12 @@ impl<F: Fabric> Group<F> {
                 }
             }
             Frame::Fetch { errand, offset, bytes } => {
-                if let Some(request) = self.collectives.running_on(lane) {
-                    host.run_errand(
-                        &mut self.roster,
-                        (from, lane),
-                        request,
-                        errand,
-                        offset..offset.saturating_add(bytes),
-                    );
+                let wanted = offset..offset.saturating_add(bytes);
+                if let Some(request) = self.collectives.running_on(lane)
+                    && let Err(cause) =
+                        host.run_errand(&mut self.roster, (from, lane), request, errand, wanted)
+                {
+                    self.close(host, self.roster.blame(self.roster.rank, cause));
                 }
             }
             Frame::Fetched { errand } => host.take_fetched(errand, payload, bytes),

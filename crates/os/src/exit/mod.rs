@@ -46,8 +46,8 @@ pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
 pub use self::warning::{
-    Destructor, Main, ask_for_warning, at_thread_exit, exit, renew_warning, repeat_warning, start_main,
-    watch_this_thread,
+    Destructor, Main, ask_for_warning, at_thread_exit, exit, is_status_known, renew_warning, repeat_warning,
+    start_main, watch_this_thread,
 };
 
 /// The thread that is ending the process, or 0.

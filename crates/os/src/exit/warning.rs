@@ -82,6 +82,11 @@ pub fn repeat_warning() {
     }
 }
 
+/// Whether the latest warning came with the exit's status, and not with a guess.
+pub fn is_status_known() -> bool {
+    IS_GIVEN.load(Relaxed)
+}
+
 /// Gives the warning, and then calls the C library's function.
 pub fn exit(status: c_int) -> ! {
     warn(status, std::ptr::null_mut());

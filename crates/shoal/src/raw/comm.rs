@@ -1,5 +1,6 @@
 //! An untyped communicator.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -72,7 +73,11 @@ impl Comm {
     pub fn run(&self, action: impl Act) -> Result<Outcome> {
         let mut turn = self.runtime.turn();
         let visit = turn.enter(self.group, action.deed(&turn, self.group));
-        let request = action.start(&mut turn, self.group);
+        let request = turn.sealing(
+            may_outlast_main(),
+            #[inline(always)]
+            |engine| action.start(engine, self.group),
+        );
         turn.finish(visit, |engine| request.insist(engine))
     }
 
@@ -82,6 +87,7 @@ impl Comm {
         let mut turn = self.runtime.turn();
         turn.note(self.group, action.deed(&turn, self.group));
         let request = turn.sealing(
+            true,
             #[inline(always)]
             |engine| action.start(engine, self.group),
         );
@@ -93,7 +99,8 @@ impl Comm {
     pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
         let mut turn = self.runtime.turn();
         let visit = turn.enter(self.group, deed_of_pair(&send, &receive, &turn, self.group));
-        let (receive, mut send) = (receive.start(&mut turn, self.group), send.start(&mut turn, self.group));
+        let receive = receive.start(&mut turn, self.group);
+        let mut send = turn.sealing(may_outlast_main(), |engine| send.start(engine, self.group));
         let (mut sent, mut received) = (None, None);
         turn.finish(visit, |engine| {
             if sent.is_none() {
@@ -237,6 +244,19 @@ impl Comm {
     pub fn acknowledge(&self, count: usize) -> usize {
         self.runtime.with(|engine| engine.acknowledge(self.group, count))
     }
+}
+
+/// Whether `main` may destroy its variables, and so a buffer, while this thread is blocked in a call.
+#[inline(always)]
+fn may_outlast_main() -> bool {
+    thread_local! {
+        static ANSWER: Cell<Option<bool>> = const { Cell::new(None) };
+    }
+    ANSWER.get().unwrap_or_else(|| {
+        let answer = rustix::thread::gettid() != rustix::process::getpid();
+        ANSWER.set(Some(answer));
+        answer
+    })
 }
 
 impl Drop for Comm {

@@ -4,15 +4,19 @@
 //! onto copies of their buffers. Whatever a handler does to those buffers then reaches no other process. A request's result is
 //! copied back when the program collects it.
 //!
-//! A handler may still use MPI, and its first call ends the standstill. The first of these that applies decides what
+//! If the status is 0, all have copies and none is in doubt, they go on at once. A rank that stands still answers no
+//! handshake, so a bad link to it could not be found.
+//!
+//! Otherwise a handler may still use MPI, and its first call ends the standstill. The first of these that applies decides what
 //! becomes of the pending sends and collectives:
 //!
 //! | If | They |
 //! |---|---|
 //! | one has no copy, and the call neither waits for it nor tests it | fail, since a handler may yet free its buffer |
 //! | the exit's status is 0, or the call waits or tests | go on, since the program seems to be looking after them |
-//! | one is a collective, or another thread's blocking send when `main` has returned or the call finalizes | fail, since its buffer may have been freed before the copy |
-//! | otherwise | go on, since a send's receiver will notice from its seal if it was |
+//! | one is a collective that seals do not show to be intact | fail, since its buffer may have been freed before the copy |
+//! | the call finalizes, and one is a collective or a blocking send of the main thread | fail, since nobody will see it through |
+//! | otherwise | go on, since a send's receiver will notice from its seal if its buffer was freed |
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 
@@ -42,13 +46,21 @@ pub(super) struct Standstill {
 }
 
 impl Standstill {
+    /// Whether nothing that a handler does can harm the requests, or be harmed by them.
+    fn is_needless(&self) -> bool {
+        let Exposure { uncopied, is_any_in_doubt, is_a_collective_in_doubt, has_uncopied_receives, .. } =
+            &self.exposure;
+        uncopied.is_empty() && !is_any_in_doubt && !is_a_collective_in_doubt && !has_uncopied_receives
+    }
+
     fn may_go_on(&self) -> bool {
-        let are_copies_sound = || {
-            self.is_vouched_for
-                || !self.exposure.is_any_in_doubt
-                || !self.is_finalizing && !self.exposure.has_collectives && exit::has_called_exit()
+        let Exposure { ref uncopied, is_any_in_doubt, has_collectives, is_a_collective_in_doubt, .. } =
+            self.exposure;
+        let are_copies_sound = || match self.is_finalizing {
+            true => !is_any_in_doubt && !has_collectives,
+            false => !is_a_collective_in_doubt && (!is_any_in_doubt || exit::has_called_exit()),
         };
-        self.exposure.uncopied.is_empty() && are_copies_sound()
+        uncopied.is_empty() && (self.is_vouched_for || are_copies_sound())
     }
 }
 
@@ -180,6 +192,12 @@ fn on_exit(status: u8) {
         state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false });
         // A handler may join a thread that is in a call, which has nobody else to drive the engine for it now.
         state.wake_parked();
+    }
+    if status == 0
+        && exit::is_status_known()
+        && state.standstill.as_ref().is_some_and(Standstill::is_needless)
+    {
+        state.go_on();
     }
 }
 

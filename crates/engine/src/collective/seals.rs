@@ -1,0 +1,130 @@
+//! Noticing that a program has changed what it gave to a pending collective, as a destructor does that frees it.
+//!
+//! A send has [one seal](crate::mailbox), which its receiver checks. That would not do here, since ranks mix their data
+//! long before anybody has seen the whole of one's. So a collective that outlives the program's call gets a seal for each
+//! block of what its rank brings. A step that reads some of that takes a copy of the blocks around it, checks them, and
+//! uses the copy. So nothing unchecked reaches another rank, and no plan passes on what it has put in an output.
+//!
+//! A rank that [lends](crate::loans) its data lends the seals too. A call in place renews those of the blocks that it writes.
+
+use std::ops::Range;
+
+use crate::host::Host;
+use crate::limits::SEALED_BLOCK_BYTES;
+use crate::{At, Buffer, Fabric};
+
+const SEAL_BYTES: usize = size_of::<u32>();
+
+/// The checksums of some data's blocks. They do not say where it lies, so it may move.
+#[derive(Clone)]
+pub(crate) struct Seals<M> {
+    pub table: Buffer<M>,
+    /// The size of the data.
+    pub bytes: usize,
+}
+
+/// A checked copy of some blocks, to be [recycled](Host::recycle).
+pub(crate) struct Excerpt<M> {
+    pub blocks: Buffer<M>,
+    /// Where in them the part that was asked for starts.
+    pub offset: usize,
+}
+
+impl<M> Excerpt<M> {
+    pub fn at(&self) -> At<'_, M> {
+        At(&self.blocks.memory, self.offset)
+    }
+}
+
+impl<M: Clone> Seals<M> {
+    pub fn of<F: Fabric<Memory = M>>(host: &mut Host<F>, data: At<M>, bytes: usize) -> Self {
+        let seals = Self { table: host.spare_buffer(in_table(&(0..bytes)).len()), bytes };
+        for block in blocks(0..bytes) {
+            let sum = host.fabric.checksum(At(data.0, data.1 + block.start), block.len());
+            seals.set(&mut host.fabric, &block, sum);
+        }
+        seals
+    }
+
+    /// `None` if the blocks around `part` have changed.
+    pub fn excerpt<F: Fabric<Memory = M>>(
+        &self,
+        host: &mut Host<F>,
+        data: At<M>,
+        part: Range<usize>,
+    ) -> Option<Excerpt<M>> {
+        let around = around(&part, self.bytes);
+        let blocks = host.keep(At(data.0, data.1 + around.start), around.len());
+        let seals = At(&self.table.memory, in_table(&around).start);
+        hold(&mut host.fabric, seals, At(&blocks.memory, 0), blocks.bytes)
+            .then(|| Excerpt { blocks, offset: part.start - around.start })
+    }
+
+    /// Whether all of the data is as it was.
+    pub fn hold<F: Fabric<Memory = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
+        hold(fabric, At(&self.table.memory, 0), data, self.bytes)
+    }
+
+    /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a seal that
+    /// is broken stays so.
+    pub fn renew<F: Fabric<Memory = M>, T>(
+        &self,
+        host: &mut Host<F>,
+        data: At<M>,
+        part: Range<usize>,
+        write: impl FnOnce(&mut Host<F>) -> T,
+    ) -> T {
+        let touched = || blocks(around(&part, self.bytes));
+        let is_whole = |block: &Range<usize>| part.start <= block.start && block.end <= part.end;
+        let ends = [touched().next(), touched().skip(1).last()].map(|block| {
+            let block = block.filter(|block| !is_whole(block))?;
+            Some((self.excerpt(host, data, block.clone())?.blocks, block))
+        });
+        let result = write(host);
+        for block in touched().filter(is_whole) {
+            let sum = host.fabric.checksum(At(data.0, data.1 + block.start), block.len());
+            self.set(&mut host.fabric, &block, sum);
+        }
+        for (copy, block) in ends.into_iter().flatten() {
+            let (start, end) = (part.start.max(block.start), part.end.min(block.end));
+            host.copy(At(data.0, data.1 + start), At(&copy.memory, start - block.start), end - start);
+            let sum = host.fabric.checksum(At(&copy.memory, 0), copy.bytes);
+            self.set(&mut host.fabric, &block, sum);
+            host.recycle(copy);
+        }
+        result
+    }
+
+    fn set<F: Fabric<Memory = M>>(&self, fabric: &mut F, block: &Range<usize>, sum: u32) {
+        fabric.write(At(&self.table.memory, in_table(block).start), &sum.to_le_bytes());
+    }
+}
+
+/// The whole blocks that have some of `part`, in data of `bytes`.
+pub(crate) fn around(part: &Range<usize>, bytes: usize) -> Range<usize> {
+    part.start / SEALED_BLOCK_BYTES * SEALED_BLOCK_BYTES
+        ..part.end.next_multiple_of(SEALED_BLOCK_BYTES).min(bytes)
+}
+
+/// Where the seals of some whole blocks lie.
+pub(crate) fn in_table(blocks: &Range<usize>) -> Range<usize> {
+    blocks.start / SEALED_BLOCK_BYTES * SEAL_BYTES..blocks.end.div_ceil(SEALED_BLOCK_BYTES) * SEAL_BYTES
+}
+
+/// Whether `bytes` of whole blocks fit their seals.
+pub(crate) fn hold<F: Fabric>(
+    fabric: &mut F,
+    seals: At<F::Memory>,
+    data: At<F::Memory>,
+    bytes: usize,
+) -> bool {
+    blocks(0..bytes).all(|block| {
+        let mut seal = [0; SEAL_BYTES];
+        fabric.read(At(seals.0, seals.1 + in_table(&block).start), &mut seal);
+        fabric.checksum(At(data.0, data.1 + block.start), block.len()).to_le_bytes() == seal
+    })
+}
+
+fn blocks(Range { start, end }: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    (start..end).step_by(SEALED_BLOCK_BYTES).map(move |start| start..end.min(start + SEALED_BLOCK_BYTES))
+}

@@ -1,0 +1,15 @@
+# A bad link to a rank in an exit handler was not found
+
+Case: seed 29031 of the audit.
+
+**How it showed.** A long send waited for a receiver that had called `exit(0)` with a request pending, and computed in a handler. The link dropped large packets, and the sender had no error for 15 s.
+
+**Cause.** The receiver's engine [stood still](../../crates/shoal/src/runtime/standstill.rs) until the handler's first call, and so left the sender's hellos unread. That is how a busy peer looks.
+
+**Fix.** With a status of 0, any first call would have let the requests go on. So they now go on at once, if every one has a copy and [seals](sealed-collectives.md) vouch for it.
+
+**Test.** `requests_go_on_while_a_handler_computes_if_the_status_is_0` in [exiting.rs](../../tests/suite/exiting.rs) fails without the fix. Seed 29031 has its error after 8.4 s (measured, one run).
+
+**Cost.** None measured. The others may now get the exact data of a rank that exits with 0 and never finalizes, where they got an error.
+
+**Still open.** [The same after a failing exit](../../tests/known/bad_link_to_an_exit_handler/README.md).

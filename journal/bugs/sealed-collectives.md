@@ -1,0 +1,38 @@
+# A pending collective's buffer was sent after the program had freed it
+
+Cases: `exit_is_heard_too_late`, and `collective` of `exit_handler_cannot_finish_request`. Both were left by [the seals of sends](seals.md).
+
+**How it showed.** The destructor of a local variable of `main` freed the buffer of a pending sum, or of another thread's blocking call, and the other ranks got success and wrong values.
+And for fear of that, a correct exit handler got errors after a failing exit, if it called a barrier before it waited for a collective.
+
+**Cause.** Nothing says that an exit is near, and the library learned what a collective's buffer held only as its plan read it. One checksum would not do, since ranks mix their data before any has seen the whole of another's.
+A copy would double the memory of a transpose.
+
+**Fix.** A nonblocking or persistent collective [sums each 2 KiB](../../crates/engine/src/collective/seals.rs) of what its rank brings, as it starts. A step that reads some of that copies the blocks around it, checks them, and uses the copy.
+If one has changed, the group is closed with `MPI_ERR_OTHER` and the rank's name. So each other rank gets the exact result or an error.
+- A rank that lends its buffer lends the seals too, and the reader checks. If that fails, it asks the lender, which checks for itself.
+- A call in place renews the seals of the blocks that it writes.
+- No plan passes on what it has put in an output. A collective between two sides did, so there the data now lands in scratch until it is sealed.
+- The blocking sends and collectives of every thread but the main one are sealed too.
+- After a failing exit, collectives go on if their copies fit their seals, unless the first call is `MPI_Finalize`.
+
+**Test.** [seals.rs](../../tests/suite/seals.rs) has eleven collectives, plain, in place, with gaps and between two sides, in three lengths and on four routes. `changed`, `scribbled` and `changed_beside_a_thread` fail without the fix,
+and `intact` holds that no legal write is blamed. The known issue's program is `has_a_local sum` in [exiting.rs](../../tests/suite/exiting.rs), whose two expected failures are now ordinary tests.
+By hand, `changed` and `intact` also passed with each of the 14 algorithms forced, on three layouts.
+
+**Cost.** Two more passes and a copy, for four ranks on four cores (measured on a busy machine, without link-time optimisation, best of 9 batches; two and four nodes are emulated):
+
+| | One node, before | After | 2x2, before | After | 4x1, before | After |
+|---|---|---|---|---|---|---|
+| Blocking sum of 8 bytes | 0.80 us | 0.85 us | 5.8 us | 6.2 us | 12.3 us | 12.7 us |
+| Nonblocking sum of 8 bytes | 0.94 us | 1.31 us | 6.3 us | 6.6 us | 13.2 us | 12.6 us |
+| Of 64 KiB | 15 us | 23 us | 48 us | 54 us | 73 us | 74 us |
+| Of 8 MiB | 2.5 ms | 3.1 ms | 9.1 ms | 10.2 ms | 20 ms | 19 ms |
+| The same in place | 2.5 ms | 3.6 ms | 8.5 ms | 11.3 ms | 20 ms | 19 ms |
+| Nonblocking transpose of 48 MiB | 7.7 ms | 12.5 ms | 17 ms | 23 ms | 23 ms | 28 ms |
+
+That is the main job's transpose. The published timings and the forecast are from before this. At full size a step reads under 3 KiB at a time, so each byte will be checked about twice; not measured.
+The first pass is made in the call, with the engine's lock. The seals take 1/512 of the data, which is 96 KiB for that transpose. Between two sides, a side's first member needs scratch as large as its output.
+
+A program that writes to a pending collective's input and does not care what arrives now gets an error. So does one whose threads give a blocking call overlapping buffers. MPI forbids both.
+A rank's own result is still lost if it frees that buffer. And a blocking call of the main thread is not sealed, so another thread that overwrites its buffer is not noticed, unless that thread has begun an exit.
