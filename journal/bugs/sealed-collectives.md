@@ -33,6 +33,8 @@ By hand, `changed` and `intact` also passed with each of the 14 algorithms force
 
 That is the main job's transpose. The published timings and the forecast are from before this. At full size a step reads under 3 KiB at a time, so each byte will be checked about twice; not measured.
 The first pass is made in the call, with the engine's lock. The seals take 1/512 of the data, which is 96 KiB for that transpose. Between two sides, a side's first member needs scratch as large as its output.
+The flat route no longer sends from the program's buffer, so its frames are copied until they are acknowledged. During transposes of 48 MiB on 8x1, 3x4 and 24x1, the worst rank's private memory was 0.6 to 1.1 MiB higher on that route,
+and at most 3.6 MiB. With `streamed` forced it was 0.4 to 1.3 MiB higher, and over the budget on 8x1 and 24x1 both before and after (measured, one run each). The trial on 513 nodes was not repeated.
 
 A program that writes to a pending collective's input and does not care what arrives now gets an error. So does one whose threads give a blocking call overlapping buffers. MPI forbids both.
 A rank's own result is still lost if it frees that buffer. And a blocking call of the main thread is not sealed, so another thread that overwrites its buffer is not noticed, unless that thread has begun an exit.
