@@ -483,4 +483,10 @@ These were throwaway programs, with real processes on emulated nodes.
 | P7 | `MPI_Comm_create` against `MPI_Comm_create_group` gives no error in time |
 | P23 | 35,000 halos take 30 s to fail |
 
-The first two are known issues, with tests. The other five were handed on to be mended. All of those promises were counted as broken already, so the count stays at 36 of 60. No new attack by a stranger was tried.
+The first two are known issues, with tests. The other five were handed on to be mended. All of those promises were counted as broken already, so the count stayed at 36 of 60.
+
+**The five mends, attacked.** Each passed a test that had failed before it. In 38 odd endings the others had their error within 5.2 s, 70,000 halos failed in 1.2 s, and 100,000 cancellations took 0.2 s.
+On that build 30 more runs of the teams held. So did three in which another user flooded and held all 21 of the job's sockets while it lost two ranks.
+
+**Again at 17539a8,** without those mends and four scenarios at a time: 72 of the history check's 73 held, with 1.3 million calls, and so did the 24 new seeds. The slowest error took 9.1 s.
+In `thousands_of_agreements`, 12,000 at once took 32.8 s, which breaks P47. Two more runs on cores of their own took up to 24.0 s, so the time probably follows the processor. The run counts as failed, which leaves 35 of 60.
