@@ -475,7 +475,7 @@ These were throwaway programs, with real processes on emulated nodes.
 
 | Promise | Bug |
 |---|---|
-| P1, P18 | [`quick_exit`, and `errx` in another thread, send a buffer that a handler has reused](../tests/known/exit_goes_unheard) |
+| P1, P18 | `quick_exit`, and `errx` in another thread, send a buffer that a handler has reused |
 | P7, P37 | [An unsupported collective has no place in the order](../tests/known/unsupported_call_closes_nothing) |
 | P19, P38 | A signal handler that finalizes hangs its rank unseen |
 | P19, P38 | A rank whose last thread has ended passes for one that computes |
@@ -483,7 +483,7 @@ These were throwaway programs, with real processes on emulated nodes.
 | P7 | `MPI_Comm_create` against `MPI_Comm_create_group` gives no error in time |
 | P23 | 35,000 halos take 30 s to fail |
 
-The first two are known issues, with tests. The other five were handed on to be mended. All of those promises were counted as broken already, so the count stayed at 36 of 60.
+The first gives an error since collectives are [sealed](bugs/seals.md). The second is a known issue, with a test. The other five were handed on to be mended. All of those promises were counted as broken already, so the count stayed at 36 of 60.
 
 **The five mends, attacked.** Each passed a test that had failed before it. In 38 odd endings the others had their error within 5.2 s, 70,000 halos failed in 1.2 s, and 100,000 cancellations took 0.2 s.
 On that build 30 more runs of the teams held. So did three in which another user flooded and held all 21 of the job's sockets while it lost two ranks.
