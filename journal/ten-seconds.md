@@ -34,4 +34,20 @@ The simulated transpose's cut and kill were run while those mends were being mad
 The runs found two things. [Soundings of all a transpose's links](bugs/slow-soundings.md) took 900,000 sockets, and are now bounded.
 And each answer to a probe cost the agent a turn, in which it saved all its state. It now waits for the next tick.
 
-A cut link whose turn in a transpose has not come leaves the least room: [the design](../docs/design/failures.md#an-error-in-10-seconds) needs up to 9.2 s to find it, before the news spreads.
+## Where the time goes
+
+A cut link whose turn in a transpose has not come is found by probes. This is its time, by the constants and by a trace of each agent (emulated).
+
+| | Before | Now |
+|---|--:|--:|
+| Until the link's next probe | Up to 2.6 s | Up to 1.6 s |
+| 14 tries, and a tick and a beat | 6.7 s | 6.7 s |
+| Two hops, each behind the 0.5 s that the transpose keeps queued | 1.1 s | 1.1 s |
+| In all, with no wait for a processor | Up to 10.4 s | Up to 9.4 s |
+
+So the test could fail on any machine. Behind those queues the oldest heartbeat that a node holds is also about 3 s old, so a healthy node is now and then a suspect. Repeats to it then slowed to one in 5 s.
+[The period is now shorter](bugs/news-took-six-hops.md), and repeats slow down only for a suspect whose silence explains them.
+To pay for the probes, an inquiry or the first packets of a table no longer cost the agent a turn. Among 1,000 nodes that is about 40 turns a second of 90 (calculated).
+
+The rest is waiting for a processor. Two runs on 1,000 nodes shared the machine with work that took about half of it. Before these mends, agents went without a turn for up to 3 s, a hop took up to 5 s, the last error came after 20 s, and a healthy node was blamed.
+After them, one was blamed before the fault. **Neither says how an idle machine would do, and that has not been measured since.**

@@ -16,3 +16,16 @@ A pause of under 7.2 s counts in full against the nodes that are still unheard 3
 **Attacked.** Links that fail only data [are now listed too](stuck-data-was-not-listed.md). The shorter patience after a suspension [gave false alarms among hundreds of nodes](suspended-job-resumed-unevenly.md), and now grows with the job.
 A second fault that comes before the listing has spread still starts the time afresh, which among hundreds of nodes takes too long. That is a known issue. To list a link at its first lost probe would change
 every node's status all the time on a lossy network, and to probe more often would pass even the raised budget of packets. Neither was tried.
+
+**Among hundreds of nodes.** A link was probed every 2.5 s, and its first repeats were slow. So it was listed up to 6 s after it broke, and a partition before then started the time afresh. The listing must have spread after 2.7 s.
+Now a collective's links are probed every 1.5 s. One that used to answer within a tick is repeated every 0.2 s until it is listed, if the node has at most 8 unanswered. A slow, full or lossy network so keeps its slow repeats.
+The repeats to a suspect also slow down only if its silence explains their failing.
+
+Among 256 agents, a link was cut at four points in its period, and a node was cut off 2.4 to 5.5 s later (simulated). If that was the prober or a bystander, the fault was known after at most 9.3 s.
+If it was the link's other end, it was at most 10.3 s. The tests are in [delays.rs](../../crates/engine/src/agent/tests/delays.rs). The cost is up to two more probes of a link that has just stopped answering, and [the shorter period](news-took-six-hops.md).
+
+Three cases are left, each with a test that is expected to fail.
+
+- The other end's silence explains probes that began to fail under 2 s before it. By the constants that ends after up to 10.9 s. With less than 2 s, a node that loses power behind queues would be taken for a broken link, since its heartbeats look younger by their time in transit.
+- Where repeats stay slow it takes up to 14 s, by the constants. Quick ones would there multiply the probes of a link that is already full.
+- A link that is only sounded takes 10.4 s. To count its listing half a second sooner would make an error of a link that is stuck for 6.3 s and heals, if its end then pauses for 2 s. That was calculated, and not tried.

@@ -10,7 +10,11 @@
 
 **Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
 
-**What is left.** The run that showed the bug [still took 11.5 s](../ten-seconds.md), on a machine that was not idle. On 260 nodes it took 8.8 s. Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s is late too, and is expected to fail.
+**What is left.** The run that showed the bug [still took 11.5 s](../ten-seconds.md), on a machine that was not idle. On 260 nodes it took 8.8 s. Finding the link takes up to 9.2 s, if it is cut just after a probe. Two hops behind queues of half a second would then still end after 10.2 s. That is calculated. A simulation of 200 nodes with hops of 0.6 s was late too.
+
+**So a collective's links are now probed every 1.5 s,** and not 2.5. A link is found after 8.2 s at most. `that_leaves_time_to_tell_1000_nodes` in [delays.rs](../../crates/engine/src/agent/tests/delays.rs) and that simulation both failed before.
+No timeout is shorter, and a link still gets 14 tries. Nothing changes for messages, or for a collective on up to 120 nodes with one interface.
+The cost, while a collective is stalled among 1,000 nodes, is 770 packets a second for each node where it was 510 (simulated). The simulator's oracle now allows 2/3 of a packet for each node beyond 160, and not 256.
 
 **Attacked.** Many nodes each announced a broken link at the same instant, in different communicators. Among 512 simulated agents, 64 such notices cost the busiest node 220 packets in the first second, where errors that are not hurried cost 160.
 With 511 it was 586 and then 213, against 384 and then 30. Every node had every notice within 2 s. So there is no storm. That network had no queues.

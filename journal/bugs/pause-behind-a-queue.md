@@ -25,5 +25,8 @@ That was 10.1 s for the pause, in 2 runs of 816, and under 9 s for the others.
 **What is left.** Two of those 12 runs still had an error, by another cause that needs no pause. That is [a known issue](../../tests/known/transpose_behind_a_queue_false_alarm).
 
 **What the 2 s after waking cost** (simulated, among 3 and 6 agents). A link is cut, its prober loses power 2 to 7.6 s later, and a third node is paused once or twice for 1.6 to 2 s.
-That node knew of a fault after over 10 s in 116 runs of 1,470, and at worst after 11.5 s. Before that rule it was none, and 9.6 s. The rule stays, since an error with no fault is worse than a late one.
-`so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused` is expected to fail.
+That node knew of a fault after over 10 s in 116 runs of 1,470, and at worst after 11.5 s. Before that rule it was none, and 9.6 s.
+
+**That is mended.** The rule distrusted every heartbeat that was dated before the waking, though only one that waited through the pause has a doubtful date. Now only those are distrusted, and only until an answer to a later ping shows the same heartbeat as no younger.
+Of 3,000 such runs, 169 were late before and none is now. With the overtaking begun at 35 different times, no run blames a link. To drop the rule, or to shorten it to 0.3 s, blamed one at two of those times, which the test now has too (all simulated).
+`so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused` failed before, and passes. No packet changes.

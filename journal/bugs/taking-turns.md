@@ -74,3 +74,28 @@ A run counts as late if the observer was running after 10 s and had not found th
 **The lease held.** `renew` is the same compare-and-swap as a commit, with the same buffer. So a deposed holder still commits nothing, and a packet is read once.
 A holder that is stopped between renewing and committing still loses what it reads, as the network might. That is by reading the code.
 With real processes, one of a node's two was stopped or killed within 10 ms of the node's waking, or was stopped while the rest paused three times. All 24 runs had their errors in time (measured).
+
+## Short pauses no longer add up
+
+**Cause.** Both late cases came of treating every pause as an excuse, also for a process that its node had already seen stand still while it ran.
+
+**Fix.** A process is *watched* once its node has run for 0.5 s without its beat, and has had no pause of over 2.25 s. Its listed silence is then at most 0.5 s short of the true one.
+The status says so, and another node then takes what its clock has left out of short pauses off the grace. Nodes that are paused in turn list processes that are about to wake, which are not watched.
+
+**Tests.** `nor_do_two_pauses_of_two_seconds` and `nor_do_four_if_the_node_lives` failed before, and pass.
+
+| Simulated. Half of the pauses last 2 s | Runs | Before | After |
+|---|--:|--:|--:|
+| Late: a process stops, up to 8 pauses | 6,000 | 22 | 0 |
+| Late: its node is lost too, up to 2 pauses | 3,000 | 36 | 0 |
+| The same, up to 3 | 3,000 | 131 | 3 |
+| The same, up to 8 | 3,000 | 602 | 16 |
+| False alarms: turns of 1.4 to 2 s on 20 nodes | 600 | 1 | 1 |
+| Two to four short suspensions, processes up to 1 s out of step at either end | 2,500 | 0 | 0 |
+| The same, up to 2 s | 2,500 | 11 | 12 |
+| Two or three of up to 7 s, and 2 s out of step | 2,500 | 26 | 26 |
+
+**Cost.** A status has one more byte. In the one new false alarm, a process ran for 0.1 s in 8.2 s, and its node was then stopped for 5.5 s. Until that node wakes, the others see just what they would if the process had stopped and the node were lost.
+
+**What is left.** A node that is lost before it has watched the process leaves a listing like those of a job that is paused in turns. To count on from that in full would blame a healthy rank after five turns of 2 s.
+`nor_do_four_if_the_node_is_lost_just_after_the_first` is expected to fail.

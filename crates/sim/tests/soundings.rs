@@ -334,6 +334,35 @@ fn the_first_rank_of_a_node_finds_damage_behind_a_short_queue() {
     beside_streams(0, Duration::from_millis(100));
 }
 
+/// Each hop takes 0.6 s, as it would behind a queue. See journal/bugs/news-took-six-hops.md.
+#[test]
+#[ignore = "large"]
+fn all_of_200_distant_nodes_hear_in_time_of_a_cut_just_after_a_probe() {
+    const NODES: usize = 200;
+    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
+    let ends_after_cut = |at: Duration| {
+        let hardware = Hardware { latency: Duration::from_millis(600), ..Hardware::default() };
+        let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
+        let ends = RefCell::new(vec![None; NODES - 1]);
+        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+            if caller.me() < NODES - 1 && !barrier(&caller).await {
+                ends.borrow_mut()[caller.me()] = Some(caller.now());
+            }
+            caller.compute(10 * LATENESS).await;
+        });
+        while simulation.step(at) {}
+        simulation.cut(3, 90);
+        while ends.borrow().contains(&None) && simulation.step(LATENESS) {}
+        ends.borrow().clone()
+    };
+    // A first run shows when the link is probed.
+    let found_at = ends_after_cut(PROMISED)[3].expect("the cut is found");
+    let at = found_at - PROBE_TIMEOUT + Duration::from_millis(10);
+    let ends = ends_after_cut(at);
+    assert!(ends.iter().all(Option::is_some), "some never hear");
+    assert_in_time(&ends, at);
+}
+
 // The rest are known issues. Once one is mended, expect no panic.
 
 #[test]
@@ -430,34 +459,4 @@ fn a_long_way_does_not_slow_down_a_node_on_which_many_sound() {
 #[should_panic(expected = "is late")]
 fn damage_on_49_links_at_once_is_found_by_a_node_on_which_many_sound() {
     beside_seven_sounders(Hardware::default(), 70);
-}
-
-/// Each hop takes 0.6 s, as it would behind a queue. See journal/bugs/news-took-six-hops.md.
-#[test]
-#[ignore = "large"]
-#[should_panic(expected = "is late")]
-fn all_of_200_distant_nodes_hear_in_time_of_a_cut_just_after_a_probe() {
-    const NODES: usize = 200;
-    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
-    let ends_after_cut = |at: Duration| {
-        let hardware = Hardware { latency: Duration::from_millis(600), ..Hardware::default() };
-        let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
-        let ends = RefCell::new(vec![None; NODES - 1]);
-        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-            if caller.me() < NODES - 1 && !barrier(&caller).await {
-                ends.borrow_mut()[caller.me()] = Some(caller.now());
-            }
-            caller.compute(10 * LATENESS).await;
-        });
-        while simulation.step(at) {}
-        simulation.cut(3, 90);
-        while ends.borrow().contains(&None) && simulation.step(LATENESS) {}
-        ends.borrow().clone()
-    };
-    // A first run shows when the link is probed.
-    let found_at = ends_after_cut(PROMISED)[3].expect("the cut is found");
-    let at = found_at - PROBE_TIMEOUT + Duration::from_millis(10);
-    let ends = ends_after_cut(at);
-    assert!(ends.iter().all(Option::is_some), "some never hear");
-    assert_in_time(&ends, at);
 }

@@ -64,6 +64,13 @@ pub struct Pong {
     statuses: Vec<Listing>,
 }
 
+impl Pong {
+    /// Whether the table of heartbeats goes on in another packet.
+    pub fn has_sequel(&self, nodes: usize) -> bool {
+        !self.heartbeats.is_empty() && self.first_node.saturating_add(self.heartbeats.len()) < nodes
+    }
+}
+
 /// What one packet of an answer has of the table.
 #[derive(Default)]
 struct Part {

@@ -27,6 +27,12 @@ pub const START_TICKS: u64 = 50;
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// A gap of this length is a pause. The clock counts it, but the node has not been listening.
 pub const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
+/// A gap of up to this length is a short pause: two seconds, and the ticks on either side.
+pub const SHORT_PAUSE: Duration = Duration::from_millis(2250);
+/// A process is known to have stopped by itself, and not with its node, once the node has run for so long without its beat.
+pub const WATCH: Duration = Duration::from_millis(500);
+/// The most that any number of short pauses then take off its silence: what the clock leaves out of one of two seconds.
+pub const WATCHED_ALLOWANCE: Duration = Duration::from_millis(500);
 /// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
 /// the error comes on time even if the node then fails too, and their own agent has to be taken over.
 pub const QUIET: Duration = Duration::from_millis(1200);
@@ -142,10 +148,15 @@ pub const INQUIRY_PACKETS: usize = 4;
 /// A longer period of probes would find a broken link too late. It is cut to this, but no interface gets over ten times as many.
 pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
 pub const MOST_HURRY: u32 = 10;
+/// The same for a collective. Its error must then cross the job, which takes over a second on full links.
+pub const COLLECTIVE_PROBE_PERIOD: Duration = Duration::from_millis(1500);
 /// Where the period was cut, hundreds may be probing one node. They make so many tries slowly, until it would be a
 /// suspect if it had failed, and the rest at this rate.
 pub const SLOW_TRIES: u32 = 3;
 pub const HURRIED_RETRIES_PER_SECOND: u32 = 4;
+/// A collective's link that used to answer within a tick gets the tries that have it listed at this shorter pace, unless the
+/// node has more than `LISTED_LINKS` unanswered. Other nodes then know of it before a second fault can hold up the news for long.
+pub const QUICK_RETRY: Duration = Duration::from_millis(150);
 /// The pace of soundings is halved at each tick once so many pings in a row have met a queue or been lost.
 pub const STRAINING_TICKS: u32 = 3;
 /// How often it is halved at most. A node of 64 then makes 6 soundings a second, and its first process still one.

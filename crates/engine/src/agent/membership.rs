@@ -14,7 +14,8 @@ use shoal_plan::Node;
 
 use super::limits::{
     AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET,
-    RISING, SHORTEST_PAUSE, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE,
+    RISING, SHORT_PAUSE, SHORTEST_PAUSE, SPARE_PATIENCE, STALE_TICKS, SUCCESSION, SUSPICION, TICK, WAKING,
+    WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -35,8 +36,12 @@ pub struct Membership {
     heard: Vec<Heard>,
     /// This node's own, even while it is empty.
     status: Status,
-    /// For each of this node's processes: its latest beat, and the clock when that was first seen.
-    beats: Vec<(Duration, Duration)>,
+    /// The latest of each of this node's processes.
+    beats: Vec<Beat>,
+    /// The time for which the node has run. Unlike the clock, it leaves out all of every pause.
+    awake: Duration,
+    /// The clock at the end of the latest pause that was not short.
+    long_pause_at: Option<Duration>,
     /// The clock at the end of the latest pause, and of the latest that was long enough to be a suspension.
     resumed_at: Option<Duration>,
     woke_at: Option<Duration>,
@@ -55,6 +60,15 @@ pub struct Membership {
     pub is_behind_queue: bool,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Beat {
+    /// On the clock of the vitals.
+    made_at: Duration,
+    /// The clock when it was first seen, and for how long the node had run by then.
+    seen_at: Duration,
+    awake: Duration,
 }
 
 /// What follows from the ledger.
@@ -76,7 +90,7 @@ struct Heard {
     uncounted_ms: u64,
     /// What was left out too, and counts now that the node has had time to be heard.
     made_up_ms: u64,
-    /// It arrived after a suspension of this node, and is dated before that.
+    /// It was asked for before a suspension of this node and read after it, and no later answer has borne out its age.
     is_backdated: bool,
     /// It arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
@@ -132,6 +146,8 @@ impl Membership {
             status: Status::default(),
             beats: vec![Default::default(); job.own().len()],
             failed_at: Duration::ZERO,
+            awake: Duration::ZERO,
+            long_pause_at: None,
             resumed_at: None,
             woke_at: None,
             slept: Duration::ZERO,
@@ -247,6 +263,7 @@ impl Membership {
             }
         }
         self.set_ring(job, self.present_nodes(job, clock));
+        let is_watched = !quiet.is_empty() && quiet.iter().all(|&(local, _)| self.is_watched(local));
         let own = &mut self.heard[job.node];
         // It is the age of the last heartbeat that gets a node evicted, whoever has run its agent since.
         if millis(clock) - own.at_ms + own.uncounted_ms >= millis(SUSPICION) {
@@ -264,6 +281,7 @@ impl Membership {
         }
         status.recruits = self.ledger.recruited.within(job.own()).len();
         status.gateway = self.gateway;
+        status.is_watched = is_watched;
         self.status.update(status, job.own().len());
         own.status = (!self.status.is_empty()).then(|| self.status.clone().into());
         own.version = own.status.as_ref().map_or(0, |status| status.version);
@@ -279,26 +297,37 @@ impl Membership {
         (now, clock): (Duration, Duration),
     ) -> Duration {
         let Vitals::BeatAt(beat) = vitals else { return Duration::ZERO };
-        if self.beats[local].0 != beat {
-            self.beats[local] = (beat, clock);
+        if self.beats[local].made_at != beat {
+            self.beats[local] = Beat { made_at: beat, seen_at: clock, awake: self.awake };
         }
         let silence = if beat.is_zero() { clock + self.suspended } else { now.saturating_sub(beat) };
-        if self.woke_at.is_some_and(|then| clock < then + RISING) {
-            silence.min(WAKING_SILENCE).max(clock - self.beats[local].1)
-        } else {
-            silence
+        if self.woke_at.is_none_or(|then| clock >= then + RISING) {
+            return silence;
         }
+        let counted = silence.min(WAKING_SILENCE).max(clock - self.beats[local].seen_at);
+        if self.is_watched(local) { counted.max(silence.saturating_sub(WATCHED_ALLOWANCE)) } else { counted }
+    }
+
+    /// Whether the node has run for a while since the last beat of one of its processes, and had only short pauses.
+    fn is_watched(&self, local: usize) -> bool {
+        let Beat { seen_at, awake, .. } = self.beats[local];
+        self.awake >= awake + WATCH && self.long_pause_at.is_none_or(|then| then < seen_at)
     }
 
     /// For how long this node has seen no beat of one of its processes, if that makes it quiet.
     pub fn pause(&self, local: usize, clock: Duration) -> Duration {
-        Some(clock - self.beats[local].1).filter(|&pause| pause >= QUIET).unwrap_or_default()
+        Some(clock - self.beats[local].seen_at).filter(|&pause| pause >= QUIET).unwrap_or_default()
     }
 
     /// Takes the time since the last turn, of which the clock has counted at most [`LONGEST_GAP`].
     pub fn note_gap(&mut self, clock: Duration, length: Duration) {
         if length >= SHORTEST_PAUSE {
             self.resumed_at = Some(clock);
+        } else {
+            self.awake += length;
+        }
+        if length > SHORT_PAUSE {
+            self.long_pause_at = Some(clock);
         }
         if length <= LONGEST_GAP {
             return;
@@ -408,21 +437,23 @@ impl Membership {
         (asked_at, clock): (Duration, Duration),
     ) {
         let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
-        let heard = &mut self.heard[node];
-        if counter > heard.counter {
+        let (heard, age_ms) = (&mut self.heard[node], u64::from(heartbeat.age) * AGE_UNIT_MS);
+        let woke_at = self.woke_at.filter(|&woke_at| asked_at < woke_at);
+        if counter == heard.counter && woke_at.is_none() {
+            heard.is_backdated &= age_ms + 2 * millis(TICK) < heard.silence_ms(clock);
+        } else if counter > heard.counter {
             // An answer that may have waited through a suspension of this node counts as having come when that began.
-            let (clock, slept_ms) = match self.woke_at.filter(|&woke_at| asked_at < woke_at) {
+            let (clock, slept_ms) = match woke_at {
                 Some(woke_at) => (woke_at - LONGEST_GAP, millis(self.slept)),
                 None => (clock, 0),
             };
-            let age_ms = u64::from(heartbeat.age) * AGE_UNIT_MS;
             let at_ms = millis(clock).saturating_sub(age_ms).max(heard.at_ms);
             let left_out_ms = slept_ms + age_ms.saturating_sub(millis(clock).saturating_sub(at_ms));
             // A heartbeat that was made before the suspension still has that to answer for.
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
-            heard.is_backdated = self.woke_at.is_some_and(|then| at_ms < millis(then));
+            heard.is_backdated = woke_at.is_some();
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
             (heard.version, heard.work) =
                 ((heartbeat.mark >> 3) as u32, Work::ALL[heartbeat.mark as usize & 3]);
@@ -533,11 +564,17 @@ impl Membership {
     }
 
     /// An early heartbeat may list a process that had yet to wake. If this node has paused since its date, so may the other
-    /// have, before it could take that back. It gets time to wake, which puts off a real error by as much.
+    /// have, before it could take that back. It gets time to wake, which puts off a real error by as much. If the process
+    /// was watched, what the clock has left out of short pauses is part of that time.
     fn grace_ms(&self, heard: &Heard, clock: Duration) -> u64 {
         let is_rising = |then| heard.at_ms < millis(then) && clock < then + RISING;
-        let is_in_doubt = heard.is_early && heard.status.as_ref().is_some_and(|status| !status.was_watched());
-        if is_in_doubt && self.resumed_at.is_some_and(is_rising) { millis(RISING) } else { 0 }
+        let Some(status) = heard.status.as_ref().filter(|it| heard.is_early && !it.was_listed_when_due())
+        else {
+            return 0;
+        };
+        let has_slept_long = self.long_pause_at.is_some_and(|then| heard.at_ms < millis(then));
+        let spent_ms = if status.is_watched && !has_slept_long { heard.uncounted_ms } else { 0 };
+        if self.resumed_at.is_some_and(is_rising) { millis(RISING).saturating_sub(spent_ms) } else { 0 }
     }
 
     /// Whether a heartbeat was dated before a suspension so recent that a newer may be on its way.

@@ -196,16 +196,18 @@ impl Agent {
         }
     }
 
-    /// Queues a packet that the agent of `from` is known to have sent.
-    pub fn receive(&mut self, from: Node, bytes: &[u8]) {
-        if from < self.job.nodes() {
-            self.datagrams.extend(decode(bytes).map(|packet| (from, packet)));
-        }
+    /// Queues a packet that the agent of `from` is known to have sent. Returns whether it needs a turn before the next is due.
+    /// Among hundreds of nodes a turn is dear, since it saves what is known of each.
+    pub fn receive(&mut self, from: Node, bytes: &[u8]) -> bool {
+        let Some(packet) = decode::<Packet>(bytes).filter(|_| from < self.job.nodes()) else { return false };
+        let needs_turn = !packet.can_wait(&self.job);
+        self.datagrams.push((from, packet));
+        needs_turn
     }
 
     /// Notes that TCP has passed to a node and back.
     pub fn probe_answered(&mut self, probe: Probe) {
-        self.state.probes.note_answer(probe);
+        self.state.probes.note_answer(probe, self.state.clock);
     }
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.

@@ -11,7 +11,7 @@ use super::agreement::Message;
 use super::gossip::{Ping, Pong};
 use super::limits::{
     BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY,
-    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD, TIMELY_PROBE_PERIOD,
+    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD,
 };
 use super::notices::Offer;
 use super::pieces::{Outline, cut};
@@ -23,6 +23,19 @@ pub struct Packet {
     /// Merged before the body is read, so that the body never arrives ahead of what its author knew.
     pub ledger: Option<Ledger>,
     pub body: Body,
+}
+
+impl Packet {
+    /// Whether a turn would do nothing with it that the next tick cannot. Inquiries are shown only then, and the start of a
+    /// table is followed by its end.
+    pub fn can_wait(&self, job: &JobMap) -> bool {
+        let is_idle = match &self.body {
+            Body::Inquiries(_) => true,
+            Body::Pong(pong) => pong.has_sequel(job.nodes()),
+            _ => false,
+        };
+        is_idle && self.ledger.is_none() && !matches!(self.route, Route::To(_))
+    }
 }
 
 /// A packet may go round a broken link by way of one other node.
@@ -192,9 +205,9 @@ impl Pace {
         Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)
     }
 
-    /// The pace of probes that finds a broken link in time.
-    pub fn hurried(self, rails: usize) -> Self {
-        self.at_most(TIMELY_PROBE_PERIOD.max(self.period / (MOST_HURRY * rails as u32)))
+    /// The pace of probes that finds a broken link in time, if that needs a period of `timely`.
+    pub fn hurried(self, timely: Duration, rails: usize) -> Self {
+        self.at_most(timely.max(self.period / (MOST_HURRY * rails as u32)))
     }
 
     fn at_most(self, period: Duration) -> Self {

@@ -13,8 +13,9 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FAILING_TRIES, FEW_NODES, HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD, PROBE_RATE, PROBE_RETRY,
-    PROBE_TIMEOUT, PROBE_TRIES, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION,
+    COLLECTIVE_PROBE_PERIOD, FAILING_TRIES, FEW_NODES, HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD,
+    PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, QUICK_RETRY, QUIET, Rate, SLOW_TRIES, STALL_PERIOD,
+    SUSPICION, TICK, TIMELY_PROBE_PERIOD,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic, longest_by_node};
@@ -46,6 +47,8 @@ struct Link {
     /// When the next probe is due if the last was answered.
     due: Duration,
     unanswered: Option<Unanswered>,
+    /// The last answer came before a repeat could have been due.
+    was_prompt: bool,
 }
 
 /// The probes since the last answer.
@@ -102,9 +105,12 @@ impl Probes {
         longest_by_node(probed.chain(stuck).filter(|link| !is_explained(link)), LISTED_LINKS)
     }
 
-    pub fn note_answer(&mut self, probe: Probe) {
-        if let Some(link) = self.links.get_mut(&probe) {
-            self.has_recovered |= link.unanswered.take().is_some_and(|it| it.tries > SLOW_TRIES);
+    pub fn note_answer(&mut self, probe: Probe, clock: Duration) {
+        if let Some(link) = self.links.get_mut(&probe)
+            && let Some(Unanswered { tries, first_at, .. }) = link.unanswered.take()
+        {
+            self.has_recovered |= tries > SLOW_TRIES;
+            link.was_prompt = clock < first_at + TICK;
         }
     }
 
@@ -121,49 +127,45 @@ impl Probes {
         });
         let mut due = Vec::new();
         self.broken_links.clear();
+        let unanswered = self.links.values().filter(|link| link.unanswered.is_some()).count();
+        let for_collectives = wanted.partners.union(&wanted.in_collectives).intersection(&all);
         let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
         for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
-            let (calm, is_suspect) = (wanted.pace(context, node), context.membership.is_suspect(node, clock));
-            let pace = calm.hurried(rails);
-            let link = self.links.entry(probe).or_insert(Link { due: clock + pace.delay, unanswered: None });
+            let (calm, is_for_collective) = (wanted.pace(context, node), for_collectives.contains(node));
+            let timely = if is_for_collective { COLLECTIVE_PROBE_PERIOD } else { TIMELY_PROBE_PERIOD };
+            let pace = calm.hurried(timely, rails);
+            let first = Link { due: clock + pace.delay, unanswered: None, was_prompt: false };
+            let link = self.links.entry(probe).or_insert(first);
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
-            // explanation if both began together, and the many nodes that may be probing it slow down.
-            let excuse = if is_suspect {
-                context.membership.silence(node, clock) + PROBE_LEAD
-            } else {
-                Duration::ZERO
-            };
+            // explanation if both began together.
+            let silence = Some(context.membership.silence(node, clock)).filter(|&it| it >= SUSPICION);
+            let excuse = silence.map_or(Duration::ZERO, |silence| silence + PROBE_LEAD);
             let is_broken =
                 |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT.max(excuse);
             if link.unanswered.is_some_and(is_broken) {
                 self.broken_links.resize(rails, RangeSet::EMPTY);
                 self.broken_links[rail].add(&RangeSet::of(node));
             }
-            let retry = if is_suspect {
-                PROBE_RETRY.mul_f64(calm.period.div_duration_f64(STALL_PERIOD))
-            } else if pace.period == calm.period {
-                PROBE_RETRY
-            } else if link.unanswered.is_some_and(|it| it.tries < SLOW_TRIES) {
-                SUSPICION / (SLOW_TRIES - 1)
-            } else {
-                Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND
-            };
+            let may_be_quick = is_for_collective && link.was_prompt && unanswered <= LISTED_LINKS;
+            let repeat_at = |it: Unanswered| it.repeat_at(clock, calm.period, silence, may_be_quick);
             // Links that have not answered go first, and then those that matter most. Among equals each node begins
             // with the next on the ring, or all would probe the same one.
-            if clock >= link.unanswered.map_or(link.due, |it| it.latest_at + retry) {
+            if clock >= link.unanswered.map_or(link.due, repeat_at) {
                 due.push((link.unanswered.is_none(), pace.period, link.due, node < context.job.node, probe));
             }
         }
         due.sort_unstable();
-        // A round takes two seconds, and repeats come on top, so no number of links that fail at once puts an error off.
+        // A round fits in its period, and repeats come on top, so no number of links that fail at once puts an error off.
         // But if such links begin to answer, it may be the repeats themselves that crowd out the other answers.
         if std::mem::take(&mut self.has_recovered) {
             self.wary_until = clock + STALL_PERIOD;
         }
-        let unanswered = self.links.values().filter(|link| link.unanswered.is_some()).count() as u32;
-        let repeats = if clock < self.wary_until { 0 } else { unanswered * HURRIED_RETRIES_PER_SECOND };
-        let per_second = PROBE_RATE.per_second.max((all.len() * rails / 2) as u32) + repeats;
+        let repeats =
+            if clock < self.wary_until { 0 } else { unanswered as u32 * HURRIED_RETRIES_PER_SECOND };
+        // That is two seconds for the links of messages, and 1.33 for those of collectives.
+        let round = (2 * all.len() + for_collectives.len()) * rails / 4;
+        let per_second = PROBE_RATE.per_second.max(round as u32) + repeats;
         let rate = Rate { per_second, burst: PROBE_RATE.burst * per_second / PROBE_RATE.per_second };
         let allowed = due.into_iter().take_while(|_| self.budget.spend(clock, rate));
         let note = |(_, period, _, _, probe)| {
@@ -175,6 +177,31 @@ impl Probes {
             probe
         };
         allowed.map(note).collect()
+    }
+}
+
+impl Unanswered {
+    /// When the next try is due. `calm` is the link's period before any cut, and `silence` that of its other end, if it is a suspect.
+    fn repeat_at(
+        self,
+        clock: Duration,
+        calm: Duration,
+        silence: Option<Duration>,
+        may_be_quick: bool,
+    ) -> Duration {
+        let Self { tries, first_at, latest_at } = self;
+        // The many nodes that may be probing a lost one slow down. But behind queues, healthy ones are suspects now and then.
+        if silence.is_some_and(|silence| clock < first_at + silence + QUIET) {
+            latest_at + PROBE_RETRY.mul_f64(calm.div_duration_f64(STALL_PERIOD))
+        } else if calm <= TIMELY_PROBE_PERIOD {
+            latest_at + PROBE_RETRY
+        } else if may_be_quick && tries <= FAILING_TRIES {
+            latest_at + QUICK_RETRY
+        } else if tries < SLOW_TRIES {
+            first_at + SUSPICION * tries / (SLOW_TRIES - 1)
+        } else {
+            (latest_at + Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND).max(first_at + SUSPICION)
+        }
     }
 }
 

@@ -21,6 +21,8 @@ pub struct Status {
     quiet: RangeSet,
     /// Their silences then, in ticks. Beyond [`LISTED_SILENCES`], consecutive ones share the shortest.
     silences: Vec<u8>,
+    /// The node has run for a while during each of those silences, and has had only short pauses.
+    pub is_watched: bool,
     /// The processes in `MPI_Finalize`, unless all are done.
     pub finalizing: RangeSet,
     /// How many of the node's spares had been recruited. Another makes the heartbeat's word on work out of date.
@@ -69,6 +71,7 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
+            && self.is_watched == fresh.is_watched
             && self.has_same_links(&fresh);
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
@@ -90,7 +93,7 @@ impl Status {
     }
 
     /// Whether each silence was listed as soon as it was due. A node that has paused lists the time that it was away.
-    pub fn was_watched(&self) -> bool {
+    pub fn was_listed_when_due(&self) -> bool {
         self.silences.iter().all(|&ticks| TICK * ticks.into() <= QUIET + TICK)
     }
 

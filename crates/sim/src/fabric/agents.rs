@@ -115,7 +115,7 @@ impl Agency {
         }
         for (from, control) in self.inbox.drain(..) {
             match control {
-                Control::Packet(bytes) => self.agent.receive(from, &bytes),
+                Control::Packet(bytes) => _ = self.agent.receive(from, &bytes),
                 // A probe's socket belongs to the holder that opened it.
                 Control::ProbeAnswer(sent_at)
                     if sent_at >= self.held_since && now <= sent_at + PROBE_LIFE =>

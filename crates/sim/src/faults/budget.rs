@@ -13,9 +13,9 @@ use crate::fabric::{BUDGET_SECONDS, PacketCounts};
 /// What a node may send, and be sent, while nothing happens.
 pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 
-/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 370 at 512,
-/// where a node that all others wait for is sent 364.
-const UNHURRIED_NODES: usize = 256;
+/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 434 at 512,
+/// where the probes of a collective and their answers are 342.
+const UNHURRIED_NODES: usize = 160;
 const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.

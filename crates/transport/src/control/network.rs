@@ -97,7 +97,7 @@ impl<'a> ControlNetwork<'a> {
         for probe in self.probes.finish(&ready.probes, now) {
             agent.probe_answered(probe);
         }
-        let mut has_delivered = false;
+        let mut needs_turn = false;
         for _ in 0..PACKETS_PER_TURN {
             let Ok((length, _)) = recv(&files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
                 break;
@@ -106,17 +106,17 @@ impl<'a> ControlNetwork<'a> {
             match kind {
                 Kind::Owner => self.letters.push((Author::Owner, bytes.to_vec())),
                 _ if from >= setup.directory.nodes().len() => {}
-                Kind::Agent => agent.receive(from, bytes),
+                Kind::Agent => needs_turn |= agent.receive(from, bytes),
                 Kind::Note => self.letters.push((Author::Node(from), bytes.to_vec())),
                 Kind::Ping => {
                     let ping = bytes.to_vec();
                     self.accept_ping(from, &ping);
                 }
             }
-            has_delivered |= kind != Kind::Ping;
+            needs_turn |= matches!(kind, Kind::Owner | Kind::Note);
         }
         self.release_delayed(now);
-        has_delivered
+        needs_turn
     }
 
     /// No delay at all means that the emulator has lost it.

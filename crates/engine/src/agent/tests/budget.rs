@@ -4,7 +4,9 @@
 
 use super::cluster::{Cluster, State};
 use super::{COMM, waiting_for};
-use crate::control::{Age, CommKey, Inquiry, OpenCall, Report, Topic, Waits, ring_neighbours};
+use crate::agent::packet::{Body, Packet, Route};
+use crate::agent::{Agent, AgentConfig};
+use crate::control::{Age, CommKey, Inquiry, OpenCall, Report, Topic, Waits, decode, ring_neighbours};
 use crate::range_set::RangeSet;
 use crate::{GroupId, Signature};
 
@@ -117,7 +119,7 @@ fn when_one_node_is_late_for_a_collective() {
     }
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
-    assert_within_budget(&cluster, 510, 510);
+    assert_within_budget(&cluster, 770, 770);
 }
 
 /// Calls are stalled in 16 scattered communicators, and in each the victim has 18 neighbours. It has none of the
@@ -150,6 +152,29 @@ fn when_one_node_lacks_many_scattered_communicators() {
     cluster.run(3.0);
     assert_eq!(cluster.sites[VICTIM].view.inquiries, shown);
     assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
+}
+
+/// Each turn saves what is known of every node, so needless ones cost more than the packets do.
+#[test]
+fn an_answer_takes_one_turn_and_an_inquiry_none_but_at_its_relay() {
+    const NODES: u32 = 500;
+    let config = AgentConfig { node: 0, nodes: (0..NODES).collect(), rails: 1, spares: 0, timeouts: true };
+    let (mut agent, mut cluster) = (Agent::new(&config), Cluster::new(NODES as usize, 0));
+    let (mut parts, mut inquiries) = (Vec::new(), Vec::new());
+    cluster.run(1.0);
+    cluster.report(1, &waiting_for(1, 2));
+    cluster.run_with(4.5, |from, to, bytes| {
+        match decode(bytes) {
+            Some(Packet { body: Body::Pong(_), .. }) if to == 0 => parts.push(agent.receive(from, bytes)),
+            Some(Packet { body: Body::Inquiries(_), route, .. }) => {
+                inquiries.push((matches!(route, Route::To(_)), agent.receive(from, bytes)));
+            }
+            _ => {}
+        }
+        true
+    });
+    assert_eq!(parts[..4], [false, true, false, true]);
+    assert_eq!(inquiries[..3], [(false, false), (true, true), (false, false)]);
 }
 
 /// The victim takes in only `ROOM` packets a second, and loses the rest at random, heartbeats too. Its TCP is out for

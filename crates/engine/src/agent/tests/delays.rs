@@ -70,6 +70,24 @@ fn a_cut_link_among_the_nodes_of_a_collective_is_found_in_time() {
     assert_cuts_are_found(1000, waits, [1, 500, 100, 300]);
 }
 
+/// Node 0 is stalled in a collective of all, and has probed each link.
+fn stalled(nodes: usize) -> Cluster {
+    let mut cluster = started(nodes, 0);
+    let waits = Waits { collective_nodes: (0..nodes).into(), ..Waits::default() };
+    cluster.report(0, &Report { waits, ..Report::default() });
+    cluster.run(3.0);
+    cluster
+}
+
+/// The news needs two hops, and on full links each takes 0.6 s. All links are cut, so one has only just been probed.
+#[test]
+fn that_leaves_time_to_tell_1000_nodes() {
+    let mut cluster = stalled(1000);
+    cluster.cut_interfaces.push((0, 0));
+    cluster.run(8.2);
+    assert_eq!(cluster.sites[0].view.broken_links, [(1..501).into()]);
+}
+
 /// Nodes 0 to 2 and 3 to 5 are two communicators. Each has lost its last member, and the rest are spares.
 fn with_spares(spares: usize) -> Cluster {
     let mut cluster = started(6 + spares, spares);
@@ -180,9 +198,7 @@ fn an_inquiry_reaches_a_node_with_one_link_left() {
     assert_eq!([lonely, 1].map(|node| cluster.sites[node].view.inquiries.len()), [1, 1]);
 }
 
-/// A known issue, which is limit 5 of the promises. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn a_cut_link_among_hundreds_of_nodes_is_found_in_time_though_its_prober_then_loses_power() {
     let mut cluster = started(256, 0);
     let waits = Waits { collective_nodes: (0..256).into(), ..Waits::default() };
@@ -193,6 +209,56 @@ fn a_cut_link_among_hundreds_of_nodes_is_found_in_time_though_its_prober_then_lo
     cluster.sites[0].state = State::Off;
     cluster.run(5.9);
     let view = &cluster.sites[1].view;
+    assert!(!view.abandoned_links.is_empty() || !view.silent.is_empty(), "the error is late");
+}
+
+/// Node 0's link to node 100 is cut, `phase` tenths of a second into a round of its probes. After `delay` more, `lost` is cut off from
+/// all others. Returns after how many tenths `observer` knows of a fault.
+fn time_of_two_faults(phase: usize, delay: usize, lost: Node, observer: Node) -> usize {
+    let mut cluster = stalled(256);
+    cluster.run(phase as f64 / 10.0);
+    cluster.cut_interfaces.push((100, 0));
+    let knows = |&tenth: &usize| {
+        cluster.cut_interfaces.extend((tenth == delay + 1).then_some((lost, 0)));
+        cluster.run_with(0.1, |from, to, _| tenth <= delay || ![from, to].contains(&lost));
+        let view = &cluster.sites[observer].view;
+        !(view.abandoned_links.is_empty() && view.silent.is_empty() && view.broken_links.is_empty())
+    };
+    (1..).find(knows).expect("silence is found at last")
+}
+
+/// The cut comes just after a probe, and the second fault soon after the link is listed.
+#[test]
+fn also_by_a_node_that_is_cut_off_before_the_prober_says_so() {
+    let tenths = time_of_two_faults(12, 38, 171, 171);
+    assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
+}
+
+/// Its probes must not slow down for the suspect, since they began to fail well before it fell silent.
+#[test]
+fn and_by_its_prober_though_the_other_end_is_then_cut_off() {
+    let tenths = time_of_two_faults(12, 34, 100, 0);
+    assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
+}
+
+/// A known issue: that end's silence explains probes that began to fail under `PROBE_LEAD` before it. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn even_if_that_is_a_little_sooner() {
+    let tenths = time_of_two_faults(12, 30, 100, 0);
+    assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
+}
+
+/// A known issue: among so many unanswered links none is repeated quickly. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn and_so_are_many_cut_links_whose_prober_then_loses_power() {
+    let mut cluster = stalled(512);
+    cluster.cut_interfaces.extend((1..=256).map(|node| (node, 0)));
+    cluster.run(3.2);
+    cluster.sites[0].state = State::Off;
+    cluster.run(6.7);
+    let view = &cluster.sites[300].view;
     assert!(!view.abandoned_links.is_empty() || !view.silent.is_empty(), "the error is late");
 }
 
@@ -213,10 +279,9 @@ fn is_in_time_beside(pause: std::ops::Range<usize>) -> bool {
     })
 }
 
-/// A known issue: see journal/bugs/pause-behind-a-queue.md. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused() {
     assert!(is_in_time_beside(0..0));
     assert!(is_in_time_beside(74..94), "the error is late");
+    assert!(is_in_time_beside(76..96), "the error is late if its last answer has waited for it");
 }

@@ -38,7 +38,7 @@ fn shrink_columns(nodes: usize, frame_bytes: usize) -> (usize, usize) {
             } else if now < due[node] && inboxes[node].is_empty() {
                 continue;
             }
-            inboxes[node].drain(..).for_each(|(from, bytes)| agent.receive(from, &bytes));
+            inboxes[node].drain(..).for_each(|(from, bytes)| _ = agent.receive(from, &bytes));
             let actions = agent.turn(now, &[Vitals::BeatAt(now); LOCALS]);
             due[node] = actions.next_turn;
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));

@@ -35,7 +35,7 @@ fn play(nodes: usize, locals: usize, mut pause: impl FnMut(usize, usize) -> Opti
             let beat = |&(from, to): &(u64, u64)| if (from..to).contains(&ms) { from } else { ms };
             let beats = pauses[node * locals..][..locals].iter().map(beat);
             let vitals: Vec<_> = beats.map(|ms| Vitals::BeatAt(Duration::from_millis(ms))).collect();
-            inboxes[node].drain(..).for_each(|(from, bytes)| agent.receive(from, &bytes));
+            inboxes[node].drain(..).for_each(|(from, bytes)| _ = agent.receive(from, &bytes));
             let actions = agent.turn(Duration::from_millis(ms), &vitals);
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
             if let Some(view) = actions.view {

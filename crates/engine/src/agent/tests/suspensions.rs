@@ -173,18 +173,23 @@ fn but_two_pauses_do_not_put_off_an_error() {
     assert!(is_on_time(2.0, &[16..32, 70..88], Some(38)));
 }
 
-/// A known issue: the clock leaves out 0.5 s of each pause, and the grace comes on top of that.
+/// The clock leaves out 0.5 s of each pause, and the grace must not come on top of that.
 #[test]
-#[should_panic(expected = "a late error")]
 fn nor_do_two_pauses_of_two_seconds() {
     assert!(is_on_time(2.0, &[24..44, 68..88], Some(56)), "a late error");
 }
 
-/// A known issue: the node never runs for the 2 s in which the process may wake. So only its clock counts, from when it saw the last beat.
+/// The node never runs for the 2 s on end in which the process may wake.
 #[test]
-#[should_panic(expected = "a late error")]
 fn nor_do_four_if_the_node_lives() {
     assert!(is_on_time(2.05, &[0..20, 25..45, 50..70, 75..95], None), "a late error");
+}
+
+/// A known issue: the node hardly runs between the process's stop and its own loss. So it looks like one whose job is paused in turns.
+#[test]
+#[should_panic(expected = "a late error")]
+fn nor_do_four_if_the_node_is_lost_just_after_the_first() {
+    assert!(is_on_time(2.0, &[1..15, 29..49, 53..73, 76..96], Some(17)), "a late error");
 }
 
 /// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent that wakes may take a turn
@@ -283,7 +288,7 @@ fn nor_does_a_short_pause_beside_a_deep_queue() {
 /// One prompt answer ends the belief in the queue, while old packets still come out of it.
 #[test]
 fn nor_if_new_packets_overtake_that_queue() {
-    for bypassed_at in [36, 40, 42, 44] {
+    for bypassed_at in [36, 40, 42, 44, 49, 51] {
         assert_eq!(alarms_beside_a_queue(bypassed_at), [], "overtaken from {bypassed_at} tenths on");
     }
 }
