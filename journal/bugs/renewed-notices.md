@@ -18,3 +18,8 @@ Without that limit, a first version never came to rest beyond 8,192 revocations:
 **Attacked** with 1, 4,200 and 9,000 revocations, which a paused rank, a paused node or either side of a cut missed for 4 to 59 s. In 9 runs of 72, up to 4,904 were still unknown 10 s after its return.
 All had 9,000, and an absence of over 30 s. Beyond two turns' worth a notice leaves the view within seconds, before the member counts as silent, and the ranks forgot such a revocation for good.
 They now keep it for a notice's life while the view is full. `so_it_does_of_more_than_two_views_show` failed before. It costs 16 bytes for each revocation.
+
+**Attacked again** with small tables, 10 to 900 revocations, and up to three pauses or cuts at random times. In 5 runs of 160, a member never learnt of 42 to 140 of them.
+That life was counted from the revocation, and was over for one that had long queued for its turn in the view, or had been repeated. It now counts from the last time that it was shown.
+None was lost in 259 runs, which include those. In 39 of them, all with 100 views' worth or more, some were still queued after 10 s. With the usual tables, 12 runs with up to 17,000 revocations had lost none before.
+The test in `fault/revocations.rs` failed before. While a view stays full, a revocation is kept up to 30 s longer.

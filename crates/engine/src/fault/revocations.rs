@@ -22,7 +22,7 @@ struct Revocation {
     may_be_missed: bool,
     /// It is not repeated again before then.
     due: Duration,
-    /// Until then, a full view may lack it only because it has made way.
+    /// Until then, a full view may lack it only because it has made way. Its turn may have come long after it was kept.
     expiry: Duration,
 }
 
@@ -55,6 +55,7 @@ impl Revocations {
             *may_be_missed |=
                 !silent.is_empty() && !members.positions(everybody).intersection(&silent).is_empty();
             if shown.binary_search(&notice.subject()).is_ok() || now < *due {
+                *expiry = now + NOTICE_LIFE;
                 return true;
             }
             if !std::mem::take(may_be_missed) {
@@ -65,5 +66,36 @@ impl Revocations {
             unreported.push(notice.clone());
             true
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GroupId;
+    use crate::control::{CommKey, Verdict};
+    use crate::error::{Cause, Failure};
+    use crate::range_set::RangeSet;
+
+    fn notice(number: usize) -> ErrorNotice {
+        let failure = Failure { cause: Cause::InvalidArgument, culprit: 0, witness: 0 };
+        let (comm, verdict) =
+            (CommKey { id: GroupId(number as u64), first: 0 }, Verdict { failure, revoked: true });
+        ErrorNotice { comm, link: None, verdict, author: 0, nodes: RangeSet::of(0) }
+    }
+
+    /// It has waited behind others for longer than a notice lives, and a member is paused just before its turn.
+    #[test]
+    fn one_whose_turn_came_late_is_repeated_for_a_member_that_then_falls_silent() {
+        let everybody = Arc::new(Members::new(0..2, &[0, 0].into_iter().collect()));
+        let full = |first| View { errors: (first..first + NOTICES).map(notice).collect(), ..View::default() };
+        let views = [full(1), full(0), full(1), View { silent: RangeSet::of(1), ..full(1) }];
+        let (mut revocations, mut unreported) = (Revocations::default(), Vec::new());
+        revocations.keep(notice(0), everybody.clone(), Duration::ZERO);
+        for (pair, seconds) in views.windows(2).zip([0, 2, 7]) {
+            let now = NOTICE_LIFE + Duration::from_secs(seconds);
+            revocations.review([&pair[0], &pair[1]], &everybody, now, &mut unreported);
+        }
+        assert_eq!(unreported, [notice(0)]);
     }
 }
