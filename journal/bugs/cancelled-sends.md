@@ -21,3 +21,16 @@ matched is copied, whatever its size. Matching checks one more empty set; not me
 
 **Attacked.** A second reader raced 3,000 cancellations of 5 sizes against matched probes, frees and disconnects at both ends, and two against a finalize, inside a node and between two.
 Every send was either cancelled or delivered, and none hung.
+
+## A send failed with another, and could no longer be cancelled
+
+**How it showed.** A rank held an `MPI_Isend` to a peer that had finalized. After an `MPI_Sendrecv` to that peer had failed, cancelling the first send gave an error.
+
+**Cause.** A wait that gives up on one send to a member that has left ends all sends to it, in one pass. So the other had failed before the program asked for it back.
+
+**Fix.** Those others are marked, and `MPI_Cancel` replaces the error of one that has not been collected. Nobody has matched it, and nobody can.
+To fail each only when it is waited for was weighed and dropped: a loop of `MPI_Waitany` over such sends would need a [survey](waitany-outlasts-a-finalized-peer.md) for each.
+
+**Test.** `a_send_to_a_rank_that_has_left_can_be_cancelled_after_another_has_failed`, in the same file, failed before.
+
+**Cost.** One flag in each request. Such a send still gives the error if it is tested before it is cancelled.

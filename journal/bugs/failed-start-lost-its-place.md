@@ -36,7 +36,10 @@ It then waited, and its second sum was added to the others' first. All had succe
 
 **Test.** `before_it_is_made` in `tests/programs/rejections.c`, which failed before.
 
-**Cost.** None for a valid program. The others hear of the error only once that rank has completed its request: until then they wait as for a late rank.
+**Cost.** None for a valid program. At first the others heard of the error only once that rank had completed its request.
+
+**Heard late.** That took as long as the rank liked. The engine now keeps those calls, and uses up their places as soon as the group exists, also while the program computes (`engine/src/missed.rs`).
+`while_it_is_uncollected`, in the same file, hung before. It costs a valid program nothing.
 
 **Tried beside it,** with no wrong answer. Each round carried its number, and one rank of four erred.
 - 136 cases in C, on one node and on two: blocking, nonblocking and persistent forms of ordinary, uneven, large-count, neighbourhood and intercommunicator calls. The errors were a null request or buffer,

@@ -52,3 +52,15 @@ in the messages of two live ranks, and closing the communicator fails a destinat
 It also got its room back when the destination was killed, received or truncated the messages, or was the sender itself, and when either end revoked the communicator or both freed it.
 
 **Cost.** None. A copy that is made while the buffer is over its limit counts until it ends, even once the older ones have gone. So the bound can come one message sooner.
+
+**Attacked** (simulated). One request that the program held for that rank kept all the copies, so the hang was back. The copies now go, and the request stays to be cancelled.
+`they_do_so_beside_a_send_to_it_that_is_yet_to_be_cancelled` hung before.
+
+## Why the call at the bound is not refused
+
+Where the source is known to be lost and the bound is reached, the call could fail at once and send nothing. That was weighed and not built, since it would turn a late error into a wrong answer.
+In a shift whose first rank has died, the second ignores its errors and runs ahead of the third. Today the bound slows it down, and the third gets every step.
+With a refusal, the third would get a later step's message in place of the refused one, with success. It has no error of its own to warn it.
+
+So there are three wishes: bounded memory, an error in 10 s, and every message of two live ranks in order. A sender can make any number of calls while its receiver computes, so no design meets all three.
+To break the channel at the bound would keep the order, but fail a receiver that is only slow.

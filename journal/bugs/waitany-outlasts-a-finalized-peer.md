@@ -24,6 +24,13 @@ then got an error for a request that it would have cancelled (6 of 6 runs, measu
 `not_for_long` in deadlines.c fails without either. The cost is that a real deadlock may be found one survey later.
 No other false proof showed in 6 runs that passed a token among slow ranks, with every send mode and behind floods of short messages.
 
-**Still open.** [Ranks that test or probe, have other threads, or listen to over 64](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.
+**Still open.** [Ranks that only test, have other threads, or listen to over 64 and do not hold the request](../../tests/known/waitany_outlasts_a_finalized_peer/README.md). A rank that is blocked in a collective is not surveyed either, and has that call's deadline.
 
 **Attacked.** In 32 jobs with lists of 3 to 20,000 requests, a true deadlock was still found after 1.1 s, and a failure anywhere in the list gave no false proof (measured).
+
+**Blocking probes, and servers of many clients.** Both were left out of surveys, and so hung. A blocking probe now counts like a receive. A rank whose receive could come from any of over 64 may now begin a survey.
+Every rank queries 64 at a time, beginning after itself, and goes on only once those have confirmed. So a survey ends at the first batch that has a rank at work.
+`a_blocking_probe_is_part_of_a_deadlock` and `a_receive_from_any_of_very_many_ranks_may_begin_a_survey` hung before. 60 runs that pass a token among probing ranks give no false proof (simulated).
+
+That costs such a server up to one query for each member in each survey, and a rank with many named peers one round trip for each 64.
+Such a rank still joins nobody else's survey. If it did, one busy rank among thousands of idle ones would have every two of those connect each minute, in a correct program.

@@ -40,11 +40,25 @@ They now hand them over at once, at no cost in packets. `of_many_pending_duplica
 **Mended for splits and the other calls.** A call is divided only by a fault, and every member sees that fault's notice or the ledger's change. For 10 s after either, each member of a new group
 in which no collective has ended asks just the next one whether the call failed for it. Some member that has the group is followed by one that lacks it, and closes the group for all.
 `it_does_so_in_ten_seconds_after_a_split` failed before, and the oracle no longer excuses such a receive. The cost is one more kind of inquiry, which goes to one node for each group, and only after an error.
-A process asks about its last 8 groups only, and older ones are left to the slow way. `it_does_so_though_many_more_groups_are_made_meanwhile` is expected to fail.
+A process asked about its last 8 groups only, and older ones were left to the slow way. That was mended later.
 
 **Attacked again** (simulated), with splits and both kinds of muster. The error was in time where the member before had just freed the group, had finalized or had exited. Two cases were late.
 
 - A partition of 60 s divided a muster. It lost the questions, and the notices had lapsed when it healed, so the error took 30.9 s. The end of a silence now starts the 10 s of questions too.
   `it_does_so_after_a_long_partition_has_divided_the_call` failed before. It costs those inquiries once more after a pause or a cut.
 - The member before has freed the group, and so many others that it has forgotten it: 30.6 s. Nobody else asks the one that lacks it, and to ask further would cost every new group more packets after each fault.
-  No mend was tried. `it_does_so_though_the_member_before_has_freed_the_group` is expected to fail.
+
+**Mended for older and forgotten groups** (simulated). Each test failed before.
+
+| Case | Fix | Test |
+|---|---|---|
+| Over 8 new groups | A process asks about all. The agents carry 8, and the channels the rest | `it_does_so_though_many_more_groups_are_made_meanwhile` |
+| The channel for such a question is the broken one | Questions whose channel is stuck come first among those 8 | `it_does_so_though_the_channel_for_that_question_is_stuck` |
+| The member before has forgotten the group | It says so, and for each that does, four more are asked | `it_does_so_though_the_member_before_has_freed_the_group` |
+
+The error was in time in 432 runs with up to 31 ranks, 28 that had forgotten the group, 500 later groups, a paused member and a link that stayed broken.
+So it was, before these mends, in 320 musters that were divided for 3 to 100 s by a cut in one or both directions, or by a link that passed only datagrams.
+
+After a fault, that costs two frames for each further group that has had no collective, and an answer from a member that has forgotten one. No format has changed.
+It is still late if 8 later groups need the agents too, because they were made across the broken link by way of a third node. A rank's report is bounded, so it cannot list all.
+`it_does_so_though_many_more_groups_span_the_broken_link` is expected to fail.

@@ -163,6 +163,39 @@ static void before_it_is_made(void) {
     }
 }
 
+/* The others hear of such a call before rank 0 has completed the request, which it does only once they have.
+ * They make the duplicate either before that call, or after it. */
+static void while_it_is_uncollected(void) {
+    enum { SUM, AGREEMENT, SHRINK, WAYS };
+    return_errors();
+    for (int round = 0; round < 2 * WAYS; round++) {
+        MPI_Comm comm, side;
+        MPI_Request request;
+        int way = round % WAYS, is_made_first = round < WAYS, flag = 1, sum;
+        MPI_Comm_dup(WORLD, &side);
+        if (rank != 0 && !is_made_first)
+            MPI_Barrier(side);
+        MPI_Comm_idup(WORLD, &comm, &request);
+        if (rank != 0)
+            MPI_Wait(&request, MPI_STATUS_IGNORE);
+        if (is_made_first)
+            MPI_Barrier(side);
+        int error = way == SUM         ? MPI_Allreduce(&flag, &sum, 1, MPI_INT, MPI_SUM, comm)
+                    : way == AGREEMENT ? MPIX_Comm_agree(comm, &flag)
+                                       : MPIX_Comm_shrink(comm, &made);
+        if (rank == 0 && !is_made_first)
+            MPI_Barrier(side);
+        if (rank != 0 && way == SHRINK && error == MPI_SUCCESS)
+            error = MPI_Barrier(made);
+        CHECK(error != MPI_SUCCESS || (way == AGREEMENT && flag == 0), "round %d succeeded", round);
+        CHECK(MPI_Barrier(side) == MPI_SUCCESS, "another communicator is closed");
+        if (rank == 0)
+            CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, "the duplicate");
+        flag = 1;
+        CHECK(MPIX_Comm_agree(comm, &flag) == MPI_SUCCESS && flag == 1, "the next agreement failed");
+    }
+}
+
 enum { LARGE = 100000 };
 enum { SMALL_SUM, LARGE_SUM, SUMS_AT_ONCE, HALO, BARRIER, DUPLICATE, PERSISTENT, START, MUSTER, FENCE, KINDS };
 
@@ -286,7 +319,7 @@ int main(int argc, char **argv) {
         CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
         CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
         CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_no_communicator),
-        CASE(one_is_left_without_a_communicator),
+        CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -64,6 +64,11 @@ fn a_call_on_a_communicator_that_is_still_being_made_keeps_its_place() {
 }
 
 #[test]
+fn the_others_hear_of_it_before_its_request_is_completed() {
+    Program::test("rejections").job("while_it_is_uncollected").layout("2x2").run().assert_passed();
+}
+
+#[test]
 fn the_call_after_one_that_named_no_communicator_does_not_stand_in_for_it() {
     for layout in ["1x4", "2x2"] {
         Program::test("rejections").job("one_names_no_communicator").layout(layout).run().assert_passed();

@@ -21,8 +21,8 @@ use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
 use crate::working::Working;
 use crate::{
-    Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Notice, Outcome, Process,
-    Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
+    Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Missed, Notice, Outcome,
+    Process, Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -40,6 +40,8 @@ pub struct Engine<F: Fabric> {
     /// The latest calls that should have made one.
     pub(crate) miscarriages: VecDeque<Miscarriage>,
     pub(crate) new_groups: NewGroups,
+    /// The calls that were [missed](crate::missed) on groups that are being made, in order, each with the request that makes its group.
+    pub(crate) early_calls: Vec<(Request, Missed)>,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.
@@ -96,6 +98,7 @@ impl<F: Fabric> Engine<F> {
             prospects: world.is_none().then_some(Prospect::Welcome).into_iter().collect(),
             miscarriages: VecDeque::new(),
             new_groups: NewGroups::default(),
+            early_calls: Vec::new(),
             names: 0,
             channels: 0,
             premature: Vec::new(),
@@ -403,6 +406,8 @@ impl<F: Fabric> Engine<F> {
     pub fn retract(&mut self, request: Request) {
         if let Some(group) = self.host.requests.pending_in(request) {
             self.with_group(group, |group, host| group.outgoing.retract(host, &mut group.roster, request));
+        } else {
+            self.host.requests.cancel_collateral(request);
         }
     }
 
@@ -591,6 +596,7 @@ impl<F: Fabric> Engine<F> {
         }
         self.take_loopback();
         self.run_compounds();
+        self.catch_up_unasked();
         let is_watching = self.is_spare_on_notice()
             || self.is_busy()
             || self.is_asked()

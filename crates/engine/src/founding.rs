@@ -74,7 +74,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Lets an agreement of `group` run to its end with nobody to collect it. Any group that it makes is closed at once.
-    pub fn discard(&mut self, group: GroupId, agreement: Request) {
+    pub(crate) fn discard(&mut self, group: GroupId, agreement: Request) {
         let request = self.host.requests.open(group, false);
         self.follow_up(request, group, agreement, Sequel::Discard);
         self.detach(request);
@@ -231,6 +231,7 @@ impl<F: Fabric> Engine<F> {
             && let Some(oldest) = self.retired.pop_front()
         {
             self.working.forget(oldest);
+            self.new_groups.forget(oldest);
             if let Some(group) = self.groups.remove(&oldest) {
                 self.answers.bury(&group);
             }

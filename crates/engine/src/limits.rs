@@ -207,9 +207,10 @@ pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
 /// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
 pub(crate) const MISCARRIAGES: usize = table(16, 2);
-/// For so long after a fault, a process asks whether its last few groups were made for all. That spans three inquiries.
+/// For so long after a fault, a process asks whether its new groups were made for all. That spans three inquiries.
 pub(crate) const NEW_GROUP_DOUBT: Duration = Duration::from_secs(10);
-pub(crate) const NEW_GROUPS: usize = 8;
+/// How many of those questions the agents carry.
+pub(crate) const REPORTED_DOUBTS: usize = 8;
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// How long the send of a pair whose receive has failed waits for its receiver, before it is copied beyond
@@ -225,8 +226,9 @@ pub(crate) const SURVEY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(60);
 /// How many surveys it takes part in at once.
 pub(crate) const JOINED_SURVEYS: usize = 8;
-/// A receive from any rank that could come from more is not surveyed, since that takes a connection to each.
-pub(crate) const SURVEYED_WILDCARD_PEERS: usize = 64;
+/// How many a process queries at a time. With a receive that could come from any of more, it joins nobody else's survey,
+/// since that could take a connection between every two processes.
+pub(crate) const SURVEYED_PEERS: usize = 64;
 /// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
 pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
 /// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.

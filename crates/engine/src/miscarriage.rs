@@ -7,15 +7,16 @@
 //! A receive from any rank may name no such member. So after any fault, each member of a new group asks the next whether it has it.
 //! If some have it and some do not, one of those questions finds that out.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use crate::control::{Inquiry, Topic};
 use crate::error::{Cause, Failure};
-use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, NEW_GROUPS};
+use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, REPORTED_DOUBTS};
 use crate::members::SERIAL_BITS;
 use crate::range_set::RangeSet;
 use crate::roster::Roster;
@@ -84,43 +85,80 @@ impl Miscarriage {
     }
 }
 
-/// The last groups that a member may lack without knowing their names.
+/// The groups that a member may lack without knowing their names.
 #[derive(Default)]
 pub(crate) struct NewGroups {
-    /// The latest last.
-    ids: VecDeque<GroupId>,
+    groups: FxHashMap<GroupId, NewGroup>,
+    added: u64,
     /// On the fabric's clock, which runs on while the process computes.
     doubted_until: Duration,
 }
 
+struct NewGroup {
+    number: u64,
+    /// The members that have said that they do not have it. As a rule they have forgotten it, and so ask nobody.
+    strangers: RangeSet,
+}
+
 impl NewGroups {
     pub fn add(&mut self, id: GroupId) {
-        if self.ids.len() == NEW_GROUPS {
-            self.ids.pop_front();
-        }
-        self.ids.push_back(id);
+        self.added += 1;
+        self.groups.insert(id, NewGroup { number: self.added, strangers: RangeSet::EMPTY });
+    }
+
+    pub fn forget(&mut self, id: GroupId) {
+        self.groups.remove(&id);
     }
 
     pub fn note_fault(&mut self, now: Duration) {
         self.doubted_until = now + NEW_GROUP_DOUBT;
     }
+
+    /// The members beyond it are yet to be asked, so their time starts now.
+    pub fn note_stranger(&mut self, id: GroupId, position: usize, now: Duration) {
+        if let Some(group) = self.groups.get_mut(&id).filter(|group| !group.strangers.contains(position)) {
+            group.strangers.add(&RangeSet::of(position));
+            if now < self.doubted_until {
+                self.note_fault(now);
+            }
+        }
+    }
 }
 
 impl<F: Fabric> Engine<F> {
     /// The questions to the next member of each new group, while a fault is recent. That is on this node or the group's next.
-    pub(crate) fn doubts(&self) -> impl Iterator<Item = Inquiry> {
-        let (host, NewGroups { ids, doubted_until }) = (&self.host, &self.new_groups);
+    /// The more have turned out not to have the group, the more are asked at once. Each comes with the number of its group.
+    pub(crate) fn doubts(&self) -> impl Iterator<Item = (u64, Inquiry)> {
+        let (host, NewGroups { groups, doubted_until, .. }) = (&self.host, &self.new_groups);
         let is_recent = !doubted_until.is_zero() && host.fabric.now() < *doubted_until;
-        let groups = ids.iter().take_while(move |_| is_recent).filter_map(|id| self.groups.get(id));
-        groups.filter(|group| group.closure.verdict.is_none() && group.may_be_missed()).filter_map(
-            move |group| {
+        groups.iter().take_while(move |_| is_recent).filter_map(
+            move |(id, NewGroup { number, strangers })| {
+                let group =
+                    self.groups.get(id).filter(|it| it.closure.verdict.is_none() && it.may_be_missed())?;
                 let (me, members) =
                     (host.position(host.job.me), group.roster.members.positions(&host.everybody));
-                let next = members.first_from(me + 1).or(members.first()).filter(|&next| next != me)?;
-                let (askers, about) = (RangeSet::of(me), RangeSet::of(next));
-                Some(Inquiry { comm: group.roster.key(host), topic: Topic::Made, askers, about })
+                let next = |&position: &usize| members.first_from(position + 1).or(members.first());
+                let others = std::iter::successors(next(&me), next).take_while(|&other| other != me);
+                let about: RangeSet = others.take(1 + 4 * strangers.len()).collect();
+                let (comm, askers) = (group.roster.key(host), RangeSet::of(me));
+                (!about.is_empty()).then_some((*number, Inquiry { comm, topic: Topic::Made, askers, about }))
             },
         )
+    }
+
+    /// The agents carry a few, and the channels the rest. Those whose channel is stuck come first, and then the latest.
+    pub(crate) fn share_out_doubts(&self, reported: &mut Vec<Inquiry>, overflow: &mut Vec<Inquiry>) {
+        let mut doubts: Vec<_> = self.doubts().collect();
+        if doubts.len() > REPORTED_DOUBTS {
+            let stuck = self.host.fabric.stuck_peers().into_iter().map(|(peer, _)| self.host.position(peer));
+            let stuck: RangeSet = stuck.collect();
+            doubts.sort_by_cached_key(|(number, it)| {
+                (it.about.intersection(&stuck).is_empty(), Reverse(*number))
+            });
+        }
+        let mut inquiries = doubts.into_iter().map(|(_, inquiry)| inquiry);
+        reported.extend(inquiries.by_ref().take(REPORTED_DOUBTS));
+        overflow.extend(inquiries);
     }
 
     /// The next call on `parent` that has no number, and in its place this digest.

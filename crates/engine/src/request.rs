@@ -52,6 +52,8 @@ struct Slot {
     group: GroupId,
     remote: bool,
     detached: bool,
+    /// It is a send that fails only with another, before anybody has matched it. So it may still be cancelled.
+    is_collateral: bool,
     /// The index of the compound request to wake when this one ends.
     waiter: Option<u32>,
     result: Option<Result<Outcome, Error>>,
@@ -86,8 +88,8 @@ impl Requests {
         self.pending_remote += usize::from(remote);
         let index = self.vacancies.pop().unwrap_or_else(|| self.add_slot());
         let slot = &mut self.slots[index];
-        (slot.serial, slot.group, slot.remote, slot.detached, slot.waiter) =
-            (serial, group, remote, false, None);
+        (slot.serial, slot.group, slot.remote, slot.detached, slot.is_collateral, slot.waiter) =
+            (serial, group, remote, false, false, None);
         Request { index, serial }
     }
 
@@ -99,6 +101,7 @@ impl Requests {
             group,
             remote: false,
             detached: false,
+            is_collateral: false,
             waiter: None,
             result: None,
         });
@@ -120,6 +123,20 @@ impl Requests {
             self.vacancies.push(request.index);
         } else {
             slot.result = Some(result);
+        }
+    }
+
+    /// For an unmatched send that is about to fail with another.
+    pub fn note_collateral(&mut self, request: Request) {
+        if self.pending_in(request).is_some() {
+            self.slots[request.index].is_collateral = true;
+        }
+    }
+
+    /// Replaces the error of such a send, if that has yet to be taken.
+    pub fn cancel_collateral(&mut self, request: Request) {
+        if self.has_failed(request) && self.slots[request.index].is_collateral {
+            self.slots[request.index].result = Some(Ok(Outcome::Cancelled));
         }
     }
 

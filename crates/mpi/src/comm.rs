@@ -7,7 +7,7 @@ use std::ops::{Deref, Range};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
-use shoal::raw::{self, Action, Purpose};
+use shoal::raw::{self, Action, Missed, Purpose};
 
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
@@ -19,7 +19,7 @@ use crate::handle::Table;
 use crate::request::{Mode, Sequel};
 use crate::stray::{self, Watch};
 use crate::topology::Shape;
-use crate::{attribute, environment, group, info};
+use crate::{attribute, environment, group, info, job};
 
 /// What an `MPI_Comm` stands for. Pending requests share it, so it outlasts `MPI_Comm_free` for them.
 ///
@@ -28,8 +28,8 @@ use crate::{attribute, environment, group, info};
 pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
-    /// The calls that were refused for that, in order. Locked while `raw` is set.
-    missed: Mutex<Vec<Missed>>,
+    /// That call's request. Locked while `raw` is set.
+    making: Mutex<Option<raw::Request>>,
     pub strays: Watch,
     /// Never settled, since members differ in which of those calls they make.
     pub stray_musters: Watch,
@@ -98,7 +98,7 @@ impl Communicator {
     pub fn new(raw: OnceLock<raw::Comm>, handler: Handler) -> Self {
         Self {
             raw,
-            missed: Mutex::default(),
+            making: Mutex::default(),
             strays: stray::COLLECTIVES.watch(),
             stray_musters: stray::MUSTERS.watch(),
             handle: OnceLock::new(),
@@ -189,49 +189,34 @@ fn fill(parent: &Arc<Communicator>, action: Action, handle: &Cell<Comm>, mode: i
         .or_else(|error| comm_free(handle).and(Err(error)))
 }
 
+/// Notes which request is to fill in `child`.
+pub fn begin_creating(child: Comm, making: raw::Request) {
+    if let Ok(child) = get_even_unfinished(child) {
+        *lock(&child.making) = Some(making);
+    }
+}
+
 /// Puts the new communicator behind its handle. A handle that gets none stays good only for freeing.
 pub fn finish_creating(child: Comm, raw: raw::Comm) -> Result {
     let child = get_even_unfinished(child)?;
-    let mut missed = lock(&child.missed);
-    for call in missed.drain(..) {
-        call.decline(&raw);
+    let mut making = lock(&child.making);
+    if let Some(making) = making.take() {
+        raw.catch_up(making);
     }
     child.raw.get_or_init(|| raw);
     Ok(())
-}
-
-/// A call that this rank has left for an invalid argument, and that the others may be in.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Missed {
-    Collective,
-    Agreement,
-    Shrink,
-    Rebuild,
-}
-
-impl Missed {
-    fn decline(self, comm: &raw::Comm) {
-        match self {
-            Self::Collective => comm.reject(),
-            // No flag may stay set that this rank has not vouched for.
-            Self::Agreement => comm.decline_agreement(Action::Agree { flags: 0 }),
-            Self::Shrink => comm.decline_agreement(Action::Shrink),
-            Self::Rebuild if comm.is_inter() => {}
-            Self::Rebuild => comm.decline_agreement(Action::Rebuild),
-        }
-    }
 }
 
 /// Uses up the place of `call` among a communicator's calls: at once, or else as soon as the communicator is made.
 /// It fails if the handle names none.
 pub fn miss(comm: Comm, call: Missed) -> Result {
     let comm = get_even_unfinished(comm)?;
-    let mut missed = lock(&comm.missed);
+    let making = lock(&comm.making);
     if let Some(raw) = comm.raw.get() {
-        drop(missed);
-        call.decline(raw);
-    } else if call != Missed::Collective || !missed.contains(&call) {
-        missed.push(call);
+        drop(making);
+        raw.miss(call);
+    } else if let (Some(making), Ok(job)) = (*making, job::get()) {
+        job.miss_early(making, call);
     }
     Ok(())
 }

@@ -4,8 +4,9 @@ use std::ffi::c_int;
 use std::panic;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use shoal::raw::Missed;
+
 use crate::abi::*;
-use crate::comm::Missed;
 use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
 use crate::{comm, job, stray};

@@ -67,6 +67,9 @@ impl Mode for &Cell<Request> {
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         let vacancy = REQUESTS.reserve()?;
         let raw = comm.start(action);
+        if let Sequel::Create(child) = sequel {
+            comm::begin_creating(child, raw);
+        }
         if raw == raw::Request::DONE && matches!(sequel, Sequel::Nothing) {
             vacancy.give_back();
             self.set(DONE);

@@ -164,3 +164,29 @@ fn cancel_at_random(seed: u64) {
 fn whatever_is_not_cancelled_arrives_in_order() {
     (0..300).into_par_iter().for_each(cancel_at_random);
 }
+
+/// Rank 1 finalizes without either message. It may leave a receive of its own behind, which matches neither.
+#[test]
+fn a_send_to_a_rank_that_has_left_can_be_cancelled_after_another_has_failed() {
+    const BYTES: usize = 1 << 20;
+    for (sizes, is_listening) in [(&[2][..], false), (&[1, 1], false), (&[2], true), (&[1, 1], true)] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() == 0 {
+                let send = || caller.send(world, 1, 0, vec![7; BYTES], SendMode::Standard);
+                let (cancelled, awaited, paired) = (send(), send(), send());
+                let receive = caller.receive(world, Some(1), None, 0).request;
+                let pair = |engine: &mut Engine<_>| engine.pair(world, Some(paired.request), Some(receive));
+                caller.run(pair).await.unwrap_err();
+                caller.finish(send()).await.unwrap_err();
+                caller.with(|engine| engine.retract(cancelled.request));
+                assert_eq!(caller.finish(cancelled).await.map(|ended| ended.0), Ok(Outcome::Cancelled));
+                caller.finish(awaited).await.unwrap_err();
+            } else if is_listening {
+                drop(caller.receive(world, Some(0), Some(1), 0));
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(LIMIT);
+    }
+}

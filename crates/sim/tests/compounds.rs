@@ -221,13 +221,13 @@ fn pairs_that_keep_failing_copy_only_so_many_sends_and_lose_none() {
 }
 
 /// Rank 1 finalizes without the messages that fill the buffer. Rank 3 takes the next only when it has been told of the error.
-#[test]
-fn copies_for_a_rank_that_has_left_make_room_for_others() {
+fn assert_room_is_made(holds_a_send: bool) {
     const BYTES: usize = 1 << 20;
     const COPIES: usize = SEND_BUFFER_BYTES / BYTES + OVERDRAFTS;
     const LEAVES_AT: Duration = Duration::from_secs(20);
     simulate(async |caller, world| match caller.me() {
         0 => {
+            let held = holds_a_send.then(|| caller.send(world, 1, 0, Vec::new(), SendMode::Synchronous));
             for to in [1; COPIES].into_iter().chain([3]) {
                 let buffer = Buffer { memory: Memory::from(vec![7; BYTES]), bytes: BYTES };
                 let send = caller.with(|engine| engine.send(world, to, 0, buffer, SendMode::Standard));
@@ -236,6 +236,11 @@ fn copies_for_a_rank_that_has_left_make_room_for_others() {
             }
             assert!((LEAVES_AT..LEAVES_AT + PROMISED).contains(&caller.now()));
             caller.finish(caller.send(world, 3, 1, Vec::new(), SendMode::Synchronous)).await.unwrap();
+            if let Some(held) = held {
+                assert!(!caller.with(|engine| engine.is_complete(held.request)));
+                caller.with(|engine| engine.retract(held.request));
+                assert_eq!(caller.finish(held).await.unwrap().0, Outcome::Cancelled);
+            }
         }
         1 => caller.compute(LEAVES_AT).await,
         3 => {
@@ -245,6 +250,16 @@ fn copies_for_a_rank_that_has_left_make_room_for_others() {
         }
         _ => {}
     });
+}
+
+#[test]
+fn copies_for_a_rank_that_has_left_make_room_for_others() {
+    assert_room_is_made(false);
+}
+
+#[test]
+fn they_do_so_beside_a_send_to_it_that_is_yet_to_be_cancelled() {
+    assert_room_is_made(true);
 }
 
 /// A known issue: bounded memory comes before the 10 s here.

@@ -3,8 +3,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Engine, GroupId, SendMode};
+use shoal_engine::{Buffer, Engine, GroupId, SendMode};
 use shoal_plan::{Layout, Rank};
+use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -126,4 +127,85 @@ fn ranks_that_are_all_blocked_are_in_no_deadlock_while_a_message_is_on_its_way()
         setup.hardware.latency = Duration::from_millis([1, 150, 400][seed as usize / 6 % 3]);
         Simulation::new(&setup, program).run(300 * SECOND);
     }
+}
+
+/// Rank 2 blocks in a probe for rank 1's message, or for any rank's, and rank 1 waits for rank 2.
+#[test]
+fn a_blocking_probe_is_part_of_a_deadlock() {
+    for source in [Some(1), None] {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            if caller.me() == 1 {
+                let meanwhile = async || send(&caller, world, 2, SendMode::Standard).await;
+                assert!(listen(&caller, world, Some(2), meanwhile).await);
+            } else if caller.me() == 2 {
+                caller.finish(caller.claim(world, source, None).await.unwrap()).await.unwrap();
+                send(&caller, world, 1, SendMode::Standard).await;
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(&[2, 1]), 0), program).run(10 * SECOND);
+    }
+}
+
+/// Ranks 2 to 4 only probe for a token, and leave it to be received at the end. So no request of theirs starts or ends
+/// when it comes. The last to have it tells rank 1.
+#[test]
+fn a_probe_that_is_about_to_find_its_message_is_in_no_deadlock() {
+    const LAPS: u32 = 8;
+    for seed in 0..60 {
+        let program = async |caller: Caller| {
+            let (world, me) = (caller.world().await, caller.me());
+            if me == 1 {
+                assert!(!listen(&caller, world, None, async || {}).await, "seed {seed}");
+            }
+            for lap in (0..LAPS).filter(|_| me > 1) {
+                let (from, tag) = ((seed % 2 == 0).then_some(if me > 2 { me - 1 } else { 4 }), lap.into());
+                if (me, lap) != (2, 0) {
+                    caller.wait(|engine| engine.probe_insisting(world, from, Some(tag)).unwrap()).await;
+                }
+                caller.compute(Duration::from_millis(seed * 37 * u64::from(lap) % 1500 * (seed % 3))).await;
+                let next = if me < 4 { me + 1 } else { 2 - usize::from(lap == LAPS - 1) };
+                let data = Buffer { memory: Memory::from(vec![7]), bytes: 1 };
+                let tag = (lap + u32::from(me == 4)).into();
+                if !caller.with(|engine| engine.try_send(world, next, tag, &data)) {
+                    caller
+                        .run(|engine| engine.send(world, next, tag, data, SendMode::Standard))
+                        .await
+                        .unwrap();
+                }
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let mut setup = Setup::new(&Layout::block(&[1; 5]), seed);
+        setup.hardware.latency = Duration::from_millis([1, 150, 400][seed as usize / 6 % 3]);
+        Simulation::new(&setup, program).run(300 * SECOND);
+    }
+}
+
+/// Rank 1 serves 150 clients, which wait for it, and the last comes to that only after `DELAY`.
+#[test]
+fn a_receive_from_any_of_very_many_ranks_may_begin_a_survey() {
+    const LAST: Rank = 151;
+    const DELAY: Duration = Duration::from_secs(5);
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        if me == 1 {
+            let meanwhile = async || {
+                assert!((DELAY..DELAY + 10 * SECOND).contains(&caller.now()));
+                for client in 2..=LAST {
+                    send(&caller, world, client, SendMode::Standard).await;
+                }
+            };
+            assert!(listen(&caller, world, None, meanwhile).await);
+        } else if me > 1 {
+            caller.compute(if me == LAST { DELAY } else { Duration::ZERO }).await;
+            receive(&caller, world, Some(1)).await;
+        }
+        if me == LAST {
+            send(&caller, world, 1, SendMode::Standard).await;
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[38; 4]), 0), program).run(30 * SECOND);
 }

@@ -161,9 +161,8 @@ fn it_does_so_in_ten_seconds_after_a_split() {
     a_receive_from_any_rank_fails_within(PROMISED, split);
 }
 
-/// A known issue: a process asks only about its last few groups. Once it is mended, expect no panic.
+/// The agents carry only the questions about the last few groups.
 #[test]
-#[should_panic(expected = "the error is late")]
 fn it_does_so_though_many_more_groups_are_made_meanwhile() {
     a_receive_from_any_rank_fails_within(PROMISED, async |caller, world| {
         let group = split(caller, world).await?;
@@ -174,9 +173,57 @@ fn it_does_so_though_many_more_groups_are_made_meanwhile() {
     });
 }
 
-/// The same known issue: only rank 2 would ask rank 3, and it has forgotten the group.
+/// No more data passes from rank 1 to rank 2, so rank 2 never gets the group. Rank 3, which reaches both,
+/// then makes eight more groups with `others`. Only rank 0 waits, and it asks rank 1.
+fn assert_it_is_heard_behind_a_broken_link(others: &[usize]) {
+    let is_divided = |cut_us| {
+        let (made, has_failed) = (Cell::new(0), Cell::new(false));
+        let program = async |caller: Caller| {
+            let (world, mut group) = (caller.world().await, None);
+            caller.compute(ENTRY_AT - caller.now()).await;
+            if caller.me() < 3 {
+                let members = caller.select(world, [1, 2, 0]);
+                group = create(&caller, |engine| engine.muster(world, members, 0)).await.ok();
+                made.set(made.get() | usize::from(group.is_some()) << caller.me());
+            }
+            if caller.me() == 3 || others.contains(&caller.me()) {
+                let members = caller.select(world, [3].iter().chain(others).copied());
+                for tag in 0..8 {
+                    create(&caller, |engine| engine.muster(GroupId::JOB, members.clone(), tag))
+                        .await
+                        .unwrap();
+                }
+            }
+            if let Some(group) = group.filter(|_| caller.me() == 0) {
+                has_failed.set(wait_in_vain(&caller, group, 2 * PROMISED).await);
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 4]), 1), program);
+        while simulation.step(ENTRY_AT + Duration::from_micros(cut_us)) {}
+        simulation.open_black_hole(1, 2);
+        while simulation.step(3 * PROMISED) {}
+        let is_divided = made.get() == 0b011;
+        assert!(!is_divided || has_failed.get(), "the error is late");
+        is_divided
+    };
+    assert!((0..200).step_by(20).filter(|&us| is_divided(us)).count() > 0, "no cut hit the call");
+}
+
+#[test]
+fn it_does_so_though_the_channel_for_that_question_is_stuck() {
+    assert_it_is_heard_behind_a_broken_link(&[1]);
+}
+
+/// A known issue: the questions about all the later groups need the agents too. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the error is late")]
+fn it_does_so_though_many_more_groups_span_the_broken_link() {
+    assert_it_is_heard_behind_a_broken_link(&[1, 2]);
+}
+
+/// It is rank 2 that would ask rank 3, and it has forgotten the group.
+#[test]
 fn it_does_so_though_the_member_before_has_freed_the_group() {
     let has_failed = Cell::new(false);
     let program = async |caller: Caller| {

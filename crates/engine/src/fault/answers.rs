@@ -271,6 +271,7 @@ impl<F: Fabric> Engine<F> {
         miscarriages: &[Miscarriage],
     ) -> bool {
         let Some(rank) = self.members(id).rank_of(process) else { return false };
+        self.new_groups.note_stranger(id, self.host.position(process), self.host.fabric.now());
         !self.hear_miscarriages(id, rank, miscarriages)
             && !expecting
             && self.with_group(id, |group, host| {
@@ -297,13 +298,14 @@ impl<F: Fabric> Engine<F> {
                 return askers.into_iter().map(|asker| (asker, Answer::Departed)).collect();
             }
             Topic::Collective(call) if tombstone.is_some_and(|it| !call.signature.is_beyond(it.calls)) => {}
-            Topic::Made if !may_have_miscarried => {}
             Topic::Collective(_) | Topic::Messages { .. } | Topic::Made
                 if !expecting || may_have_miscarried =>
             {
-                // Only a miscarriage is of interest to one that waits for nothing.
-                let expecting = expecting || inquiry.topic == Topic::Made;
-                let topic = Topic::NoSuchComm { expecting, miscarriages: self.miscarriages.clone().into() };
+                // One that waits for nothing is told of no departure, and of no miscarriage by a member that has had the group.
+                let is_idle = inquiry.topic == Topic::Made;
+                let miscarriages = self.miscarriages.iter().filter(|_| may_have_miscarried || !is_idle);
+                let (expecting, miscarriages) = (expecting || is_idle, miscarriages.copied().collect());
+                let topic = Topic::NoSuchComm { expecting, miscarriages };
                 let about = inquiry.askers.clone();
                 self.answers.replies.push(Inquiry { comm, topic, askers: RangeSet::of(me), about });
             }

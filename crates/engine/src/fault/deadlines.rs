@@ -150,7 +150,7 @@ impl<F: Fabric> Engine<F> {
             }
         }
         if is_blocking {
-            self.look_for_deadlock(requests.clone(), is_one_of_several);
+            self.look_for_deadlock(requests.clone(), None, is_one_of_several);
         }
         if self.host.is_idle_in(subject)
             && let Some((group, request, failure)) =
@@ -169,6 +169,9 @@ impl<F: Fabric> Engine<F> {
         is_blocking: bool,
         mut found: Result<Option<Envelope>, Error>,
     ) -> Result<Option<Envelope>, Error> {
+        if is_blocking && found == Ok(None) {
+            self.look_for_deadlock(std::iter::empty(), Some((id, pattern.source)), false);
+        }
         let (host, group, subject) = (&mut self.host, &self.groups[&id], Subject::Probe(id, pattern.source));
         let roster = &group.roster;
         if found == Ok(None) {

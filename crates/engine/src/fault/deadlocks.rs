@@ -4,7 +4,7 @@
 //! because all the live ranks that they need are blocked for good. The proof is a *survey*: the diffusing computation of
 //! Chandy, Misra and Haas (Distributed deadlock detection, 1983, section 4).
 //!
-//! A process is *stuck* if its only caller blocks on unmatched messages, and its engine has nothing to do unless a frame
+//! A process is *stuck* if its only caller blocks on unmatched messages or in a probe, and its engine has nothing to do unless a frame
 //! comes. The surveyor *queries* those that it waits for. One that is stuck passes its first query on in the same way, and
 //! *confirms* it once all of those have confirmed. Later queries of that survey it confirms at once. Any other process
 //! says nothing, and one that has since sent or taken a frame, or started or ended a request, drops the survey.
@@ -17,10 +17,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
 
 use super::Answer;
+use crate::group::{Counterpart, Group};
 use crate::host::Host;
-use crate::limits::{JOINED_SURVEYS, SURVEY_DELAY, SURVEY_LIFE, SURVEYED_WILDCARD_PEERS};
+use crate::limits::{JOINED_SURVEYS, SURVEY_DELAY, SURVEY_LIFE, SURVEYED_PEERS};
 use crate::{Engine, Fabric, GroupId, Process, Request};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -31,6 +33,9 @@ pub(crate) struct SurveyName {
 
 /// The history of a process's requests, and its count of point-to-point frames. Neither changes while it is stuck.
 type Activity = (u64, u64);
+
+/// The group and the source of the probe in which the caller is blocked, if it is.
+type Probe = Option<(GroupId, Option<Rank>)>;
 
 /// One process's part in a survey.
 struct Survey {
@@ -46,6 +51,8 @@ struct Joined {
     /// Whose query it has passed on, until it has confirmed that. The surveyor is its own parent.
     parent: Option<Process>,
     unconfirmed: BTreeSet<Process>,
+    /// Those that it queries once these have confirmed. So one that is not stuck spares most of the others their query.
+    unasked: Vec<Process>,
 }
 
 #[derive(Default)]
@@ -99,6 +106,18 @@ struct Impasse {
     live_peers: BTreeSet<Process>,
     /// The first whose peer has left.
     orphan: Option<Request>,
+    /// One could come from any of over [`SURVEYED_PEERS`]. The process then takes part in its own surveys only.
+    is_wide: bool,
+}
+
+impl Impasse {
+    /// Lists at `most` so many of those that could match a request. Returns whether there are any.
+    fn add<F: Fabric>(&mut self, group: &Group<F>, counterpart: Counterpart, most: usize) -> bool {
+        let peers = group.live_peers(counterpart, most);
+        self.is_wide |= peers.len() > SURVEYED_PEERS;
+        self.live_peers.extend(peers.iter().map(|&peer| group.roster.members.process(peer)));
+        !peers.is_empty()
+    }
 }
 
 impl<F: Fabric> Engine<F> {
@@ -107,10 +126,11 @@ impl<F: Fabric> Engine<F> {
         self.host.surveys.open.clear();
     }
 
-    /// For a caller that is blocked on any of `requests`. It begins a survey each time that its idleness has doubled.
+    /// For a caller that is blocked on any of `requests`, or in a `probe`. It begins a survey each time that its idleness has doubled.
     pub(super) fn look_for_deadlock(
         &mut self,
         requests: impl Iterator<Item = Request> + Clone,
+        probe: Probe,
         has_several: bool,
     ) {
         let Host { surveys, clock, requests: all, job, anybody_spent, .. } = &mut self.host;
@@ -120,17 +140,17 @@ impl<F: Fabric> Engine<F> {
         }
         if has_several && *anybody_spent && *clock >= surveys.next_at {
             surveys.next_at = *clock + idle_for.min(SURVEY_LIFE);
-            if self.impasse(requests.clone()).is_some_and(|impasse| impasse.orphan.is_some()) {
+            if self.impasse(requests.clone(), probe).is_some_and(|impasse| impasse.orphan.is_some()) {
                 let Host { surveys, clock, .. } = &mut self.host;
                 surveys.begun += 1;
                 surveys.hear_query(me, SurveyName { surveyor: me, number: surveys.begun }, *clock);
             }
         }
-        self.take_part_in_surveys(requests);
+        self.take_part_in_surveys(requests, probe);
     }
 
-    /// For a caller that is blocked on any of `requests`, or with none for a process that is finalizing.
-    pub(super) fn take_part_in_surveys(&mut self, requests: impl Iterator<Item = Request>) {
+    /// For a caller that is blocked on any of `requests` or in a `probe`, or with neither for a process that is finalizing.
+    pub(super) fn take_part_in_surveys(&mut self, requests: impl Iterator<Item = Request>, probe: Probe) {
         let is_due = |survey: &Survey| {
             !survey.askers.is_empty()
                 || survey.joined.as_ref().is_some_and(|it| it.parent.is_some() && it.unconfirmed.is_empty())
@@ -138,7 +158,7 @@ impl<F: Fabric> Engine<F> {
         if !self.host.surveys.open.values().any(is_due) {
             return;
         }
-        let Some(Impasse { live_peers, orphan }) = self.impasse(requests) else {
+        let Some(Impasse { live_peers, orphan, is_wide }) = self.impasse(requests, probe) else {
             return self.drop_surveys();
         };
         let frames = self.groups.values().map(|it| it.roster.posted_frames + it.roster.taken_frames).sum();
@@ -148,13 +168,19 @@ impl<F: Fabric> Engine<F> {
         open.retain(|&surveyor, survey| {
             let name = SurveyName { surveyor, number: survey.number };
             let joined = survey.joined.get_or_insert_with(|| {
-                for &peer in &live_peers {
-                    host.send_answer(peer, GroupId::JOB, &Answer::Query(name));
-                }
-                Joined { activity, parent: survey.askers.pop(), unconfirmed: live_peers.clone() }
+                // Each begins with those after itself, or all would query the same ones.
+                let unasked = live_peers.range(me..).chain(live_peers.range(..me)).rev().copied().collect();
+                Joined { activity, parent: survey.askers.pop(), unconfirmed: BTreeSet::new(), unasked }
             });
-            if joined.activity != activity {
+            if joined.activity != activity || is_wide && surveyor != me {
                 return false;
+            }
+            if joined.unconfirmed.is_empty() {
+                let rest = joined.unasked.len().saturating_sub(SURVEYED_PEERS);
+                for peer in joined.unasked.drain(rest..) {
+                    host.send_answer(peer, GroupId::JOB, &Answer::Query(name));
+                    joined.unconfirmed.insert(peer);
+                }
             }
             let parent = joined.parent.take_if(|_| joined.unconfirmed.is_empty());
             is_proven |= parent == Some(me);
@@ -169,8 +195,8 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// `None` unless the process is stuck in its wait for any of `requests`.
-    fn impasse(&self, requests: impl Iterator<Item = Request>) -> Option<Impasse> {
+    /// `None` unless the process is stuck in its wait for any of `requests`, or in its `probe`.
+    fn impasse(&self, requests: impl Iterator<Item = Request>, probe: Probe) -> Option<Impasse> {
         let host = &self.host;
         let is_at_rest = host.requests.woken.is_empty()
             && host.loopback.is_empty()
@@ -182,11 +208,25 @@ impl<F: Fabric> Engine<F> {
         let groups = self.groups.values().filter(|group| group.roster.id != GroupId::JOB);
         let unmatched: FxHashMap<_, _> = groups.flat_map(|group| group.unmatched()).collect();
         let mut impasse = Impasse::default();
+        // Unless it is a surveyor, one more is enough to show that it is wide.
+        let most = if host.surveys.open.contains_key(&host.job.me) { usize::MAX } else { SURVEYED_PEERS + 1 };
+        // Very many requests may be for any rank of one group.
+        let mut has_hope = FxHashMap::default();
         for request in requests.filter(|&request| Some(request) != self.finalizing) {
-            let group = &self.groups[&host.requests.pending_in(request)?];
-            let peers = group.live_peers(*unmatched.get(&request)?, SURVEYED_WILDCARD_PEERS)?;
-            impasse.orphan = impasse.orphan.or(peers.is_empty().then_some(request));
-            impasse.live_peers.extend(peers.into_iter().map(|peer| group.roster.members.process(peer)));
+            let (id, counterpart) = (host.requests.pending_in(request)?, *unmatched.get(&request)?);
+            if !*has_hope
+                .entry((id, counterpart))
+                .or_insert_with(|| impasse.add(&self.groups[&id], counterpart, most))
+            {
+                impasse.orphan.get_or_insert(request);
+            }
+        }
+        if let Some((id, source)) = probe {
+            impasse.add(
+                self.groups.get(&id).filter(|_| id != GroupId::JOB)?,
+                Counterpart::Sender(source),
+                most,
+            );
         }
         impasse.live_peers.remove(&host.job.me);
         (!host.fabric.has_other_callers()).then_some(impasse)

@@ -238,7 +238,7 @@ impl<F: Fabric> Engine<F> {
         self.enter_barrier_if_drained();
         self.host.surveys.beat(self.host.requests.history(), self.host.clock);
         if self.host.is_finalizing {
-            self.take_part_in_surveys(std::iter::empty());
+            self.take_part_in_surveys(std::iter::empty(), None);
         }
         self.host.requests.wake_all();
         let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
@@ -265,9 +265,9 @@ impl<F: Fabric> Engine<F> {
             &mut overflow,
         );
         self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
+        self.share_out_doubts(&mut waits.inquiries, &mut overflow);
         waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
         waits.inquiries.extend(self.rolls.inquiries());
-        waits.inquiries.extend(self.doubts());
         self.add_welcomes(&mut waits.inquiries);
         self.end_rebuilds();
         self.report_if_done();

@@ -29,7 +29,7 @@ impl Search {
 }
 
 /// Whom a request waits for, until it is matched.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Counterpart {
     Sender(Option<Rank>),
     Receiver(Rank),
@@ -205,15 +205,14 @@ impl<F: Fabric> Group<F> {
         receives.chain(self.outgoing.unpulled().map(|(request, to)| (request, Counterpart::Receiver(to))))
     }
 
-    /// Those that might yet match a request, unless there are more than `most`.
-    pub fn live_peers(&self, counterpart: Counterpart, most: usize) -> Option<Vec<Rank>> {
-        let peers: Vec<_> = match counterpart {
-            Counterpart::Sender(None) => self.hopes().take(most + 1).collect(),
+    /// Those that might yet match a request, up to `most`.
+    pub fn live_peers(&self, counterpart: Counterpart, most: usize) -> Vec<Rank> {
+        match counterpart {
+            Counterpart::Sender(None) => self.hopes().take(most).collect(),
             Counterpart::Sender(Some(from)) if self.has_sent_all(from) => Vec::new(),
             Counterpart::Receiver(to) if self.has_taken_all(to) => Vec::new(),
             Counterpart::Sender(Some(peer)) | Counterpart::Receiver(peer) => vec![peer],
-        };
-        (peers.len() <= most).then_some(peers)
+        }
     }
 
     /// Why a pending request can never complete, if that is so.
@@ -266,8 +265,14 @@ impl<F: Fabric> Group<F> {
 
     pub fn give_up(&mut self, host: &mut Host<F>, request: Request, failure: Failure) {
         if self.incoming.pattern_of(request).is_some() {
-            self.incoming.fail_posted(host, &self.roster, failure, |posted, _| posted == request);
-        } else if self.roster.is_spent(failure.culprit) {
+            return self.incoming.fail_posted(host, &self.roster, failure, |posted, _| posted == request);
+        }
+        // The other sends to that member fail too, but the program may have meant to cancel them.
+        for (other, _) in self.outgoing.unpulled().filter(|&(it, to)| to == failure.culprit && it != request)
+        {
+            host.requests.note_collateral(other);
+        }
+        if self.roster.is_spent(failure.culprit) {
             self.outgoing.fail(host, &self.roster, failure, |to| to == failure.culprit);
         } else {
             // It may still be listening, and no later message may follow one that is lost.

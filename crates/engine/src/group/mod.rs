@@ -13,6 +13,7 @@ use shoal_plan::{Lane, Rank};
 use self::desertion::Desertion;
 use self::failing::Closure;
 use self::joining::Joining;
+pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
 use self::watching::Watch;
 use crate::collective::{Collectives, ROOM_BYTES};

@@ -544,8 +544,12 @@ impl<F: Fabric> Group<F> {
             return;
         }
         for (peer, _) in self.outgoing.waits().collect::<Vec<_>>() {
-            let is_unwanted = || host.is_finalizing || !self.outgoing.is_attended(&host.requests, peer);
-            if self.roster.is_spent(peer) && is_unwanted() {
+            if !self.roster.is_spent(peer) {
+                continue;
+            }
+            if !host.is_finalizing && self.outgoing.is_attended(&host.requests, peer) {
+                self.outgoing.drop_copies(host, peer);
+            } else {
                 self.outgoing
                     .fail(host, &self.roster, self.roster.blame(peer, Cause::Departed), |to| to == peer);
             }

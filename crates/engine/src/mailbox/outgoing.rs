@@ -595,6 +595,21 @@ impl<M: Clone> Outgoing<M> {
         }
     }
 
+    /// Drops the copies that wait for a receiver that has left.
+    pub fn drop_copies<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, to: Rank) {
+        let Some(Outbox { held, held_by_tag, offered, .. }) = self.outboxes.get_mut(&to) else { return };
+        for messages in [offered, held] {
+            let copies: Vec<_> = messages.values().filter(|it| it.buffered).map(|it| it.number).collect();
+            if !copies.is_empty() {
+                host.loans.recall(&mut host.fabric);
+            }
+            for message in copies.iter().filter_map(|number| messages.remove(number)) {
+                held_by_tag.remove(&(matched_part(message.tag), message.number));
+                message.end(host, Ok(Outcome::Done));
+            }
+        }
+    }
+
     /// Completes pending sends whose receives may never come. One that has come must get its data, so that is copied.
     pub fn disown<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, requests: &[Request]) {
         if requests.is_empty() {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use shoal_engine::{
-    Bridge, GroupId, Members, Outcome, PartialBridge, Process, Purpose, Signature, Tag, hash,
+    Bridge, GroupId, Members, Missed, Outcome, PartialBridge, Process, Purpose, Signature, Tag, hash,
 };
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::{Action, Comm, Job, Request, Result};
+use super::{Comm, Job, Request, Result};
 use crate::Failure;
 use crate::recorder::Deed;
 use crate::runtime::{RealEngine, Runtime};
@@ -52,12 +52,15 @@ impl Comm {
         self.runtime.with(|engine| engine.decline_duplicate(self.group));
     }
 
-    /// Stands in for an agreement, a shrink or a rebuild whose arguments were invalid on this rank. Those are never refused,
-    /// so it takes part, but closes this communicator and any that comes of it.
-    pub fn decline_agreement(&self, action: Action) {
-        self.reject();
-        if let Request(Some(agreement)) = self.start(action) {
-            self.runtime.with(|engine| engine.discard(self.group, agreement));
+    /// Stands in for a call whose arguments were invalid on this rank, and closes this communicator.
+    pub fn miss(&self, call: Missed) {
+        self.runtime.with(|engine| engine.miss(self.group, call));
+    }
+
+    /// Stands in for any calls that were missed early and are still left. This communicator is what `making` has created.
+    pub fn catch_up(&self, making: Request) {
+        if let Request(Some(making)) = making {
+            self.runtime.with(|engine| engine.catch_up(making, self.group));
         }
     }
 

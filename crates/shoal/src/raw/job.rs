@@ -7,7 +7,7 @@ use shoal_engine::{GroupId, Outcome, Process, Samples};
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
-use super::{Comm, Request, Result};
+use super::{Comm, Missed, Request, Result};
 use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
@@ -228,6 +228,13 @@ impl Job {
     /// The same for a send, which ends one way or the other whatever the receiver's program does.
     pub fn retract(&self, request: Request) {
         request.0.inspect(|&request| self.runtime.with(|engine| engine.retract(request)));
+    }
+
+    /// Like [`Comm::miss`], for the communicator that `making` is to create. That must [catch up](Comm::catch_up).
+    pub fn miss_early(&self, making: Request, call: Missed) {
+        if let Request(Some(making)) = making {
+            self.runtime.with(|engine| engine.miss_early(making, call));
+        }
     }
 
     /// Opens a request that stands for the caller's own work.

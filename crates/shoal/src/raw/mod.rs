@@ -19,8 +19,8 @@ pub mod typemap;
 pub mod window;
 
 pub use shoal_engine::{
-    Claim, Crossing, Form, Members, Outcome, Process, Purpose, Role, Samples, SendMode, Signature, Tag,
-    UserFunction,
+    Claim, Crossing, Form, Members, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
+    Tag, UserFunction,
 };
 pub use shoal_plan::{Call, Collective, Counts, Flow};
 

@@ -1,0 +1,62 @@
+//! Calls that a member has left for an invalid argument, and that the others may be in.
+//!
+//! Each must use up its place among the group's calls. If the group is still being made, that happens as soon as it exists,
+//! whether or not the program has collected it.
+
+use crate::group::Tenure;
+use crate::{Engine, Fabric, GroupId, Outcome, Request};
+
+/// The kind of such a call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the variants' names say it all")]
+pub enum Missed {
+    Collective,
+    Agreement,
+    Shrink,
+    Rebuild,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Stands in for a call on `group`, and closes that. Agreements are never refused, so this member takes part in those,
+    /// but closes any group that comes of them.
+    pub fn miss(&mut self, group: GroupId, call: Missed) {
+        if call == Missed::Rebuild && self.members(group).boundary() > 0 {
+            return;
+        }
+        self.reject(group);
+        let agreement = match call {
+            Missed::Collective => return,
+            // No flag may stay set that this member has not vouched for.
+            Missed::Agreement => self.agree(group, 0),
+            Missed::Shrink => self.shrink(group),
+            Missed::Rebuild => self.rebuild(group),
+        };
+        self.discard(group, agreement);
+    }
+
+    /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
+    pub fn miss_early(&mut self, making: Request, call: Missed) {
+        if call != Missed::Collective || !self.early_calls.contains(&(making, call)) {
+            self.early_calls.push((making, call));
+        }
+        self.catch_up_unasked();
+    }
+
+    /// Stands in for the early calls that are left of `group`, which `making` has created, in their order.
+    pub fn catch_up(&mut self, making: Request, group: GroupId) {
+        for (_, call) in self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>() {
+            self.miss(group, call);
+        }
+    }
+
+    /// The same for all the groups that are yet to be taken.
+    pub(crate) fn catch_up_unasked(&mut self) {
+        for (making, _) in self.early_calls.clone() {
+            if let Some(&Ok(Outcome::Created(group))) = self.host.requests.peek(making)
+                && self.groups.get(&group).is_some_and(|group| group.tenure == Tenure::InUse)
+            {
+                self.catch_up(making, group);
+            }
+        }
+    }
+}
