@@ -33,3 +33,6 @@ The attack also found that pings to nodes which had yet to start counted as lost
 
 **Attacked again.** UDP kept a queue of 0.7 to 0.9 s before one of three nodes for the whole run, and its link to another lost large packets, either way, from before or after the queue began.
 A rank waited for one that sent after 20 s. In six runs of six the error came within 8.6 s of the send, and none hung (measured).
+
+**It has stopped showing.** The 8 nodes with one slow link passed once, and then five times of five on four crowded cores (measured). Which change did that was not traced, and a shortage of cores may itself spread the first soundings out. So it stays a known issue.
+[The simulated node that 127 others swamp](swamped-node.md) still fails.
