@@ -476,7 +476,7 @@ These were throwaway programs, with real processes on emulated nodes.
 | Promise | Bug |
 |---|---|
 | P1, P18 | `quick_exit`, and `errx` in another thread, send a buffer that a handler has reused |
-| P7, P37 | [An unsupported collective has no place in the order](../tests/known/unsupported_call_closes_nothing) |
+| P7, P37 | [An unsupported collective has no place in the order](bugs/stray-collectives.md#attacked) |
 | P19, P38 | A signal handler that finalizes hangs its rank unseen |
 | P19, P38 | A rank whose last thread has ended passes for one that computes |
 | P29, P38 | A forked child hangs in `MPI_Finalize` |

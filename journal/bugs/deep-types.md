@@ -10,3 +10,5 @@ But `MPI_Type_free` and `MPI_Pack_external` died of SIGSEGV. 20,000 levels passe
 **Test.** The two tests of "very many levels" in [datatypes.rs](../../tests/suite/datatypes.rs), with 100,000 levels on a stack of 1 MiB. Both failed before the fix.
 
 **Cost.** One small allocation in each conversion to or from external32. Time not measured.
+
+**Attacked.** With real processes, and nothing broke. Three kinds of type with 100,000 levels, on a stack of 1 MiB, also went through `MPI_Get_elements`, `MPI_Status_set_elements`, `MPI_Type_get_contents` and reductions.

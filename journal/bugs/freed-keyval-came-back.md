@@ -9,3 +9,5 @@
 **Test.** `a_new_key_never_finds_the_attribute_of_a_freed_one` in [objects.rs](../../tests/suite/objects.rs). It failed before the fix.
 
 **Cost.** Looking up a key takes the table's lock. Time not measured.
+
+**Attacked.** With real processes, and nothing broke. Three threads made keys, duplicated communicators with their attributes, and freed each key early or from its own delete function.

@@ -9,10 +9,21 @@ They were the all-to-alls, allgatherv, gather, gatherv, scatter, a sum whose buf
 
 **Test.** `tests/programs/overlapping.c`. Each of its eleven kinds of call failed before, on one node or on two.
 
-**Cost.** Two comparisons for each call, and a copy only for an invalid one.
+**Cost.** Two comparisons for each call, and a copy only for an invalid one. Buffers with gaps [cost more](#attacked).
 
-**Limits.** To prove that two buffers with gaps are apart would take a walk over both, so only their first bytes are compared. And a neighbourhood collective compares each block only with the one in the same place of its other list.
-That finds one buffer that is given twice in the same way, and not every overlap. [The rest](../../tests/known/gapped_buffers_overlap/README.md) is a known issue.
+## Attacked
+
+With real processes, by somebody who did not write the fix. No valid program failed. They had interleaved types in one array, also from `MPI_BOTTOM` and as Fortran's sections,
+persistent calls that were refilled between starts, and one address for a buffer that counts and one that does not.
+
+But of buffers with gaps only the first bytes were compared, and of a neighbourhood collective's blocks only those in the same place. Any other overlap still had success and wrong data.
+Now every overlap is found (`os/src/scatter/overlap.rs`). Buffers whose bounds are apart need no more. Otherwise the runs of both are merged by address, a piece at a time.
+The case `displaced` has four kinds of call, which all failed before. `interleaved` holds that a large valid call is not copied, and two tests hold the merge against a list of every byte.
+
+That has a cost for valid programs whose buffers interleave. An input of up to 256 KiB is copied, since that is quicker than the merge.
+So is a larger one whose runs are in great disorder, as with a random list of indices, or over 64 columns that are sent one after another.
+Between two ranks of a node, `MPI_Sendrecv` of two columns of one array took 9 µs in place of 7 for 4,096 doubles, and 3.8 to 4.1 ms in place of 3.7 for a million (measured, on a busy machine).
+Records whose fields interleave are merged field by field, which is slower and was not timed.
 
 ## What else was tried
 

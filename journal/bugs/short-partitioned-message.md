@@ -9,3 +9,5 @@
 **Test.** `a_partition_that_the_message_does_not_fill_never_arrives` in [requests.rs](../../tests/suite/requests.rs). It failed before the fix.
 
 **Cost.** None to a valid program.
+
+**Attacked.** With real processes, and nothing broke. Valid calls still arrived: four partitions sent to six with gaps, empty ones, `MPI_PROC_NULL`, an idle request, and repeated starts.

@@ -22,7 +22,20 @@ After a start with no request, so does that of each persistent collective that e
 After `MPI_Comm_create_group` without a parent, the next ones with that rank are [crossed](crossed-calls.md). They fail after about 4.5 s (measured), or at the deadline if a member has another thread.
 Protocol: one more signature, and that tag. Calls' numbers in errors include the gap.
 
-**Still open.** [Two cases](../../tests/known/stray_calls_cancel_out/README.md).
-- Every member makes as many strays, but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
-- Agree, shrink and rebuild have a sequence of their own and are never refused, so a barrier cannot guard them. A hidden agreement was worked through, and not built.
-  It would fail once, and then leave the ranks a round apart in one of the two programs above. The count would have to travel with every agreement's flags.
+**Still open.** [Every member makes as many strays](../../tests/known/stray_calls_cancel_out/README.md), but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
+
+## Attacked
+
+With real processes, by somebody who did not write the fix. No valid program failed, and none whose ranks all made the same slips.
+They slipped between pending calls on an intercommunicator, around `MPI_Comm_idup`, in Fortran, 20,000 times between halos, and before two rebuilds with spares.
+In others the head of a chain freed it or finalized while the hidden barrier waited up to 12 s for a late rank.
+
+Three more slips let the next call stand in for the missed one, and are mended. Each has a case in `rejections.c` that failed before.
+
+- **An unsupported collective**, such as `MPI_Win_create` or `MPI_File_open`, on one rank. To close the communicator would fail programs that all try one and do without.
+  So it is counted on the communicator that it names, and compared before the next collective there. That costs those programs one hidden barrier.
+- **A start that came to no request**, for a negative count or a null pointer. It now counts as a start with no request.
+- **Agree, shrink or rebuild without a communicator.** They have an order of their own and are never refused, so a barrier cannot guard them.
+  The count is now part of the call that the members compare. It is never reset, since a rank that is a round ahead stays so.
+  The cost: after such a slip that not all made, those three calls fail for good on every communicator that the rank had, so none of them can be recovered.
+  The agents' protocol has three more kinds of call. A valid program's packets are unchanged.

@@ -10,3 +10,5 @@ Making it work is not possible in general: if an element spans nearly the whole 
 **Test.** `a_type_too_wide_to_lay_out_is_an_error_and_not_the_end_of_the_process` in [user_operations.rs](../../tests/suite/user_operations.rs). It failed before the fix.
 
 **Cost.** Two system calls for such a type. With a type that cannot be laid out, an exclusive scan of two ranks is refused too, though it would combine nothing.
+
+**Attacked.** With real processes, and nothing broke. An element of 1.5 GiB was still reduced, and so was one that reaches to the stack between two groups of one rank each. Without any limit on memory, an allreduce of that one had the error on both ranks.

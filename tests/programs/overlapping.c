@@ -1,6 +1,8 @@
 /* Calls that are given one buffer for both ends, which MPI forbids. Each is held against the same call with two. */
 #include "check.h"
 
+#include <sys/resource.h>
+
 enum { ALLTOALL, ALLTOALLV, GAPPED_ALLTOALLV, SHIFTED_SUM, ALLGATHERV, GATHER, GATHERV, SCATTER, HALO, CROSSING, SHIFT, KINDS };
 enum { MOST_RANKS = 16 };
 
@@ -85,7 +87,80 @@ static void one_buffer_for_both(void) {
         }
 }
 
+enum { NEXT_BLOCK, NEXT_NEIGHBOUR, NEXT_ELEMENT, BACKWARDS, DISPLACEMENTS };
+
+/* The two buffers begin at different bytes, and have gaps or are for different neighbours. */
+static void displaced_call(int kind, const int *input, int *output, int count) {
+    int counts[MOST_RANKS], places[MOST_RANKS];
+    MPI_Datatype type;
+    for (int peer = 0; peer < size; peer++) {
+        counts[peer] = count;
+        places[peer] = peer * (count + 1);
+    }
+    MPI_Type_vector(count, 1, kind == BACKWARDS ? -2 : 2, MPI_INT, &type);
+    MPI_Type_commit(&type);
+    if (kind == NEXT_BLOCK)
+        MPI_Alltoallv(input, counts, places, MPI_INT, output + count + 1, counts, places, MPI_INT, WORLD);
+    else if (kind == NEXT_NEIGHBOUR)
+        MPI_Neighbor_alltoall(input, count, MPI_INT, output + count, count, MPI_INT, ring);
+    else if (kind == NEXT_ELEMENT)
+        MPI_Sendrecv(input + count, 1, type, (rank + 1) % size, 0, output + 2 * count, 1, type, (rank + size - 1) % size, 0,
+                     WORLD, MPI_STATUS_IGNORE);
+    else
+        MPI_Sendrecv(input + 2 * count, 1, type, (rank + 1) % size, 0, output, count, MPI_INT, (rank + size - 1) % size, 0,
+                     WORLD, MPI_STATUS_IGNORE);
+    MPI_Type_free(&type);
+}
+
+static void displaced(void) {
+    CHECK(size >= 3 && size <= MOST_RANKS, "too few ranks, or too many");
+    MPI_Cart_create(WORLD, 1, &size, (int[]){1}, 0, &ring);
+    for (int kind = 0; kind < DISPLACEMENTS; kind++)
+        for (int count = 2; count <= 432000; count *= 60) {
+            if (argument > 0 && kind != argument - 1)
+                continue;
+            size_t bytes = sizeof(int) * (count + 1) * (size + 1);
+            int *input = malloc(bytes), *output = malloc(bytes), *both = malloc(bytes);
+            fill(input, bytes, rank);
+            fill(output, bytes, rank);
+            fill(both, bytes, rank);
+            displaced_call(kind, input, output, count);
+            displaced_call(kind, both, both, count);
+            CHECK(memcmp(both, output, bytes) == 0, "kind %d is wrong with %d ints", kind, count);
+            free(input);
+            free(output);
+            free(both);
+        }
+}
+
+static long peak_bytes(void) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss << 10;
+}
+
+/* This is valid: some fields of each record are sent, and others received. It must not cost a copy. */
+static void interleaved(void) {
+    enum { RECORDS = 1 << 22 };
+    struct { double sent, received; int sent_too, received_too; } *records = malloc(RECORDS * sizeof *records);
+    MPI_Datatype fields, types[2];
+    for (int end = 0; end < 2; end++) {
+        MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){8 * end, 16 + 4 * end}, (MPI_Datatype[]){MPI_DOUBLE, MPI_INT}, &fields);
+        MPI_Type_create_resized(fields, 0, sizeof *records, &types[end]);
+        MPI_Type_commit(&types[end]);
+    }
+    for (int at = 0; at < RECORDS; at++)
+        records[at].sent = records[at].sent_too = at + rank;
+    long before_bytes = peak_bytes();
+    int before = (rank + size - 1) % size;
+    MPI_Sendrecv(records, RECORDS, types[0], (rank + 1) % size, 0, records, RECORDS, types[1], before, 0, WORLD, MPI_STATUS_IGNORE);
+    for (int at = 0; at < RECORDS; at++)
+        CHECK(records[at].received == at + before && records[at].received_too == at + before, "record %d", at);
+    CHECK(peak_bytes() - before_bytes < RECORDS * 12 / 2, "it took %ld more bytes", peak_bytes() - before_bytes);
+    free(records);
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(one_buffer_for_both)};
+    static const Case CASES[] = {CASE(one_buffer_for_both), CASE(displaced), CASE(interleaved)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -314,12 +314,97 @@ static void one_is_left_without_a_communicator(void) {
     CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, later) == MPI_SUCCESS, "a later communicator was closed");
 }
 
+static int agreement(int kind, MPI_Comm comm) {
+    int flags = 1;
+    MPI_Request request = MPI_REQUEST_NULL;
+    int error = kind == 0   ? MPIX_Comm_agree(comm, &flags)
+                : kind == 1 ? MPIX_Comm_iagree(comm, &flags, &request)
+                : kind == 2 ? MPIX_Comm_shrink(comm, &made)
+                            : MPIX_Comm_rebuild(comm, &made);
+    return error | MPI_Wait(&request, MPI_STATUS_IGNORE);
+}
+
+static void stray_agreements(void) {
+    return_errors();
+    for (int kind = 0; kind < 4; kind++) {
+        MPI_Comm comm, later;
+        MPI_Comm_dup(WORLD, &comm);
+        agreement(kind, MPI_COMM_NULL);
+        CHECK(agreement(kind, comm) == MPI_SUCCESS, "kind %d failed, though all had slipped", kind);
+        if (rank == 1)
+            agreement(kind, MPI_COMM_NULL);
+        /* Rank 1 stays a round ahead. */
+        for (int round = 1; round <= 2; round++)
+            CHECK(class_of(agreement(kind, comm)) == MPI_ERR_NOT_SAME, "round %d of kind %d", round, kind);
+        CHECK(MPI_Comm_dup(comm, &later) == MPI_SUCCESS, "kind %d closed it", kind);
+        CHECK(agreement(kind, later) == MPI_SUCCESS, "kind %d failed on a later communicator", kind);
+    }
+}
+
+static void try_unsupported(int kind, MPI_Comm comm) {
+    MPI_Win window;
+    MPI_File file;
+    int error = kind % 2 ? MPI_File_open(comm, "tide", MPI_MODE_RDONLY, MPI_INFO_NULL, &file)
+                         : MPI_Win_create(own, sizeof own, 1, MPI_INFO_NULL, comm, &window);
+    CHECK(class_of(error) == MPI_ERR_UNSUPPORTED_OPERATION, "class %d", class_of(error));
+}
+
+static void unsupported(void) {
+    return_errors();
+    for (int kind = SMALL_SUM; kind <= PERSISTENT; kind++) {
+        MPI_Win window;
+        MPI_Comm chain = make_chain(&window);
+        try_unsupported(kind, chain);
+        if (rank == 1)
+            try_unsupported(kind, MPI_COMM_SELF);
+        CHECK(play(kind, 1, chain, window) == MPI_SUCCESS, "kind %d failed, though all had tried", kind);
+        MPI_Barrier(WORLD);
+        if (rank == 1)
+            try_unsupported(kind, chain);
+        int error = play(kind, rank == 1 ? 3 : 2, chain, window);
+        CHECK(error != MPI_SUCCESS || kind == HALO, "kind %d succeeded", kind);
+        CHECK(MPI_Barrier(chain) != MPI_SUCCESS, "kind %d left it open", kind);
+        CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "kind %d closed the world", kind);
+    }
+}
+
+static void start_without_a_list(void) {
+    return_errors();
+    for (int kind = 0; kind < 3; kind++) {
+        MPI_Win window;
+        MPI_Comm chain = make_chain(&window);
+        for (int round = 1; round <= 2; round++) {
+            if (round == 1 || rank == 1)
+                CHECK(kind == 0 ? MPI_Startall(-1, &standing) : kind == 1 ? MPI_Startall(1, NULL) : MPI_Start(NULL), "no error");
+            int error = play(START, round, chain, window);
+            CHECK((error == MPI_SUCCESS) == (round == 1), "round %d of kind %d", round, kind);
+            MPI_Barrier(WORLD);
+        }
+    }
+}
+
+/* The head of the chain needs nobody, so it may free it or finalize while the comparison waits for the others. */
+static void leaving_early(void) {
+    MPI_Win window;
+    return_errors();
+    MPI_Comm chain = make_chain(&window);
+    MPI_Request_free(&standing);
+    try_unsupported(0, chain);
+    if (rank == size - 1)
+        sleep(2);
+    CHECK(play(HALO, 1, chain, window) == MPI_SUCCESS, "the halo failed");
+    if (argument)
+        MPI_Comm_free(&chain);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
         CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
         CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_no_communicator),
         CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
+        CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
+        CASE(leaving_early),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -83,10 +83,46 @@ fn ranks_go_on_after_a_call_that_named_no_communicator_if_all_made_it_or_the_nex
 }
 
 #[test]
+fn an_agreement_after_one_that_named_no_communicator_succeeds_only_if_all_made_that() {
+    Program::test("rejections").job("stray_agreements").layout("2x2").run().assert_passed();
+}
+
+#[test]
+fn the_call_after_an_unsupported_collective_succeeds_only_if_all_made_that() {
+    Program::test("rejections").job("unsupported").layout("2x2").run().assert_passed();
+}
+
+#[test]
+fn the_start_after_one_with_no_list_of_requests_does_not_stand_in_for_it() {
+    Program::test("rejections").job("start_without_a_list").layout("2x2").run().assert_passed();
+}
+
+#[test]
+fn a_rank_may_leave_before_the_others_have_come_to_compare_their_slips() {
+    for layout in ["1x4", "2x2", "4x1"] {
+        for case in ["leaving_early 0", "leaving_early 1"] {
+            Program::test("rejections").job(case).layout(layout).run().assert_passed();
+        }
+    }
+}
+
+#[test]
 fn a_collective_whose_buffers_overlap_gives_the_exact_result() {
     for layout in ["1x4", "2x2"] {
         Program::test("overlapping").job("one_buffer_for_both").layout(layout).run().assert_passed();
     }
+}
+
+#[test]
+fn so_does_one_whose_buffers_have_gaps_and_overlap_in_part() {
+    for layout in ["1x4", "2x2"] {
+        Program::test("overlapping").job("displaced").layout(layout).run().assert_passed();
+    }
+}
+
+#[test]
+fn large_buffers_that_only_interleave_are_not_copied() {
+    Program::test("overlapping").job("interleaved").layout("1x2").run().assert_passed();
 }
 
 #[test]

@@ -36,7 +36,7 @@ const NAMES: &[&str] = &[
     "MPI_Win_allocate_shared",
     "MPI_Comm_disconnect",
     "set_algorithm",
-    "check after a collective with an invalid handle",
+    "check after an unsupported collective or an invalid handle",
 ];
 const DUPLICATION: u64 = 6;
 const EXCHANGE: u64 = 17;

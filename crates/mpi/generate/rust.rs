@@ -65,6 +65,9 @@ fn body(call: &Call) -> String {
     let signature = &call.signature;
     let work = match &call.function {
         Some(function) => dispatch(call, function),
+        None if signature.parameters.iter().any(|each| each.name == "comm") => {
+            "guard::unsupported_on(comm)".to_owned()
+        }
         None => "guard::unsupported()".to_owned(),
     };
     if signature.result.is_some() {

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::{Deref, Range};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
@@ -33,6 +34,10 @@ pub struct Communicator {
     pub strays: Watch,
     /// Never settled, since members differ in which of those calls they make.
     pub stray_musters: Watch,
+    /// Never settled, since a mismatch does not stop the next agreement.
+    stray_agreements: Watch,
+    /// How many collectives that Shoal does not implement have named it since the last that it does.
+    pub unsupported_calls: AtomicU64,
     pub shape: Option<Arc<Shape>>,
     /// For buffered sends.
     pub berth: Berth,
@@ -63,7 +68,7 @@ pub fn is_inter(comm: Comm) -> bool {
 }
 
 #[inline(always)]
-fn get_even_unfinished<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
+pub fn get_even_unfinished<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     match (comm, PREDEFINED.get()) {
         (COMM_WORLD, Some([world, _])) => Ok(world),
         (COMM_SELF, Some([_, alone])) => Ok(alone),
@@ -101,12 +106,19 @@ impl Communicator {
             making: Mutex::default(),
             strays: stray::COLLECTIVES.watch(),
             stray_musters: stray::MUSTERS.watch(),
+            stray_agreements: stray::AGREEMENTS.watch(),
+            unsupported_calls: AtomicU64::new(0),
             handle: OnceLock::new(),
             errhandler: Slot::new(handler),
             annotations: Annotations::default(),
             shape: None,
             berth: Berth::default(),
         }
+    }
+
+    /// Comes before each agreement, shrink or rebuild.
+    pub fn declare_stray_agreements(&self) {
+        self.stray_agreements.declare(self);
     }
 
     /// What the program knows it by, or did before freeing it.
@@ -214,6 +226,7 @@ pub fn miss(comm: Comm, call: Missed) -> Result {
     let making = lock(&comm.making);
     if let Some(raw) = comm.raw.get() {
         drop(making);
+        comm.declare_stray_agreements();
         raw.miss(call);
     } else if let (Some(making), Ok(job)) = (*making, job::get()) {
         job.miss_early(making, call);

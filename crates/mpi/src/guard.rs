@@ -48,6 +48,12 @@ pub fn unsupported() -> Result {
     fail!(ERR_UNSUPPORTED_OPERATION, "Shoal does not implement this call")
 }
 
+/// The same for a call that the members of `comm` make together.
+pub fn unsupported_on(comm: Comm) -> Result {
+    stray::note_unsupported(comm);
+    unsupported()
+}
+
 #[cold]
 fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int {
     if entry.unhandled {
@@ -60,6 +66,11 @@ fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int 
     if error.cause() == Cause::Caller && job::get().is_ok() {
         reject();
         release_the_others(entry, owner);
+        // Such a start has not come to look at any request.
+        if matches!(entry.name, "MPI_Start" | "MPI_Startall") && matches!(error.class(), ERR_COUNT | ERR_ARG)
+        {
+            stray::STARTS.add();
+        }
     }
     for comm in error.unstarted() {
         comm.reject();
@@ -80,8 +91,10 @@ fn release_the_others(entry: &Entry, owner: Owner) {
         _ if entry.collective => Missed::Collective,
         _ => return,
     };
-    if comm::miss(comm, missed).is_err() && entry.collective {
-        stray::note(entry.name);
+    match comm::miss(comm, missed) {
+        Ok(()) => {}
+        Err(_) if entry.collective => stray::note(entry.name),
+        Err(_) => _ = stray::AGREEMENTS.add(),
     }
 }
 

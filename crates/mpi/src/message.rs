@@ -85,7 +85,7 @@ pub fn sendrecv(
     let receive = receiving(comm, (output, output_count, output_type), from, receive_tag)?;
     // MPI forbids it, but the receiver would get success and the wrong data.
     if let (Action::Send { data, .. }, Action::Receive { space, .. }) = (&mut send, &receive)
-        && data.overlaps(space)
+        && data.may_overlap(space)
     {
         *data = data.snapshot();
     }

@@ -6,9 +6,11 @@
 //!
 //! A call that waits for all members needs no comparison unless a stray was of its kind, since it cannot match the
 //! missed one. So a rank may try one kind of call with a null handle, and then make another with everybody.
+//!
+//! A collective that Shoal does not implement is compared in the same way, but only on the communicator that it named.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use shoal::raw;
 
@@ -39,6 +41,8 @@ pub struct Strays(AtomicU64);
 pub static COLLECTIVES: Strays = Strays(AtomicU64::new(0));
 /// Calls of `MPI_Comm_create_group`, which only some members make.
 pub static MUSTERS: Strays = Strays(AtomicU64::new(0));
+/// Agreements, shrinks and rebuilds, which have an order of their own.
+pub static AGREEMENTS: Strays = Strays(AtomicU64::new(0));
 /// Fences that named no window.
 pub static FENCES: Strays = Strays(AtomicU64::new(0));
 /// Starts that named no request.
@@ -46,6 +50,9 @@ pub static STARTS: Strays = Strays(AtomicU64::new(0));
 
 /// What [`COLLECTIVES`] had come to after the latest of each kind.
 static LATEST: [AtomicU64; KINDS.len()] = [const { AtomicU64::new(0) }; _];
+
+/// Whether any communicator has ever had something to compare.
+static HAS_SLIPPED: AtomicBool = AtomicBool::new(false);
 
 const MUSTER: &str = "MPI_Comm_create_group";
 
@@ -85,6 +92,13 @@ impl Watch {
         self.settle_if(comm, |_| true);
     }
 
+    /// Comes before each agreement on `comm`, which then carries the count.
+    pub fn declare(&self, comm: &raw::Comm) {
+        if let strays @ 1.. = self.count() {
+            comm.set_stray_agreements(strays.try_into().unwrap_or(u32::MAX));
+        }
+    }
+
     /// `is_in_doubt` is told how many had been settled, and says whether the members must compare the rest.
     #[inline]
     fn settle_if(&self, comm: &raw::Comm, is_in_doubt: impl FnOnce(u64) -> bool) {
@@ -102,13 +116,22 @@ pub fn note(call: &str) {
         MUSTERS.add();
     } else {
         LATEST[kind(call)].fetch_max(COLLECTIVES.add(), Relaxed);
+        HAS_SLIPPED.store(true, Relaxed);
+    }
+}
+
+/// Counts a collective that Shoal does not implement. To close `comm` would fail the programs that try one and do without.
+pub fn note_unsupported(comm: Comm) {
+    if let Ok(comm) = job::get().and_then(|_| comm::get_even_unfinished(comm)) {
+        comm.unsupported_calls.fetch_add(1, Relaxed);
+        HAS_SLIPPED.store(true, Relaxed);
     }
 }
 
 /// Comes before each collective on a communicator.
 #[inline(always)]
 pub fn settle(comm: Comm, call: &str) {
-    if COLLECTIVES.count() > 0 {
+    if HAS_SLIPPED.load(Relaxed) {
         settle_some(comm, call);
     }
 }
@@ -118,6 +141,9 @@ fn settle_some(comm: Comm, call: &str) {
     if let Ok(comm) = job::get().and_then(|_| comm::get(comm))
         && call != MUSTER
     {
+        if let calls @ 1.. = comm.unsupported_calls.swap(0, Relaxed) {
+            comm.compare_strays(calls);
+        }
         let is_in_doubt = |settled| !waits_for_all(call) || LATEST[kind(call)].load(Relaxed) > settled;
         comm.strays.settle_if(comm, is_in_doubt);
     }

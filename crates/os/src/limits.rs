@@ -37,6 +37,15 @@ pub const LONG_RUN_BYTES: usize = 4096;
 /// How many runs are looked at to judge a region's.
 pub const SAMPLED_RUNS: usize = 16;
 
+/// An input of this size whose runs lie among its output's is copied, which is quicker than to prove that they are apart.
+pub const UNMERGED_INPUT_BYTES: usize = 256 << 10;
+/// For that proof, the runs of so many bytes of a scattered region are listed at a time.
+pub const MERGED_PIECE_BYTES: usize = 16 << 10;
+/// The proof is given up, and the input copied, if a list has over so many entries of 32 bytes.
+pub const LISTED_RUNS: usize = 32_768;
+/// So it is if over so many strided rows of runs pass one address, since each would be compared with each.
+pub const OPEN_RUNS: usize = 64;
+
 /// What a process that is ending can allocate without `malloc`. Its pages cost nothing until then.
 pub const SPARE_HEAP_BYTES: usize = 8 << 20;
 

@@ -180,21 +180,6 @@ impl Region {
         [self.start.addr().get(), self.bytes]
     }
 
-    /// Whether the two are sure to share a byte. If either is scattered, only their first bytes are compared.
-    #[inline(always)]
-    pub fn overlaps(&self, other: &Self) -> bool {
-        if self.is_scattered() || other.is_scattered() {
-            return self.starts_with(other);
-        }
-        let (own, others) = (self.start.addr().get(), other.start.addr().get());
-        own.max(others) < (own + self.bytes).min(others + other.bytes)
-    }
-
-    #[inline(never)]
-    fn starts_with(&self, other: &Self) -> bool {
-        !self.is_empty() && !other.is_empty() && self.run(0, 1) == other.run(0, 1)
-    }
-
     /// Fills `to` from this region.
     #[inline]
     pub fn read(&self, offset: usize, to: &mut [u8]) {

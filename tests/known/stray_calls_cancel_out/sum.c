@@ -3,7 +3,7 @@
 #include <stdio.h>
 
 int main(int argc, char **argv) {
-    int rank, sum = 0, flags = 0;
+    int rank, sum = 0;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
@@ -15,12 +15,5 @@ int main(int argc, char **argv) {
     int error = MPI_Allreduce(&round, &sum, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
     if (rank == 1)
         puts(error == MPI_SUCCESS ? "BUG: the first sum took another rank's second" : "held");
-
-    if (rank == 0)
-        MPIX_Comm_agree(MPI_COMM_NULL, &flags);
-    flags = 4 | round;
-    error = MPIX_Comm_agree(MPI_COMM_WORLD, &flags);
-    if (rank == 1)
-        puts(error == MPI_SUCCESS && flags == 4 ? "BUG: the first agreement took another rank's second" : "held");
     MPI_Finalize();
 }

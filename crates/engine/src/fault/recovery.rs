@@ -41,6 +41,8 @@ pub(crate) struct Agreements {
     missed: u64,
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
     latecomers: Vec<Call>,
+    /// How many that named no group may have been meant for this one.
+    strays: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +50,7 @@ struct Call {
     request: Request,
     purpose: Purpose,
     flags: u32,
+    strays: u32,
     made_at: Duration,
 }
 
@@ -83,10 +86,29 @@ impl Agreements {
 impl Purpose {
     fn name(self) -> &'static str {
         match self {
-            Self::Agree => "agree",
-            Self::Shrink => "shrink",
-            Self::Rebuild => "rebuild",
+            Self::Agree | Self::AgreeAfter(_) => "agree",
+            Self::Shrink | Self::ShrinkAfter(_) => "shrink",
+            Self::Rebuild | Self::RebuildAfter(_) => "rebuild",
             Self::Overdue => "an agreement",
+        }
+    }
+
+    /// What the members compare.
+    fn after(self, strays: u32) -> Self {
+        match (self, strays) {
+            (Self::Agree, 1..) => Self::AgreeAfter(strays),
+            (Self::Shrink, 1..) => Self::ShrinkAfter(strays),
+            (Self::Rebuild, 1..) => Self::RebuildAfter(strays),
+            _ => self,
+        }
+    }
+
+    fn describe(self) -> String {
+        match self {
+            Self::AgreeAfter(strays) | Self::ShrinkAfter(strays) | Self::RebuildAfter(strays) => {
+                format!("{} after {strays} with an invalid handle", self.name())
+            }
+            _ => self.name().to_owned(),
         }
     }
 
@@ -153,9 +175,16 @@ impl<F: Fabric> Engine<F> {
         self.start_agreement(group, Purpose::Rebuild, 0)
     }
 
+    /// Says how many agreements this process has refused for naming no group, since it began to make this one. Members that
+    /// differ may be rounds apart, so their agreements from now on fail.
+    pub fn set_stray_agreements(&mut self, group: GroupId, strays: u32) {
+        self.with_group(group, |group, _| group.agreements.strays = strays);
+    }
+
     fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
         let request = self.host.requests.open(id, false);
-        self.queue_agreement(id, Call { request, purpose, flags, made_at: self.host.clock });
+        let strays = self.groups[&id].agreements.strays;
+        self.queue_agreement(id, Call { request, purpose, flags, strays, made_at: self.host.clock });
         request
     }
 
@@ -249,7 +278,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         let Agreements { calls, number, excluded, .. } = &group.agreements;
-        let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
+        let Some(&Call { purpose, flags: own_flags, strays, .. }) = calls.front() else { return };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
@@ -266,7 +295,7 @@ impl<F: Fabric> Engine<F> {
         host.report.entries.push(Entry {
             key,
             participants,
-            purpose,
+            purpose: purpose.after(strays),
             flags,
             acknowledged: group.acknowledged,
         });
@@ -337,7 +366,7 @@ impl<F: Fabric> Engine<F> {
                 format!(
                     "rank {} called {}",
                     ranks(&RangeSet::of(position)).next().unwrap_or_default(),
-                    purpose.name()
+                    purpose.describe()
                 )
             });
             return Err(Error::new(ErrorKind::Mismatch, purpose.name(), &format!("{a}, but {b}")));

@@ -4,6 +4,7 @@
 //! time, so nothing that moves data needs to know the difference, or a second buffer.
 
 mod copy;
+mod overlap;
 mod remote;
 mod shape;
 #[cfg(test)]

@@ -231,3 +231,44 @@ fn kernels_reduce_scattered_operands_as_they_do_dense_ones() {
         target.expect(4, &first_row(), |to| sum.combine((to, 4), (&rows.region, BYTES), (to, 4), BYTES));
     }
 }
+
+proptest! {
+    #[test]
+    fn a_merge_finds_exactly_the_regions_that_share_a_byte(one in models(), other in models(), shift in 0..40_usize) {
+        let ((one, own, own_span), (other, others, other_span)) = (one.build(), other.build());
+        let memory = Region::zeroed(own_span.max(shift + other_span));
+        // SAFETY: every place is within the memory, which lives as long.
+        let place = |shift, shape| unsafe { Region::from_shape(memory.target(shift, 0), 1, 0, shape, true) };
+        let (one, other) = (place(0, &one), place(shift, &other));
+        let mut is_own = vec![false; memory.len()];
+        own.iter().for_each(|&place| is_own[place] = true);
+        let is_shared = others.iter().any(|place| is_own[shift + place]);
+        assert!(!is_shared || one.may_overlap(&other) && other.may_overlap(&one));
+        assert_ne!(overlap::share_a_byte(&one, &other), Some(!is_shared));
+    }
+}
+
+#[test]
+fn a_merge_is_exact_for_every_pair_of_small_strided_rows() {
+    let memory = Region::zeroed(64);
+    let rows: Vec<_> = (0..7 * 3 * 4 * 11)
+        .map(|dice: usize| {
+            let (start, bytes, count) = (20 + dice % 7, 1 + dice / 7 % 3, 1 + dice / 21 % 4);
+            let stride = dice as isize / 84 - 5;
+            let place = |index: usize| start.wrapping_add_signed(index as isize * stride);
+            let mask = (0..count).fold(0_u64, |mask, index| mask | ((1 << bytes) - 1) << place(index));
+            // SAFETY: every place is within the memory, which lives as long.
+            (
+                unsafe {
+                    Region::from_shape(memory.target(start, 0), count, stride, &Shape::dense(bytes), true)
+                },
+                mask,
+            )
+        })
+        .collect();
+    for (one, own) in &rows {
+        for (other, others) in &rows {
+            assert_eq!(overlap::share_a_byte(one, other), Some(own & others != 0), "{own:b} and {others:b}");
+        }
+    }
+}

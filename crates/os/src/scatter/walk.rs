@@ -8,8 +8,8 @@ use std::ptr;
 use super::shape::{List, Part};
 use crate::limits::SHAPE_DEPTH;
 
-/// `count` runs of `bytes` each, `stride` apart. Neither number is zero.
-#[derive(Clone, Copy)]
+/// `count` runs of `bytes` each, `stride` apart. Neither number is zero. They are ordered by address.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Runs {
     pub address: usize,
     pub bytes: usize,

@@ -161,10 +161,10 @@ pub(super) fn whole(memory: Region) -> Buffer<Region> {
     Buffer { bytes: memory.len(), memory }
 }
 
-/// Replaces an input that the call would overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.
+/// Replaces an input that the call may overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.
 #[inline(always)]
 fn set_apart(input: &mut Region, output: &Region) {
-    if input.overlaps(output) {
+    if input.may_overlap(output) {
         *input = input.snapshot();
     }
 }
@@ -192,8 +192,7 @@ fn start_exchange(
     trade: Trade,
     [mut sends, receives]: [Vec<Transfer>; 2],
 ) -> shoal_engine::Request {
-    // To compare every pair would take too long. These show one buffer that is given for both.
-    if sends.iter().zip(&receives).any(|(send, receive)| send.region.overlaps(&receive.region)) {
+    if Region::any_may_overlap(sends.iter().map(|it| &it.region), receives.iter().map(|it| &it.region)) {
         for send in &mut sends {
             send.region = send.region.snapshot();
         }

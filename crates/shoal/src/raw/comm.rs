@@ -225,6 +225,12 @@ impl Comm {
         self.runtime.with(|engine| engine.compare_strays(self.group, strays));
     }
 
+    /// Has later agreements, shrinks and rebuilds fail, unless all ranks have given the same count of those that named
+    /// no communicator.
+    pub fn set_stray_agreements(&self, strays: u32) {
+        self.runtime.with(|engine| engine.set_stray_agreements(self.group, strays));
+    }
+
     /// Closes the communicator on every rank.
     pub fn revoke(&self) {
         self.runtime.with(|engine| engine.revoke(self.group));
