@@ -43,14 +43,15 @@ static void waits_for_ever(void) {
         pause();
 }
 
-static void abort_in_handler(int signal) {
+static void (*in_handler)(void) = call_abort;
+static void on_fault(int signal) {
     (void)signal;
-    call_abort();
+    in_handler();
 }
 
 /* The copy faults while this thread holds the engine's lock. */
 static void fault_inside_a_call(void) {
-    signal(SIGSEGV, abort_in_handler);
+    signal(SIGSEGV, on_fault);
     int mine = 0;
     MPI_Sendrecv(&mine, 1, MPI_INT, rank, 0, (void *)(1 << 16), 1, MPI_INT, rank, 0, WORLD, MPI_STATUS_IGNORE);
 }
@@ -115,11 +116,31 @@ static void finalizes_at_exit(void) {
     exit(0);
 }
 
+static void finalize_and_exit(void) {
+    printf(MPI_Finalize() == MPI_SUCCESS ? ", finalized" : ", not finalized");
+    exit(7);
+}
+static void finalizes_in_a_handler(void) {
+    in_handler = finalize_and_exit;
+    on_culprit(fault_inside_a_call);
+}
+static void exits_in_a_handler_and_finalizes(void) {
+    finalizes_last = rank == CULPRIT;
+    in_handler = call_exit;
+    on_culprit(fault_inside_a_call);
+}
+static void finalizes_in_a_handler_between_calls(void) {
+    in_handler = finalize_and_exit;
+    signal(SIGTERM, on_fault);
+    raise(SIGTERM);
+}
+
 int main(int argc, char **argv) {
     atexit(finalize_if_asked);
     const Case cases[] = {CASE(crash), CASE(exits), CASE(exits_barely), CASE(nobody_finalizes),
                           CASE(survivors_abort), CASE(waits_for_ever), CASE(aborts_in_a_handler),
                           CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit),
-                          CASE(chains_a_handler), CASE(fails_later)};
+                          CASE(chains_a_handler), CASE(fails_later), CASE(finalizes_in_a_handler),
+                          CASE(exits_in_a_handler_and_finalizes), CASE(finalizes_in_a_handler_between_calls)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

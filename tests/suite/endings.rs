@@ -113,6 +113,19 @@ fn a_childs_exit_and_a_finalize_in_an_exit_handler_are_no_failures() {
 }
 
 #[test]
+fn a_signal_handler_that_finalizes_inside_a_call_goes_on_and_ends_the_job() {
+    let complaint = "rank 2: a signal handler cannot finalize";
+    assert_ends(&case("finalizes_in_a_handler").run(), 7, "half of one, not finalized", complaint);
+    assert_ends(&case("exits_in_a_handler_and_finalizes 7").run(), 7, LAST_WORDS, complaint);
+}
+
+#[test]
+fn a_signal_handler_may_finalize_between_calls() {
+    let run = case("finalizes_in_a_handler_between_calls").run();
+    assert!(run.stdout.contains(", finalized") && !run.stdout.contains("not finalized"), "{run}");
+}
+
+#[test]
 fn a_handler_that_calls_the_one_before_it_does_not_end_the_process() {
     assert_eq!(case("chains_a_handler").run().assert_passed(), 4);
 }

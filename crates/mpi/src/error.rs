@@ -51,6 +51,9 @@ pub enum Cause {
     Failure,
     /// The others have gone on without this rank, or may have. It must not end their job.
     Exclusion,
+    /// A signal handler has made the call inside another. No error handler hears of it, since a fatal one would cut short
+    /// whatever the program still has to save.
+    Interruption,
 }
 
 impl Error {
@@ -68,6 +71,12 @@ impl Error {
                 unstarted: Vec::new(),
             }))
         })
+    }
+
+    pub fn of_interruption() -> Self {
+        let mut error = Self::new(ERR_OTHER, "a signal handler cannot finalize inside another MPI call");
+        error.0.cause = Cause::Interruption;
+        error
     }
 
     /// Passes on the code that one of the program's functions has returned.

@@ -56,7 +56,7 @@ pub fn unsupported_on(comm: Comm) -> Result {
 
 #[cold]
 fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int {
-    if entry.unhandled {
+    if entry.unhandled || error.cause() == Cause::Interruption {
         return error.class();
     }
     let error = error.in_call(entry.name);

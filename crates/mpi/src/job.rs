@@ -67,6 +67,11 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
 
 pub fn finalize() -> Result {
     let job = get()?;
+    if job.is_interrupted() {
+        let error = Error::of_interruption();
+        shoal_os::exit::avoiding_heap(|| report(error.text()));
+        return Err(error);
+    }
     // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.
     let deleted = attribute::delete_all(COMM_SELF).and_then(|()| attribute::delete_all(COMM_WORLD));
     FINALIZED.store(true, Ordering::Relaxed);

@@ -277,6 +277,13 @@ pub fn has_called_exit() -> bool {
     !super::warning::has_main_returned() && frames_below_exit() > Some(FRAMES_BELOW_MAIN)
 }
 
+/// Whether this thread is inside a signal handler.
+pub fn is_in_signal_handler() -> bool {
+    let mut is_found = false;
+    walk(&mut |frame| is_found |= frame.is_interrupted);
+    is_found
+}
+
 /// Whether this thread is inside the C library's `exit`.
 pub fn is_in_exit() -> bool {
     frames_below_exit().is_some()

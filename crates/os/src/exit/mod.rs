@@ -39,7 +39,7 @@ use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
-pub use self::activity::has_called_exit;
+pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub use self::attempt::{Outcome, haltable_attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};

@@ -260,6 +260,11 @@ impl Job {
         }
     }
 
+    /// Whether the caller is a signal handler that has interrupted a call at work. Any other call would then hang.
+    pub fn is_interrupted(&self) -> bool {
+        self.runtime.is_interrupted()
+    }
+
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
     pub fn finalize(&self) -> Result<()> {
         let result = self.runtime.finalizing().turn().carry_out(Deed::Finalize, RealEngine::finalize);

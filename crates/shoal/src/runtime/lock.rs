@@ -66,6 +66,21 @@ impl<T> Lock<T> {
         guard
     }
 
+    /// Whether somebody goes on holding the lock, or asking for it, for all of `patience`.
+    pub fn is_jammed(&self, patience: Duration) -> bool {
+        let start = Instant::now();
+        while self.enter_within(patience).is_some() {
+            if !self.is_wanted() {
+                return false;
+            }
+            if start.elapsed() >= patience {
+                break;
+            }
+            thread::sleep(LAST_WORDS_INTERVAL);
+        }
+        true
+    }
+
     #[inline]
     pub fn is_wanted(&self) -> bool {
         self.contenders.load(Relaxed) > 0

@@ -33,7 +33,7 @@ use shoal_pmi::Client;
 
 use self::alarm::Alarm;
 pub use self::limits::LODGER_NICE;
-use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, LOOK_INTERVAL, YIELD_TIME};
+use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_PATIENCE, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
 pub(crate) use self::state::report;
@@ -182,6 +182,11 @@ impl Runtime {
         let mut turn = self.turn();
         let started = start(&mut turn);
         turn.until(|engine| finish(engine, started))
+    }
+
+    /// Whether the caller is a signal handler that has interrupted a use of the engine, and so would wait for itself.
+    pub(crate) fn is_interrupted(&self) -> bool {
+        shoal_os::exit::is_in_signal_handler() && self.lock.is_jammed(HANDLER_PATIENCE)
     }
 
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
