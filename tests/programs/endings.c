@@ -116,6 +116,14 @@ static void finalizes_at_exit(void) {
     exit(0);
 }
 
+static void forks_a_child_that_finalizes(void) {
+    finalizes_last = true;
+    MPI_Barrier(WORLD);
+    forks();
+    finalizes_last = false;
+    CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the child has left the job for its parent");
+}
+
 static void finalize_and_exit(void) {
     printf(MPI_Finalize() == MPI_SUCCESS ? ", finalized" : ", not finalized");
     exit(7);
@@ -141,6 +149,7 @@ int main(int argc, char **argv) {
                           CASE(survivors_abort), CASE(waits_for_ever), CASE(aborts_in_a_handler),
                           CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit),
                           CASE(chains_a_handler), CASE(fails_later), CASE(finalizes_in_a_handler),
-                          CASE(exits_in_a_handler_and_finalizes), CASE(finalizes_in_a_handler_between_calls)};
+                          CASE(exits_in_a_handler_and_finalizes), CASE(finalizes_in_a_handler_between_calls),
+                          CASE(forks_a_child_that_finalizes)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -126,6 +126,11 @@ fn a_signal_handler_may_finalize_between_calls() {
 }
 
 #[test]
+fn a_child_that_finalizes_leaves_its_parent_in_the_job() {
+    assert_eq!(case("forks_a_child_that_finalizes").run().assert_passed(), 4);
+}
+
+#[test]
 fn a_handler_that_calls_the_one_before_it_does_not_end_the_process() {
     assert_eq!(case("chains_a_handler").run().assert_passed(), 4);
 }

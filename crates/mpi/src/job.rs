@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::io::{self, Write};
+use std::process;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
@@ -17,6 +18,7 @@ struct Initialized {
     job: raw::Job,
     thread_level: c_int,
     main_thread: ThreadId,
+    pid: u32,
 }
 
 static INIT_CALLED: AtomicBool = AtomicBool::new(false);
@@ -60,13 +62,23 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     if thread_level == THREAD_MULTIPLE {
         job.expect_threads();
     }
-    INITIALIZED.get_or_init(|| Initialized { job, thread_level, main_thread: thread::current().id() });
+    INITIALIZED.get_or_init(|| Initialized {
+        job,
+        thread_level,
+        main_thread: thread::current().id(),
+        pid: process::id(),
+    });
     provided.set(thread_level);
     Ok(())
 }
 
 pub fn finalize() -> Result {
-    let job = get()?;
+    let Initialized { job, pid, .. } = running()?;
+    // A child from `fork` inherits the program's exit handlers. The links and the shared memory are its parent's.
+    if *pid != process::id() {
+        FINALIZED.store(true, Ordering::Relaxed);
+        return Ok(());
+    }
     if job.is_interrupted() {
         let error = Error::of_interruption();
         shoal_os::exit::avoiding_heap(|| report(error.text()));
