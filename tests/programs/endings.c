@@ -124,6 +124,27 @@ static void forks_a_child_that_finalizes(void) {
     CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the child has left the job for its parent");
 }
 
+static void end_thread(void) { pthread_exit(NULL); }
+static void ends_its_last_thread(void) { on_culprit(end_thread); }
+
+/* Each thread starts the next and ends, and the process must outlive all but the last. */
+static void *relay(void *left) {
+    pthread_t next;
+    pthread_detach(pthread_self());
+    usleep(1000);
+    if (left) {
+        CHECK(pthread_create(&next, NULL, relay, (void *)((intptr_t)left - 1)) == 0, "no thread");
+    } else {
+        finalizes_last = true;
+        printf("rank %d of %d passed\n", rank, size);
+    }
+    return NULL;
+}
+static void finalizes_after_its_last_thread(void) {
+    relay((void *)500);
+    end_thread();
+}
+
 static void finalize_and_exit(void) {
     printf(MPI_Finalize() == MPI_SUCCESS ? ", finalized" : ", not finalized");
     exit(7);
@@ -150,6 +171,7 @@ int main(int argc, char **argv) {
                           CASE(aborts_with_a_locked_stream), CASE(forks), CASE(finalizes_at_exit),
                           CASE(chains_a_handler), CASE(fails_later), CASE(finalizes_in_a_handler),
                           CASE(exits_in_a_handler_and_finalizes), CASE(finalizes_in_a_handler_between_calls),
-                          CASE(forks_a_child_that_finalizes)};
+                          CASE(forks_a_child_that_finalizes), CASE(ends_its_last_thread),
+                          CASE(finalizes_after_its_last_thread)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -131,6 +131,13 @@ fn a_child_that_finalizes_leaves_its_parent_in_the_job() {
 }
 
 #[test]
+fn a_rank_exits_when_its_last_thread_ends_and_not_before() {
+    let run = case("ends_its_last_thread").run();
+    assert_ends(&run, 1, LAST_WORDS, "rank 2 on node1 exited with status 0 without");
+    assert_eq!(case("finalizes_after_its_last_thread").run().assert_passed(), 4);
+}
+
+#[test]
 fn a_handler_that_calls_the_one_before_it_does_not_end_the_process() {
     assert_eq!(case("chains_a_handler").run().assert_passed(), 4);
 }

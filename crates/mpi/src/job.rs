@@ -55,6 +55,7 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     request::favour_this_thread();
     let (job, world, alone) = raw::Job::join()?;
     comm::predefine(world, alone);
+    shoal_os::exit::exit_with_last_thread();
     shoal::runtime::ending::set_errors_fatal(true);
     // Every level costs the same.
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];

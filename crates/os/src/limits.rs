@@ -95,6 +95,12 @@ pub const HALTED_THREADS: usize = 4096;
 /// How many of the library's own threads can be told from the program's. A rank has a few.
 pub const LIBRARY_THREADS: usize = 64;
 
+/// How often the threads are counted once the one that initialised has ended, to see whether the program has any left.
+pub const VIGIL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The stack of the thread that counts. It runs the program's exit handlers, so it has what a main thread usually does.
+pub const VIGIL_STACK_BYTES: usize = 8 << 20;
+
 /// How many of a thread's innermost frames are searched for output in progress.
 pub const INSPECTED_FRAMES: usize = 512;
 

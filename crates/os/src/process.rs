@@ -72,14 +72,24 @@ pub fn spawn_library_thread(
 ) -> io::Result<JoinHandle<()>> {
     let counted = move || {
         let id = rustix::thread::gettid().as_raw_nonzero().get();
-        let place = THREAD_IDS.iter().find(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok());
+        THREAD_IDS.iter().any(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok());
         body();
-        if let Some(place) = place {
-            place.store(0, Relaxed);
-        }
+        disown_this_thread();
     };
     with_signals_blocked(|| thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(counted))
         .map_err(explain_no_thread)
+}
+
+/// From now on the calling thread counts as the program's.
+pub(crate) fn disown_this_thread() {
+    let id = rustix::thread::gettid().as_raw_nonzero().get();
+    if let Some(place) = THREAD_IDS.iter().find(|place| place.load(Relaxed) == id) {
+        place.store(0, Relaxed);
+    }
+}
+
+pub(crate) fn library_threads() -> Vec<i32> {
+    THREAD_IDS.iter().map(|place| place.load(Relaxed)).filter(|&id| id != 0).collect()
 }
 
 /// Adds the remedy to the error of starting a thread.

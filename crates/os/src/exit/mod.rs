@@ -32,6 +32,7 @@ mod shield;
 mod signals;
 mod stack;
 mod stdio;
+mod vigil;
 mod warning;
 
 use std::ffi::{c_int, c_void};
@@ -45,6 +46,7 @@ pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
+pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{
     Destructor, Main, ask_for_warning, at_thread_exit, exit, is_status_known, renew_warning, repeat_warning,
     start_main, watch_this_thread,
