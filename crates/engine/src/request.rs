@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use shoal_plan::Rank;
+
 use crate::{Envelope, Error, GroupId};
 
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
@@ -56,6 +58,8 @@ struct Slot {
     is_collateral: bool,
     /// The index of the compound request to wake when this one ends.
     waiter: Option<u32>,
+    /// The receiver and the number of the last message that was sent for a request in this slot.
+    message: (Rank, u64),
     result: Option<Result<Outcome, Error>>,
 }
 
@@ -103,6 +107,7 @@ impl Requests {
             detached: false,
             is_collateral: false,
             waiter: None,
+            message: (0, 0),
             result: None,
         });
         self.slots.len() - 1
@@ -138,6 +143,16 @@ impl Requests {
         if self.has_failed(request) && self.slots[request.index].is_collateral {
             self.slots[request.index].result = Some(Ok(Outcome::Cancelled));
         }
+    }
+
+    #[inline(always)]
+    pub fn note_message(&mut self, send: Request, to: Rank, number: u64) {
+        self.slots[send.index].message = (to, number);
+    }
+
+    /// Where to look for the message of a send. Any other request gets an earlier one's, so the caller must compare.
+    pub fn message_of(&self, send: Request) -> (Rank, u64) {
+        self.slots[send.index].message
     }
 
     /// Has the end of `part` wake the compound request `whole`. The rare part that several wait for wakes all.

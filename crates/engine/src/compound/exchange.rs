@@ -126,10 +126,12 @@ impl Exchange {
     }
 
     fn lateness<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) -> Option<Failure> {
-        let group = &engine.groups[&id];
+        let group = self.patience.is_due(&engine.host).then(|| &engine.groups[&id])?;
         let senders = self.receives.iter().filter_map(|receive| group.incoming.pattern_of(receive.0)?.source);
-        let receivers = self.sends.iter().filter_map(|&send| group.outgoing.receiver_of(send, |_| true));
-        self.patience.check(&mut engine.host, &group.roster, senders.chain(receivers))
+        let receivers =
+            self.sends.iter().filter_map(|&send| group.outgoing.receiver_of(&engine.host.requests, send));
+        let peers: Vec<_> = senders.chain(receivers).collect();
+        self.patience.check(&mut engine.host, &group.roster, peers)
     }
 
     /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.

@@ -37,6 +37,11 @@ impl Patience {
         self.waited(host) >= LATE_WARNING
     }
 
+    /// Whether a [check](Self::check) would look at its peers.
+    pub fn is_due<F: Fabric>(&self, host: &Host<F>) -> bool {
+        host.clock >= self.look_at
+    }
+
     /// The failure, once one of `awaited` has missed the deadline.
     pub fn check<F: Fabric>(
         &mut self,
@@ -44,7 +49,7 @@ impl Patience {
         roster: &Roster,
         awaited: impl IntoIterator<Item = Rank>,
     ) -> Option<Failure> {
-        if host.clock < self.look_at {
+        if !self.is_due(host) {
             return None;
         }
         self.look_at = host.clock + BEAT;

@@ -154,7 +154,7 @@ impl<F: Fabric> Engine<F> {
         }
         if self.host.is_idle_in(subject)
             && let Some((group, request, failure)) =
-                self.first_if_all(requests, |group, _, part| group.bereavement(part))
+                self.first_if_all(requests, |group, host, part| group.bereavement(host, part))
             && self.host.is_orphan_overdue(subject, failure)
         {
             self.with_group(group, |group, host| group.give_up(host, request, failure));

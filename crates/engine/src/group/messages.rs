@@ -217,7 +217,7 @@ impl<F: Fabric> Group<F> {
 
     /// Why a pending request can never complete, if that is so.
     pub fn prognosis(&self, host: &Host<F>, request: Request) -> Option<Failure> {
-        self.hopelessness(host, self.peer_of(request, |to| self.has_taken_all(to))?)
+        self.hopelessness(host, self.peer_of(host, request, |to| self.has_taken_all(to))?)
     }
 
     /// All the unmatched requests that have a [prognosis](Self::prognosis), found in one pass.
@@ -240,19 +240,26 @@ impl<F: Fabric> Group<F> {
     }
 
     /// The prognosis, unless this process sends the message itself.
-    pub fn bereavement(&self, request: Request) -> Option<Failure> {
-        self.last_departure(self.peer_of(request, |to| self.has_taken_all(to))?)
+    pub fn bereavement(&self, host: &Host<F>, request: Request) -> Option<Failure> {
+        self.last_departure(self.peer_of(host, request, |to| self.has_taken_all(to))?)
     }
 
     /// The source of an unmatched receive, or the receiver of a pending send if `among` picks it.
-    fn peer_of(&self, request: Request, among: impl Fn(Rank) -> bool) -> Option<Option<Rank>> {
-        let source = self.incoming.pattern_of(request).map(|pattern| pattern.source);
-        source.or_else(|| self.outgoing.receiver_of(request, among).map(Some))
+    fn peer_of(
+        &self,
+        host: &Host<F>,
+        request: Request,
+        among: impl Fn(Rank) -> bool,
+    ) -> Option<Option<Rank>> {
+        match self.outgoing.receiver_of(&host.requests, request) {
+            Some(to) => among(to).then_some(Some(to)),
+            None => self.incoming.pattern_of(request).map(|pattern| pattern.source),
+        }
     }
 
     /// Fails a request for its deadline, if it is an unmatched receive or a send. Returns whether it was.
     pub fn expire(&mut self, host: &mut Host<F>, request: Request) -> bool {
-        let Some(peer) = self.peer_of(request, |_| true) else { return false };
+        let Some(peer) = self.peer_of(host, request, |_| true) else { return false };
         let failure = self.roster.blame(peer.unwrap_or(self.roster.rank), Cause::Overdue);
         if self.incoming.pattern_of(request).is_some() {
             self.give_up(host, request, failure);

@@ -136,6 +136,13 @@ impl<M: Clone> Outbox<M> {
         self.pulled.iter().map(|pulled| &pulled.0).chain(self.offered.values()).chain(self.held.values())
     }
 
+    /// Whether the message with this number is unfinished, and is that of `request`.
+    fn has(&self, number: u64, request: Request) -> bool {
+        let pulled = || self.pulled.iter().map(|pulled| &pulled.0).find(|it| it.number == number);
+        let found = self.held.get(&number).or_else(|| self.offered.get(&number)).or_else(pulled);
+        found.is_some_and(|message| message.request == request)
+    }
+
     /// Sends a message in its turn, or gives it back for lack of credit.
     fn dispatch<F: Fabric<Memory = M>>(
         &mut self,
@@ -327,16 +334,14 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
-    fn retract<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, request: Request) {
-        let held = self.held.values().find(|message| message.request == request).map(|it| it.number);
-        if let Some(message) = self.offered.values_mut().find(|message| message.request == request) {
-            let number = message.number;
+    fn retract<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, roster: &mut Roster, number: u64) {
+        if let Some(message) = self.offered.get_mut(&number) {
             if roster.is_spent(self.to) {
                 self.end_retracted(host, number);
             } else if !std::mem::replace(&mut message.is_retracted, true) {
                 roster.tell(host, self.to, Frame::Sender(FromSender::Retract { number }));
             }
-        } else if let Some(message) = held.and_then(|number| self.held.remove(&number)) {
+        } else if let Some(message) = self.held.remove(&number) {
             self.held_by_tag.remove(&(matched_part(message.tag), message.number));
             message.end(host, Ok(Outcome::Cancelled));
             self.report_backlog(host, roster);
@@ -432,6 +437,7 @@ impl<M: Clone> Outgoing<M> {
             self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, first_allowance_bytes(roster.size())));
         let number = outbox.next_number;
         outbox.next_number += 1;
+        host.requests.note_message(request, to, number);
         let is_remote = host.is_remote(roster.members.process(to));
         let message = Message { is_remote, ..Message::new(number, tag, mode, data, seal, request) };
         let unsent =
@@ -504,7 +510,10 @@ impl<M: Clone> Outgoing<M> {
         roster: &mut Roster,
         request: Request,
     ) {
-        self.outboxes.values_mut().for_each(|outbox| outbox.retract(host, roster, request));
+        let (to, number) = host.requests.message_of(request);
+        if let Some(outbox) = self.outboxes.get_mut(&to).filter(|outbox| outbox.has(number, request)) {
+            outbox.retract(host, roster, number);
+        }
     }
 
     /// The receiver has left, and all its frames have come. So what it has not pulled, it has not matched.
@@ -615,22 +624,24 @@ impl<M: Clone> Outgoing<M> {
         if requests.is_empty() {
             return;
         }
-        for Outbox { held, offered, pulled, .. } in self.outboxes.values_mut() {
-            let pulled = pulled.iter_mut().map(|pulled| &mut pulled.0);
-            for message in pulled.chain(offered.values_mut()).chain(held.values_mut()) {
-                if requests.contains(&message.request) {
-                    message.complete_with_copy(host);
-                }
+        for &request in requests {
+            let (to, number) = host.requests.message_of(request);
+            let Some(Outbox { held, offered, pulled, .. }) = self.outboxes.get_mut(&to) else { continue };
+            let mut pulled = pulled.iter_mut().map(|pulled| &mut pulled.0);
+            let found = held
+                .get_mut(&number)
+                .or_else(|| offered.get_mut(&number))
+                .or_else(|| pulled.find(|it| it.number == number));
+            if let Some(message) = found.filter(|message| message.request == request) {
+                message.complete_with_copy(host);
             }
         }
         host.loans.recall(&mut host.fabric);
     }
 
-    /// The receiver of a pending send, among those that `among` picks.
-    pub fn receiver_of(&self, request: Request, among: impl Fn(Rank) -> bool) -> Option<Rank> {
-        let mut outboxes = self.outboxes.values().filter(|outbox| among(outbox.to));
-        outboxes
-            .find(|outbox| outbox.messages().any(|message| message.request == request))
-            .map(|outbox| outbox.to)
+    /// The receiver of a pending send.
+    pub fn receiver_of(&self, requests: &Requests, request: Request) -> Option<Rank> {
+        let (to, number) = requests.message_of(request);
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.has(number, request)).then_some(to)
     }
 }

@@ -48,6 +48,7 @@ impl<M: Clone> Outgoing<M> {
             .offered
             .insert(number, Message::new(number, tag, SendMode::Standard, data.clone(), seal, request));
         outbox.last_traded = Some(number);
+        host.requests.note_message(request, to, number);
         Some(())
     }
 
