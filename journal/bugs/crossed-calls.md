@@ -22,3 +22,15 @@ Three ranks that wait for each other in a ring of calls end at the deadline, as 
 Now a rank that waits in another call names itself (`three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute`, which failed before). That costs a reminder one more flag.
 
 Later calls with the odd one's label could [succeed out of step](retry-matched-the-rejected-call.md). They now fail.
+
+## Against a split of the parent
+
+**How it showed.** One rank called `MPI_Comm_create_group` and the others `MPI_Comm_create`. All waited for `SHOAL_DEADLINE`, since the second is a collective, and no letter meets it.
+
+**Fix.** A reminder says how many collectives its sender has started. A receiver that is blocked in a later one which splits the parent, and has no other thread, closes the parent.
+
+**Test.** `a_muster_that_meets_a_split_of_its_parent_fails_both` in `crates/sim/tests/reminders.rs` fails without the fix.
+
+**Cost.** Protocol: a reminder has one more number.
+
+**Left open.** The engine does not know whether a duplication, or any other collective, blocks its caller. So those still wait for the deadline, as does a split while a duplicate is pending.

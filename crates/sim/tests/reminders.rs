@@ -390,6 +390,68 @@ fn so_does_one_that_has_a_parent() {
 }
 
 #[test]
+fn a_muster_that_meets_a_split_of_its_parent_fails_both() {
+    for (odd_one, late, is_split_odd) in
+        [(0, 0, false), (9, 1, false), (SIZE - 1, 0, false), (1, 1, true), (9, 0, true)]
+    {
+        let program = async |caller: &Caller, world| {
+            until(caller, if caller.me() == late { 3 } else { 1 }).await;
+            let members = caller.select(world, 0..SIZE);
+            let error = match (caller.me() == odd_one) == is_split_odd {
+                true => caller.split(world, 0).await.unwrap_err(),
+                false => caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err(),
+            };
+            assert!(error.kind == ErrorKind::Mismatch && caller.now() < 3 * SECOND + PROMISED, "{error}");
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+/// The last rank is late for a duplicate that the first waits for, or that it only starts before it computes.
+#[test]
+fn a_muster_may_wait_for_a_member_that_is_making_a_duplicate() {
+    for is_waited_for in [false, true] {
+        let program = async |caller: &Caller, world| {
+            let (me, members) = (caller.me(), caller.select(world, 0..2));
+            let start = || caller.with(|engine| engine.duplicate(world));
+            until(caller, if me == SIZE - 1 { 30 } else { 1 }).await;
+            let early = (me != 1 || is_waited_for).then(start);
+            if me == 0 && is_waited_for {
+                caller.wait(|engine| engine.is_complete(early.unwrap()).then_some(())).await;
+            } else if me == 0 {
+                until(caller, 20).await;
+            }
+            if me < 2 {
+                prove(caller, caller.run(|engine| engine.muster(world, members, 0)).await).await.unwrap();
+            }
+            let duplicate = early.unwrap_or_else(start);
+            prove(caller, caller.run(|_| duplicate).await).await.unwrap();
+        };
+        simulate(program, |_, _| {});
+    }
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "they still wait")]
+fn a_muster_that_meets_a_duplication_of_its_parent_fails_both() {
+    let endings = std::cell::Cell::new(0);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let members = caller.select(world, 0..2);
+        let call = |engine: &mut shoal_engine::Engine<_>| match caller.me() {
+            0 => engine.duplicate(world),
+            _ => engine.muster(world, members, 0),
+        };
+        caller.run(call).await.unwrap_err();
+        endings.set(endings.get() + 1);
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);
+    while simulation.step(2 * PROMISED) {}
+    assert!(endings.get() == 2, "they still wait");
+}
+
+#[test]
 fn leaders_that_give_different_tags_fail_both_groups_and_the_next_connection_succeeds() {
     for (odd_one, late) in [(0, 0), (0, 1), (1, 2)] {
         let program = async |caller: &Caller, world| {

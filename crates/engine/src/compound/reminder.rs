@@ -10,6 +10,7 @@
 //!
 //! Reminders also show two that have long waited for each other in different calls, as when they give different tags.
 //! Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects the other's.
+//! A muster is also crossed with a split of its parent, and that closes the parent.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,13 +18,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use super::Work;
 use super::muster::CALL;
 use super::rejection::{Address, is_rejection};
+use super::{Compound, Work};
 use crate::error::{Cause, Failure, Finding};
 use crate::fault::Answer;
+use crate::founding::Prospect;
 use crate::group::{Group, Tenure};
 use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_REMINDERS};
+use crate::miscarriage::Origin;
 use crate::{Engine, Fabric, GroupId, Members, Process, Request, Tag};
 
 /// It is no frame of the group's, so two that cross do not make each other look out of date.
@@ -37,6 +40,8 @@ pub(crate) struct Reminder {
     earlier: usize,
     /// How many of the group's frames the sender has had from the receiver.
     heard: u32,
+    /// How many collectives the sender has started in the group.
+    calls: u64,
 }
 
 impl Reminder {
@@ -141,6 +146,22 @@ impl<F: Fabric> Engine<F> {
         .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
     }
 
+    /// Whether `from` is stuck waiting for this process, which is blocked in a split that `from` has yet to enter.
+    fn crosses_split(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
+        let group = &self.groups[&id];
+        let split = Prospect::Of(Origin::collective(id, group.collectives.calls));
+        // The call could be a duplication instead, which need not block.
+        let is_duplicating = |it: &Compound<_>| it.group == id && matches!(it.work, Work::Sequel(..));
+        reminder.plea.is_stuck
+            && reminder.plea.has_parent
+            && reminder.calls < group.collectives.calls
+            && self.prospects.contains(&split)
+            && !self.compounds.values().any(|it| is_duplicating(it))
+            && self.is_unanswered(id, from, reminder)
+            && !group.outgoing.has_any_for(from)
+            && !self.host.fabric.has_other_callers()
+    }
+
     /// Says that a letter of this call is awaited from `peer`, unless one has come or is coming.
     pub(super) fn remind(&mut self, address: Address, peer: Rank, plea: Plea) {
         let Address { group: id, tag, members } = address;
@@ -148,10 +169,11 @@ impl<F: Fabric> Engine<F> {
             let posted = group.incoming.count_posted(address.pattern(peer));
             let Some(earlier) = posted.checked_sub(1) else { return };
             let heard = group.roster.channel_mut(peer).frames_received();
+            let calls = group.collectives.calls;
             host.send_answer(
                 group.roster.members.process(peer),
                 id,
-                &Answer::Reminder(Reminder { tag, members, plea, earlier, heard }),
+                &Answer::Reminder(Reminder { tag, members, plea, earlier, heard, calls }),
             );
         });
     }
@@ -234,6 +256,10 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
+        if self.crosses_split(id, from, reminder) {
+            return self
+                .with_group(id, |group, host| group.close(host, group.roster.blame(from, Cause::Crossed)));
+        }
         let address = reminder.address(id);
         if !reminder.plea.has_parent && self.is_barred(address, from) {
             for _ in 0..=reminder.earlier {
