@@ -378,22 +378,6 @@ static void cancelling_many_sends(void) {
     }
 }
 
-/* The same for exchanges with a last rank that finalizes instead. */
-static void failing_many_exchanges(void) {
-    enum { REQUESTS = 200000 };
-    static MPI_Request requests[REQUESTS];
-    static int blocks[REQUESTS][2];
-    MPI_Comm ring;
-    MPI_Cart_create(WORLD, 1, &size, (int[]){true}, false, &ring);
-    MPI_Comm_set_errhandler(ring, MPI_ERRORS_RETURN);
-    int count = rank < size - 1 ? REQUESTS : 0;
-    for (int number = 0; number < count; number++)
-        MPI_Ineighbor_allgather(&rank, 1, MPI_INT, blocks[number], 1, MPI_INT, ring, &requests[number]);
-    MPI_Barrier(WORLD);
-    while (count--)
-        CHECK(MPI_Wait(&requests[count], MPI_STATUS_IGNORE) != MPI_SUCCESS, "exchange %d succeeded", count);
-}
-
 /* The two ends disagree on the size, which MPI forbids. The send covers one partition and a half. */
 static void short_partitioned(void) {
     static char out[15], in[30];
@@ -424,6 +408,6 @@ int main(int argc, char **argv) {
                           CASE(cancelled_sends), CASE(cancelling_races),    CASE(persistent),
                           CASE(partitioned),     CASE(previewed_duplicate), CASE(generalized),
                           CASE(finished_sends),  CASE(stalled_trades),      CASE(short_partitioned),
-                          CASE(taking_many_one_by_one), CASE(cancelling_many_sends), CASE(failing_many_exchanges)};
+                          CASE(taking_many_one_by_one), CASE(cancelling_many_sends)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

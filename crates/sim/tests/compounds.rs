@@ -317,3 +317,23 @@ fn a_muster_fails_in_time_for_a_member_that_has_left_behind_a_late_one() {
         }
     });
 }
+
+/// The time is real. It takes a few seconds, and would take many minutes if each looked for its send among all.
+#[test]
+fn very_many_exchanges_fail_when_a_neighbour_finalizes() {
+    let start = std::time::Instant::now();
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let legs =
+            || vec![Leg { peer: 1, label: 0, buffer: Buffer { memory: Memory::from(Vec::new()), bytes: 0 } }];
+        let count = if caller.me() == 0 { 200_000 } else { 0 };
+        let exchanges: Vec<_> =
+            caller.with(|engine| (0..count).map(|_| engine.exchange(world, 0, legs(), legs())).collect());
+        for exchange in exchanges {
+            caller.run(|_| exchange).await.unwrap_err();
+        }
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program).run(6 * PROMISED);
+    assert!(start.elapsed() < Duration::from_secs(120), "it took {:?}", start.elapsed());
+}
