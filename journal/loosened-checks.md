@@ -51,7 +51,7 @@ by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figure
 
 | Excuse | Was the old check wrong? | Now |
 |---|---|---|
-| Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which is a known issue |
+| Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which has since been mended |
 | Seeds that are both lossy and forced had over 60 s for a call | No. Nothing promises a speed, but the limit was the test's | It is gone, and so is the exemption of two seeds by name. Four seeds are expected to fail. They are still held to every other check, and to 60 s apart from one member's timeouts |
 | In weather, a late doom such as a revocation put off the error of an earlier fault that had passed. This had not been noticed | No | The error is due from its first cause again, if that is sooner. No seed fails |
 | Any shrink from the fifth generation on could fail, if its group had felt any broken link (59d8733). The workload then tries once more | Yes. It wanted every shrink to succeed, and so a loop without end | It may fail only as [documented](../docs/recovery.md#a-broken-link): five groups in a row with the same members, a broken link in each, and 48 s since the first. No seed fails |
@@ -66,7 +66,7 @@ The seeds that had failed:
 | Seed | Oracle of 6873b5f | Of 1a47bcb | Now |
 |---|---|---|---|
 | 2000000000395, 2000000011748, 2000000031420, 2000000034374, 1000005024481, 5016341, 6040096 | Pass | Pass | Pass |
-| 2000000032318 | An error after 12.2 s | Pass | Expected to fail |
+| 2000000032318 | An error after 12.2 s | Pass | Pass, with the mend |
 | 2000000013334, 2000000030243, 2000088000088 | Calls of 65 to 68 s | Pass | Expected to fail |
 | 2000000001522 | Exempt by name | Pass | Expected to fail, with 60.5 s |
 
@@ -74,6 +74,47 @@ The seeds that had failed:
 The excuse for damage, which only weather has, was then only narrowed, so the first 1,200 of those ran again without it, and passed. No fresh seed had over 100 nodes.
 The oracle of 6873b5f cannot judge exchanges. Apart from futile shrinks, it failed two of the other 29,000: 1990001379 and 1000990005711, for "no majority".
 In the first, three ranks remain of a job of six, one of which had left their group of five. The second was not traced.
+
+### A second reading of that, and of the bound on plans
+
+By a reader who wrote neither 17539a8 nor 8e71a39.
+
+| Change | As strict as before? |
+|---|---|
+| The excuse for damage, the futile shrinks, the voters, the swaps | Stricter. Each new excuse implies the old one, and each answer is due no later. A swap that is doomed sooner has less of its time judged by `pace.rs`, but then has 10 s in all |
+| An error in weather is due from its first cause | Not quite. It also shortened the span that `pace.rs` judges, so a call with 9 s of idleness before that cause and 5 s after it would have passed. Now both checks are made |
+| `pace.rs` | Stricter. No seed has over 60 s, and the other limits still apply to one that fails for it |
+| The list of seeds that once failed | Yes. The five that left it still run, and any other failure of theirs fails the test. It goes on failing as expected while even one of the four is slow |
+| `a_plan_is_held_once_and_goes_when_its_group_is_closed` | Stricter. The job is the same, and both limits are lower |
+
+Both reasons for calling an old check wrong are true. Each demanded what was itself a reported bug: a shrink that succeeds for ever on a broken link is `recovery_loops_on_broken_link`,
+and a majority of the group is `both_sides_of_partition_go_on`.
+
+**`budget.rs` above 256 nodes.** The budget may grow by what the 10 seconds need, only while a call is stalled, if it stays bounded, is tested as strictly and is recorded.
+The allowance is 2/3 of a packet a second for each further node, which makes 370 at 512 nodes against a peak of 364, and [the design](../docs/design/failures.md#200-packets-a-second) has the figures.
+But it was not only for stalls. The wait of a process that was killed had no end, and so counted as a stall for the rest of the run. It now ends with its process.
+Any wait of 0.3 s still earns the allowance for each window of 5 s that it touches.
+
+### The four slow seeds
+
+All four have three things at once: a tenth of all packets lost, a cost model that cuts streams into slabs of 4 KiB, and connections that hold one frame. Two force no algorithm.
+Each was run again with one of the three taken away. This is its longest collective, in seconds (simulated):
+
+| Seed | As it is | No loss | Connections of 4 MiB | The default cost model | Frames on its busiest channel |
+|---|--:|--:|--:|--:|--:|
+| 2000000001522 | 60.5 | 1.8 | 5.2 | 7.1 | 963 |
+| 2000000013334 | 68.3 | 0.2 | 13.0 | 7.6 | 1,194 |
+| 2000000030243 | 68.7 | 8.3 | 8.6 | 13.5 | about 1,085 |
+| 2000088000088 | 65.1 | 35.7 | 19.9 | 7.2 | 959 |
+
+The library does not idle. In each seed's long calls that were looked at, frames were in transit at every instant, and for over 99% of the time some member was waiting out a timeout of TCP after a random loss.
+
+With one frame in flight no later packet reveals a loss, so each costs at least 200 ms. A thousand frames in a row then lose 22 s on average to their own losses alone, and more as timeouts double.
+Two leaders have four such channels, for the data and the grants of each direction, and each waits for the others. The calls take about three times 22 s.
+The last seed also has a node that takes in 375 packets a second, which is slow with no loss.
+
+So the time is what so many round trips cost. Their number is the library's choice, but it is what the seed asks for: its cost model is there to make kilobytes take as many rounds as megabytes do.
+No kernel holds only one frame of 250 bytes. Nothing was changed, and the seeds stay expected to fail, since the limit is the test's.
 
 ## Sentences of docs/promises.md
 

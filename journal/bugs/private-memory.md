@@ -94,5 +94,10 @@ The test of 40 real ranks has lower limits. Its heap grew by 905 KiB without the
 **Cost.** Calls whose plans do not fit together are planned again. In that layout it takes 0.23 ms for a short sum, 0.38 ms for a long one and 2 us for a broadcast (measured, the best of 10).
 So a model that uses three sizes of sum in turn pays that at each. About 120 plans of a broadcast fit, where 512 did.
 
+**Attacked.** A second reader found no way to drop a plan that is in use: a lane drops plans only as it starts a call, and runs one at a time. A persistent collective holds no plan, and looks it up at each start.
+Ranks need not drop the same ones, since a plan carries nothing from call to call. The half of shared memory and the counters' values follow from the calls alone.
+A program mixed ten collectives of random sizes and roots, blocking, nonblocking and persistent, with up to 12 in flight, and checked every element.
+All 12,998 calls were right, in six jobs of 5 to 40 ranks, three with a forced algorithm (measured, on one node and on emulated ones).
+
 **Still open.** The trial of 513 nodes was not repeated, and it had only 28 KiB to spare. The bound is for each lane of each communicator, and one plan can be large by itself.
 It leaves out the tables that a strand's writer has captured. The ranks of a node must replace the plans of uneven calls in step, so those are still bounded only in number.

@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::history::{Activity, History};
+use super::history::{Activity, History, Incident, Wait};
+use super::schedule::Fault;
 use super::troubles::PROMISED;
 use crate::fabric::{BUDGET_SECONDS, PacketCounts};
 
@@ -51,8 +52,15 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
 
 /// When some wait had lasted long enough to be reported. The spans do not overlap.
 fn stalls(history: &History) -> Vec<Range<Duration>> {
-    let spans =
-        history.waits.iter().map(|it| it.since + STALL..it.end.as_ref().map_or(Duration::MAX, |end| end.0));
+    // A wait has no end on record if its process died in it.
+    let death = |process| {
+        let kills = |it: &&Incident| {
+            matches!(it.fault, Fault::Kill(_) | Fault::PowerOff(_)) && it.victims().contains(&process)
+        };
+        history.incidents.iter().filter(kills).map(|it| it.span.start).min().unwrap_or(Duration::MAX)
+    };
+    let end = |wait: &Wait| wait.end.as_ref().map_or_else(|| death(wait.process), |end| end.0);
+    let spans = history.waits.iter().map(|it| it.since + STALL..end(it));
     let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
     spans.sort_unstable_by_key(|span| span.start);
     spans.dedup_by(|next, kept| {

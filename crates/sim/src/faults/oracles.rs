@@ -314,19 +314,18 @@ impl<'a> Judge<'a> {
         // However slow the call, no error is due before its cause. What puts a process out may be in another team.
         // Nor does a late doom, such as a revocation, put off the error of a fault that has passed.
         let quiet_since = all_entered_at.max(last_fault(&self.history.incidents, ended_at));
-        let sound_until = match result {
-            Ok(()) => ended_at,
+        let (sound_until, caused_at) = match result {
+            Ok(()) => (ended_at, ended_at),
             Err(error) if says_out(error) => {
-                doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)).min(quiet_since)
+                (doomed_at.unwrap_or(last_fault(&self.history.incidents, ended_at)), quiet_since)
             }
             Err(_) => {
                 let first_cause = self.first_cause(wait, ended_at).unwrap_or_default();
-                doomed_at.unwrap_or(due).min(first_cause.max(quiet_since))
+                (doomed_at.unwrap_or(due), first_cause.max(quiet_since))
             }
         };
-        let sound_until = sound_until.clamp(due, ended_at);
-        pace.is_kept(self.history, wait, due..sound_until);
-        ended_at - sound_until
+        pace.is_kept(self.history, wait, due..sound_until.clamp(due, ended_at));
+        ended_at - sound_until.min(caused_at).clamp(due, ended_at)
     }
 
     /// The faults among the processes that a wait is for.

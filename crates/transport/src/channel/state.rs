@@ -247,6 +247,10 @@ impl<S> Channel<S> {
         if !was_proved && open.is_proved() {
             self.watchdog.note_handshake(age);
             self.watchdog.resume_stall();
+            // After damage only an acknowledgement shows that the repair has worked, and there may be no time to wait for one.
+            if self.watchdog.is_damaged() && !self.outbox.is_empty() {
+                self.due_flags |= ACK_NOW;
+            }
             self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream), self.outbox.bytes);
             // They would open before the first frame's receipt comes, and replace a connection that has just answered.
             self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
@@ -670,9 +674,9 @@ impl<S> Channel<S> {
         if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
             cx.traffic(self.route.peer).ask_to_yield(cx.clock.now());
         }
-        if self.outbox.is_empty() {
-            return Need::None;
-        }
+        let Some(sent_at) = self.outbox.oldest() else { return Need::None };
+        let has_just_woken = cx.absences.latest() == Some(cx.running - step);
+        self.watchdog.count_pauses(has_just_woken, cx.absences.since(sent_at, cx.running));
         if self.wait == Wait::Room {
             self.watchdog.wait_for_room(step);
             return Need::None;
@@ -747,7 +751,11 @@ impl<S> Channel<S> {
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
-            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
+            let sent_by = cx.running.saturating_sub(LINK_TIMEOUT);
+            // A pause has aged only the frames from before it.
+            let with_pauses = (cx.running + self.watchdog.paused).saturating_sub(LINK_TIMEOUT);
+            let sent_by = sent_by.max(with_pauses.min(cx.absences.latest().unwrap_or_default()));
+            let groups = self.outbox.groups_sent_by(sent_by);
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
         }

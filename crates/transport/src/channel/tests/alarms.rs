@@ -118,6 +118,77 @@ fn so_is_a_link_that_damages_everything() {
     }
 }
 
+/// Damage begins after one frame that is not yet acknowledged. The sender stops `lead` after it has sent the next.
+fn pause_amid_damage(seed: u64, lead: Duration, pause: Duration) -> Job {
+    let mut job = Job::connected_pair(seed);
+    if seed.is_multiple_of(2) {
+        job.send(0, 1, 8);
+        job.deliver_within(ms(10));
+    }
+    let latency = ms([0, 1, 20][seed as usize % 3]);
+    job.world().weather = Weather { damage: 1000, latency, ..Weather::FINE };
+    job.send(0, 1, if seed % 4 < 2 { 8 } else { 300_000 });
+    job.run_for(lead);
+    job.members[0].mode = Mode::Stopped;
+    job.run_for(pause);
+    job.members[0].mode = Mode::Waiting;
+    job
+}
+
+#[test]
+fn a_pause_of_the_sender_does_not_put_off_the_report_of_damage() {
+    for (lead, pause) in [(0, 2000), (0, 4700), (0, 6800), (300, 3000), (2000, 4700), (4000, 3000)] {
+        for seed in seeds(12) {
+            let mut job = pause_amid_damage(seed, ms(lead), ms(pause));
+            let start = job.now() - ms(lead + pause);
+            job.run_until(MINUTE, |job| !job.reports.is_empty());
+            let (time, groups) = (job.reports[0].time - start, job.reports[0].groups);
+            assert!((LINK_TIMEOUT..=ms(9200)).contains(&time), "seed {seed}, {lead}, {pause}: {time:?}");
+            assert_eq!(groups, 1);
+        }
+    }
+}
+
+/// A known issue: see journal/bugs/damage-behind-a-pause.md.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_does_one_that_lasts_until_the_report_is_due() {
+    let mut job = pause_amid_damage(0, ms(4000), ms(5500));
+    assert!(job.run_until(ms(500), |job| !job.reports.is_empty()), "the report is late");
+}
+
+#[test]
+fn damage_that_ends_in_time_is_repaired_with_or_without_a_pause() {
+    for (lead, pause, rest) in
+        [(6700, 0, 0), (0, 4700, 2000), (0, 6800, 1000), (4000, 6000, 0), (0, 60_000, 5000)]
+    {
+        for seed in seeds(12) {
+            let mut job = pause_amid_damage(seed, ms(lead), ms(pause));
+            job.run_for(ms(rest));
+            job.world().weather = Weather::FINE;
+            job.deliver_within(ms(2000));
+            job.assert_comes_to_rest();
+            assert!(job.reports.is_empty(), "seed {seed}, {lead}, {pause}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_before_the_damage_takes_no_time_from_its_repair() {
+    for seed in seeds(12) {
+        let mut job = Job::connected_pair(seed);
+        job.members[0].mode = Mode::Stopped;
+        job.run_for(ms(6000));
+        job.members[0].mode = Mode::Waiting;
+        job.run_for(ms(1));
+        job.world().weather = Weather { damage: 1000, ..Weather::FINE };
+        job.send(0, 1, 8);
+        job.run_for(ms(6000));
+        job.world().weather = Weather::FINE;
+        job.deliver_within(ms(2000));
+    }
+}
+
 #[test]
 fn a_cut_that_gives_way_to_damage_is_one_broken_link() {
     for (seed, bytes) in seeds(12).zip([8, 300_000].into_iter().cycle()) {
