@@ -39,3 +39,13 @@ The test is `a_sounding_finds_a_link_that_opens_connections_and_passes_no_hello`
 and probes with those when it gets no new one. They are disconnected and used again, since the program could take the number of one that was closed.
 The test is `test_so_does_one_that_has_no_connection_either_and_not_before_the_cut` in test_faults.py. The cost is those descriptors, at most a sixteenth of the limit, and none in a job of one node.
 A limit below 64 leaves too few for one link, on which chance losses could then pass for a cut, so none are kept. The known issue's test now has such a limit. And four silent links can hold all 16.
+
+**Attacked** by somebody else, who found two faults in that mend (all measured, on emulated hosts).
+
+- A program that lowered its limit on files to 8 had a healthy link taken for broken after 7 s. Linux refuses to `poll` more files than a process may open, and the reserve had made that possible, so no answer was seen.
+  The agent now sleeps without its probes then, and asks each socket afterwards. The test is `test_so_does_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches`, which failed before. Limits of 0, 3, 8 and 18 now raise no alarm in 16 s with a tenth of TCP's packets lost.
+- The reserve came on top of the half of the files that a process may take: one had 33 sockets under a limit of 64. It now comes out of that half, and the test is `the_sockets_in_reserve_come_out_of_the_other_half`.
+  That costs connections: 396 and not 409 under a limit of 1,024 with one interface, and 17 and not 21 under 64 (calculated).
+
+Nothing else was found. Jobs of 24x2 and 2x24 ran under limits from 32 to 128. A program that is started by `system` inherits none of the sockets, and a forked child that held them changed nothing.
+Nor did a program that bound every port of its host. A stranger cannot reach such a socket, since it never listens and has no port between probes (read, not tried).

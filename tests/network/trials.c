@@ -219,9 +219,9 @@ static void step_for_ever(void) {
 
 /* On three nodes of two, rank 3 waits for rank 5, which computes. Neither has a connection to give up, and no process of
  * their nodes has a descriptor left. */
-static void receive_without_files(void) {
+static void receive_without_files(int most_files) {
     enum { PER_NODE = 2, RECEIVER = 3, SENDER = 5 };
-    struct rlimit limit = {MOST_FILES, MOST_FILES};
+    struct rlimit limit = {most_files, most_files};
     if (process == RECEIVER) close(creat("ready", 0666));
     if (process >= PER_NODE && !setrlimit(RLIMIT_NOFILE, &limit))
         while (dup(log_file) >= 0) continue;
@@ -247,7 +247,9 @@ int main(int argc, char **argv) {
         warm_up();
         wait_without_files(!strcmp(trial, "no-files-anywhere"));
     } else if (!strcmp(trial, "no-files-or-connections")) {
-        receive_without_files();
+        receive_without_files(MOST_FILES);
+    } else if (!strcmp(trial, "lowered-limit")) {
+        receive_without_files(atoi(argv[3]));
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
     } else if (!strcmp(trial, "pairs")) {

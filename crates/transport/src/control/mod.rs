@@ -36,7 +36,7 @@ pub use self::letters::{Author, LetterHandler, Mailbox};
 use self::limits::LAST_WORD_TIME;
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
 pub use self::packets::{Keys, Kind, OWNER};
-use self::probes::Reserve;
+pub(crate) use self::probes::Reserve;
 pub use self::pulse::Pulse;
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::Switchboard;

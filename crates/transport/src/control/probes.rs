@@ -9,6 +9,7 @@ use std::time::Duration;
 use rustix::io::Errno;
 use rustix::net::connect_unspec;
 use shoal_engine::Probe;
+use shoal_os::socket::tcp_state;
 use socket2::{Domain, Socket, Type};
 
 use super::limits::{BUSY_PROBES, CROWDED_PROBES, PROBE_LIFE, PROBES_PER_LINK, SYN_RETRIES, reserved_probes};
@@ -43,8 +44,13 @@ impl Reserve {
             connect_unspec(&socket).ok()?;
             Some((rail, Arc::new(socket)))
         };
-        let count = if directory.nodes().len() > 1 { reserved_probes(file_limit, rails) } else { 0 };
-        Self((0..rails).flat_map(|rail| (0..count).filter_map(move |_| open(rail))).collect())
+        Self((0..Self::size(directory, file_limit)).filter_map(|index| open(index % rails)).collect())
+    }
+
+    /// How many sockets it has, for all rails together.
+    pub fn size(directory: &Directory, file_limit: Option<u64>) -> usize {
+        let rails = directory.rails();
+        if directory.nodes().len() > 1 { rails * reserved_probes(file_limit, rails) } else { 0 }
     }
 }
 
@@ -136,6 +142,11 @@ impl Probes {
     /// Each becomes writable when its probe has ended.
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         self.open.iter().map(|probe| probe.socket.as_fd())
+    }
+
+    /// Tells the same by asking each socket, without waiting.
+    pub fn have_ended(&self) -> Vec<bool> {
+        self.sockets().map(|socket| tcp_state(socket).is_none_or(|state| !state.is_dialling)).collect()
     }
 
     /// Closes the probes that have ended or expired, and returns those that were answered. `have_ended` is in the

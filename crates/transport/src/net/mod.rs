@@ -22,6 +22,7 @@ use crate::channel::deframer::Record;
 pub use crate::channel::limits::accept_queues;
 use crate::channel::limits::{Caps, SWEEP};
 use crate::channel::{Arrival, Channels, Route};
+use crate::control::Reserve;
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, Port, Switchboard};
 use crate::link::Span;
@@ -60,11 +61,16 @@ impl Network {
         })?;
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
         let link = Emulated::new(tcp, port);
-        let file_limit = getrlimit(Resource::Nofile).current;
-        let caps =
-            Caps::within(file_limit.map(|limit| limit.saturating_sub(2 * queues as u64)), processes, nodes);
+        let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
         let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         Ok(Self { poller, channels })
+    }
+
+    /// Its listeners, and the sockets that are kept for probes, come out of the same half.
+    fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
+        let taken = (listeners + Reserve::size(directory, file_limit)) as u64;
+        let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
+        Caps::within(rest, directory.size(), directory.nodes().len())
     }
 
     /// Has `warn` called, once at most, if the program leaves the process no file for a connection.

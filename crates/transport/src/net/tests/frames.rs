@@ -110,6 +110,19 @@ fn half_of_the_files_are_left_to_the_program() {
     assert!((400..=512 - 6).contains(&(connections + visitors + spares)));
 }
 
+#[test]
+fn the_sockets_in_reserve_come_out_of_the_other_half() {
+    for (limit, rails) in [64, 100, 256, 1024, 8192].into_iter().flat_map(|limit| [(limit, 1), (limit, 4)]) {
+        let ip = std::net::IpAddr::from(Ipv4Addr::LOCALHOST);
+        let node = Node { interfaces: vec![ip.into(); rails], ..Node::new(String::new(), ip, 0) };
+        let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
+        let directory = Directory::new(vec![node; 2], listings);
+        let Caps { connections, visitors, spares } = Network::caps(Some(limit), 1, &directory);
+        let sockets = connections + visitors + spares + Reserve::size(&directory, Some(limit));
+        assert!(sockets + 6 < limit as usize / 2, "{sockets} sockets on {rails} rails, of {limit} files");
+    }
+}
+
 /// These members share one directory, and so its turnstiles, as the processes of a node do.
 #[test]
 fn a_crowd_dials_one_peer_a_few_at_a_time() {
