@@ -44,6 +44,15 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | ed3f704 | Stricter. It can only make an answer due sooner |
 | 557bd7f | Stricter about calls in weather and the largest flood. `peek_and_meet` still checks every element, and an error still fails the test that wants data. Seeds that are both lossy and forced kept their excuse, which has since gone |
 
+### A second reading of c4a5d1a and 0c8ccaf
+
+| Change | As strict as before? |
+|---|---|
+| Three expected failures of channels became ordinary tests | Yes. Two have the same bodies. That of a link which passes only handshakes has its old case, and 31 more |
+| `short_frame_is_reported_in_time` takes the caller's latency if that is over 15 ms | Yes. Every older caller gives 50 us, and so gets the 15 ms that it had. The limit of 9.5 s and the waits are unchanged |
+| `cut_link_without_descriptors` allows 60 files, not 1,024 | Yes. Its assertion is the same, and it shows what is left of the bug. test_faults.py has the old case: the same ranks and link, a sender that never sends, and the same 10 s. It also forbids an error in the 9 s before the cut. It cuts only TCP, which is no easier to find, and lowers the limit to 256 after the start |
+| docs/capacity.md counted only connections in the half of the files | No: that weakened a promise to fit the sockets in reserve. [They now count](bugs/large-packets-untested.md), and the page says "sockets" again |
+
 ### The simulator as a whole
 
 A reader who wrote none of it held `oracles.rs`, `troubles.rs`, `pace.rs` and `workload.rs`, each as a whole, against 6873b5f. Then each run of a soak was judged three times:

@@ -43,9 +43,10 @@ A limit below 64 leaves too few for one link, on which chance losses could then 
 **Attacked** by somebody else, who found two faults in that mend (all measured, on emulated hosts).
 
 - A program that lowered its limit on files to 8 had a healthy link taken for broken after 7 s. Linux refuses to `poll` more files than a process may open, and the reserve had made that possible, so no answer was seen.
-  The agent now sleeps without its probes then, and asks each socket afterwards. The test is `test_so_does_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches`, which failed before. Limits of 0, 3, 8 and 18 now raise no alarm in 16 s with a tenth of TCP's packets lost.
+  The agent now sleeps without its probes then, and asks each socket afterwards. The test is `test_so_does_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches`, which failed before. With a tenth of TCP's packets lost, limits of 0, 3, 8, 17, 18 and 19 then gave no alarm in 16 s of probes.
+  One of those seven jobs failed later, and another had not ended 5 s after its last barrier. Both had warned that a process had no file left for a connection, which data needs.
 - The reserve came on top of the half of the files that a process may take: one had 33 sockets under a limit of 64. It now comes out of that half, and the test is `the_sockets_in_reserve_come_out_of_the_other_half`.
-  That costs connections: 396 and not 409 under a limit of 1,024 with one interface, and 17 and not 21 under 64 (calculated).
+  That costs connections: 398 and not 411 under a limit of 1,024 with one interface, and 17 and not 21 under 64 (calculated).
 
 Nothing else was found. Jobs of 24x2 and 2x24 ran under limits from 32 to 128. A program that is started by `system` inherits none of the sockets, and a forked child that held them changed nothing.
 Nor did a program that bound every port of its host. A stranger cannot reach such a socket, since it never listens and has no port between probes (read, not tried).

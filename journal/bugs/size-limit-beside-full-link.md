@@ -34,3 +34,6 @@ In 480 crowds at eight rates and queues the false alarms were as many as before:
 
 **Present losses: tried, and not kept.** Without a long queue, a flow struggled only if it had lately lost over a sixteenth of its packets, and six in all. With 0.5% loss that brought all 32 reports within 10 s, and with 2% loss 25 of them.
 But flows that lose few then no longer make way, which failed `flows_make_way_for_a_stalled_acknowledgement`. Asking for two losses in a sweep helped in no run. `so_it_is_if_they_lose_a_few_now` is still expected to fail.
+
+**Attacked** by somebody else, where old losses no longer count: crowds of 40 flows at 0.5 to 15 Mbit/s, with queues of 0.1 to 18 ms, or of up to 0.2 s on links as long as that, with and without pacing.
+None of 320 had a false alarm, before the mend or after (simulated).

@@ -70,3 +70,17 @@ The tests of the mend are `a_cut_that_goes_one_way_is_reported_in_time_amid_a_ha
 In 4,000 exchanges with a tenth of all packets lost, the false alarms were 3 before and 2 after at a round trip of 0.6 s, and 344 and 346 at 1.2 s. Counting the whole stall made that 378, and counting it whether or not a dial opens 384.
 
 A cut of 2 s amid a first handshake can be reported though it heals. With a round trip of 1.2 s that happened in 147 runs of 360 before the mends, 55 with them, and 86 now. With 0.6 s or less it happened in none now.
+
+**Attacked** by somebody else, with the same seeds before and after the last two mends (all simulated).
+
+| | Runs | Before | After |
+|---|--:|--:|--:|
+| False alarms as frames stream with a tenth lost, with and without damage and waits for a core, at round trips of up to 0.9 s | 9,000 | 43 | 43 |
+| Alarms for a dead flow, a pause, or an outage of 2 to 5 s just behind a frame, at up to 1.2 s | 11,200 | 670 | 668 |
+| Late reports of six kinds of fault amid traffic, at up to 0.6 s | 4,800 | 586 | 519 |
+| False alarms in first exchanges at 60 ms with a tenth lost, and waits of up to 0.6 to 3 s | 240,000 | 0 | 4 |
+| The same with a fifth lost | 36,000 | 0 | 15 |
+
+So counting a stall behind a late acknowledgement did no harm that we could find, but the bound of 100 ms had traded a late report for a rare false alarm. All four had waits that could pass a second.
+The bound is therefore 20 ms again once a wait in the stall has lasted a second. The last two rows are then 0 and 2, and the test is `nor_is_a_quicker_one_by_waits_of_over_a_second`, which failed before.
+With such waits, a link that passes only handshakes is as late as it was at first, which has a test that is expected to fail. With waits of up to 0.6 s it is reported as with the higher bound.

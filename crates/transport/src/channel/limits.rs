@@ -22,6 +22,7 @@ pub const LONGEST_SWEEP: Duration = ms(1000);
 pub const NOTABLE_ABSENCE: Duration = LONGEST_SWEEP;
 
 /// Its waits for a core are excused only if round trips take longer than this. Shorter ones leave it tries enough.
+/// Once one wait has lasted [`LONGEST_SWEEP`] they may not, and the bound is [`LONG_QUEUE_DELAY`].
 pub const SLOW_ROUND_TRIP: Duration = ms(100);
 
 /// And only while no more than this is to be sent. Every IPv4 host takes a packet that holds it.

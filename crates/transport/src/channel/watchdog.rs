@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use super::limits::{
     CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
-    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONGEST_COUNTED_WAIT,
-    LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE,
-    NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL,
-    SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, SPARE_DELAY, STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE,
-    TOLERATED_FAILURES, UNREAD_TIME,
+    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
+    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, LONGEST_SWEEP,
+    MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
+    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, SPARE_DELAY,
+    STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
 use crate::link::{Dial, Receipt};
 
@@ -177,6 +177,8 @@ pub(super) struct Watchdog {
     excused_by_depth: Duration,
     /// How much of `stall` this process has spent waiting for a core, and not on tries.
     absence: Duration,
+    /// Whether one such wait has been as long as a suspension.
+    was_suspended: bool,
     /// Whether the last spare to open had met a long queue.
     was_queued: bool,
     /// Whether any has since the last progress, while no flow of this node struggled. Then other nodes fill the link.
@@ -346,6 +348,7 @@ impl Watchdog {
         if was_swept {
             self.stall += step;
             self.absence += step.saturating_sub(SWEEP);
+            self.was_suspended |= step >= LONGEST_SWEEP;
             self.since_dial += step;
             self.since_report = self.since_report.map(|time| time + step);
         }
@@ -383,7 +386,8 @@ impl Watchdog {
     ///
     /// A handshake says nothing for frames that need larger packets, nor for ones that have been damaged.
     pub fn excuse_absence(&mut self, round_trip: Option<Duration>, waiting_bytes: usize) {
-        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(SLOW_ROUND_TRIP);
+        let slow = if self.was_suspended { LONG_QUEUE_DELAY } else { SLOW_ROUND_TRIP };
+        let is_held_up = self.absence >= NOTABLE_ABSENCE && round_trip > Some(slow);
         if (is_held_up || self.is_excused()) && waiting_bytes <= SMALL_PACKET_BYTES && !self.is_damaged() {
             let excuse = std::mem::take(&mut self.absence).min(self.stall).min(LONGEST_EXCUSE - self.excused);
             (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);

@@ -27,17 +27,18 @@ fn run_in_turns(
     false
 }
 
-/// In how many runs a link that loses a tenth of its packets is called broken, while both ends send their first frames.
+/// Whether a link that loses a tenth of its packets is called broken, while both ends send their first frames.
+fn has_false_alarm(latency: Duration, longest_wait: Duration, seed: u64) -> bool {
+    let mut job = Job::new(2, Weather { loss: 100, latency, ..Weather::FINE }, seed);
+    job.send(0, 1, 8);
+    job.send(1, 0, 8);
+    let is_done = |job: &mut Job| job.members.iter().all(|it| it.channels.cx.store.kept_bytes == 0);
+    assert!(run_in_turns(&mut job, longest_wait, 5 * MINUTE, is_done), "seed {seed}");
+    !job.reports.is_empty()
+}
+
 fn false_alarms(latency: Duration, longest_wait: Duration, runs: u64) -> usize {
-    let has_alarm = |&seed: &u64| {
-        let mut job = Job::new(2, Weather { loss: 100, latency, ..Weather::FINE }, seed);
-        job.send(0, 1, 8);
-        job.send(1, 0, 8);
-        let is_done = |job: &mut Job| job.members.iter().all(|it| it.channels.cx.store.kept_bytes == 0);
-        assert!(run_in_turns(&mut job, longest_wait, 5 * MINUTE, is_done), "seed {seed}");
-        !job.reports.is_empty()
-    };
-    (0..runs).filter(has_alarm).count()
+    (0..runs).filter(|&seed| has_false_alarm(latency, longest_wait, seed)).count()
 }
 
 #[test]
@@ -46,8 +47,17 @@ fn a_slow_and_lossy_link_is_not_broken_by_waits_for_a_core() {
 }
 
 #[test]
-fn nor_is_the_slowest_on_which_such_waits_are_not_excused() {
+fn nor_is_the_slowest_on_which_shorter_waits_are_not_excused() {
     assert_eq!(false_alarms(limits::SLOW_ROUND_TRIP / 2, ms(1500), 2000), 0);
+    assert_eq!(false_alarms(limits::SLOW_ROUND_TRIP / 2, ms(700), 2000), 0);
+}
+
+/// Without the excuse, these are the only alarms in 40,000 seeds for each length of wait.
+#[test]
+fn nor_is_a_quicker_one_by_waits_of_over_a_second() {
+    for (longest_wait, seed) in [(1200, 2064), (2000, 18_454), (3000, 14), (3000, 22_378)] {
+        assert!(!has_false_alarm(ms(30), ms(longest_wait), seed), "seed {seed}");
+    }
 }
 
 /// A known issue: three losses in a row, or a new connection after two, take longer than a fault may.
@@ -179,6 +189,19 @@ fn nor_that_of_a_slow_link_that_passes_only_handshakes() {
 fn nor_that_of_a_slower_one() {
     let weather = Weather { flow_bytes: 250, latency: ms(100), ..Weather::FINE };
     assert!(short_frame_is_reported_in_time(weather, 0), "the report is late");
+}
+
+/// The same known issue: after a wait of a second, a quicker link is excused too.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_do_longer_waits_put_off_that_of_a_quicker_one() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather = Weather { flow_bytes: 250, latency: ms(15), ..Weather::FINE };
+    job.send(0, 1, 300);
+    assert!(
+        run_in_turns(&mut job, ms(1200), ms(10_000), |job| !job.reports.is_empty()),
+        "the report is late"
+    );
 }
 
 /// Its first frame is lost until the first spare has opened.
