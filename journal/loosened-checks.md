@@ -145,4 +145,4 @@ Where a promise collides with another, a right answer comes first, then one side
 
 Each open bug had a line among the known issues and a test that is expected to fail, but for one. **New channels give a false alarm on a link with long round trips.** Only the design's page said so.
 In simulation, crossed dials and crowds of 64 bear round trips of 1.6 s. At 2 s a crowd to 64 receivers failed in all 8 seeds, crossed dials in 2, and a crowd to one receiver in 1. A lone channel bears 3.4 s, and fails at 4.
-It now has its line, and tests in [repairs.rs](../crates/transport/src/channel/tests/repairs.rs). No fix was tried.
+It now has its line, and tests in [repairs.rs](../crates/transport/src/channel/tests/repairs.rs). [Two fixes were tried](bugs/slow-lossy-and-crowded.md#round-trips-of-2-s-and-more).

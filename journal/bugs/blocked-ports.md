@@ -25,3 +25,7 @@ The model drops no SYN for lack of room, so it cannot show a storm that causes i
 
 **What is left.** On a link that also has a queue, a dial that fails may have been dropped for lack of room, and letting the crowd through would drop more. So there the turnstile still slows down, and some reports are late.
 That has a test that is expected to fail.
+
+**Tried, and not kept:** letting the crowd through behind a queue too. With 3 to 31 of 63 ports blocked, the last report then came after 8.2 to 9.2 s, and not after 12.4 to 23.6, and no other test of the channels failed (simulated).
+But on a link that is really full some dials always fail while others are answered, so that would end the pacing just where it is needed. The model has no port that a node's processes share, and cannot show that harm.
+Only hundreds of nodes make a turnstile so narrow, and it was not tried on those. No gentler pace can do: a port must be dialled within 2.5 s to be reported within 10, however many wait.

@@ -37,3 +37,8 @@ But flows that lose few then no longer make way, which failed `flows_make_way_fo
 
 **Attacked** by somebody else, where old losses no longer count: crowds of 40 flows at 0.5 to 15 Mbit/s, with queues of 0.1 to 18 ms, or of up to 0.2 s on links as long as that, with and without pacing.
 None of 320 had a false alarm, before the mend or after (simulated).
+
+That attack found a late report which is older than the mend. A flow dies behind a long queue while a frame that has arrived awaits its acknowledgement, and new flows pass no large packet.
+The flow is replaced only after 4 s, and the peer's first word on the new one acknowledges that frame and clears the stall. With round trips of 60 to 600 ms, 69 to 90 reports of 100 were late, and took up to 13.9 s.
+**Tried, and not kept:** a dialler took no acknowledgement that came with the welcome for progress, while frames still waited. All were then in time. But on lossy links the false alarms rose from 43 to 57 in 9,000 runs,
+and `a_peer_that_has_replaced_many_connections_is_no_broken_link` failed. `so_it_is_if_the_flow_dies_too_behind_a_queue` is expected to fail (all simulated).

@@ -84,3 +84,18 @@ A cut of 2 s amid a first handshake can be reported though it heals. With a roun
 So counting a stall behind a late acknowledgement did no harm that we could find, but the bound of 100 ms had traded a late report for a rare false alarm. All four had waits that could pass a second.
 The bound is therefore 20 ms again once a wait in the stall has lasted a second. The last two rows are then 0 and 2, and the test is `nor_is_a_quicker_one_by_waits_of_over_a_second`, which failed before.
 With such waits, a link that passes only handshakes is as late as it was at first, which has a test that is expected to fail. With waits of up to 0.6 s it is reported as with the higher bound.
+
+## Round trips of 2 s and more
+
+Crowds of new channels and crossed dials [raise false alarms](../../crates/transport/src/channel/tests/repairs.rs) on such a link, even if it loses nothing. The cause is that a SYN is repeated after a second, and the model then does not time the dial.
+So that round trip counts as a stall, on top of the wait at a turnstile or a third round trip. Two changes were tried, and neither was kept (simulated).
+
+| Runs of 32 with an alarm, at a round trip of | 2 s | 2.4 s | 3 s | 4 s |
+|---|--:|--:|--:|--:|
+| As it is | 9 | 16 | 24 | 32 |
+| A channel waits at a node's turnstile for 2.4 s, not 4 | 1 | 16 | 24 | 32 |
+| A dial that is not timed counts as one average round trip | 0 | 0 | 0 | 27 |
+
+The first gains little, and ends the pacing of dials sooner. The second mends only the model, which knows an average where a kernel would not. With TCP timestamps, Linux does time a dial whose SYN was repeated (measured on loopback), so the last row
+should be what it does already. Without them it has neither figure. No real link of such a length was tried.
+At 4 s no mend can keep both promises: a dial, a hello and a frame take 12 s, and until then a healthy link looks like one that drops large packets.

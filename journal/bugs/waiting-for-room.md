@@ -39,3 +39,5 @@ for which healthy ones queue, it took up to 14 s with a delay of 100 ms.
 No fix can cover all of that. Only a connection can test a link, and a file holds one at a time. So with N times as many links as files, some link gets at most 10/N seconds, in which a healthy one that loses
 a packet or two looks the same. We tried turns of 1.2 s, not 3. Six tablefuls were then in time, but the healthy link was blamed in 48 runs of 500, not 2, so that was not kept.
 That has a test that is expected to fail.
+
+Turns of 1.4 s were tried once more, after the later mends. The test of many tablefuls then passed, but five other tests of shortages failed, among them `a_long_wait_for_room_on_slow_or_lossy_links_is_no_stall` (simulated).

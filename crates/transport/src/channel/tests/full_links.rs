@@ -204,6 +204,20 @@ fn so_it_is_if_they_lose_a_few_now() {
     assert!(seeds(8).all(is_in_time), "the report is late");
 }
 
+/// A known issue: the queue puts off the replacement, and the acknowledgement of the first frame on that clears the stall.
+#[test]
+#[should_panic(expected = "the report is late")]
+fn so_it_is_if_the_flow_dies_too_behind_a_queue() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather.latency = ms(30);
+    job.send(0, 1, 8);
+    job.run_for(ms(100));
+    job.world().weather.passes_bytes = Some(1400);
+    job.world().kill_flows(0);
+    job.send(0, 1, 3000);
+    assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
+}
+
 #[test]
 fn flows_that_make_way_for_each_other_raise_no_alarm() {
     for (seed, is_on_one_node) in seeds(4).zip([false, true].into_iter().cycle()) {
