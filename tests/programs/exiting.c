@@ -167,6 +167,8 @@ static void *outlive_main(void *thread) {
     exit(0);
 }
 
+static void *give_up(void *unused) { (void)unused, errx(1, "giving up"); }
+
 int main(int argc, char **argv) {
     sigset_t signals;
     sigemptyset(&signals), sigaddset(&signals, SIGUSR1), sigprocmask(SIG_BLOCK, &signals, NULL);
@@ -190,7 +192,7 @@ int main(int argc, char **argv) {
     if (rank > 0) {
         sigwait(&signals, &(int){0});
         start(), finish();
-        if (strcmp(name, "lingers") == 0)
+        if (!strcmp(name, "lingers") || !strcmp(name, "exits_quickly") || !strcmp(name, "another_thread_gives_up"))
             kill(pids[0], SIGUSR1);
         MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize();
         return 0;
@@ -206,6 +208,10 @@ int main(int argc, char **argv) {
     }
     if (strcmp(name, "gives_up") == 0)
         __cxa_thread_atexit_impl(spoil_local, NULL, &__dso_handle), errx(1, "giving up");
+    if (strcmp(name, "exits_quickly") == 0)
+        at_quick_exit(spoil_and_linger), quick_exit(1);
+    if (strcmp(name, "another_thread_gives_up") == 0)
+        atexit(spoil_and_linger), pthread_create(&(pthread_t){0}, NULL, give_up, NULL), pause();
     if (strcmp(name, "has_an_old_thread_local") == 0)
         exit(1);
     if (strcmp(name, "finishes_in_an_old_thread_local") == 0)

@@ -135,6 +135,16 @@ fn an_exit_that_the_c_library_calls_is_heard_before_thread_local_destructors() {
     all_get("the data", 2, "ends_quietly sum", "2x1");
 }
 
+/// The library hears of neither exit before the handler has run.
+#[test]
+fn a_collective_fails_whose_buffer_is_spoilt_after_quick_exit_or_another_threads_errx() {
+    for case in ["exits_quickly", "another_thread_gives_up"] {
+        for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("transpose", "1x2"), ("transpose", "2x1")] {
+            all_get("an error", 1, &format!("{case} {kind}"), layout);
+        }
+    }
+}
+
 #[test]
 fn a_receive_that_is_never_collected_leaves_its_buffer_alone() {
     for (kind, layout) in [("receive", "1x2"), ("receive", "2x1"), ("ring", "2x1")] {
