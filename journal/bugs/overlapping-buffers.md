@@ -33,5 +33,5 @@ With real processes, and no wrong answer showed.
   Each type and operation was freed as soon as its call had been made, and others were made in their place. One operation called MPI. Half the communicators were revoked or closed midway, and some were shrunk.
   Half had shared windows, which began as zeroes. All this ran again under `ulimit -f`, where rooms are reused.
 - One rank had 0.25 to 50 MiB of address space left, in 24 jobs. Calls were exact or failed, and in four jobs the rank ended with the message for a lack of memory.
-- An operation that leaves by `longjmp` is like one that never returns: its collective waits for ever, since the rank has entered it. MPI does not allow that, and nothing was changed.
+- An operation that leaves by `longjmp` is like one that never returns: its collective waits for ever, since the rank has entered it. MPI does not allow that. It is [a known issue](unwound-threads.md).
 - Only read: the keys of cached plans, the halves of a room, loans, and the Rust API's scopes.

@@ -1,4 +1,7 @@
 //! A program may close its standard descriptors. The library's own never take their numbers.
+//! If it closes those of the library, the files that it opens next are left alone.
+
+use shoal_tests::Program;
 
 use crate::passes_on;
 
@@ -10,4 +13,26 @@ fn before_start_up() {
 #[test]
 fn after_start_up() {
     passes_on("2x3", "block", "closed", "after");
+}
+
+#[track_caller]
+fn is_untouched(kind: &str) {
+    let run = Program::test("replaced").job(kind).layout("1x2").run();
+    assert!(run.stdout == "untouched\n".repeat(2), "{run}");
+}
+
+#[test]
+fn a_file_on_the_number_of_a_bell_is_neither_written_nor_read() {
+    is_untouched("eventfd");
+}
+
+#[test]
+fn a_file_on_the_number_of_the_shared_memory_is_not_mapped() {
+    is_untouched("memfd:shoal-");
+}
+
+#[test]
+fn a_rank_that_can_no_longer_poll_its_connections_ends_and_says_why() {
+    let run = Program::test("replaced").job("eventpoll").layout("2x1").run();
+    assert!(!run.status.success() && run.stderr.contains("closed or replaced a descriptor"), "{run}");
 }

@@ -38,6 +38,7 @@ mod surroundings;
 mod tidal;
 mod topologies;
 mod uneven;
+mod unwound;
 mod user_operations;
 mod windows;
 

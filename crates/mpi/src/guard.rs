@@ -6,6 +6,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use shoal::raw::Missed;
 
+use shoal_os::unwinding::Uncancellable;
+
 use crate::abi::*;
 use crate::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result, fail};
@@ -37,11 +39,12 @@ pub fn call_or_reject(
     work: impl FnOnce() -> Result,
     reject: impl Fn(),
 ) -> c_int {
+    let uncancellable = job::put_off_cancellation();
     if let (true, Owner::Comm(comm)) = (entry.collective, owner) {
         stray::settle(comm, entry.name);
     }
     let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
-    result.map_or_else(|error| raise(entry, owner, error, &reject), |()| SUCCESS)
+    result.map_or_else(|error| raise(entry, owner, error, &reject, uncancellable), |()| SUCCESS)
 }
 
 pub fn unsupported() -> Result {
@@ -55,7 +58,13 @@ pub fn unsupported_on(comm: Comm) -> Result {
 }
 
 #[cold]
-fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int {
+fn raise(
+    entry: &Entry,
+    owner: Owner,
+    error: Error,
+    reject: &dyn Fn(),
+    uncancellable: Option<Uncancellable>,
+) -> c_int {
     if entry.unhandled || error.cause() == Cause::Interruption {
         return error.class();
     }
@@ -76,6 +85,7 @@ fn raise(entry: &Entry, owner: Owner, error: Error, reject: &dyn Fn()) -> c_int 
         comm.reject();
     }
     let code = error.code();
+    drop(uncancellable);
     listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code });
     code
 }

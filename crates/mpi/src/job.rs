@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, ThreadId};
 
 use shoal::raw;
+use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
 use crate::error::{Error, Result, fail};
@@ -39,6 +40,12 @@ pub fn get() -> Result<&'static raw::Job> {
     Ok(&running()?.job)
 }
 
+/// A call that is cancelled in a system call would keep the engine's lock. A program of one thread is spared the cost.
+#[inline]
+pub fn put_off_cancellation() -> Option<Uncancellable> {
+    INITIALIZED.get().is_some_and(|it| it.thread_level != THREAD_SINGLE).then(Uncancellable::begin)
+}
+
 type Argc<'a> = Option<&'a Cell<c_int>>;
 type Argv<'a> = Option<&'a Cell<*mut Text>>;
 
@@ -57,7 +64,6 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     comm::predefine(world, alone);
     shoal_os::exit::exit_with_last_thread();
     shoal::runtime::ending::set_errors_fatal(true);
-    // Every level costs the same.
     let levels = [THREAD_SINGLE, THREAD_FUNNELED, THREAD_SERIALIZED];
     let thread_level = levels.into_iter().find(|&level| level >= required).unwrap_or(THREAD_MULTIPLE);
     if thread_level == THREAD_MULTIPLE {

@@ -1,12 +1,16 @@
-//! Keeping the library's descriptors off the numbers 0 to 2.
+//! Keeping the library's descriptors off the numbers 0 to 2, and the library out of the program's files.
 //!
 //! A program may have closed its standard output, and still print. If a socket had taken that number, the text would go to
 //! a peer, or kill the process with SIGPIPE.
 
-use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{Mode, OFlags, open};
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::fs::{Mode, OFlags, fstat, open};
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
+
+/// Why a descriptor of the library's no longer works.
+pub const LOST: &str = "the program has closed or replaced a descriptor that belongs to MPI";
 
 const FIRST_FREE: RawFd = 3;
 
@@ -29,9 +33,42 @@ pub fn fill_standard() {
 pub fn above_standard<T, E>(make: impl FnOnce() -> Result<T, E>) -> Result<T, E>
 where
     T: Into<OwnedFd> + From<OwnedFd>,
-    E: From<rustix::io::Errno>,
+    E: From<Errno>,
 {
     fill_standard();
     let made = make()?.into();
     Ok(if made.as_raw_fd() < FIRST_FREE { fcntl_dupfd_cloexec(&made, FIRST_FREE)? } else { made }.into())
+}
+
+/// A descriptor that is read, written or mapped. The program may close it, as `closefrom` does, and open a file on its number.
+/// Calls on sockets, timers and epoll sets need no such care, since they fail on a file.
+pub struct Checked {
+    descriptor: OwnedFd,
+    identity: Identity,
+}
+
+/// A device and an inode.
+type Identity = (u64, u64);
+
+fn identity(descriptor: &OwnedFd) -> Result<Identity, Errno> {
+    fstat(descriptor).map(|about| (about.st_dev, about.st_ino))
+}
+
+impl Checked {
+    /// Notes what the descriptor stands for.
+    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
+        Ok(Self { identity: identity(&descriptor)?, descriptor })
+    }
+
+    /// Fails if the number is closed or stands for something else. A sandbox that forbids asking fails nothing.
+    pub fn get(&self) -> io::Result<BorrowedFd<'_>> {
+        let is_lost =
+            identity(&self.descriptor).map_or_else(|error| error == Errno::BADF, |now| now != self.identity);
+        if is_lost { Err(io::Error::other(LOST)) } else { Ok(self.descriptor.as_fd()) }
+    }
+
+    /// For polling, and for passing it on at start-up.
+    pub fn unchecked(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
+    }
 }

@@ -24,6 +24,7 @@ pub mod socket;
 mod token;
 mod transfer;
 mod uncached;
+pub mod unwinding;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;

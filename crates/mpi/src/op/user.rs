@@ -6,10 +6,12 @@ use std::ops::Range;
 
 use shoal::raw::UserFunction;
 use shoal_os::Region;
+use shoal_os::unwinding::{Escape, contain};
 
 use crate::abi::*;
 use crate::datatype::{Access, Held};
 use crate::error::{Result, fail};
+use crate::job;
 use crate::limits::UNCHECKED_SPAN_BYTES;
 
 /// No C type asks for more, and every [`Region::zeroed`] has it.
@@ -72,6 +74,10 @@ impl Bound {
         }
     }
 
+    fn call_for_engine(&self, input: Address, inout: Address, count: usize) {
+        contain::<Self>(&mut || self.call(input, inout, count));
+    }
+
     /// Refuses a type of which not even one element can be laid out, as when its addresses reach from the heap to the stack.
     /// Once the call is under way, a lack of memory ends the process.
     pub fn require_room(&self) -> Result {
@@ -98,6 +104,17 @@ impl Bound {
     }
 }
 
+/// The collective would wait for the function for ever, and the engine holds the buffers of the call that was left.
+/// The others see this process fail.
+impl Escape for Bound {
+    fn end() -> ! {
+        job::report(
+            "a user's operation was left by an exception or by the end of its thread; it must return",
+        );
+        shoal::runtime::ending::leave(ERR_OP)
+    }
+}
+
 fn address(region: &Region) -> Address {
     Address::of(std::ptr::with_exposed_provenance::<u8>(region.address()))
 }
@@ -117,14 +134,14 @@ impl UserFunction<Region> for Bound {
     fn apply(&self, left: &Region, right: &Region, bytes: usize) {
         let count = bytes / self.element_bytes();
         if self.is_dense && !left.is_scattered() && !right.is_scattered() {
-            return self.call(address(left), address(right), count);
+            return self.call_for_engine(address(left), address(right), count);
         }
         let [input, inout] = [left, right].map(|operand| {
             let array = self.lay_out(count);
             operand.copy_to(0, &array.packed, 0, bytes);
             array
         });
-        self.call(input.base, inout.base, count);
+        self.call_for_engine(input.base, inout.base, count);
         inout.packed.copy_to(0, right, 0, bytes);
     }
 }

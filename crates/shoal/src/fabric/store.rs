@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::Region;
+use shoal_os::descriptor::Checked;
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, SYSTEM_V_BYTES};
 
@@ -38,7 +39,7 @@ pub struct Store {
     pub body: Region,
     ledger: Region,
     backing: Backing,
-    file: OwnedFd,
+    file: Checked,
 }
 
 /// Offsets are the same in both.
@@ -59,6 +60,7 @@ impl Store {
         let head = Region::map(&file, 0, head_bytes)?.leak();
         let ledger = head.slice(head_bytes - LEDGER_BYTES, LEDGER_BYTES);
         let backing = Backing::choose(entry(&ledger, CHOICE), file_bytes)?;
+        let file = Checked::new(file)?;
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
         Ok(Self { head, body, ledger, backing, file })
     }
@@ -103,7 +105,7 @@ impl Store {
     fn vacate(&self, key: u64, footprint_bytes: usize) -> io::Result<()> {
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            return Ok(fallocate(&self.file, punch, key, footprint_bytes as u64)?);
+            return Ok(fallocate(self.file.get()?, punch, key, footprint_bytes as u64)?);
         }
         let whole = self.backing.map(&self.file, key, footprint_bytes)?;
         whole.discard()?;
@@ -142,10 +144,10 @@ impl Backing {
         })
     }
 
-    fn map(&self, file: &OwnedFd, offset: u64, bytes: usize) -> io::Result<Region> {
+    fn map(&self, file: &Checked, offset: u64, bytes: usize) -> io::Result<Region> {
         let end = offset.saturating_add(bytes as u64);
         match self {
-            Self::File { bytes: most } if end <= *most => Region::map(file, offset, bytes),
+            Self::File { bytes: most } if end <= *most => Region::map(file.get()?, offset, bytes),
             Self::SystemV(segment) if end <= segment.len() as u64 => {
                 Ok(segment.slice(offset as usize, bytes))
             }

@@ -11,6 +11,7 @@ use rustix::thread::sched_getcpu;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
+use shoal_os::descriptor::{Checked, LOST};
 
 use super::limits::{FLURRY_LEAVES, FLURRY_TIME, ROUND_INTERVAL, TAKEOVER_TIME};
 use super::metronome::Metronome;
@@ -41,8 +42,8 @@ impl Alarm {
     }
 
     /// A descriptor that becomes readable when the alarm rings.
-    pub fn bell(&self) -> io::Result<OwnedFd> {
-        self.timer.try_clone()
+    pub fn bell(&self) -> io::Result<Checked> {
+        Checked::new(self.timer.try_clone()?)
     }
 
     pub fn ring(&mut self) {
@@ -114,8 +115,7 @@ impl Alarm {
 
     fn set(&mut self, now: Instant, delay: Duration) {
         let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
-            .expect("the timer and delay are valid");
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect(LOST);
         self.rings_at = now + delay;
         self.go_stale();
     }

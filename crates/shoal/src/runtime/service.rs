@@ -4,7 +4,7 @@
 //! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, poll};
 use shoal_engine::Sources;
+use shoal_os::descriptor::Checked;
 
 use super::alarm::timespec;
 use super::limits::{
@@ -57,7 +58,7 @@ pub fn give_up(reason: &str) -> ! {
 struct Service {
     lock: Arc<Lock<State>>,
     descriptors: Descriptors,
-    alarm: OwnedFd,
+    alarm: Checked,
     manners: Manners,
 }
 
@@ -101,12 +102,15 @@ impl Service {
 
     /// Sleeps for `time`, unless the alarm rings. Returns whether it did.
     fn nap(&self, time: Duration) -> bool {
-        let _ = poll(&mut [PollFd::new(&self.alarm, PollFlags::IN)], Some(&timespec(time)));
+        let _ = poll(
+            &mut [PollFd::from_borrowed_fd(self.alarm.unchecked(), PollFlags::IN)],
+            Some(&timespec(time)),
+        );
         self.silence_alarm()
     }
 
     fn silence_alarm(&self) -> bool {
-        rustix::io::read(&self.alarm, &mut [0; size_of::<u64>()]).is_ok()
+        self.alarm.get().is_ok_and(|alarm| rustix::io::read(alarm, &mut [0; size_of::<u64>()]).is_ok())
     }
 
     fn stand_in(&mut self, state: &mut State) -> Sleep {
@@ -173,8 +177,9 @@ impl Service {
 
     fn sleep(&self, sleep: &Sleep) {
         let Descriptors { control, view, data, doorbell } = &self.descriptors;
-        let mut watched = [self.alarm.as_fd(), control.as_fd(), view.as_fd(), data.as_fd(), doorbell.as_fd()]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let mut watched =
+            [self.alarm.unchecked(), control.as_fd(), view.as_fd(), data.as_fd(), doorbell.as_fd()]
+                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
         let count = if sleep.is_driving { watched.len() } else { 3 };
         // An interrupted sleep is only a short one.
         let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());

@@ -14,6 +14,7 @@ use std::sync::atomic::fence;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::process::{Resource, getrlimit};
 use shoal_os::Region;
+use shoal_os::descriptor::Checked;
 
 use super::limits::{
     ARENA_BYTES, MAPPED_BYTES, MAPPED_BYTES_PER_PROCESS, PAGE_BYTES, SMALLEST_BUFFER_BYTES, SYSTEM_V_BYTES,
@@ -55,7 +56,7 @@ impl Place {
 
 pub struct Arena {
     /// The memory itself, or under a limit on the size of files, only the identifier of a System V segment.
-    file: File,
+    file: Checked,
     /// The start of the arena.
     pub mapped: Region,
     bytes: usize,
@@ -101,12 +102,12 @@ impl Arena {
         if bytes == id.len() {
             file.read_exact_at(&mut id, 0)?;
             let mapped = Region::attach(u32::from_ne_bytes(id))?;
-            return Ok(Self { file, bytes: mapped.len(), mapped });
+            return Ok(Self { file: Checked::new(file.into())?, bytes: mapped.len(), mapped });
         }
         file.read_exact_at(&mut written, LOCALS as u64).map_err(|_| exhausted())?;
         let locals = locals.unwrap_or(u64::from_ne_bytes(written) as usize);
         let mapped = Region::map(&file, 0, bytes.min(MAPPED_BYTES + locals * MAPPED_BYTES_PER_PROCESS))?;
-        Ok(Self { file, mapped, bytes })
+        Ok(Self { file: Checked::new(file.into())?, mapped, bytes })
     }
 
     /// Copies a buffer's contents. They may be torn unless the word that published them is still the same afterwards.
@@ -133,7 +134,7 @@ impl Arena {
         match offset + bytes {
             end if end <= self.mapped.len() => Ok(self.mapped.slice(offset, bytes)),
             end if end <= self.bytes => {
-                Ok(Region::map(&self.file, (offset - slack) as u64, slack + bytes)?.slice(slack, bytes))
+                Ok(Region::map(self.file.get()?, (offset - slack) as u64, slack + bytes)?.slice(slack, bytes))
             }
             _ => Err(exhausted()),
         }
@@ -142,7 +143,7 @@ impl Arena {
 
 impl AsFd for Arena {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.file.as_fd()
+        self.file.unchecked()
     }
 }
 

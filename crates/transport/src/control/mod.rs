@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
 use shoal_engine::{Process, Vitals};
+use shoal_os::descriptor::Checked;
 use socket2::Socket;
 
 use self::block::{Block, HolderBuffers};
@@ -64,7 +65,7 @@ impl ControlFiles {
 
     /// The files that another process has passed on.
     pub fn open([block, socket, bell, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), probed })
+        Ok(Self { block: Block::open(block)?, socket, bell: Bell(Checked::new(bell)?), probed })
     }
 
     /// What [`open`](Self::open) takes.
@@ -204,25 +205,25 @@ impl NodeControl {
 }
 
 /// A descriptor that is readable from when it is rung until it is silenced.
-pub struct Bell(OwnedFd);
+pub struct Bell(Checked);
 
 impl Bell {
     fn new() -> io::Result<Self> {
-        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+        Ok(Self(Checked::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)?))
     }
 
     fn ring(&self) {
-        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+        let _ = self.0.get().map(|bell| rustix::io::write(bell, &1u64.to_ne_bytes()));
     }
 
     /// To be called before looking at whatever it rang for.
     pub fn silence(&self) {
-        let _ = rustix::io::read(&self.0, &mut [0; size_of::<u64>()]);
+        let _ = self.0.get().map(|bell| rustix::io::read(bell, &mut [0; size_of::<u64>()]));
     }
 }
 
 impl AsFd for Bell {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.0.unchecked()
     }
 }

@@ -11,7 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::io::Errno;
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use shoal_os::descriptor::LOST;
 use socket2::Socket;
 
 use crate::link::{Clock, Token};
@@ -76,9 +78,12 @@ impl Poller {
     #[inline]
     pub fn poll(&self, ready: &mut Vec<Token>) {
         let mut events = [MaybeUninit::uninit(); READY_SOCKETS];
-        // Only a signal can make this fail, and whatever was ready still is the next time.
-        if let Ok((events, _)) = epoll::wait(self.any(), &mut events, Some(&ZERO)) {
-            ready.extend(events.iter().map(|event: &epoll::Event| decode(event.data)));
+        match epoll::wait(self.any(), &mut events, Some(&ZERO)) {
+            Ok((events, _)) => ready.extend(events.iter().map(|event: &epoll::Event| decode(event.data))),
+            // The process would be deaf for good, and still pass for healthy.
+            Err(Errno::BADF | Errno::INVAL) => panic!("{LOST}"),
+            // A signal. Whatever was ready still is the next time.
+            Err(_) => {}
         }
     }
 
@@ -152,7 +157,7 @@ impl Clock for Timer {
 
     fn set_alarm(&mut self, time: Option<Duration>) {
         let setting = Itimerspec { it_interval: ZERO, it_value: time.map_or(ZERO, timespec) };
-        time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &setting).expect("a valid setting");
+        time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &setting).expect(LOST);
     }
 }
 

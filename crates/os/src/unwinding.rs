@@ -1,0 +1,83 @@
+//! A thread that the program unwinds: by `pthread_cancel`, `pthread_exit` or a C++ exception.
+//!
+//! The library is built without paths for unwinding. Such a thread would keep its locks, and leave its work half done.
+
+use std::ffi::c_int;
+
+/// The same number in every C library for Linux.
+const CANCEL_DISABLE: c_int = 1;
+
+unsafe extern "C" {
+    fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
+}
+
+/// While it lives, a `pthread_cancel` of this thread stays pending.
+pub struct Uncancellable {
+    old_state: c_int,
+}
+
+impl Uncancellable {
+    /// The same thread must drop it.
+    pub fn begin() -> Self {
+        let mut old_state = 0;
+        // SAFETY: it writes one integer.
+        unsafe { pthread_setcancelstate(CANCEL_DISABLE, &mut old_state) };
+        Self { old_state }
+    }
+}
+
+impl Drop for Uncancellable {
+    fn drop(&mut self) {
+        // SAFETY: as above.
+        unsafe { pthread_setcancelstate(self.old_state, &mut 0) };
+    }
+}
+
+/// What to do about a function that is left by unwinding.
+pub trait Escape {
+    /// Runs in place of whatever would have caught it.
+    fn end() -> !;
+}
+
+/// Runs `work`, and calls [`Escape::end`] if that is unwound. An exception that nobody would catch takes its usual course.
+#[cfg(target_arch = "x86_64")]
+pub fn contain<E: Escape>(mut work: &mut dyn FnMut()) {
+    /// The unwinder's `_UA_SEARCH_PHASE` and `_URC_CONTINUE_UNWIND`.
+    const SEARCHING: c_int = 1;
+    const CONTINUE: c_int = 8;
+
+    /// The unwinder calls it for the frame: first as it looks for a handler, and again as it goes there.
+    extern "C" fn personality<E: Escape>(_version: c_int, actions: c_int) -> c_int {
+        if actions & SEARCHING == 0 { E::end() } else { CONTINUE }
+    }
+
+    extern "C" fn run(work: &mut &mut dyn FnMut()) {
+        work();
+    }
+
+    #[unsafe(naked)]
+    extern "C" fn frame<E: Escape>(work: &mut &mut dyn FnMut()) {
+        std::arch::naked_asm!(
+            ".cfi_startproc",
+            // Encoded as four bytes, relative to their own address.
+            ".cfi_personality 0x1b, {personality}",
+            "push rax",
+            ".cfi_adjust_cfa_offset 8",
+            "call {run}",
+            "pop rax",
+            ".cfi_adjust_cfa_offset -8",
+            "ret",
+            ".cfi_endproc",
+            personality = sym personality::<E>,
+            run = sym run,
+        )
+    }
+
+    frame::<E>(&mut work);
+}
+
+/// On other processors it only runs `work`.
+#[cfg(not(target_arch = "x86_64"))]
+pub fn contain<E: Escape>(work: &mut dyn FnMut()) {
+    work();
+}

@@ -1,0 +1,22 @@
+# A thread that was unwound inside a call hung its job
+
+No case. MPI leaves all of these undefined, but each hung every rank, with no error.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A thread was cancelled while it was in a call, or just before. On several nodes, the rank's next call never returned | `recv`, `sendmsg`, `connect` and `close` are points of cancellation, and the thread went with the engine's lock | A call [puts cancellation off](../../crates/os/src/unwinding.rs) until it returns or calls the program's error handler |
+| A user's operation threw an exception that its caller caught, or called `pthread_exit` | The collective waited for the operation to return | A frame around the operation hears of the unwinding. The process says why and ends, so the others get an error |
+
+The process cannot go on, since the engine holds the buffers of the call that was left, and those may be on the stack. An exception that nobody catches is printed as before.
+`MPI_Reduce_local` uses no engine, and may still be left in these ways. The frame is written for x86-64 only.
+
+**Left: `longjmp`.** The C library can run a handler for the frames that a `longjmp` passes (`_pthread_cleanup_push`), but it tells them by their addresses, and so runs it for a switch to a coroutine too.
+An operation may switch and come back, so that would end valid programs. Until it comes back, nothing tells the two apart. It is [a known issue](../../tests/known/operation_leaves_by_longjmp/README.md).
+
+**Test.** [unwound.rs](../../tests/suite/unwound.rs). Its first and third tests fail without the fix. The others hold what must not change.
+
+**Cost.** Above `MPI_THREAD_SINGLE`, each call takes about 19 ns more: `MPI_Comm_rank` went from 7 ns to 26 (measured on a busy machine, without link-time optimisation). At that level it went from 5 ns to 6.
+A thread that waits in a call cannot be cancelled, which was already so once it slept. If a callback other than the handler of a failed call throws, its thread stays uncancellable.
+
+**Also tried,** on one node and on three. Leaving an error handler or an attribute's delete callback, by `longjmp`, an exception or `pthread_exit`, does no harm.
+A rank that leaves a copy callback has not entered its `MPI_Comm_dup`, and the others wait for it as for any late rank.

@@ -1,0 +1,37 @@
+/* Puts a file of its own on the numbers of one kind of the library's descriptors, and goes on calling MPI.
+ * Argument: a part of their name in /proc. */
+#define _GNU_SOURCE
+#include <mpi.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+enum { COUNT = 300000, MOST_DESCRIPTORS = 256 };
+
+static int field[COUNT];
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+    int file = memfd_create("results", 0), replaced = 0;
+    if (ftruncate(file, 1L << 40))
+        return 2;
+    for (int number = 3; number < MOST_DESCRIPTORS; number++) {
+        char path[64], name[256] = "";
+        snprintf(path, sizeof path, "/proc/self/fd/%d", number);
+        if (readlink(path, name, sizeof name - 1) > 0 && strstr(name, argv[1]))
+            replaced += dup2(file, number) == number;
+    }
+    /* A new group needs shared memory, and a revocation rings the agent's bell. Each may fail. */
+    MPI_Comm copy;
+    if (MPI_Comm_dup(MPI_COMM_WORLD, &copy) == MPI_SUCCESS) {
+        MPI_Allreduce(MPI_IN_PLACE, field, COUNT, MPI_INT, MPI_SUM, copy);
+        MPIX_Comm_revoke(copy);
+    }
+    MPI_Finalize();
+    struct stat about;
+    fstat(file, &about);
+    puts(!replaced ? "not staged" : about.st_blocks || lseek(file, 0, SEEK_CUR) ? "touched" : "untouched");
+}
