@@ -135,12 +135,13 @@ fn an_exit_that_the_c_library_calls_is_heard_before_thread_local_destructors() {
     all_get("the data", 2, "ends_quietly sum", "2x1");
 }
 
-/// The library hears of neither exit before the handler has run.
+/// The library hears of neither exit before the handler has run. The data may have left by then, or part of it.
 #[test]
-fn a_collective_fails_whose_buffer_is_spoilt_after_quick_exit_or_another_threads_errx() {
+fn a_collective_never_sends_what_is_spoilt_after_quick_exit_or_another_threads_errx() {
     for case in ["exits_quickly", "another_thread_gives_up"] {
         for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("transpose", "1x2"), ("transpose", "2x1")] {
-            all_get("an error", 1, &format!("{case} {kind}"), layout);
+            let run = Program::test("exiting").job(&format!("{case} {kind}")).layout(layout).run();
+            assert!(["an error\n", "the data\n"].contains(&&*run.stdout), "{run}");
         }
     }
 }
