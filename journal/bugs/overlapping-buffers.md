@@ -20,10 +20,23 @@ But of buffers with gaps only the first bytes were compared, and of a neighbourh
 Now every overlap is found (`os/src/scatter/overlap.rs`). Buffers whose bounds are apart need no more. Otherwise the runs of both are merged by address, a piece at a time.
 The case `displaced` has four kinds of call, which all failed before. `interleaved` holds that a large valid call is not copied, and two tests hold the merge against a list of every byte.
 
-That has a cost for valid programs whose buffers interleave. An input of up to 256 KiB is copied, since that is quicker than the merge.
-So is a larger one whose runs are in great disorder, as with a random list of indices, or over 64 columns that are sent one after another.
+That had a cost for valid programs whose buffers interleave. An input of up to 256 KiB was copied, since that is quicker than the merge.
+So was a larger one whose runs are in great disorder, as with a random list of indices, or over 64 columns that are sent one after another.
 Between two ranks of a node, `MPI_Sendrecv` of two columns of one array took 9 µs in place of 7 for 4,096 doubles, and 3.8 to 4.1 ms in place of 3.7 for a million (measured, on a busy machine).
-Records whose fields interleave are merged field by field, which is slower and was not timed.
+
+## Attacked again
+
+Those copies broke the budget of 4 MiB in valid programs. To send the even columns of a 64 MiB array and receive the odd ones took 32 MiB more.
+So did shuffled blocks, and 256 pending calls of one column each took over 24 MiB (measured). The case `disordered` has all three, and each failed before.
+
+Now a merge that has too much to hold gives way to a bitmap of at most 1 MiB, and only an input of up to 8 KiB is copied unasked. The list of pieces is bounded too.
+A valid input is still copied if the bitmap would take more steps than the buffers have bytes. That takes doubles at random in over 512 MiB, whose type is several times the size of the copy.
+
+The cost falls on interleaved inputs of 8 to 256 KiB with no single stride. `MPI_Sendrecv` of 16,384 such values took 790 µs in place of 360 to 430, and of 2,048 took 110 to 130 in place of 30 to 40.
+A type that is nested thousands deep, or 256 columns, took four to six times as long. A million fields of records took 58 ms in place of 164, and one column is unchanged (measured, on a busy machine).
+
+No wrong answer showed in about 40,000 calls with random types whose buffers were laid over each other at random, held against a model of every byte. A third of the collectives were persistent, and refilled between starts.
+A neighbourhood all-to-all with 32,768 blocks for one peer takes 6.5 s, but just as long with two arrays, so the check is not the cause.
 
 ## What else was tried
 

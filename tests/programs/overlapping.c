@@ -160,7 +160,40 @@ static void interleaved(void) {
     free(records);
 }
 
+enum { COLUMNS, SHUFFLED_BLOCKS, PENDING_COLUMNS };
+
+/* These are valid too. The even cells of an array are sent and the odd ones received, in no order of address or by many calls. */
+static void disordered(void) {
+    enum { CELLS = 1 << 23, WIDTH = 512, BLOCK = 64, BLOCKS = CELLS / BLOCK / 2 };
+    static int places[BLOCKS];
+    int next = (rank + 1) % size, before = (rank + size - 1) % size, cell = argument == SHUFFLED_BLOCKS ? BLOCK : 1;
+    int calls = argument == PENDING_COLUMNS ? WIDTH / 2 : 1, count = argument == COLUMNS ? WIDTH / 2 : 1;
+    double *array = malloc(CELLS * sizeof *array);
+    MPI_Request requests[WIDTH / 2];
+    MPI_Datatype column, type;
+    /* Modulo a power of two, this takes every value once. */
+    for (int block = 0; block < BLOCKS; block++)
+        places[block] = ((long)block * block * 2 + block) % BLOCKS * 2 * BLOCK;
+    MPI_Type_vector(CELLS / WIDTH, 1, WIDTH, MPI_DOUBLE, &column);
+    if (argument == SHUFFLED_BLOCKS)
+        MPI_Type_create_indexed_block(BLOCKS, BLOCK, places, MPI_DOUBLE, &type);
+    else
+        MPI_Type_create_resized(column, 0, 2 * sizeof *array, &type);
+    MPI_Type_commit(&type);
+    for (int at = 0; at < CELLS; at++)
+        array[at] = at + rank;
+    long before_bytes = peak_bytes();
+    for (int call = 0; call < calls; call++)
+        MPI_Isendrecv(array + 2 * call, count, type, next, 0, array + 2 * call + cell, count, type, before, 0, WORLD, &requests[call]);
+    long more_bytes = peak_bytes() - before_bytes;
+    MPI_Waitall(calls, requests, MPI_STATUSES_IGNORE);
+    for (int at = 0; at < CELLS; at++)
+        CHECK(array[at] == (at / cell % 2 ? at - cell + before : at + rank), "cell %d", at);
+    CHECK(more_bytes < CELLS * (long)sizeof *array / 4, "it took %ld more bytes", more_bytes);
+    free(array);
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(one_buffer_for_both), CASE(displaced), CASE(interleaved)};
+    static const Case CASES[] = {CASE(one_buffer_for_both), CASE(displaced), CASE(interleaved), CASE(disordered)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

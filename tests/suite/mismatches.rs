@@ -126,6 +126,13 @@ fn large_buffers_that_only_interleave_are_not_copied() {
 }
 
 #[test]
+fn nor_are_they_if_their_runs_are_in_disorder_or_shared_among_many_calls() {
+    for case in ["disordered 0", "disordered 1", "disordered 2"] {
+        Program::test("overlapping").job(case).layout("1x2").run().assert_passed();
+    }
+}
+
+#[test]
 fn a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it() {
     for case in ["retried_without_a_parent", "retried_between_leaders", "other_calls_go_on"] {
         Program::test("rejections")

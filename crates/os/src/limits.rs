@@ -38,13 +38,18 @@ pub const LONG_RUN_BYTES: usize = 4096;
 pub const SAMPLED_RUNS: usize = 16;
 
 /// An input of this size whose runs lie among its output's is copied, which is quicker than to prove that they are apart.
-pub const UNMERGED_INPUT_BYTES: usize = 256 << 10;
+/// Each pending call keeps its copy.
+pub const UNMERGED_INPUT_BYTES: usize = 8 << 10;
 /// For that proof, the runs of so many bytes of a scattered region are listed at a time.
 pub const MERGED_PIECE_BYTES: usize = 16 << 10;
-/// The proof is given up, and the input copied, if a list has over so many entries of 32 bytes.
-pub const LISTED_RUNS: usize = 32_768;
-/// So it is if over so many strided rows of runs pass one address, since each would be compared with each.
+/// The pieces are larger if there would be more than this.
+pub const MERGED_PIECES: usize = 4096;
+/// The merge gives way to a bitmap if a list has so many entries. For short runs with no fixed stride, that is also quicker.
+pub const LISTED_RUNS: usize = 256;
+/// So it does if over so many strided rows of runs pass one address, since each would be compared with each.
 pub const OPEN_RUNS: usize = 64;
+/// The most words in that bitmap. Its 1 MiB cover 64 MiB of doubles at a time.
+pub const MARKED_WORDS: usize = 128 << 10;
 
 /// What a process that is ending can allocate without `malloc`. Its pages cost nothing until then.
 pub const SPARE_HEAP_BYTES: usize = 8 << 20;

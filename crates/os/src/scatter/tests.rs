@@ -245,6 +245,8 @@ proptest! {
         let is_shared = others.iter().any(|place| is_own[shift + place]);
         assert!(!is_shared || one.may_overlap(&other) && other.may_overlap(&one));
         assert_ne!(overlap::share_a_byte(&one, &other), Some(!is_shared));
+        assert_eq!(overlap::share_a_mark(&one, &other, usize::MAX), Some(is_shared));
+        assert_ne!(overlap::share_a_mark(&one, &other, 1 + shift % 3), Some(!is_shared));
     }
 }
 
@@ -269,6 +271,59 @@ fn a_merge_is_exact_for_every_pair_of_small_strided_rows() {
     for (one, own) in &rows {
         for (other, others) in &rows {
             assert_eq!(overlap::share_a_byte(one, other), Some(own & others != 0), "{own:b} and {others:b}");
+            assert_eq!(
+                overlap::share_a_mark(one, other, 1),
+                Some(own & others != 0),
+                "{own:b} and {others:b}"
+            );
+        }
+    }
+}
+
+/// Random overlaps are nearly always many. Here the cells of an array are dealt to two sides, which then share one or none.
+#[test]
+fn one_shared_cell_is_found_among_shuffled_rows() {
+    let mut seed = 1_u64;
+    let mut below = |limit: usize| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (seed >> 33) as usize % limit
+    };
+    for round in 0..400 {
+        let cell_bytes = [1, 3, 4, 8, 24, 200][below(6)];
+        let (rows, columns) = (1 + below(40), 2 + below(300));
+        let (memory, pitch) = (Region::zeroed(rows * columns * cell_bytes), (columns * cell_bytes) as isize);
+        let mut order: Vec<_> = (0..columns).collect();
+        (1..columns).for_each(|index| order.swap(index, below(index + 1)));
+        let (first_received, is_shared) = (1 + below(columns - 1), round % 2 == 1);
+        let mut builders = [ShapeBuilder::default(), ShapeBuilder::default()];
+        for (index, column) in order.iter().enumerate() {
+            let top = (column * cell_bytes) as isize;
+            let (start, stride) = [(top, pitch), (top + (rows as isize - 1) * pitch, -pitch)][below(2)];
+            builders[usize::from(index >= first_received)].push(
+                start,
+                rows,
+                stride,
+                &Shape::dense(cell_bytes),
+            );
+        }
+        if is_shared {
+            let cell = below(rows) * columns + order[below(first_received)];
+            builders[1].push_run((cell * cell_bytes) as isize, cell_bytes);
+        }
+        // SAFETY: every place is within the memory, which lives as long.
+        let place =
+            |it: ShapeBuilder| unsafe { Region::from_shape(memory.target(0, 0), 1, 0, &it.finish(), true) };
+        let [one, other] = builders.map(place);
+        for (input, output) in [(&one, &other), (&other, &one)] {
+            if is_shared || input.len() > crate::limits::UNMERGED_INPUT_BYTES {
+                assert_eq!(input.may_overlap(output), is_shared, "round {round}");
+            }
+            assert_ne!(overlap::share_a_byte(input, output), Some(!is_shared), "round {round}");
+            assert_ne!(
+                overlap::share_a_mark(input, output, 1 + below(40)),
+                Some(!is_shared),
+                "round {round}"
+            );
         }
     }
 }
