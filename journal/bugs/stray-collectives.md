@@ -39,3 +39,12 @@ Three more slips let the next call stand in for the missed one, and are mended. 
   The count is now part of the call that the members compare. It is never reset, since a rank that is a round ahead stays so.
   The cost: after such a slip that not all made, those three calls fail for good on every communicator that the rank had, so none of them can be recovered.
   The agents' protocol has three more kinds of call. A valid program's packets are unchanged.
+
+## Attacked again
+
+With real processes on three layouts, and no valid program failed. In 6,000 random steps, all ranks or a subgroup tried unsupported calls, each rank another one.
+They did so between pending, persistent and neighbourhood collectives, around windows and intercommunicators, and on duplicates that were not yet made.
+In other jobs all ranks also gave agreements no communicator, through four deaths, three rebuilds with spares and a shrink.
+
+One gap showed. An agreement that named a communicator too early took part without the count, so the others had `MPI_ERR_NOT_SAME` though all had made the same slip.
+It now carries the count. The case `early_after_a_stray_agreement` failed before.

@@ -341,6 +341,22 @@ static void stray_agreements(void) {
     }
 }
 
+/* All slip while a duplicate is being made, and rank 0 then names it too early. That call must carry the count too. */
+static void early_after_a_stray_agreement(void) {
+    MPI_Comm comm;
+    MPI_Request request;
+    int flag = 1;
+    return_errors();
+    MPI_Comm_idup(WORLD, &comm, &request);
+    agreement(0, MPI_COMM_NULL);
+    if (rank != 0)
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+    int error = MPIX_Comm_agree(comm, &flag);
+    CHECK(rank == 0 ? class_of(error) == MPI_ERR_COMM : error == MPI_SUCCESS && flag == 0, "class %d", class_of(error));
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    CHECK(agreement(0, comm) == MPI_SUCCESS, "the next agreement failed");
+}
+
 static void try_unsupported(int kind, MPI_Comm comm) {
     MPI_Win window;
     MPI_File file;
@@ -404,7 +420,7 @@ int main(int argc, char **argv) {
         CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_no_communicator),
         CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
         CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
-        CASE(leaving_early),
+        CASE(leaving_early),            CASE(early_after_a_stray_agreement),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

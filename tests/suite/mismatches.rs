@@ -88,6 +88,11 @@ fn an_agreement_after_one_that_named_no_communicator_succeeds_only_if_all_made_t
 }
 
 #[test]
+fn an_agreement_that_comes_too_early_after_such_a_slip_by_all_still_takes_part() {
+    Program::test("rejections").job("early_after_a_stray_agreement").layout("2x2").run().assert_passed();
+}
+
+#[test]
 fn the_call_after_an_unsupported_collective_succeeds_only_if_all_made_that() {
     Program::test("rejections").job("unsupported").layout("2x2").run().assert_passed();
 }

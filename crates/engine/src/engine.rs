@@ -41,7 +41,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) miscarriages: VecDeque<Miscarriage>,
     pub(crate) new_groups: NewGroups,
     /// The calls that were [missed](crate::missed) on groups that are being made, in order, each with the request that makes its group.
-    pub(crate) early_calls: Vec<(Request, Missed)>,
+    pub(crate) early_calls: Vec<(Request, Missed, u32)>,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.

@@ -35,23 +35,27 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
-    pub fn miss_early(&mut self, making: Request, call: Missed) {
-        if call != Missed::Collective || !self.early_calls.contains(&(making, call)) {
-            self.early_calls.push((making, call));
+    /// `strays` is what [`set_stray_agreements`](Self::set_stray_agreements) would be told.
+    pub fn miss_early(&mut self, making: Request, call: Missed, strays: u32) {
+        if call != Missed::Collective || !self.early_calls.contains(&(making, call, strays)) {
+            self.early_calls.push((making, call, strays));
         }
         self.catch_up_unasked();
     }
 
     /// Stands in for the early calls that are left of `group`, which `making` has created, in their order.
     pub fn catch_up(&mut self, making: Request, group: GroupId) {
-        for (_, call) in self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>() {
+        for (_, call, strays) in
+            self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>()
+        {
+            self.set_stray_agreements(group, strays);
             self.miss(group, call);
         }
     }
 
     /// The same for all the groups that are yet to be taken.
     pub(crate) fn catch_up_unasked(&mut self) {
-        for (making, _) in self.early_calls.clone() {
+        for (making, ..) in self.early_calls.clone() {
             if let Some(&Ok(Outcome::Created(group))) = self.host.requests.peek(making)
                 && self.groups.get(&group).is_some_and(|group| group.tenure == Tenure::InUse)
             {

@@ -229,7 +229,7 @@ pub fn miss(comm: Comm, call: Missed) -> Result {
         comm.declare_stray_agreements();
         raw.miss(call);
     } else if let (Some(making), Ok(job)) = (*making, job::get()) {
-        job.miss_early(making, call);
+        job.miss_early(making, call, comm.stray_agreements.declared());
     }
     Ok(())
 }

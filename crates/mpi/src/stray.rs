@@ -94,9 +94,14 @@ impl Watch {
 
     /// Comes before each agreement on `comm`, which then carries the count.
     pub fn declare(&self, comm: &raw::Comm) {
-        if let strays @ 1.. = self.count() {
-            comm.set_stray_agreements(strays.try_into().unwrap_or(u32::MAX));
+        if let strays @ 1.. = self.declared() {
+            comm.set_stray_agreements(strays);
         }
+    }
+
+    /// The count as an agreement carries it.
+    pub fn declared(&self) -> u32 {
+        self.count().try_into().unwrap_or(u32::MAX)
     }
 
     /// `is_in_doubt` is told how many had been settled, and says whether the members must compare the rest.

@@ -231,9 +231,9 @@ impl Job {
     }
 
     /// Like [`Comm::miss`], for the communicator that `making` is to create. That must [catch up](Comm::catch_up).
-    pub fn miss_early(&self, making: Request, call: Missed) {
+    pub fn miss_early(&self, making: Request, call: Missed, strays: u32) {
         if let Request(Some(making)) = making {
-            self.runtime.with(|engine| engine.miss_early(making, call));
+            self.runtime.with(|engine| engine.miss_early(making, call, strays));
         }
     }
 
