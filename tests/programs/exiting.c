@@ -15,7 +15,11 @@
 int __cxa_thread_atexit_impl(void (*destructor)(void *), void *object, void *library);
 extern void *__dso_handle;
 
-enum { COUNT = 300000, MOST_RANKS = 4 };
+#ifndef COUNT
+#define COUNT 300000
+#endif
+
+enum { MOST_RANKS = 4 };
 /* More than an exit ever copies. */
 enum { VAST_COUNT = (1 << 28) + 1 };
 

@@ -22,6 +22,16 @@ fn all_get(outcome: &str, lines: usize, case: &str, layout: &str) {
     assert!(run.stdout == format!("{outcome}\n").repeat(lines), "{run}");
 }
 
+/// A short collective's data can leave before the others have entered, and so before it is spoilt. A long one's cannot.
+#[track_caller]
+fn collective_fails(case: &str, layout: &str) {
+    let run = Program::test("exiting").job(case).layout(layout).run();
+    assert!(["an error\n", "the data\n"].contains(&&*run.stdout), "{run}");
+    let long = Program::fortran("exiting-long", "-DCOUNT=3000000 tests/programs/exiting.c");
+    let run = long.job(case).layout(layout).run();
+    assert!(run.stdout == "an error\n", "{run}");
+}
+
 #[test]
 fn nothing_is_sent_that_a_thread_local_destructor_frees_after_main_has_returned() {
     for (kind, layout) in [("send", "1x2"), ("send", "2x1"), ("sum", "2x1")] {
@@ -39,7 +49,7 @@ fn no_send_succeeds_whose_buffer_a_local_variables_destructor_frees_before_main_
 #[test]
 fn nor_does_such_a_sum() {
     for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("in_place", "2x1"), ("sides", "2x1")] {
-        all_get("an error", 1, &format!("has_a_local {kind}"), layout);
+        collective_fails(&format!("has_a_local {kind}"), layout);
     }
 }
 
@@ -123,7 +133,7 @@ fn a_handler_may_finish_a_send_whose_copy_the_address_space_has_no_room_for() {
 #[test]
 fn a_collective_whose_buffer_was_freed_before_a_failing_exit_fails() {
     for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("transpose", "2x1"), ("sides", "2x1")] {
-        all_get("an error", 1, &format!("spoils_and_exits {kind}"), layout);
+        collective_fails(&format!("spoils_and_exits {kind}"), layout);
     }
 }
 
@@ -135,13 +145,12 @@ fn an_exit_that_the_c_library_calls_is_heard_before_thread_local_destructors() {
     all_get("the data", 2, "ends_quietly sum", "2x1");
 }
 
-/// The library hears of neither exit before the handler has run. The data may have left by then, or part of it.
+/// The library hears of neither exit before the handler has run.
 #[test]
 fn a_collective_never_sends_what_is_spoilt_after_quick_exit_or_another_threads_errx() {
     for case in ["exits_quickly", "another_thread_gives_up"] {
         for (kind, layout) in [("sum", "1x2"), ("sum", "2x1"), ("transpose", "1x2"), ("transpose", "2x1")] {
-            let run = Program::test("exiting").job(&format!("{case} {kind}")).layout(layout).run();
-            assert!(["an error\n", "the data\n"].contains(&&*run.stdout), "{run}");
+            collective_fails(&format!("{case} {kind}"), layout);
         }
     }
 }
