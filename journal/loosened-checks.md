@@ -125,6 +125,12 @@ The last seed also has a node that takes in 375 packets a second, which is slow 
 So the time is what so many round trips cost. Their number is the library's choice, but it is what the seed asks for: its cost model is there to make kilobytes take as many rounds as megabytes do.
 No kernel holds only one frame of 250 bytes. Nothing was changed, and the seeds stay expected to fail, since the limit is the test's.
 
+## A spoilt collective that may still be exact
+
+Two new tests in [exiting.rs](../tests/suite/exiting.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. On crowded cores one got the exact result in 8 runs of 50 (measured), since its data had left before it was spoilt.
+That keeps the promise, so the tests were wrong. They now accept either outcome with that buffer, and demand the error with one ten times as long. Wrong data fails both.
+Somebody who did not write the change read it, and found it as strict.
+
 ## Sentences of docs/promises.md
 
 Where a promise collides with another, a right answer comes first, then one side of a partition, and the 10 s before the budget of packets.
