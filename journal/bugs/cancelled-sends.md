@@ -34,3 +34,6 @@ To fail each only when it is waited for was weighed and dropped: a loop of `MPI_
 **Test.** `a_send_to_a_rank_that_has_left_can_be_cancelled_after_another_has_failed`, in the same file, failed before.
 
 **Cost.** One flag in each request. Such a send still gives the error if it is tested before it is cancelled.
+
+**Attacked.** In 1,700 runs, a receiver took some of up to 59 sends and freed the group, perhaps with a receive left behind. The sender gave up on one more, and then cancelled most of the rest.
+Every cancelled send ended without an error, and none was both cancelled and delivered (simulated). The same held in 8 jobs whose receiver finalized (measured).

@@ -41,6 +41,9 @@ It then waited, and its second sum was added to the others' first. All had succe
 **Heard late.** That took as long as the rank liked. The engine now keeps those calls, and uses up their places as soon as the group exists, also while the program computes (`engine/src/missed.rs`).
 `while_it_is_uncollected`, in the same file, hung before. It costs a valid program nothing.
 
+**Attacked.** In 18 runs with an early collective, agreement or shrink, the others heard within a millisecond although that rank only computed (simulated).
+But in that test it waits in a barrier, and nothing is timed, so it is less strict than the known issue's test was. `while_it_computes` has both again, and fails if the engine's timer does not catch up.
+
 **Tried beside it,** with no wrong answer. Each round carried its number, and one rank of four erred.
 - 136 cases in C, on one node and on two: blocking, nonblocking and persistent forms of ordinary, uneven, large-count, neighbourhood and intercommunicator calls. The errors were a null request or buffer,
   an uncommitted type, a negative count, a start of an active request, a bad handle or the same request earlier in `MPI_Startall`, and cancelling or freeing an active collective.

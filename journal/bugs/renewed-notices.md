@@ -23,3 +23,5 @@ They now keep it for a notice's life while the view is full. `so_it_does_of_more
 That life was counted from the revocation, and was over for one that had long queued for its turn in the view, or had been repeated. It now counts from the last time that it was shown.
 None was lost in 259 runs, which include those. In 39 of them, all with 100 views' worth or more, some were still queued after 10 s. With the usual tables, 12 runs with up to 17,000 revocations had lost none before.
 The test in `fault/revocations.rs` failed before. While a view stays full, a revocation is kept up to 30 s longer.
+
+**Attacked a third time** (simulated), with small tables, 5 to 119 revocations by two ranks, and up to three pauses of up to 50 s. In 200 runs every member learnt of them all, and the packets died down.

@@ -64,3 +64,5 @@ With a refusal, the third would get a later step's message in place of the refus
 
 So there are three wishes: bounded memory, an error in 10 s, and every message of two live ranks in order. A sender can make any number of calls while its receiver computes, so no design meets all three.
 To break the channel at the bound would keep the order, but fail a receiver that is only slow.
+
+**Attacked again** (simulated). In 850 of the [runs with cancelled sends](cancelled-sends.md), up to 1,500 short sends were buffered for the rank that left, beside requests that the program held. Nothing that it received was lost or wrong.

@@ -34,3 +34,6 @@ Every rank queries 64 at a time, beginning after itself, and goes on only once t
 
 That costs such a server up to one query for each member in each survey, and a rank with many named peers one round trip for each 64.
 Such a rank still joins nobody else's survey. If it did, one busy rank among thousands of idle ones would have every two of those connect each minute, in a correct program.
+
+**Attacked again.** 2,000 random valid programs mixed probes, matched probes and such waits, with floods, messages to oneself and slow links. A tenth had 66 to 147 ranks. None got an error (simulated), and neither did 8 jobs (measured).
+A true deadlock through a probe was found within 1.1 s in 9 jobs, one of them with 70 ranks and four with a report being made (measured).

@@ -62,3 +62,13 @@ So it was, before these mends, in 320 musters that were divided for 3 to 100 s b
 After a fault, that costs two frames for each further group that has had no collective, and an answer from a member that has forgotten one. No format has changed.
 It is still late if 8 later groups need the agents too, because they were made across the broken link by way of a third node. A rank's report is bounded, so it cannot list all.
 `it_does_so_though_many_more_groups_span_the_broken_link` is expected to fail.
+
+**Attacked a third time** (simulated). The answers of members that had forgotten a group broke the budget of control packets. If one member still had it, every other node told that one so once a second,
+for 15 s after a notice came and again after it lapsed. That was 169 packets a second among 150 nodes, and one more for each further node, with no call stalled.
+
+Such an answer is now sent at once and then repeated at the pace for packets that all nodes send to one. Those that have given it are asked no more, once no new one has come for a second.
+To drop each at once was tried first. An agent that asks fewer nodes asks more slowly, so the error came up to 2.7 s later.
+`members_that_have_forgotten_the_group_say_so_in_a_few_packets_each` failed before, with 3,850 packets from 120 nodes, and now counts 378. Among 190 nodes the peak is 88 a second.
+A member behind 188 that had forgotten the group is found 3.4 s after the notice, as before. No format has changed. One that has a miscarriage to tell of, and has freed 4,096 groups since, still answers every second.
+
+No valid program had an error: 30 runs with idle groups across a broken link that nothing needed (simulated), and 8 jobs that finalized during the questions or just as they ended (measured).

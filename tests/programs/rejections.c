@@ -196,6 +196,33 @@ static void while_it_is_uncollected(void) {
     }
 }
 
+/* They hear of it in time although rank 0 makes no further call. One duplicate is made before its call, and one after. */
+static void while_it_computes(void) {
+    MPI_Comm comms[2];
+    MPI_Request requests[2];
+    int one = 1, sum;
+    return_errors();
+    MPI_Comm_idup(WORLD, &comms[0], &requests[0]);
+    if (rank != 0)
+        MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+    MPI_Barrier(WORLD);
+    double start = MPI_Wtime();
+    if (rank == 0)
+        MPI_Comm_idup(WORLD, &comms[1], &requests[1]);
+    for (int which = 1; which >= 0 && rank == 0; which--)
+        CHECK(MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comms[which]) != MPI_SUCCESS, "an early sum succeeded");
+    if (rank == 0) {
+        sleep(12);
+        MPI_Waitall(2, requests, MPI_STATUSES_IGNORE);
+        return;
+    }
+    CHECK(MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comms[0]) != MPI_SUCCESS, "the first sum succeeded");
+    MPI_Comm_idup(WORLD, &comms[1], &requests[1]);
+    MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+    CHECK(MPI_Allreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comms[1]) != MPI_SUCCESS, "the second sum succeeded");
+    CHECK(MPI_Wtime() - start <= 10, "the errors took %.1f s", MPI_Wtime() - start);
+}
+
 enum { LARGE = 100000 };
 enum { SMALL_SUM, LARGE_SUM, SUMS_AT_ONCE, HALO, BARRIER, DUPLICATE, PERSISTENT, START, MUSTER, FENCE, KINDS };
 
@@ -421,6 +448,7 @@ int main(int argc, char **argv) {
         CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
         CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
         CASE(leaving_early),            CASE(early_after_a_stray_agreement),
+        CASE(while_it_computes),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

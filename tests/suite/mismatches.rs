@@ -69,6 +69,11 @@ fn the_others_hear_of_it_before_its_request_is_completed() {
 }
 
 #[test]
+fn they_do_so_in_ten_seconds_while_that_rank_computes() {
+    Program::test("rejections").job("while_it_computes").layout("2x2").run().assert_passed();
+}
+
+#[test]
 fn the_call_after_one_that_named_no_communicator_does_not_stand_in_for_it() {
     for layout in ["1x4", "2x2"] {
         Program::test("rejections").job("one_names_no_communicator").layout(layout).run().assert_passed();

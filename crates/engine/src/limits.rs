@@ -214,6 +214,8 @@ pub(crate) const MISCARRIAGES: usize = table(16, 2);
 pub(crate) const NEW_GROUP_DOUBT: Duration = Duration::from_secs(10);
 /// How many of those questions the agents carry.
 pub(crate) const REPORTED_DOUBTS: usize = 8;
+/// When no further member has said for so long that it has forgotten a group, those that have said so are asked no more.
+pub(crate) const STRANGERS_LULL: Duration = Duration::from_secs(1);
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
 /// How long the send of a pair whose receive has failed waits for its receiver, before it is copied beyond

@@ -16,7 +16,7 @@ use shoal_plan::Rank;
 
 use crate::control::{Inquiry, Topic};
 use crate::error::{Cause, Failure};
-use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, REPORTED_DOUBTS};
+use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, REPORTED_DOUBTS, STRANGERS_LULL};
 use crate::members::SERIAL_BITS;
 use crate::range_set::RangeSet;
 use crate::roster::Roster;
@@ -98,12 +98,17 @@ struct NewGroup {
     number: u64,
     /// The members that have said that they do not have it. As a rule they have forgotten it, and so ask nobody.
     strangers: RangeSet,
+    /// Those of them that have no miscarriage to tell of. They never will have, so they need not be asked again.
+    settled: RangeSet,
+    /// They still are until then, while others keep answering. The fewer nodes an agent asks, the more slowly it does.
+    lull_at: Duration,
 }
 
 impl NewGroups {
     pub fn add(&mut self, id: GroupId) {
         self.added += 1;
-        self.groups.insert(id, NewGroup { number: self.added, strangers: RangeSet::EMPTY });
+        let (strangers, settled, lull_at) = Default::default();
+        self.groups.insert(id, NewGroup { number: self.added, strangers, settled, lull_at });
     }
 
     pub fn forget(&mut self, id: GroupId) {
@@ -115,9 +120,14 @@ impl NewGroups {
     }
 
     /// The members beyond it are yet to be asked, so their time starts now.
-    pub fn note_stranger(&mut self, id: GroupId, position: usize, now: Duration) {
-        if let Some(group) = self.groups.get_mut(&id).filter(|group| !group.strangers.contains(position)) {
+    pub fn note_stranger(&mut self, id: GroupId, position: usize, is_settled: bool, now: Duration) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        if is_settled && !group.settled.contains(position) {
+            group.settled.add(&RangeSet::of(position));
+        }
+        if !group.strangers.contains(position) {
             group.strangers.add(&RangeSet::of(position));
+            group.lull_at = now + STRANGERS_LULL;
             if now < self.doubted_until {
                 self.note_fault(now);
             }
@@ -132,14 +142,17 @@ impl<F: Fabric> Engine<F> {
         let (host, NewGroups { groups, doubted_until, .. }) = (&self.host, &self.new_groups);
         let is_recent = !doubted_until.is_zero() && host.fabric.now() < *doubted_until;
         groups.iter().take_while(move |_| is_recent).filter_map(
-            move |(id, NewGroup { number, strangers })| {
+            move |(id, NewGroup { number, strangers, settled, lull_at })| {
                 let group =
                     self.groups.get(id).filter(|it| it.closure.verdict.is_none() && it.may_be_missed())?;
                 let (me, members) =
                     (host.position(host.job.me), group.roster.members.positions(&host.everybody));
                 let next = |&position: &usize| members.first_from(position + 1).or(members.first());
                 let others = std::iter::successors(next(&me), next).take_while(|&other| other != me);
-                let about: RangeSet = others.take(1 + 4 * strangers.len()).collect();
+                let mut about: RangeSet = others.take(1 + 4 * strangers.len()).collect();
+                if !settled.is_empty() && host.fabric.now() >= *lull_at {
+                    about = about.without(settled);
+                }
                 let (comm, askers) = (group.roster.key(host), RangeSet::of(me));
                 (!about.is_empty()).then_some((*number, Inquiry { comm, topic: Topic::Made, askers, about }))
             },

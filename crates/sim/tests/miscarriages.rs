@@ -232,13 +232,7 @@ fn it_does_so_though_the_member_before_has_freed_the_group() {
         let made = split(&caller, world).await;
         assert_eq!(made.is_ok(), caller.me() < 3);
         match made {
-            Ok(group) if caller.me() == 2 => {
-                caller.with(|engine| engine.free(group));
-                for _ in 0..100 {
-                    let copy = create(&caller, |engine| engine.duplicate(GroupId::ALONE)).await.unwrap();
-                    caller.with(|engine| engine.free(copy));
-                }
-            }
+            Ok(group) if caller.me() == 2 => forget(&caller, group).await,
             Ok(group) => has_failed.set(wait_in_vain(&caller, group, 2 * PROMISED).await || has_failed.get()),
             Err(_) => {}
         }
@@ -251,6 +245,15 @@ fn it_does_so_though_the_member_before_has_freed_the_group() {
     simulation.end_damage(0);
     while simulation.step(3 * PROMISED) {}
     assert!(has_failed.get(), "the error is late");
+}
+
+/// Frees the group, and so many more that it is not kept.
+async fn forget(caller: &Caller, group: GroupId) {
+    caller.with(|engine| engine.free(group));
+    for _ in 0..100 {
+        let copy = create(caller, |engine| engine.duplicate(GroupId::ALONE)).await.unwrap();
+        caller.with(|engine| engine.free(copy));
+    }
 }
 
 /// From `start` on, rank 0 waits for any rank, and the others for rank 0. Returns whether this is rank 0.
@@ -425,4 +428,30 @@ fn of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks() {
         ends.iter().any(|end| end.1 == Some(true))
     };
     assert!((0..5000).into_par_iter().filter(|&seed| is_divided(seed)).count() > 0, "no call was divided");
+}
+
+/// Only rank 0 still has a group when another is revoked. So it asks every node, and asks again when that notice lapses.
+#[test]
+fn members_that_have_forgotten_the_group_say_so_in_a_few_packets_each() {
+    const NODES: usize = 120;
+    const PACKETS_PER_NODE: u64 = 6;
+    let packets_to_rank_0 = |keeps_the_group: bool| {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let group = split(&caller, world).await.unwrap();
+            if caller.me() > 0 || !keeps_the_group {
+                forget(&caller, group).await;
+            }
+            caller.compute(ENTRY_AT).await;
+            if caller.me() == 1 {
+                caller.with(|engine| engine.revoke(world));
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
+        while simulation.step(5 * PROMISED) {}
+        simulation.control_packets()[0][1].total()
+    };
+    let answers = packets_to_rank_0(true) - packets_to_rank_0(false);
+    assert!(answers <= PACKETS_PER_NODE * NODES as u64, "{answers} packets came from {NODES} nodes");
 }

@@ -104,6 +104,9 @@ impl Inquiries {
                 Pace::AMONG_NEIGHBOURS
             } else if inquiries.iter().any(|inquiry| !inquiry.about.intersection(&finalizing).is_empty()) {
                 Pace::for_a_last_answer(job)
+            } else if inquiries.iter().any(says_forgotten) {
+                // The asker's next questions wait for it.
+                Pace { delay: Duration::ZERO, ..Pace::towards_one_node(job) }
             } else {
                 Pace::towards_one_node(job)
             };
@@ -162,6 +165,12 @@ impl Asked {
 /// Whether a collective's error may depend on it. No node gets many of these: they go to neighbours, or to who asked.
 fn is_urgent(inquiry: &Inquiry) -> bool {
     matches!(inquiry.topic, Topic::Collective(_) | Topic::NoSuchComm { .. } | Topic::Stuck { .. })
+        && !says_forgotten(inquiry)
+}
+
+/// Whether it only says that a group has been forgotten, to a member that asks whether that was made. Every node may say so to one.
+fn says_forgotten(inquiry: &Inquiry) -> bool {
+    matches!(&inquiry.topic, Topic::NoSuchComm { expecting: true, miscarriages } if miscarriages.is_empty())
 }
 
 /// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.

@@ -271,7 +271,8 @@ impl<F: Fabric> Engine<F> {
         miscarriages: &[Miscarriage],
     ) -> bool {
         let Some(rank) = self.members(id).rank_of(process) else { return false };
-        self.new_groups.note_stranger(id, self.host.position(process), self.host.fabric.now());
+        let (position, now) = (self.host.position(process), self.host.fabric.now());
+        self.new_groups.note_stranger(id, position, miscarriages.is_empty(), now);
         !self.hear_miscarriages(id, rank, miscarriages)
             && !expecting
             && self.with_group(id, |group, host| {
