@@ -33,8 +33,37 @@ By hand, `changed` and `intact` also passed with each of the 14 algorithms force
 
 That is the main job's transpose. The published timings and the forecast are from before this. At full size a step reads under 3 KiB at a time, so each byte will be checked about twice; not measured.
 The first pass is made in the call, with the engine's lock. The seals take 1/512 of the data, which is 96 KiB for that transpose. Between two sides, a side's first member needs scratch as large as its output.
-The flat route no longer sends from the program's buffer, so its frames are copied until they are acknowledged. During transposes of 48 MiB on 8x1, 3x4 and 24x1, the worst rank's private memory was 0.6 to 1.1 MiB higher on that route,
-and at most 3.6 MiB. With `streamed` forced it was 0.4 to 1.3 MiB higher, and over the budget on 8x1 and 24x1 both before and after (measured, one run each). The trial on 513 nodes was not repeated.
 
 A program that writes to a pending collective's input and does not care what arrives now gets an error. So does one whose threads give a blocking call overlapping buffers. MPI forbids both.
 A rank's own result is still lost if it frees that buffer. And a blocking call of the main thread is not sealed, so another thread that overwrites its buffer is not noticed, unless that thread has begun an exit.
+
+**Attacked.** A second reader found two harms, and both are mended.
+
+*A false error.* The root of an `MPI_Iscatter` in place does not send its own block, and a program may work on it meanwhile. That block shared seals with its neighbours, so the call failed on every rank.
+Seals now leave it out. `the_root_of_a_scatter_in_place_may_work_on_its_own_block` failed before. `MPI_Iscatterv` and the gathers were not affected.
+
+*Memory.* The flat route sent checked copies, which the channels had to copy again and keep until they were acknowledged. A frame is still written from the checked copy and has that copy's checksum,
+but a channel now keeps only a reference to the program's buffer. If that has changed and the frame must be sent again, it counts as damaged, as a piece of a long send does.
+The simulated `a_sealed_transpose_has_no_copies_kept_of_what_it_sends` failed before. The worst rank's peak in transposes of 48 MiB, in MiB (measured on four cores; several nodes are emulated, and had five runs each):
+
+| | Without seals | With | Mended |
+|---|--:|--:|--:|
+| `flat`, 2x2 | 1.0 to 2.2 | 2.0 to 2.5 | 1.3 to 1.7 |
+| `flat`, 8x1 | 1.5 to 2.5 | 2.4 to 3.4 | 1.7 to 3.9 |
+| `streamed`, 3x4 | 4.7 to 10 | 5.0 to 6.5 | 5.6 to 10 |
+| `streamed`, 8x1 | 7.7 to 28 | 7.5 to 18 | 8.4 to 22 |
+| `streamed`, 24x1 | 16 to 23 | 10 to 24 | 14 to 20 |
+| 1x2, 1x16 and 1x64 | 0.23, 0.22, 0.30 | 0.45, 0.33, 0.50 | 0.44, 0.34, 0.50 |
+
+The last row has no network, and shows what the seals themselves take: 0.1 to 0.25 MiB, for the table and a copy or two of at most 68 KiB. That does not grow with the number of ranks.
+The flat route is not chosen beyond 256 ranks. Where `streamed` seemed to have grown by 0.4 to 1.3 MiB in single runs, that was less than two runs differ by.
+Its peaks pass the budget with and without seals. They were not traced; [frames that await their acknowledgement](../../docs/capacity.md#memory) would explain them, since ranks that share cores answer late. The trial on 513 nodes was not repeated.
+
+Nothing else failed, and no wrong success was found:
+- The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.
+- A random program with a model of each byte made calls of all kinds, with derived types, in place, persistent and between two sides, and with some ranks on a second thread. It ran with each algorithm forced, on four layouts.
+- With every blocking call sealed too, over 200 tests of the suite passed, Fortran's among them.
+- A program may still write to the padding of `MPI_DOUBLE_INT` and `MPI_SHORT_INT`.
+- Nonblocking transposes with small sums beside them stayed exact through 26 resets, and failed within 7.2 s of a kill, a pause or a cut (emulated, `flat` and `streamed` on 2x2; the resets with `flat`).
+
+The fix should stay, since it replaces wrong answers by errors. But on 1x16 and 1x64, sharing four cores, the transposes took 1.6 to 2 times as long as without seals (one run each).

@@ -105,6 +105,28 @@ static void changed(void) { try_all(CHANGES_EACH_BLOCK); }
 static void scribbled(void) { try_all(CHANGES_WHAT_HAS_COME); }
 static void intact(void) { try_all(NOTHING); }
 
+/* The root of a scatter in place does not send its own block, and works on it while the call waits behind another. */
+static void own_block_changed(void) {
+    size_t words = (size_t)size * argument;
+    unsigned *data = malloc(words * sizeof *data), *block = malloc(argument * sizeof *block);
+    MPI_Request requests[2];
+    MPI_Comm comm;
+    MPI_Comm_dup(WORLD, &comm);
+    for (int root = 0; root < size; root++) {
+        for (size_t at = 0; at < words; at++)
+            data[at] = at + root;
+        if (rank != root)
+            MPI_Barrier(WORLD);
+        MPI_Iscatter(data, argument, MPI_UNSIGNED, rank == root ? MPI_IN_PLACE : block, argument, MPI_UNSIGNED, root, comm, requests);
+        MPI_Iscatter(data, argument, MPI_UNSIGNED, rank == root ? MPI_IN_PLACE : data, argument, MPI_UNSIGNED, root, comm, requests + 1);
+        if (rank == root)
+            memset(data + root * argument, 0xff, argument * sizeof *data), MPI_Barrier(WORLD);
+        CHECK(!MPI_Waitall(2, requests, MPI_STATUSES_IGNORE), "root %d", root);
+        for (size_t at = 0; rank != root && at < (size_t)argument; at++)
+            CHECK(block[at] == rank * argument + at + root && data[at] == block[at], "root %d, word %zu", root, at);
+    }
+}
+
 static unsigned *field, *sums;
 static MPI_Comm aside;
 
@@ -150,6 +172,6 @@ static void changed_beside_a_thread(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(changed_beside_a_thread)};
+    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(own_block_changed), CASE(changed_beside_a_thread)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -66,6 +66,11 @@ fn no_kind_of_collective_fails_for_a_write_that_mpi_allows() {
 }
 
 #[test]
+fn the_root_of_a_scatter_in_place_may_work_on_its_own_block() {
+    collectives_pass_on_every_route("own_block_changed");
+}
+
+#[test]
 fn the_blocking_call_of_another_thread_passes_on_no_buffer_that_has_changed() {
     for layout in ["1x2", "2x1"] {
         passes_on(layout, "block", "sealed_collectives", "changed_beside_a_thread 2000000");

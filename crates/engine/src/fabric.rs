@@ -84,13 +84,21 @@ pub enum Event<M> {
 }
 
 /// For how long the payload of a frame stays as it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lifetime {
+pub enum Lifetime<'a, M> {
     /// Until [`Fabric::send`] returns.
     Call,
-    /// Until [`Fabric::release_payloads`]. If the frame is acknowledged by then, it is never copied.
-    UntilReleased,
+    /// The same bytes lie here until [`Fabric::release_payloads`]: the payload itself, or what it is a copy of. If the frame
+    /// is acknowledged by then, they are never copied.
+    UntilReleased(At<'a, M>),
 }
+
+impl<M> Clone for Lifetime<'_, M> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<M> Copy for Lifetime<'_, M> {}
 
 /// Memory, arithmetic, links and time. No method blocks, and only `send` can be allowed to keep hold of memory passed to it.
 pub trait Fabric {
@@ -212,7 +220,7 @@ pub trait Fabric {
         lane: Lane,
         header: &Header,
         payload: At<Self::Memory>,
-        lifetime: Lifetime,
+        lifetime: Lifetime<Self::Memory>,
     );
     /// Copies the payloads that may yet have to be sent again, and lets go of the memory that they were sent from.
     fn release_payloads(&mut self) {}

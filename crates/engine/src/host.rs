@@ -266,7 +266,7 @@ impl<F: Fabric> Host<F> {
         lane: Lane,
         mut header: Header,
         payload: At<F::Memory>,
-        lifetime: Lifetime,
+        lifetime: Lifetime<F::Memory>,
     ) {
         if !self.is_remote(to) {
             return self.fabric.send(to, lane, &header, payload, Lifetime::Call);
@@ -276,7 +276,7 @@ impl<F: Fabric> Host<F> {
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
             packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
-        self.has_lent_payloads |= lifetime == Lifetime::UntilReleased;
+        self.has_lent_payloads |= matches!(lifetime, Lifetime::UntilReleased(_));
         header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
         self.fabric.send(to, lane, &header.sealed(), payload, lifetime);
         if let Some(packed) = packed {

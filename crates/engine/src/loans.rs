@@ -36,6 +36,7 @@ fn is_up(posting: Counter) -> bool {
 struct Notice {
     /// The size of the lent data, or 0 if it has no seals.
     sealed_bytes: u64,
+    gap: [u64; 2],
     table: Loan,
 }
 
@@ -52,9 +53,11 @@ impl<M> Posting<M> {
     fn put_up<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) -> Option<()> {
         self.loan = fabric.lend(At(&self.buffer.0, self.buffer.1))?;
         let notice = match &self.seals {
-            Some(Seals { table, bytes }) => {
-                Notice { sealed_bytes: *bytes as u64, table: fabric.lend(At(&table.memory, 0))? }
-            }
+            Some(Seals { table, bytes, gap }) => Notice {
+                sealed_bytes: *bytes as u64,
+                gap: [gap.start as u64, gap.end as u64],
+                table: fabric.lend(At(&table.memory, 0))?,
+            },
             None => Notice::new_zeroed(),
         };
         fabric.write(At(&self.board.0, self.board.1 + COUNTER_BYTES), notice.as_bytes());
@@ -194,9 +197,10 @@ impl<F: Fabric> Host<F> {
         let (blocks, table) = (self.spare_buffer(around.len()), self.spare_buffer(in_table.len()));
         let excerpt = Excerpt { blocks, offset: part.start - around.start };
         let (data, seals) = (At(&excerpt.blocks.memory, 0), At(&table.memory, 0));
+        let gap = notice.gap[0] as usize..notice.gap[1] as usize;
         let is_sound = self.fabric.fetch(lender, loan, around.start, data, around.len())
             && self.fabric.fetch(lender, notice.table, in_table.start, seals, in_table.len())
-            && seals::hold(&mut self.fabric, seals, data, around.len());
+            && seals::hold(&mut self.fabric, seals, data, around, &gap);
         if is_sound {
             self.copy(excerpt.at(), to, part.len());
         }

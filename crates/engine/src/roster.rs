@@ -200,7 +200,7 @@ impl Roster {
     #[inline(always)]
     pub fn send_for<F: Fabric>(
         &mut self,
-        lifetime: Lifetime,
+        lifetime: Lifetime<F::Memory>,
         host: &mut Host<F>,
         (to, lane): (Rank, Lane),
         frame: Frame,

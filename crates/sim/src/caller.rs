@@ -37,6 +37,21 @@ pub struct Pending {
     output: Memory,
 }
 
+impl Pending {
+    /// Writes to the buffer that has what `rank` brings to `call`, at `offset` into that.
+    pub fn overwrite(&self, call: &Call, (rank, size): (Rank, usize), offset: usize, bytes: &[u8]) {
+        match call.offset_in_output(rank, size) {
+            Some(start) => self.output.write(start + offset, bytes),
+            None => self.input.write(offset, bytes),
+        }
+    }
+
+    /// Whether the fabric would send a frame again from the input itself, having made no copy.
+    pub fn has_lent_its_input(&self, caller: &Caller) -> bool {
+        caller.with(|engine| engine.fabric().holds_payload_in(&self.input))
+    }
+}
+
 impl Caller {
     pub(crate) fn new(me: Process, engine: Engine<Port>, world: Rc<RefCell<World>>) -> Self {
         let engine = RefCell::new(engine);
@@ -110,6 +125,11 @@ impl Caller {
 
     /// Starts a collective, with `contribution` laid out wherever the call expects it.
     pub fn collective(&self, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
+        self.sealing(false, group, call, contribution)
+    }
+
+    /// The same, with [seals](Engine::sealing) if it is `at_risk`, as a nonblocking call is.
+    pub fn sealing(&self, at_risk: bool, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
         let (rank, size) = self.place_in(group);
         let (input_bytes, output_bytes) = (call.input_bytes(rank, size), call.output_bytes(rank, size));
         let (input, output) =
@@ -125,7 +145,9 @@ impl Caller {
             operator: operator
                 .map(|operator| (shoal_engine::Operator::Predefined(operator), operator as u16)),
         };
-        Pending { request: self.with(|engine| engine.collective(group, invocation)), input, output }
+        let request =
+            self.with(|engine| engine.sealing(at_risk, |engine| engine.collective(group, invocation)));
+        Pending { request, input, output }
     }
 
     /// Starts a send.

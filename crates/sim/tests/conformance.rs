@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Engine, Outcome};
-use shoal_plan::{ALGORITHMS, Collective, Layout, Machine};
+use shoal_engine::{Engine, ErrorKind, Outcome};
+use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine};
 use shoal_sim::cases::{
     Case, LENDERS, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
 };
@@ -162,4 +162,107 @@ fn calls_of_all_kinds_overlap_and_progress_while_ranks_compute() {
         };
         Simulation::new(&setup, program).run(LIMIT);
     });
+}
+
+/// Runs `program` with every variant of every algorithm, those that lend included, on two like calls.
+fn with_every_algorithm(program: impl AsyncFn(Caller, &[Job; 2], Rng) + Sync) {
+    (0..64u64).into_par_iter().for_each(|seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let layout = Placement::ALL[seed as usize % 4].layout(1 + seed as usize / 4 % 8, rng);
+        for collective in every_collective(rng.usize(..layout.size())) {
+            let case = random_case(&layout, collective, with_loans(random_machine(rng)), rng);
+            let jobs = [(); 2].map(|()| Job::new(case.clone(), rng));
+            for (name, _) in case.candidates() {
+                let hardware =
+                    Hardware { single_copy: true, refuses_reads: rng.bool(), ..Hardware::random(rng) };
+                let setup = Setup {
+                    hardware,
+                    algorithm: Some(name),
+                    machine: case.machine,
+                    ..Setup::new(&layout, seed)
+                };
+                let whim = rng.fork();
+                Simulation::new(&setup, async |caller| program(caller, &jobs, whim.clone()).await).run(LIMIT);
+            }
+        }
+    });
+}
+
+/// The root of a scatter in place also works on the block that stays with it.
+#[test]
+fn every_algorithm_gives_the_reference_whichever_ranks_seal_their_data() {
+    with_every_algorithm(async |caller, jobs, mut whim| {
+        let world = caller.world().await;
+        let (rank, size) = caller.place_in(world);
+        let at_risk = whim.u64(..) >> rank & 3 > 0;
+        let start =
+            |job: &Job| caller.sealing(at_risk, world, job.case.calls[rank].clone(), &job.inputs[rank]);
+        let (calls, Job { case, .. }) = (jobs.each_ref().map(start), &jobs[1]);
+        let call = &case.calls[rank];
+        if call.in_place && call.collective == (Collective::Scatter { root: rank }) {
+            calls[1].overwrite(call, (rank, size), rank * call.bytes, &vec![7; call.bytes]);
+        }
+        for (pending, Job { case, inputs }) in calls.into_iter().zip(jobs) {
+            let (_, output) = caller.finish(pending).await.unwrap_or_else(|error| panic!("{error}\n{case}"));
+            assert!(
+                output == reference::output(&case.calls[rank], inputs, rank),
+                "rank {rank} is wrong in {case}"
+            );
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    });
+}
+
+/// The byte changes while its call waits behind the first.
+#[test]
+fn no_algorithm_passes_on_a_byte_that_has_changed_under_its_seal() {
+    with_every_algorithm(async |caller, jobs, mut whim| {
+        let world = caller.world().await;
+        let (rank, size) = caller.place_in(world);
+        let (culprit, Job { case, inputs }) = (whim.usize(..size), &jobs[1]);
+        let start = |job: &Job| caller.sealing(true, world, job.case.calls[rank].clone(), &job.inputs[rank]);
+        if rank != culprit {
+            caller.compute(Duration::from_millis(100)).await;
+        }
+        let [first, second] = jobs.each_ref().map(start);
+        if rank == culprit && !inputs[rank].is_empty() {
+            let offset = whim.usize(..inputs[rank].len());
+            second.overwrite(&case.calls[rank], (rank, size), offset, &[!inputs[rank][offset]]);
+        }
+        caller.finish(first).await.ok();
+        match caller.finish(second).await {
+            Ok((_, output)) => assert!(
+                rank == culprit || output == reference::output(&case.calls[rank], inputs, rank),
+                "rank {rank} is wrong in {case}"
+            ),
+            Err(error) => assert_eq!(error.kind, ErrorKind::Damaged, "{error}\n{case}"),
+        }
+        caller.run(Engine::finalize).await.ok();
+    });
+}
+
+/// Copies would be kept until they were acknowledged, which is megabytes on a busy link.
+#[test]
+fn a_sealed_transpose_has_no_copies_kept_of_what_it_sends() {
+    let (layout, block_bytes) = (Layout::block(&[1, 1]), 1 << 20);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        if caller.me() == 1 {
+            caller.compute(Duration::from_secs(2)).await;
+        }
+        let pending = caller.sealing(
+            true,
+            world,
+            Call::new(Collective::Alltoall, block_bytes),
+            &vec![7; 2 * block_bytes],
+        );
+        if caller.me() == 0 {
+            caller.compute(Duration::from_secs(1)).await;
+            assert!(pending.has_lent_its_input(&caller));
+        }
+        caller.finish(pending).await.unwrap();
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup { algorithm: Some("flat".to_owned()), ..Setup::new(&layout, 0) }, program)
+        .run(LIMIT);
 }

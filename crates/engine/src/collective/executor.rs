@@ -490,9 +490,10 @@ impl<M: Clone> Cursor<M> {
                     return Ok(None);
                 }
                 let frame = Frame::Collective { signature: spaces.signature, tag };
-                // No plan writes its input.
-                let is_steady = lane == Lane::Bulk && from.space == Space::Input && spaces.sealed.is_none();
-                let lifetime = if is_steady { Lifetime::UntilReleased } else { Lifetime::Call };
+                // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
+                let is_steady = lane == Lane::Bulk && from.space == Space::Input;
+                let lifetime =
+                    if is_steady { Lifetime::UntilReleased(spaces.at(from)) } else { Lifetime::Call };
                 // The place of an empty message means nothing, and may be in a buffer that the call lacks.
                 let payload = spaces.source(
                     host,

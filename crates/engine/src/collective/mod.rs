@@ -98,7 +98,10 @@ impl<F: Fabric> Pending<F> {
         // A broadcast has an input only if an earlier stage has kept its data from the program until now.
         let is_broadcast = matches!(call.collective, Collective::Broadcast { .. });
         let withheld = self.invocation.at(Space::Input.at(0)).filter(|_| is_broadcast);
-        self.guard = Guard::Sealed(start, Seals::of(host, withheld.unwrap_or(data), bytes));
+        // The root of a scatter in place may work on its own block meanwhile, since that is not sent.
+        let keeps_block = call.in_place && matches!(call.collective, Collective::Scatter { .. });
+        let gap = if keeps_block { call.block(roster.rank, roster.size()) } else { 0..0 };
+        self.guard = Guard::Sealed(start, Seals::of(host, withheld.unwrap_or(data), bytes, gap));
         if let Some(withheld) = withheld {
             host.copy(withheld, data, bytes);
         }

@@ -21,6 +21,8 @@ pub(crate) struct Seals<M> {
     pub table: Buffer<M>,
     /// The size of the data.
     pub bytes: usize,
+    /// A part of it that goes nowhere, so that the program may change it. No seal covers it.
+    pub gap: Range<usize>,
 }
 
 /// A checked copy of some blocks, to be [recycled](Host::recycle).
@@ -37,10 +39,15 @@ impl<M> Excerpt<M> {
 }
 
 impl<M: Clone> Seals<M> {
-    pub fn of<F: Fabric<Memory = M>>(host: &mut Host<F>, data: At<M>, bytes: usize) -> Self {
-        let seals = Self { table: host.spare_buffer(in_table(&(0..bytes)).len()), bytes };
+    pub fn of<F: Fabric<Memory = M>>(
+        host: &mut Host<F>,
+        data: At<M>,
+        bytes: usize,
+        gap: Range<usize>,
+    ) -> Self {
+        let seals = Self { table: host.spare_buffer(in_table(&(0..bytes)).len()), bytes, gap };
         for block in blocks(0..bytes) {
-            let sum = host.fabric.checksum(At(data.0, data.1 + block.start), block.len());
+            let sum = sum(&mut host.fabric, At(data.0, data.1 + block.start), &block, &seals.gap);
             seals.set(&mut host.fabric, &block, sum);
         }
         seals
@@ -56,13 +63,13 @@ impl<M: Clone> Seals<M> {
         let around = around(&part, self.bytes);
         let blocks = host.keep(At(data.0, data.1 + around.start), around.len());
         let seals = At(&self.table.memory, in_table(&around).start);
-        hold(&mut host.fabric, seals, At(&blocks.memory, 0), blocks.bytes)
+        hold(&mut host.fabric, seals, At(&blocks.memory, 0), around.clone(), &self.gap)
             .then(|| Excerpt { blocks, offset: part.start - around.start })
     }
 
     /// Whether all of the data is as it was.
     pub fn hold<F: Fabric<Memory = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
-        hold(fabric, At(&self.table.memory, 0), data, self.bytes)
+        hold(fabric, At(&self.table.memory, 0), data, 0..self.bytes, &self.gap)
     }
 
     /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a seal that
@@ -82,13 +89,13 @@ impl<M: Clone> Seals<M> {
         });
         let result = write(host);
         for block in touched().filter(is_whole) {
-            let sum = host.fabric.checksum(At(data.0, data.1 + block.start), block.len());
+            let sum = sum(&mut host.fabric, At(data.0, data.1 + block.start), &block, &self.gap);
             self.set(&mut host.fabric, &block, sum);
         }
         for (copy, block) in ends.into_iter().flatten() {
             let (start, end) = (part.start.max(block.start), part.end.min(block.end));
             host.copy(At(data.0, data.1 + start), At(&copy.memory, start - block.start), end - start);
-            let sum = host.fabric.checksum(At(&copy.memory, 0), copy.bytes);
+            let sum = sum(&mut host.fabric, At(&copy.memory, 0), &block, &self.gap);
             self.set(&mut host.fabric, &block, sum);
             host.recycle(copy);
         }
@@ -111,18 +118,34 @@ pub(crate) fn in_table(blocks: &Range<usize>) -> Range<usize> {
     blocks.start / SEALED_BLOCK_BYTES * SEAL_BYTES..blocks.end.div_ceil(SEALED_BLOCK_BYTES) * SEAL_BYTES
 }
 
-/// Whether `bytes` of whole blocks fit their seals.
+/// Whether some whole blocks fit their seals. `seals` and `data` are where those of the first lie.
 pub(crate) fn hold<F: Fabric>(
     fabric: &mut F,
     seals: At<F::Memory>,
     data: At<F::Memory>,
-    bytes: usize,
+    range: Range<usize>,
+    gap: &Range<usize>,
 ) -> bool {
-    blocks(0..bytes).all(|block| {
+    blocks(range).enumerate().all(|(index, block)| {
         let mut seal = [0; SEAL_BYTES];
-        fabric.read(At(seals.0, seals.1 + in_table(&block).start), &mut seal);
-        fabric.checksum(At(data.0, data.1 + block.start), block.len()).to_le_bytes() == seal
+        fabric.read(At(seals.0, seals.1 + index * SEAL_BYTES), &mut seal);
+        sum(fabric, At(data.0, data.1 + index * SEALED_BLOCK_BYTES), &block, gap).to_le_bytes() == seal
     })
+}
+
+/// The checksum of a block that lies at `data`, without what it has of `gap`.
+#[inline]
+fn sum<F: Fabric>(fabric: &mut F, data: At<F::Memory>, block: &Range<usize>, gap: &Range<usize>) -> u32 {
+    let [start, end] = [gap.start, gap.end].map(|at| at.clamp(block.start, block.end) - block.start);
+    if start == end {
+        return fabric.checksum(data, block.len());
+    }
+    let before = if start > 0 { fabric.checksum(data, start) } else { 0 };
+    if end < block.len() {
+        fabric.extend_checksum(before, At(data.0, data.1 + end), block.len() - end)
+    } else {
+        before
+    }
 }
 
 fn blocks(Range { start, end }: Range<usize>) -> impl Iterator<Item = Range<usize>> {

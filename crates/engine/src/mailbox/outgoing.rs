@@ -381,7 +381,7 @@ impl<M: Clone> Outbox<M> {
             seal: message.seal,
         });
         let piece = At(&message.data.memory, rest.start);
-        roster.send_for(Lifetime::UntilReleased, host, (self.to, Lane::Bulk), frame, piece, bytes);
+        roster.send_for(Lifetime::UntilReleased(piece), host, (self.to, Lane::Bulk), frame, piece, bytes);
         rest.start += bytes;
         if rest.start == rest.end
             && let Some((message, _)) = self.pulled.pop_front()

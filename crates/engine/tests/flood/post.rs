@@ -85,7 +85,7 @@ impl Fabric for Post {
         self.queued_for.contains(&to)
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
         let payload = (memory(bytes_at(payload, header.length())), 0);
         self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
         self.queued_for.insert(to);

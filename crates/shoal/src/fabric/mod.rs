@@ -364,7 +364,14 @@ impl Fabric for RealFabric {
     }
 
     #[inline]
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>, lifetime: Lifetime) {
+    fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        payload: At<Region>,
+        lifetime: Lifetime<Region>,
+    ) {
         match self.node.local(to) {
             Some(local) => self.node.send(local, lane, header, payload),
             None => {

@@ -242,14 +242,23 @@ impl Fabric for Port {
         self.world.borrow().hosts[self.me].backlogged.contains(&Route { from: self.me, to, lane })
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, lifetime: Lifetime) {
+    fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        payload: At<Memory>,
+        lifetime: Lifetime<Memory>,
+    ) {
         assert_ne!(to, self.me, "frames go to other processes");
         let most =
             if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
         self.handle(to, header.length());
-        if lifetime == Lifetime::UntilReleased && header.length() > 0 {
-            self.unreleased.push((payload.0.clone(), payload.1, *header));
+        if let Lifetime::UntilReleased(At(memory, offset)) = lifetime
+            && header.length() > 0
+        {
+            self.unreleased.push((memory.clone(), offset, *header));
         }
         let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
         let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);

@@ -201,7 +201,7 @@ impl Fabric for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, _: Lifetime) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, _: Lifetime<Memory>) {
         let frame = Event::Frame { from: self.me, header: *header, payload: Default::default(), lane };
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
     }

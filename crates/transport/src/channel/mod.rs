@@ -32,6 +32,7 @@ use std::{io, mem};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::wire::Header;
 use shoal_engine::{GroupId, Lifetime, Pages, Process};
+use shoal_os::Region;
 use shoal_plan::Lane;
 
 use self::accept::Visitor;
@@ -226,8 +227,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
-    pub fn send(&mut self, route: Route, header: &Header, payload: Span, lifetime: Lifetime) {
-        if lifetime == Lifetime::UntilReleased {
+    pub fn send(&mut self, route: Route, header: &Header, payload: Span, lifetime: Lifetime<Region>) {
+        if let Lifetime::UntilReleased(_) = lifetime {
             self.borrowers.insert(route);
         }
         let send =

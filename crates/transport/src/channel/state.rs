@@ -4,7 +4,8 @@ use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{GroupId, Lifetime};
+use shoal_engine::{At, GroupId, Lifetime};
+use shoal_os::Region;
 use zerocopy::IntoBytes;
 
 use super::connection::Connection;
@@ -162,7 +163,7 @@ impl<S> Channel<S> {
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         header: &Header,
         payload: Span,
-        lifetime: Lifetime,
+        lifetime: Lifetime<Region>,
     ) {
         let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
@@ -179,8 +180,11 @@ impl<S> Channel<S> {
         };
         // The copy comes second, so that it delays nothing.
         let is_written = open.is_proved() && open.write_directly(&mut cx.link, &prefix, payload);
-        if is_written && lifetime == Lifetime::UntilReleased && !payload.region.is_scattered() {
-            self.outbox.push_in_place(&prefix, payload, cx.running, &mut cx.store);
+        if is_written
+            && let Lifetime::UntilReleased(At(region, offset)) = lifetime
+            && !region.is_scattered()
+        {
+            self.outbox.push_in_place(&prefix, Span { region, offset, ..payload }, cx.running, &mut cx.store);
         } else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         }

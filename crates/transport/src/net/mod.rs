@@ -85,7 +85,7 @@ impl Network {
         lane: Lane,
         header: &Header,
         At(region, offset): At<Region>,
-        lifetime: Lifetime,
+        lifetime: Lifetime<Region>,
     ) {
         let route = Route { peer: to, lane };
         self.channels.send(route, header, Span { region, offset, bytes: header.length() }, lifetime);

@@ -12,7 +12,7 @@ use std::cell::{RefCell, RefMut};
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 
-use shoal_os::Region;
+use shoal_engine::At;
 
 use self::world::{Access, Weather, World};
 use super::*;
@@ -116,25 +116,21 @@ impl Job {
     }
 
     fn send_in(&mut self, group: u64, from: Process, route: Route, bytes: usize) {
-        self.send_for(Lifetime::Call, group, from, route, bytes);
+        self.send_for(false, group, from, route, bytes);
     }
 
-    /// Returns the memory that it was sent from.
-    fn send_for(
-        &mut self,
-        lifetime: Lifetime,
-        group: u64,
-        from: Process,
-        route: Route,
-        bytes: usize,
-    ) -> Region {
+    /// Sends a copy, which does not last, of the memory that it returns. The channel may rely on that if it `is_steady`.
+    fn send_for(&mut self, is_steady: bool, group: u64, from: Process, route: Route, bytes: usize) -> Region {
         let member = &mut self.members[from];
         let number = member.sent.entry(route).or_default();
         let payload = pattern(*number, bytes);
         let region = &Region::zeroed(bytes);
         region.write(0, &payload);
-        let (header, payload) = (Header::bare_for(&payload, group, 0), Span { region, offset: 0, bytes });
-        member.channels.send(route, &header, payload, lifetime);
+        let (header, copy) = (Header::bare_for(&payload, group, 0), &Region::zeroed(bytes));
+        copy.write(0, &payload);
+        let lifetime = if is_steady { Lifetime::UntilReleased(At(region, 0)) } else { Lifetime::Call };
+        member.channels.send(route, &header, Span { region: copy, offset: 0, bytes }, lifetime);
+        copy.write(0, &vec![0xee; bytes]);
         *number += 1;
         self.in_flight += 1;
         region.clone()

@@ -58,8 +58,7 @@ fn a_payload_that_was_sent_in_place_is_sent_again_before_and_after_its_release()
     for (seed, is_released) in seeds(4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut job = Job::connected_pair(seed);
         job.world().kill_flows(0);
-        let memory =
-            job.send_for(Lifetime::UntilReleased, 0, 0, Route { peer: 1, lane: Lane::Small }, 20_000);
+        let memory = job.send_for(true, 0, 0, Route { peer: 1, lane: Lane::Small }, 20_000);
         if is_released {
             job.members[0].channels.release_payloads();
             memory.write(0, &[0xff; 20_000]);
