@@ -60,7 +60,7 @@ by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figure
 
 | Excuse | Was the old check wrong? | Now |
 |---|---|---|
-| Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which has since been mended |
+| Damage counted from its sender's waking (8cdcb5c) | No. Frames on the wire are damaged during the pause | It is gone. It had hidden [a late error](bugs/damage-behind-a-pause.md), which is a known issue |
 | Seeds that are both lossy and forced had over 60 s for a call | No. Nothing promises a speed, but the limit was the test's | It is gone, and so is the exemption of two seeds by name. Four seeds are expected to fail. They are still held to every other check, and to 60 s apart from one member's timeouts |
 | In weather, a late doom such as a revocation put off the error of an earlier fault that had passed. This had not been noticed | No | The error is due from its first cause again, if that is sooner. No seed fails |
 | Any shrink from the fifth generation on could fail, if its group had felt any broken link (59d8733). The workload then tries once more | Yes. It wanted every shrink to succeed, and so a loop without end | It may fail only as [documented](../docs/recovery.md#a-broken-link): five groups in a row with the same members, a broken link in each, and 48 s since the first. No seed fails |
@@ -75,7 +75,7 @@ The seeds that had failed:
 | Seed | Oracle of 6873b5f | Of 1a47bcb | Now |
 |---|---|---|---|
 | 2000000000395, 2000000011748, 2000000031420, 2000000034374, 1000005024481, 5016341, 6040096 | Pass | Pass | Pass |
-| 2000000032318 | An error after 12.2 s | Pass | Pass, with the mend |
+| 2000000032318 | An error after 12.2 s | Pass | Expected to fail |
 | 2000000013334, 2000000030243, 2000088000088 | Calls of 65 to 68 s | Pass | Expected to fail |
 | 2000000001522 | Exempt by name | Pass | Expected to fail, with 60.5 s |
 
@@ -103,6 +103,9 @@ and a majority of the group is `both_sides_of_partition_go_on`.
 The allowance is 2/3 of a packet a second for each further node, which makes 370 at 512 nodes against a peak of 364, and [the design](../docs/design/failures.md#200-packets-a-second) has the figures.
 But it was not only for stalls. The wait of a process that was killed had no end, and so counted as a stall for the rest of the run. It now ends with its process.
 Any wait of 0.3 s still earns the allowance for each window of 5 s that it touches.
+
+A third reader found both changes at least as strict. In `budget.rs` a stall can only end sooner. In `oracles.rs` the time past due is the same expression as before,
+and the span that `pace.rs` judges has the same start and ends no sooner.
 
 ### The four slow seeds
 

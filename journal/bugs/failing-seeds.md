@@ -11,7 +11,7 @@ It was none: at a254cca, all 4,000 from 2000101000000 on pass.
 |---|---|---|
 | 6040096 | A revocation waited for the answer to the notice before it, and its node lost power 8 ms later | The agent pushes its own node's notice at once, if only one push is unanswered |
 | 2000000031420 | The model's timers were exact. All 15 tries of a dial came within 4 ms of a burst of the agents' packets, and met a full queue of seven | A dial is repeated up to 32 ms late. The library [now spreads its own](spares-left-together.md) over 200 ms. The model runs none of the channels' code, so it needs its slack still: without it the seed fails as before |
-| 2000000032318 | [A pause of the sender puts off the error of lasting damage](damage-behind-a-pause.md) | The channel counts the pause. The oracle excused the seed for a time, and no longer does |
+| 2000000032318 | [A pause of the sender puts off the error of lasting damage](damage-behind-a-pause.md) | None: a mend was undone. The oracle excused the seed for a time, and no longer does |
 | 2000000011748, 2000000013334, 2000000030243, 2000088000088 | Exact results after 60 to 72 s. Each has a tenth of its packets lost, connections that hold one frame, and tiny slabs. Hundreds of round trips in a row wait 200 ms for TCP. Nothing promises a speed | None. The oracle excused such seeds for a time. Those that still take over 60 s are now expected to fail |
 | 2000000000250, 2000000034374, 2000088000335 | Not traced: they passed at a254cca already | |
 

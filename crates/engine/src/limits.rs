@@ -113,9 +113,6 @@ pub const SILENCE: Duration = Duration::from_millis(7200);
 /// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
 /// is the better explanation where both apply.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
-/// A pause of the sender is part of that time, if what it sent before is still being damaged this long after it woke.
-/// A pause well over [`SILENCE`] never is: either it is an error by itself, or the whole job was suspended.
-pub const REPAIRS_AFTER_A_PAUSE: Duration = Duration::from_millis(1800);
 /// How long a channel is stuck before its node lists the link as failing, in case it cannot report it in the end.
 pub const LINK_WARNING: Duration = Duration::from_secs(1);
 /// For how many nodes a process reports such a link: those that have been stuck for longest.

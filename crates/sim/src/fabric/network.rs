@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::limits::{LINK_TIMEOUT, LINK_WARNING, REPAIRS_AFTER_A_PAUSE, SILENCE};
+use shoal_engine::limits::{LINK_TIMEOUT, LINK_WARNING};
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_engine::{Event, GroupId, Process};
 use shoal_plan::Lane;
@@ -20,9 +20,6 @@ const RETRY: Duration = Duration::from_secs(1);
 
 /// How often a link that stays broken is reported.
 const REMINDER: Duration = Duration::from_millis(500);
-
-/// How much of a pause a real channel may fail to count, if it reads an acknowledgement as it wakes.
-const UNCOUNTED_PAUSE: Duration = Duration::from_secs(1);
 
 /// One-way trips from a reset until frames arrive again: the news, TCP's handshake, the greeting and the frame.
 const REPAIR_TRIPS: u32 = 6;
@@ -305,22 +302,14 @@ impl World {
     pub fn watch(&mut self, route: Route) {
         let (now, sender) = (self.running_time(route.from), &self.hosts[route.from]);
         let (is_paused, has_ended) = (sender.paused_at.is_some(), sender.ended_at.is_some());
-        let last_pause = sender.last_pause.filter(|&(_, length)| length < SILENCE);
         let channel = self.channel(route);
         let Some(since) = channel.stalled_since.filter(|_| !has_ended) else {
             channel.is_watched = false;
             return;
         };
-        let (mut due, mut sent_by) = (since + LINK_TIMEOUT, now.saturating_sub(LINK_TIMEOUT));
-        // Damage that outlasts a pause has lasted through it.
-        if let Some((paused_at, length)) = last_pause.filter(|&(at, _)| channel.is_damaged && since <= at) {
-            let counted = length.saturating_sub(UNCOUNTED_PAUSE);
-            due = due.min((due - counted).max(paused_at + REPAIRS_AFTER_A_PAUSE));
-            sent_by = sent_by.max((now + counted).saturating_sub(LINK_TIMEOUT).min(paused_at));
-        }
-        let left = due.saturating_sub(now);
+        let left = (since + LINK_TIMEOUT).saturating_sub(now);
         if left.is_zero() && !is_paused {
-            let (groups, is_damaged) = (channel.groups_since(sent_by), channel.is_damaged);
+            let (groups, is_damaged) = (channel.groups_since(now - LINK_TIMEOUT), channel.is_damaged);
             self.tell(route.from, Event::Broken { peer: route.to, groups, is_damaged });
         }
         let delay = if left.is_zero() || is_paused { REMINDER } else { left };

@@ -53,8 +53,6 @@ pub struct Host {
     pub paused_at: Option<Duration>,
     /// The length of the pauses that are over.
     paused_for: Duration,
-    /// The running time before the last of them, and its length.
-    pub last_pause: Option<(Duration, Duration)>,
     /// Its last beat before it paused, or the one with which it woke.
     pub beat_at: Duration,
     pub ended_at: Option<Duration>,
@@ -250,7 +248,6 @@ impl World {
             None if paused => (host.paused_at, host.beat_at) = (Some(now), last_beat),
             Some(since) if !paused => {
                 (host.paused_at, host.beat_at) = (None, now);
-                host.last_pause = Some((since - host.paused_for, now - since));
                 host.paused_for += now - since;
             }
             _ => return,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-pub use shoal_engine::limits::{LINK_TIMEOUT, REPAIRS_AFTER_A_PAUSE, SILENCE};
+pub use shoal_engine::limits::LINK_TIMEOUT;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)

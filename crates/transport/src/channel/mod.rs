@@ -41,7 +41,7 @@ use self::limits::Caps;
 use self::outbox::Store;
 use self::state::{Channel, Summary};
 use self::table::Tally;
-use self::timers::{Absences, Pauses};
+use self::timers::Pauses;
 use self::traffic::Traffic;
 use self::turns::Turns;
 use self::turnstile::Turnstile;
@@ -111,7 +111,6 @@ struct Context<L, C> {
     store: Store,
     /// The process's running time, as of the last sweep.
     running: Duration,
-    absences: Absences,
     /// The clock by which connections are retired.
     uses: u64,
     /// Whether a dial has found no file free, and the table has yet to hear of it.
@@ -196,7 +195,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 pool: Pool::stocked(),
                 store,
                 running,
-                absences: Absences::default(),
                 uses,
                 lacks_files: false,
             },

@@ -192,11 +192,6 @@ impl Outbox {
         self.frames.iter().all(|kept| kept.prefix().header.group() == GroupId::SOUNDINGS)
     }
 
-    /// When the oldest frame was sent.
-    pub fn oldest(&self) -> Option<Duration> {
-        self.frames.front().map(|kept| kept.sent_at)
-    }
-
     /// The groups of the frames that were sent by `time`, each once.
     pub fn groups_sent_by(&self, time: Duration) -> Vec<GroupId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);

@@ -678,9 +678,9 @@ impl<S> Channel<S> {
         if self.outbox.is_empty() && self.connection.as_ref().is_some_and(|open| open.flow.needs_room()) {
             cx.traffic(self.route.peer).ask_to_yield(cx.clock.now());
         }
-        let Some(sent_at) = self.outbox.oldest() else { return Need::None };
-        let has_just_woken = cx.absences.latest() == Some(cx.running - step);
-        self.watchdog.count_pauses(has_just_woken, cx.absences.since(sent_at, cx.running));
+        if self.outbox.is_empty() {
+            return Need::None;
+        }
         if self.wait == Wait::Room {
             self.watchdog.wait_for_room(step);
             return Need::None;
@@ -755,11 +755,7 @@ impl<S> Channel<S> {
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
-            let sent_by = cx.running.saturating_sub(LINK_TIMEOUT);
-            // A pause has aged only the frames from before it.
-            let with_pauses = (cx.running + self.watchdog.paused).saturating_sub(LINK_TIMEOUT);
-            let sent_by = sent_by.max(with_pauses.min(cx.absences.latest().unwrap_or_default()));
-            let groups = self.outbox.groups_sent_by(sent_by);
+            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
         }

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::limits::{
-    EARLY_SPARES, IDLE_SWEEP, LINK_TIMEOUT, LONGEST_SWEEP, REPAIRS_AFTER_A_PAUSE, SILENCE, SWEEP,
-};
+use super::limits::{EARLY_SPARES, IDLE_SWEEP, LONGEST_SWEEP, SWEEP};
 use super::state::Wait;
 use super::watchdog::Need;
 use super::{Channels, Route};
@@ -30,34 +28,6 @@ impl Pauses {
         if let Some(end) = self.ends.remove(&route) {
             self.agenda.remove(&(end, route));
         }
-    }
-}
-
-/// The recent pauses of this process: the running time before each, and how much of it the running time leaves out.
-#[derive(Default)]
-pub(super) struct Absences(Vec<(Duration, Duration)>);
-
-impl Absences {
-    fn note(&mut self, running: Duration, gap: Duration) {
-        // The gap between two sweeps is longer than the pause within it.
-        let is_short = gap < SILENCE + LONGEST_SWEEP;
-        self.0.retain(|&(at, _)| is_short && running < at + 2 * LINK_TIMEOUT);
-        if gap > LONGEST_SWEEP {
-            self.0.push((running, if is_short { gap - LONGEST_SWEEP } else { Duration::ZERO }));
-        }
-    }
-
-    /// The running time before the latest.
-    pub fn latest(&self) -> Option<Duration> {
-        self.0.last().map(|&(at, _)| at)
-    }
-
-    /// What has been left out since a frame was sent. It is nothing until repairs have had their time after the latest.
-    pub fn since(&self, sent_at: Duration, running: Duration) -> Duration {
-        if self.latest().is_none_or(|at| running < at + LONGEST_SWEEP + REPAIRS_AFTER_A_PAUSE) {
-            return Duration::ZERO;
-        }
-        self.0.iter().filter(|&&(at, _)| sent_at <= at).map(|&(_, time)| time).sum()
     }
 }
 
@@ -130,10 +100,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn sweep(&mut self, now: Duration) {
         // Whole sweeps, or a sum of steps that are each a little short would miss its mark by one.
         let beats = |time: Duration| (time.as_nanos() / SWEEP.as_nanos()) as u64;
-        let gap = SWEEP * (beats(now) - beats(self.last_sweep)).min(1 << 16) as u32;
-        let step = LONGEST_SWEEP.min(gap);
+        let step = LONGEST_SWEEP.min(SWEEP * (beats(now) - beats(self.last_sweep)).min(1 << 16) as u32);
         self.last_sweep = now;
-        self.cx.absences.note(self.cx.running, gap);
         self.cx.running += step;
         self.age_visitors(step);
 

@@ -165,10 +165,6 @@ pub(super) struct Watchdog {
     /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
     damages: u32,
-    /// The failures since the last progress, and since this process was last paused. A damaged hello looks like any other.
-    fresh_failures: u32,
-    /// For how long it was paused while frames waited that are still being damaged.
-    pub paused: Duration,
     /// Connections that were replaced because the link was full, or by the peer.
     replacements: u32,
     /// How much has been taken off `stall` because the link was full, since the last progress.
@@ -207,17 +203,7 @@ impl Watchdog {
     }
 
     pub fn is_broken(&self) -> bool {
-        self.stall + self.held_back + self.paused >= LINK_TIMEOUT
-    }
-
-    /// A pause says nothing of the link, and the kernel repairs a loss without its process. But damage that is still
-    /// there after a pause has kept the frames from their receiver all along.
-    pub fn count_pauses(&mut self, has_just_woken: bool, time: Duration) {
-        if has_just_woken {
-            self.fresh_failures = 0;
-        }
-        let is_lasting = self.is_damaged() && self.fresh_failures >= TOLERATED_DAMAGE;
-        self.paused = if is_lasting { time } else { Duration::ZERO };
+        self.stall + self.held_back >= LINK_TIMEOUT
     }
 
     /// Those ahead of it at a node's turnstile are being answered, so its wait is no stall. They may have been slowed by
@@ -313,7 +299,6 @@ impl Watchdog {
     pub fn note_failure(&mut self, is_damage: bool) {
         self.failures = self.failures.saturating_add(1);
         self.damages = self.damages.saturating_add(is_damage.into());
-        self.fresh_failures = self.fresh_failures.saturating_add(1);
     }
 
     /// A connection is being replaced, and may have done nothing wrong. Were each a failure, the probation would soon be
@@ -375,7 +360,7 @@ impl Watchdog {
             (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
                 (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
-                (self.is_crowded_out, self.held_back, self.fresh_failures, self.paused) = Default::default();
+                (self.is_crowded_out, self.held_back) = Default::default();
             }
         }
         is_progress && !flow.is_silent()

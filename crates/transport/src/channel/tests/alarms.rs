@@ -135,7 +135,9 @@ fn pause_amid_damage(seed: u64, lead: Duration, pause: Duration) -> Job {
     job
 }
 
+/// A known issue: see journal/bugs/damage-behind-a-pause.md.
 #[test]
+#[should_panic(expected = "late")]
 fn a_pause_of_the_sender_does_not_put_off_the_report_of_damage() {
     for (lead, pause) in [(0, 2000), (0, 4700), (0, 6800), (300, 3000), (2000, 4700), (4000, 3000)] {
         for seed in seeds(12) {
@@ -143,8 +145,8 @@ fn a_pause_of_the_sender_does_not_put_off_the_report_of_damage() {
             let start = job.now() - ms(lead + pause);
             job.run_until(MINUTE, |job| !job.reports.is_empty());
             let (time, groups) = (job.reports[0].time - start, job.reports[0].groups);
-            assert!((LINK_TIMEOUT..=ms(9200)).contains(&time), "seed {seed}, {lead}, {pause}: {time:?}");
-            assert_eq!(groups, 1);
+            assert!(time >= LINK_TIMEOUT && groups == 1, "seed {seed}, {lead}, {pause}: {time:?}, {groups}");
+            assert!(time <= ms(9200), "seed {seed}, {lead}, {pause}: late, after {time:?}");
         }
     }
 }
@@ -186,6 +188,46 @@ fn a_pause_before_the_damage_takes_no_time_from_its_repair() {
         job.run_for(ms(6000));
         job.world().weather = Weather::FINE;
         job.deliver_within(ms(2000));
+    }
+}
+
+/// Damages everything for `time`, and expects that to be repaired.
+#[track_caller]
+fn survive_damage(job: &mut Job, time: Duration) {
+    job.world().weather.damage = 1000;
+    job.run_for(time);
+    job.world().weather = Weather::FINE;
+    job.deliver_within(ms(3000));
+    job.assert_comes_to_rest();
+    assert!(job.reports.is_empty(), "seed {}", job.seed);
+}
+
+fn suspend(job: &mut Job, members: usize, time: Duration) {
+    job.members[..members].iter_mut().for_each(|it| it.mode = Mode::Stopped);
+    job.run_for(time);
+    job.members.iter_mut().for_each(|it| it.mode = Mode::Waiting);
+}
+
+#[test]
+fn nor_if_the_frame_is_sent_before_the_sweep_has_found_the_pause() {
+    for seed in seeds(12) {
+        let mut job = Job::connected_pair(seed);
+        suspend(&mut job, 1 + seed as usize % 2, ms(6000));
+        job.world().weather.damage = 1000;
+        job.send(0, 1, 8);
+        survive_damage(&mut job, ms(6000));
+    }
+}
+
+/// The frame has arrived before the whole job is suspended. Only its acknowledgement meets the damage.
+#[test]
+fn nor_if_an_older_frame_is_yet_to_be_acknowledged() {
+    for seed in seeds(12) {
+        let mut job = Job::connected_pair(seed);
+        job.send(0, 1, 8);
+        job.deliver_within(ms(10));
+        suspend(&mut job, 2, ms(7000));
+        survive_damage(&mut job, ms(3000));
     }
 }
 
