@@ -11,6 +11,17 @@ It calls no error handler, since a fatal one would cut short whatever the progra
 
 **Test.** `a_signal_handler_that_finalizes_inside_a_call_goes_on_and_ends_the_job` in [endings.rs](../../tests/suite/endings.rs) hangs without the fix.
 
-**Cost.** `MPI_Finalize` walks the stack once.
+**Cost.** None.
 
-**Left open.** [Any other call](../../tests/known/signal_handler_waits_for_itself/README.md) from such a handler, but for `MPI_Abort`, still hangs.
+## Any other call
+
+**How it showed.** A handler that called `MPI_Barrier` hung in the same way. And one that finalized between calls was refused if another thread kept the lock for 2 s.
+
+**Fix.** The lock notes who last took it. A handler waits for another thread however long that takes. If it has waited 2 s for its own, any call but `MPI_Finalize` and `MPI_Abort` prints a line and ends the process with status 101.
+It also stops making way for those who want the lock, since the interrupted call may be one. The stack is now walked only after a long wait.
+
+**Test.** `any_other_call_from_such_a_handler_ends_the_job` in [endings.rs](../../tests/suite/endings.rs) hangs without the fix. `a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow` is in `shoal/src/runtime/lock.rs`.
+
+**Cost.** One store when the lock is taken without its bias.
+
+**Limits.** MPI allows no call from a handler, and this does not make one safe. A signal can also come inside `malloc`, under the lock of a table of handles, or just before the holder is noted.

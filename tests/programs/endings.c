@@ -158,6 +158,11 @@ static void exits_in_a_handler_and_finalizes(void) {
     in_handler = call_exit;
     on_culprit(fault_inside_a_call);
 }
+static void call_barrier(void) { MPI_Barrier(WORLD); }
+static void calls_in_a_handler(void) {
+    in_handler = call_barrier;
+    on_culprit(fault_inside_a_call);
+}
 static void finalizes_in_a_handler_between_calls(void) {
     in_handler = finalize_and_exit;
     signal(SIGTERM, on_fault);
@@ -172,6 +177,6 @@ int main(int argc, char **argv) {
                           CASE(chains_a_handler), CASE(fails_later), CASE(finalizes_in_a_handler),
                           CASE(exits_in_a_handler_and_finalizes), CASE(finalizes_in_a_handler_between_calls),
                           CASE(forks_a_child_that_finalizes), CASE(ends_its_last_thread),
-                          CASE(finalizes_after_its_last_thread)};
+                          CASE(finalizes_after_its_last_thread), CASE(calls_in_a_handler)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -120,6 +120,11 @@ fn a_signal_handler_that_finalizes_inside_a_call_goes_on_and_ends_the_job() {
 }
 
 #[test]
+fn any_other_call_from_such_a_handler_ends_the_job() {
+    assert_ends(&case("calls_in_a_handler").run(), 101, LAST_WORDS, "a signal handler has called MPI inside");
+}
+
+#[test]
 fn a_signal_handler_may_finalize_between_calls() {
     let run = case("finalizes_in_a_handler_between_calls").run();
     assert!(run.stdout.contains(", finalized") && !run.stdout.contains("not finalized"), "{run}");

@@ -42,6 +42,8 @@ pub struct BiasedMutex<T> {
     /// Whether `membarrier` has failed, so that there must be no more bias. Used only under `plain`.
     is_unfenced: AtomicBool,
     is_inside: AtomicBool,
+    /// Who last got in by `plain`. While the bias stands, that is the favourite.
+    last_holder: AtomicUsize,
     value: UnsafeCell<T>,
 }
 
@@ -65,6 +67,7 @@ impl<T> BiasedMutex<T> {
             is_biased: AtomicBool::new(false),
             is_unfenced: AtomicBool::new(false),
             is_inside: AtomicBool::new(false),
+            last_holder: AtomicUsize::new(NOBODY),
             value: UnsafeCell::new(value),
         }
     }
@@ -88,6 +91,11 @@ impl<T> BiasedMutex<T> {
     #[inline(always)]
     pub fn try_lock(&self) -> Option<BiasedGuard<'_, T>> {
         Some(self.guard(if self.slip_in() { None } else { Some(self.try_lock_plain()?) }))
+    }
+
+    /// Whether this thread holds the mutex, or was the last to.
+    pub fn is_last_holder(&self) -> bool {
+        self.last_holder.load(Relaxed) == this_thread()
     }
 
     #[inline(always)]
@@ -144,7 +152,11 @@ impl<T> BiasedMutex<T> {
             }
         }
         // Acquire: pairs with the release in `drop`.
-        !self.is_inside.load(Acquire)
+        let may_go_on = !self.is_inside.load(Acquire);
+        if may_go_on {
+            self.last_holder.store(this_thread(), Relaxed);
+        }
+        may_go_on
     }
 
     /// Makes sure that `is_inside` is up to date, if the favourite has got in before the bias ended. A sandbox that

@@ -145,7 +145,8 @@ fn watch_over(patience: Duration, step: &dyn Fn(), run: impl FnOnce(*mut libc::u
     attempt.outcome.get()
 }
 
-pub(super) fn is_in_attempt() -> bool {
+/// Whether this thread is running a step that will be given up if it hangs.
+pub fn is_in_attempt() -> bool {
     !INNERMOST.get().is_null()
 }
 

@@ -41,7 +41,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
-pub use self::attempt::{Outcome, haltable_attempt};
+pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};

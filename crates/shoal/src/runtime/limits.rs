@@ -132,8 +132,11 @@ pub const GOODBYE_AFTER_REPORT_TIME: Duration = Duration::from_secs(1);
 pub const LEAST_EXIT_COPY_BYTES: usize = 64 << 20;
 pub const MOST_EXIT_COPY_BYTES: usize = 1 << 30;
 
-/// How long a signal handler that finalizes waits for the engine, before it takes its own thread for the holder.
+/// How long a signal handler waits for the engine while its own thread seems to be the holder.
 pub const HANDLER_PATIENCE: Duration = Duration::from_secs(2);
+
+/// How long a signal handler makes way for a thread that wants the engine, which may be its own.
+pub const WAY_TIME: Duration = Duration::from_millis(100);
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);

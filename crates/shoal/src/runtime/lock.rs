@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_os::{BiasedGuard, BiasedMutex};
+use shoal_os::{BiasedGuard, BiasedMutex, exit};
 
-use super::limits::LAST_WORDS_INTERVAL;
+use super::limits::{HANDLER_PATIENCE, LAST_WORDS_INTERVAL, WAY_TIME};
+use super::service::give_up;
 
 /// The two flags are hints that the holder reads once a pass. They publish nothing, but are set before a nudge.
 pub struct Lock<T> {
@@ -46,6 +47,18 @@ impl<T> Lock<T> {
 
     #[cold]
     fn contend(&self) -> BiasedGuard<'_, T> {
+        // Another thread that has only just got in is not known yet.
+        let mut since = None;
+        while self.mutex.is_last_holder() {
+            if since.get_or_insert_with(Instant::now).elapsed() >= HANDLER_PATIENCE {
+                end_if_interrupted();
+                break;
+            }
+            thread::yield_now();
+            if let Some(guard) = self.try_enter() {
+                return guard;
+            }
+        }
         self.contenders.fetch_add(1, SeqCst);
         (self.nudge)();
         let guard = self.mutex.lock();
@@ -66,14 +79,24 @@ impl<T> Lock<T> {
         guard
     }
 
-    /// Whether somebody goes on holding the lock, or asking for it, for all of `patience`.
+    /// Waits for another thread however long that takes. One that has only just got in is not known yet, hence the `patience`.
+    fn enter_unless_held_here(&self, patience: Duration) -> Option<BiasedGuard<'_, T>> {
+        loop {
+            let guard = self.enter_within(patience);
+            if guard.is_some() || self.mutex.is_last_holder() {
+                return guard;
+            }
+        }
+    }
+
+    /// Whether this thread holds the lock, or somebody goes on asking for it for all of `patience`.
     pub fn is_jammed(&self, patience: Duration) -> bool {
-        let start = Instant::now();
-        while self.enter_within(patience).is_some() {
+        let mut first_entry = None;
+        while self.enter_unless_held_here(patience).is_some() {
             if !self.is_wanted() {
                 return false;
             }
-            if start.elapsed() >= patience {
+            if first_entry.get_or_insert_with(Instant::now).elapsed() >= patience {
                 break;
             }
             thread::sleep(LAST_WORDS_INTERVAL);
@@ -91,7 +114,12 @@ impl<T> Lock<T> {
     pub fn make_way<'a>(&'a self, guard: BiasedGuard<'a, T>) -> BiasedGuard<'a, T> {
         drop(guard);
         // The mutex is not fair: taking it again at once would beat a thread that has yet to wake.
+        let mut look_at = Some(Instant::now() + WAY_TIME);
         while self.is_wanted() {
+            // It may be wanted by the very call that a signal handler has interrupted.
+            if look_at.take_if(|at| Instant::now() >= *at).is_some() && exit::is_in_signal_handler() {
+                break;
+            }
             thread::yield_now();
         }
         self.enter()
@@ -110,5 +138,35 @@ impl<T> Lock<T> {
 
     pub fn clear_summons(&self) {
         self.is_summoned.store(false, Relaxed);
+    }
+}
+
+/// For a thread that would wait for itself. The engine may be in any state, so not even an error can be returned.
+fn end_if_interrupted() {
+    // An abort gives up by itself, and has a status of its own.
+    if !exit::is_in_attempt() && exit::is_in_signal_handler() {
+        exit::abandon_heap();
+        give_up("a signal handler has called MPI inside another MPI call, so this process cannot go on");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow() {
+        let (lock, patience) = (Lock::new((), || {}), Duration::from_millis(10));
+        let guard = lock.enter();
+        assert!(lock.is_jammed(patience));
+        thread::scope(|scope| {
+            let asker = scope.spawn(|| lock.is_jammed(patience));
+            while !lock.is_wanted() && !asker.is_finished() {
+                thread::yield_now();
+            }
+            thread::sleep(20 * patience);
+            drop(guard);
+            assert!(!asker.join().unwrap());
+        });
     }
 }

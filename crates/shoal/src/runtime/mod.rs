@@ -186,7 +186,7 @@ impl Runtime {
 
     /// Whether the caller is a signal handler that has interrupted a use of the engine, and so would wait for itself.
     pub(crate) fn is_interrupted(&self) -> bool {
-        shoal_os::exit::is_in_signal_handler() && self.lock.is_jammed(HANDLER_PATIENCE)
+        self.lock.is_jammed(HANDLER_PATIENCE) && shoal_os::exit::is_in_signal_handler()
     }
 
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.

@@ -49,7 +49,7 @@ pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
     Ok(thread)
 }
 
-/// Ends the process, for one of the library's threads that cannot go on.
+/// Ends the process, for a thread that cannot go on.
 pub fn give_up(reason: &str) -> ! {
     report(reason);
     ending::leave(PANIC_STATUS)
