@@ -33,4 +33,14 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Cost.** Protocol: a reminder has one more number.
 
-**Left open.** The engine does not know whether a duplication, or any other collective, blocks its caller. So those still wait for the deadline, as does a split while a duplicate is pending.
+## Against any blocking collective of the parent
+
+**How it showed.** The same, with `MPI_Comm_dup` or `MPI_Barrier` in place of the split.
+
+**Fix.** A blocking call tells the engine which request it cannot return without. No collective ends before every member has entered it, so that replaces the test for a split.
+
+**Test.** `a_muster_that_meets_a_duplication_of_its_parent_fails_both` and the one after it in `crates/sim/tests/reminders.rs`. Real ranks have the error after 4.4 s (measured).
+
+**Cost.** One store each time that a blocking call looks at its request.
+
+**Left open.** `MPI_Wait` shares its code with `MPI_Waitany`, which may return for another request. A neighbourhood collective need not wait for the rank in the muster. Both still wait for the deadline.

@@ -12,4 +12,16 @@ No case. A check of the promises found it.
 
 **Cost.** 16 bytes for each request. Time not measured.
 
-**Left open.** With real processes the second test met another bug: [200,000 exchanges are very slow to start](../../tests/known/very_many_exchanges_start_slowly/README.md).
+## Very many exchanges left the program no time
+
+**How it showed.** Two ranks each started 200,000 `MPI_Ineighbor_allgather` that waited for a third. They were still starting them after two minutes (measured).
+
+**Cause.** Each beat looks at every compound request. Once that took longer than the 0.1 s between beats, every call found a beat due.
+Each exchange also looked for its receives among all: at every beat once any peer had left a group or it had waited for a minute, and when it failed.
+
+**Fix.** With 10,000 requests pending, the next beat waits at least as long as the last one took. With fewer nothing changes, so a process that is starved of cores keeps its timers.
+An exchange finds its receives by their patterns and serial numbers.
+
+**Test.** `very_many_exchanges_fail_when_a_neighbour_finalizes` and the one after it in [requests.rs](../../tests/suite/requests.rs) run out of time without the fix.
+
+**Cost.** Beats still take up to half the time of such a process, and come up to half as often.

@@ -378,6 +378,53 @@ static void cancelling_many_sends(void) {
     }
 }
 
+enum { EXCHANGES = 200000 };
+static MPI_Request exchanges[EXCHANGES];
+static int exchanged[EXCHANGES][2];
+
+static MPI_Comm make_ring(void) {
+    MPI_Comm ring;
+    MPI_Cart_create(WORLD, 1, &size, (int[]){true}, false, &ring);
+    MPI_Comm_set_errhandler(ring, MPI_ERRORS_RETURN);
+    return ring;
+}
+
+static void start_exchanges(MPI_Comm ring) {
+    for (int number = 0; number < EXCHANGES; number++)
+        MPI_Ineighbor_allgather(&rank, 1, MPI_INT, exchanged[number], 1, MPI_INT, ring, &exchanges[number]);
+}
+
+/* The last rank finalizes instead, once the others have started them all. */
+static void failing_many_exchanges(void) {
+    MPI_Comm ring = make_ring();
+    int count = rank < size - 1 ? EXCHANGES : 0;
+    if (count)
+        start_exchanges(ring);
+    MPI_Barrier(WORLD);
+    while (count--)
+        CHECK(MPI_Wait(&exchanges[count], MPI_STATUS_IGNORE) != MPI_SUCCESS, "exchange %d succeeded", count);
+}
+
+/* The last rank is late. By then a peer is known to have freed a communicator, so each beat looks for any that has left. */
+static void many_exchanges_with_a_late_rank(void) {
+    MPI_Comm ring = make_ring(), other = make_ring();
+    if (rank == 0) {
+        CHECK(MPI_Recv(NULL, 0, MPI_INT, 1, 0, other, MPI_STATUS_IGNORE) != MPI_SUCCESS, "nothing was sent");
+    }
+    MPI_Comm_free(&other);
+    MPI_Barrier(WORLD);
+    if (rank < size - 1)
+        start_exchanges(ring);
+    MPI_Barrier(WORLD);
+    if (rank == size - 1) {
+        usleep(500000);
+        start_exchanges(ring);
+    }
+    CHECK(MPI_Waitall(EXCHANGES, exchanges, MPI_STATUSES_IGNORE) == MPI_SUCCESS, "an exchange failed");
+    for (int number = 0; number < EXCHANGES; number++)
+        CHECK(exchanged[number][1] == next(), "exchange %d has the wrong block", number);
+}
+
 /* The two ends disagree on the size, which MPI forbids. The send covers one partition and a half. */
 static void short_partitioned(void) {
     static char out[15], in[30];
@@ -408,6 +455,7 @@ int main(int argc, char **argv) {
                           CASE(cancelled_sends), CASE(cancelling_races),    CASE(persistent),
                           CASE(partitioned),     CASE(previewed_duplicate), CASE(generalized),
                           CASE(finished_sends),  CASE(stalled_trades),      CASE(short_partitioned),
-                          CASE(taking_many_one_by_one), CASE(cancelling_many_sends)};
+                          CASE(taking_many_one_by_one), CASE(cancelling_many_sends),
+                          CASE(failing_many_exchanges), CASE(many_exchanges_with_a_late_rank)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

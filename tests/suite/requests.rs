@@ -83,6 +83,16 @@ fn half_a_million_sends_can_be_cancelled() {
 }
 
 #[test]
+fn very_many_exchanges_fail_when_a_neighbour_finalizes() {
+    passes_on("3x1", "block", "requests", "failing_many_exchanges");
+}
+
+#[test]
+fn very_many_exchanges_may_wait_for_a_late_neighbour() {
+    passes_on("3x1", "block", "requests", "many_exchanges_with_a_late_rank");
+}
+
+#[test]
 fn waitany_gets_through_a_million_requests() {
     passes_on("1x2", "block", "requests", "taking_many_one_by_one");
 }

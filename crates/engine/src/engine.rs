@@ -15,7 +15,7 @@ use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, DISTINCT_STRAYS, NUMBERS_PER_STRAY, POLLED_STALLS};
+use crate::limits::{BEAT, DISTINCT_STRAYS, MANY_REQUESTS, NUMBERS_PER_STRAY, POLLED_STALLS};
 use crate::mailbox::Pattern;
 use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
@@ -346,6 +346,13 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// The same for a caller that will return for nothing else, and at no time limit.
+    #[inline]
+    pub fn block_on(&mut self, request: Request) {
+        self.host.requests.blocking = Some(request);
+        self.insist([request]);
+    }
+
     /// Says that the caller blocks until all of `requests` complete. Any that is hopeless fails, unless another thread
     /// could yet cancel it.
     #[inline]
@@ -396,7 +403,7 @@ impl<F: Fabric> Engine<F> {
     pub fn cancel(&mut self, request: Request) {
         for part in self.proxies(request) {
             if let Some(group) = self.host.requests.pending_in(part) {
-                self.with_group(group, |group, host| group.incoming.cancel(host, part));
+                self.with_group(group, |group, host| group.incoming.cancel(host, part, None));
             }
         }
     }
@@ -589,7 +596,8 @@ impl<F: Fabric> Engine<F> {
             return None;
         }
         self.host.read_clock();
-        if self.host.clock >= self.beat_at {
+        let (start, is_due) = (self.host.clock, self.host.clock >= self.beat_at);
+        if is_due {
             self.beat_at = self.host.clock + BEAT;
             let fresh = std::mem::replace(&mut self.fresh, self.host.requests.next_serial);
             self.beat(fresh);
@@ -597,6 +605,11 @@ impl<F: Fabric> Engine<F> {
         self.take_loopback();
         self.run_compounds();
         self.catch_up_unasked();
+        if is_due && self.host.requests.pending >= MANY_REQUESTS {
+            // Looking at them all may take longer than a beat, and the program must get as much time.
+            self.host.read_clock();
+            self.beat_at = self.beat_at.max(self.host.clock + (self.host.clock - start));
+        }
         let is_watching = self.is_spare_on_notice()
             || self.is_busy()
             || self.is_asked()

@@ -123,6 +123,8 @@ pub const PULSE: Duration = Duration::from_millis(200);
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How often a process looks at its waits. One that spans two beats is held against the agent's view.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
+/// With so many pending, a slow beat puts off the next. With fewer, it was slow for want of a core, and must not.
+pub(crate) const MANY_REQUESTS: usize = 10_000;
 /// How much longer it must last before others are asked about it. Ordinary load imbalance then costs no packets.
 pub(crate) const STALL: Duration = Duration::from_millis(300);
 /// The most that one gap between ticks counts for. A longer one means that this process was not running.

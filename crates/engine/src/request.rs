@@ -71,6 +71,8 @@ pub(crate) struct Requests {
     pub pending: usize,
     /// The last one that the caller has blocked on.
     pub insisted: Option<Request>,
+    /// The last one without whose end a call could not return.
+    pub blocking: Option<Request>,
     /// The caller is computing at length, and so waits for none.
     pub is_unattended: bool,
     /// The pending ones that wait for a message from another node.

@@ -167,6 +167,10 @@ impl Signature {
         Self([self.0[0] | low(number, NUMBER_BITS), self.0[1]])
     }
 
+    pub(crate) fn has_number(self, number: u64) -> bool {
+        self.number() == low(number, NUMBER_BITS)
+    }
+
     fn hashed(number: u64, digest: u64, operator: u16, name: u64) -> Self {
         Self::pack(number, digest >> BYTES_BITS, low(digest, BYTES_BITS), operator, name)
     }

@@ -210,7 +210,7 @@ impl Caller {
 
     async fn complete(&self, request: Request) -> Result<Outcome, Error> {
         self.wait(|engine| {
-            engine.insist([request]);
+            engine.block_on(request);
             engine.take(request)
         })
         .await

@@ -431,9 +431,7 @@ fn a_muster_may_wait_for_a_member_that_is_making_a_duplicate() {
     }
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "they still wait")]
 fn a_muster_that_meets_a_duplication_of_its_parent_fails_both() {
     let endings = std::cell::Cell::new(0);
     let program = async |caller: Caller| {
@@ -444,6 +442,44 @@ fn a_muster_that_meets_a_duplication_of_its_parent_fails_both() {
             _ => engine.muster(world, members, 0),
         };
         caller.run(call).await.unwrap_err();
+        endings.set(endings.get() + 1);
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);
+    while simulation.step(2 * PROMISED) {}
+    assert!(endings.get() == 2, "they still wait");
+}
+
+#[test]
+fn so_does_one_that_meets_any_blocking_collective() {
+    let program = async |caller: &Caller, world| {
+        until(caller, 1).await;
+        let members = caller.select(world, 0..SIZE);
+        let error = match caller.me() {
+            9 => caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err(),
+            _ => caller.finish(caller.collective(world, shoal_plan::Call::BARRIER, &[])).await.unwrap_err(),
+        };
+        assert!(error.kind == ErrorKind::Mismatch && caller.now() < SECOND + PROMISED, "{error}");
+    };
+    simulate(program, |_, _| {});
+}
+
+/// A known issue: `MPI_Wait` only insists, as `MPI_Waitany` does. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "they still wait")]
+fn so_does_one_that_meets_a_wait_for_a_nonblocking_collective() {
+    let endings = std::cell::Cell::new(0);
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let members = caller.select(world, 0..2);
+        let request = caller.with(|engine| match caller.me() {
+            0 => engine.duplicate(world),
+            _ => engine.muster(world, members, 0),
+        });
+        let look = |engine: &mut shoal_engine::Engine<_>| {
+            engine.insist([request]);
+            engine.take(request)
+        };
+        caller.wait(look).await.unwrap_err();
         endings.set(endings.get() + 1);
     };
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1]), 0), program);

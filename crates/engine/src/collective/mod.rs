@@ -468,6 +468,12 @@ impl<F: Fabric> Collectives<F> {
         Some((oldest.request, oldest.signature, &oldest.invocation.call))
     }
 
+    /// Whether this is the request of the call that was made last, and that has not ended.
+    pub fn is_latest(&self, request: Request) -> bool {
+        let mut backs = self.tracks.iter().filter_map(|track| track.queue.back());
+        backs.any(|it| it.request == request && it.signature.has_number(self.calls))
+    }
+
     pub fn expects_network(&self) -> bool {
         self.tracks.iter().filter_map(Track::program).any(Program::expects_network)
     }

@@ -11,6 +11,8 @@ use shoal_plan::Rank;
 use super::patience::Patience;
 use super::{Ending, Work};
 use crate::error::{Cause, Failure};
+use crate::group::Group;
+use crate::host::Host;
 use crate::mailbox::{Pattern, exchange_tag, matched_part};
 use crate::{Buffer, Engine, ErrorKind, Fabric, GroupId, Outcome, Request, SendMode, Tag};
 
@@ -29,11 +31,15 @@ pub struct Leg<M> {
 
 pub(super) struct Exchange {
     sends: Vec<Request>,
-    /// Each with the whole tag and the length that it expects.
-    receives: Vec<(Request, Tag, usize)>,
+    /// Each with the sender, the whole tag and the length that it expects.
+    receives: Vec<(Request, Rank, Tag, usize)>,
     /// Its result will be the group's verdict.
     has_failed: bool,
     patience: Patience,
+}
+
+fn pattern(sender: Rank, tag: Tag) -> Pattern {
+    Pattern { source: Some(sender), tag: Some(matched_part(tag)) }
 }
 
 impl<F: Fabric> Engine<F> {
@@ -57,8 +63,7 @@ impl<F: Fabric> Engine<F> {
             }
             let receive = |Leg { peer, label, buffer }: Leg<_>| {
                 let (tag, bytes) = (exchange_tag(number, kind, label), buffer.bytes);
-                let pattern = Pattern { source: Some(peer), tag: Some(matched_part(tag)) };
-                (group.receive(host, pattern, buffer), tag, bytes)
+                (group.receive(host, pattern(peer, tag), buffer), peer, tag, bytes)
             };
             let receives = receives.into_iter().map(receive).collect();
             let send = |Leg { peer, label, buffer }| {
@@ -79,8 +84,12 @@ impl Exchange {
         if self.parts().next().is_some() && engine.groups[&id].closure.verdict.is_some() {
             // The peers may never post their ends. A receive that has matched does end, or its channel breaks.
             self.has_failed = true;
-            self.receives.iter().for_each(|&(receive, ..)| engine.cancel(receive));
-            engine.with_group(id, |group, host| group.outgoing.disown(host, &self.sends));
+            engine.with_group(id, |group, host| {
+                for &(receive, sender, tag, _) in &self.receives {
+                    group.incoming.cancel(host, receive, Some(pattern(sender, tag)));
+                }
+                group.outgoing.disown(host, &self.sends);
+            });
             self.collect(engine, id);
         }
         let error = || engine.refusal(id, CALL).expect("whatever fails a part closes the group");
@@ -93,7 +102,7 @@ impl Exchange {
 
     fn collect<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) {
         self.sends.retain(|&send| engine.take(send).map(|sent| self.has_failed |= sent.is_err()).is_none());
-        self.receives.retain(|&(receive, tag, expected_bytes)| {
+        self.receives.retain(|&(receive, _, tag, expected_bytes)| {
             let Some(received) = engine.take(receive) else { return true };
             match received {
                 Ok(Outcome::Received(envelope))
@@ -125,12 +134,21 @@ impl Exchange {
         });
     }
 
+    /// Those whose messages have yet to match.
+    fn senders<F: Fabric>(&self, group: &Group<F>) -> impl Iterator<Item = Rank> {
+        self.receives.iter().filter_map(|&(receive, sender, tag, _)| {
+            group.incoming.is_posted(receive, pattern(sender, tag)).then_some(sender)
+        })
+    }
+
+    /// Those for which a message is pending.
+    fn receivers<F: Fabric>(&self, group: &Group<F>, host: &Host<F>) -> impl Iterator<Item = Rank> {
+        self.sends.iter().filter_map(|&send| group.outgoing.receiver_of(&host.requests, send))
+    }
+
     fn lateness<F: Fabric>(&mut self, engine: &mut Engine<F>, id: GroupId) -> Option<Failure> {
         let group = self.patience.is_due(&engine.host).then(|| &engine.groups[&id])?;
-        let senders = self.receives.iter().filter_map(|receive| group.incoming.pattern_of(receive.0)?.source);
-        let receivers =
-            self.sends.iter().filter_map(|&send| group.outgoing.receiver_of(&engine.host.requests, send));
-        let peers: Vec<_> = senders.chain(receivers).collect();
+        let peers: Vec<_> = self.senders(group).chain(self.receivers(group, &engine.host)).collect();
         self.patience.check(&mut engine.host, &group.roster, peers)
     }
 
@@ -139,6 +157,8 @@ impl Exchange {
         let group = engine.host.anybody_spent.then(|| &engine.groups[&id])?;
         // Only in a group that this member has left does a part fail without closing it.
         let own = self.has_failed.then(|| group.roster.blame(group.roster.rank, Cause::Departed));
-        own.or_else(|| self.parts().find_map(|part| group.prognosis(&engine.host, part)))
+        let receivers = self.receivers(group, &engine.host).filter(|&to| group.has_taken_all(to));
+        let mut peers = receivers.chain(self.senders(group));
+        own.or_else(|| peers.find_map(|peer| group.last_departure(Some(peer))))
     }
 }

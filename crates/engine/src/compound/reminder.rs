@@ -10,7 +10,7 @@
 //!
 //! Reminders also show two that have long waited for each other in different calls, as when they give different tags.
 //! Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects the other's.
-//! A muster is also crossed with a split of its parent, and that closes the parent.
+//! A muster is also crossed with a blocking collective of its parent, and that closes the parent.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,15 +18,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
+use super::Work;
 use super::muster::CALL;
 use super::rejection::{Address, is_rejection};
-use super::{Compound, Work};
 use crate::error::{Cause, Failure, Finding};
 use crate::fault::Answer;
-use crate::founding::Prospect;
 use crate::group::{Group, Tenure};
 use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_REMINDERS};
-use crate::miscarriage::Origin;
 use crate::{Engine, Fabric, GroupId, Members, Process, Request, Tag};
 
 /// It is no frame of the group's, so two that cross do not make each other look out of date.
@@ -146,17 +144,20 @@ impl<F: Fabric> Engine<F> {
         .then(|| self.groups[&id].roster.blame(peer, Cause::Crossed))
     }
 
-    /// Whether `from` is stuck waiting for this process, which is blocked in a split that `from` has yet to enter.
-    fn crosses_split(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
-        let group = &self.groups[&id];
-        let split = Prospect::Of(Origin::collective(id, group.collectives.calls));
-        // The call could be a duplication instead, which need not block.
-        let is_duplicating = |it: &Compound<_>| it.group == id && matches!(it.work, Work::Sequel(..));
+    /// Whether `from` is stuck waiting for this process, which is blocked in a collective that `from` has yet to enter.
+    fn crosses_collective(&self, id: GroupId, from: Rank, reminder: Reminder) -> bool {
+        let (group, Some(blocking)) = (&self.groups[&id], self.host.requests.blocking) else { return false };
+        let compound = self.compounds.get(&blocking.index).filter(|compound| compound.request == blocking);
+        let is_latest = |request| group.collectives.is_latest(request);
+        let needs_latest = match compound.map(|compound| &compound.work) {
+            Some(Work::Sequel(barrier, _)) => is_latest(*barrier),
+            Some(Work::Sequence(sequence)) => sequence.parts().any(is_latest),
+            _ => is_latest(blocking),
+        };
         reminder.plea.is_stuck
             && reminder.plea.has_parent
             && reminder.calls < group.collectives.calls
-            && self.prospects.contains(&split)
-            && !self.compounds.values().any(|it| is_duplicating(it))
+            && needs_latest
             && self.is_unanswered(id, from, reminder)
             && !group.outgoing.has_any_for(from)
             && !self.host.fabric.has_other_callers()
@@ -256,7 +257,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn heed(&mut self, id: GroupId, from: Rank, reminder: Reminder) {
-        if self.crosses_split(id, from, reminder) {
+        if self.crosses_collective(id, from, reminder) {
             return self
                 .with_group(id, |group, host| group.close(host, group.roster.blame(from, Cause::Crossed)));
         }

@@ -45,7 +45,7 @@ impl<F: Fabric> Group<F> {
     }
 
     /// Whether `peer` will take none of the sends that wait now.
-    pub(super) fn has_taken_all(&self, peer: Rank) -> bool {
+    pub fn has_taken_all(&self, peer: Rank) -> bool {
         self.roster.is_spent(peer) || self.is_in_stalemate(peer)
     }
 }

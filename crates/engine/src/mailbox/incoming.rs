@@ -381,6 +381,11 @@ impl<M: Clone> Incoming<M> {
         outcome
     }
 
+    /// Whether a receive with this pattern still waits for a match. Unlike `pattern_of`, it does not read all the others.
+    pub fn is_posted(&self, request: Request, pattern: Pattern) -> bool {
+        self.posted.has(request, pattern)
+    }
+
     /// How many receives with this very pattern wait for a match.
     pub fn count_posted(&self, pattern: Pattern) -> usize {
         self.posted.iter().filter(|posted| posted.pattern == pattern).count()

@@ -229,7 +229,9 @@ impl Request {
     /// Like `take`, for a caller that will wait for nothing else. It fails if its peer has left for good.
     #[inline]
     pub(super) fn insist(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
-        engine.insist(self.0);
+        if let Some(request) = self.0 {
+            engine.block_on(request);
+        }
         self.take(engine)
     }
 

@@ -9,8 +9,14 @@ use crate::roster::Roster;
 use crate::{Fabric, Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
-    pub fn cancel<F: Fabric<Memory = M>>(&mut self, host: &mut Host<F>, request: Request) {
-        if self.posted.withdraw(request) {
+    /// It is faster if the `pattern` is given.
+    pub fn cancel<F: Fabric<Memory = M>>(
+        &mut self,
+        host: &mut Host<F>,
+        request: Request,
+        pattern: Option<Pattern>,
+    ) {
+        if self.posted.withdraw(request, pattern) {
             host.requests.complete(request, Ok(Outcome::Cancelled));
         }
     }

@@ -34,6 +34,11 @@ pub(super) enum Place {
     FirstOf(Pattern),
 }
 
+/// Each list is in the order of its requests.
+fn index_in<M>(list: &VecDeque<Posted<M>>, request: Request) -> Option<usize> {
+    list.binary_search_by_key(&request.serial, |posted| posted.request.serial).ok()
+}
+
 impl<M> Default for PostedQueue<M> {
     fn default() -> Self {
         Self { line: VecDeque::new(), filed: FxHashMap::default(), has_filed_wildcards: false }
@@ -140,13 +145,22 @@ impl<M> PostedQueue<M> {
         }
     }
 
-    /// Removes the receive of a request. False if it is not here.
-    pub fn withdraw(&mut self, request: Request) -> bool {
-        let index_in = |list: &VecDeque<Posted<M>>| list.iter().position(|posted| posted.request == request);
-        if let Some(index) = index_in(&self.line) {
+    /// Whether the receive of a request is here, given its pattern.
+    pub fn has(&self, request: Request, pattern: Pattern) -> bool {
+        let mut lists = [&self.line].into_iter().chain(self.filed.get(&pattern));
+        lists.any(|list| index_in(list, request).is_some())
+    }
+
+    /// Removes the receive of a request. False if it is not here. Without its `pattern`, all the files may be read.
+    pub fn withdraw(&mut self, request: Request, pattern: Option<Pattern>) -> bool {
+        if let Some(index) = index_in(&self.line, request) {
             return self.line.remove(index).is_some();
         }
-        let found = self.filed.iter().find_map(|(&pattern, list)| Some((pattern, index_in(list)?)));
+        let look = |(&pattern, list)| Some((pattern, index_in(list, request)?));
+        let found = match pattern {
+            Some(pattern) => self.filed.get_key_value(&pattern).and_then(look),
+            None => self.filed.iter().find_map(look),
+        };
         found.and_then(|(pattern, index)| self.remove_filed(pattern, index)).is_some()
     }
 
@@ -186,8 +200,11 @@ mod tests {
                 queue.push(Posted { request, pattern, buffer: Buffer { memory: (), bytes: 0 } });
                 plain.push((request, pattern));
             } else if below(20) == 0 && !plain.is_empty() {
-                let (request, _) = plain.remove(below(plain.len()));
-                assert!(queue.withdraw(request) && !queue.withdraw(request));
+                let (request, pattern) = plain.remove(below(plain.len()));
+                assert!(queue.has(request, pattern));
+                assert!(queue.withdraw(request, (step % 2 == 0).then_some(pattern)));
+                assert!(!queue.withdraw(request, None));
+                assert!(!queue.has(request, pattern));
             } else {
                 let envelope = Envelope { source, tag, bytes: 0 };
                 let index = plain.iter().position(|(_, pattern)| pattern.matches(&envelope));
