@@ -53,6 +53,14 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | `cut_link_without_descriptors` allows 60 files, not 1,024 | Yes. Its assertion is the same, and it shows what is left of the bug. test_faults.py has the old case: the same ranks and link, a sender that never sends, and the same 10 s. It also forbids an error in the 9 s before the cut. It cuts only TCP, which is no easier to find, and lowers the limit to 256 after the start |
 | docs/capacity.md counted only connections in the half of the files | No: that weakened a promise to fit the sockets in reserve. [They now count](bugs/large-packets-untested.md), and the page says "sockets" again |
 
+### A second reading of 352bfea
+
+| Change | Verdict |
+|---|---|
+| A stalled collective among 1,000 nodes may cost 770 packets a second, not 510 | Allowed: the 10 s come before the budget, it grows only while a call is stalled, and [the cost is recorded](bugs/news-took-six-hops.md). As strict: the simulated peak is 760 |
+| The oracle allows 2/3 of a packet for each node beyond 160, not 256 | Allowed. A collective's probes grew by 4/15 of a packet for each node, which is 137 among 512, and the limit by 64. It is looser by those 64 where only messages are stalled, since the oracle does not tell stalls apart. The staged tests hold those to their old figures |
+| Five expected failures became ordinary tests | Stricter. Their assertions are the same, and one has a further case |
+
 ### The simulator as a whole
 
 A reader who wrote none of it held `oracles.rs`, `troubles.rs`, `pace.rs` and `workload.rs`, each as a whole, against 6873b5f. Then each run of a soak was judged three times:
@@ -68,7 +76,7 @@ by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figure
 | A swap was not timed from the loss of one peer while the other was late (8cdcb5c) | There were no swaps at 6873b5f. To time all would be wrong, since that half may be over | Every error that blames a peer is timed from that peer's loss: also in a neighbourhood collective, and also for a kill, a pause or a cut. No seed fails. The rest is staged, as above |
 
 Every other change to the four files is stricter, or concerns only calls that the old workload did not make. No act or fault has been taken from the workload.
-Two changes outside them stay: above 256 nodes `budget.rs` allows a stalled call more packets, and the model's dials are [up to 32 ms late](bugs/failing-seeds.md), without which seed 2000000031420 fails.
+Two changes outside them stay: above 160 nodes `budget.rs` allows a stalled call more packets, and the model's dials are [up to 32 ms late](bugs/failing-seeds.md), without which seed 2000000031420 fails.
 
 The seeds that had failed:
 

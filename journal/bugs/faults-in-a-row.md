@@ -29,3 +29,14 @@ Three cases are left, each with a test that is expected to fail.
 - The other end's silence explains probes that began to fail under 2 s before it. By the constants that ends after up to 10.9 s. With less than 2 s, a node that loses power behind queues would be taken for a broken link, since its heartbeats look younger by their time in transit.
 - Where repeats stay slow it takes up to 14 s, by the constants. Quick ones would there multiply the probes of a link that is already full.
 - A link that is only sounded takes 10.4 s. To count its listing half a second sooner would make an error of a link that is stuck for 6.3 s and heals, if its end then pauses for 2 s. That was calculated, and not tried.
+
+**Attacked again** (simulated). After its four quick tries a link was not tried until 3 s had passed, so one that healed stayed listed. If its prober then paused, the others counted on and blamed the link.
+Now a listed link is tried every 0.4 s. That costs up to five more probes of a link that has just stopped answering. `but_a_link_that_has_healed_is_not_blamed_when_its_prober_pauses` fails without it.
+
+| False alarms among 256 agents in a stalled collective | Runs | Slow repeats | Quick ones | Now |
+|---|--:|--:|--:|--:|
+| One node's TCP is out for 1 s, and the job is then suspended for 2 to 7 s | 8 | 0 | 4 | 0 |
+| It is out for 0.8 or 2 s, and two nodes then pause for 2 or 3.5 s | 12 | 0 | 0 | 0 |
+| The same, for 4.5 or 5.5 s | 12 | 0 | 4 | 1 |
+
+In the one that is left, the outage of 2 s and the pause of 5.5 s together are longer than a link is given. The others cannot tell that from a broken link whose prober is lost.

@@ -21,7 +21,7 @@ Measured once afterwards, with real processes on 512 emulated nodes: 8.1 s in th
 
 **Attacked.** A second reader measured the peaks in simulated time, and [tabled them](../../docs/design/failures.md#200-packets-a-second). The raised limits were looser than the old:
 they covered every node, where only the awaited one needs them, and the test on four interfaces ended before its peak. They are now 500, 510, 700 and 950, and 200 for those that wait for a message.
-The simulator's oracle now allows 2/3 of a packet for each node beyond 256.
+The simulator's oracle now allows 2/3 of a packet for each node beyond 256. ([The 510 and the 256 have since become 770 and 160](news-took-six-hops.md).)
 One peak had been missed. If a node that 1,000 wait for answers no probe, each of them needs its 14 tries at once, and it is sent 3,621 packets a second until the waits fail. A test now holds that too.
 
 Probing does not feed on itself. Among 512 nodes, the awaited one dropped probes at random whenever it was sent more than a limit of 200 to 800 packets a second, in some runs after answering none for 3 or 4 s.

@@ -18,3 +18,14 @@ The cost, while a collective is stalled among 1,000 nodes, is 770 packets a seco
 
 **Attacked.** Many nodes each announced a broken link at the same instant, in different communicators. Among 512 simulated agents, 64 such notices cost the busiest node 220 packets in the first second, where errors that are not hurried cost 160.
 With 511 it was 586 and then 213, against 384 and then 30. Every node had every notice within 2 s. So there is no storm. That network had no queues.
+
+**The shorter period, attacked** (simulated, with every node in one stalled collective). Neither period gave a false alarm in any of these, and the probes did not feed on themselves.
+
+| Packets a second that one node is sent | Every 2.5 s | Every 1.5 s |
+|---|--:|--:|
+| It takes in only 150, among 256 nodes | 136 | 218 |
+| It takes in only 250, among 512 | 264 | 451 |
+| It takes in 750, and its TCP is out for 4 s, among 512 | 299 | 441 |
+| A tenth of all packets is lost and nodes pause for 2 s, among 128, 256 and 512 | 110, 139, 257 | 122, 208, 377 |
+
+When one of 1,000 nodes loses power, 500 now list their links to it. For two seconds the agents' packets then have a fifth more bytes.

@@ -30,3 +30,9 @@ That node knew of a fault after over 10 s in 116 runs of 1,470, and at worst aft
 **That is mended.** The rule distrusted every heartbeat that was dated before the waking, though only one that waited through the pause has a doubtful date. Now only those are distrusted, and only until an answer to a later ping shows the same heartbeat as no younger.
 Of 3,000 such runs, 169 were late before and none is now. With the overtaking begun at 35 different times, no run blames a link. To drop the rule, or to shorten it to 0.3 s, blamed one at two of those times, which the test now has too (all simulated).
 `so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused` failed before, and passes. No packet changes.
+
+**Attacked** (simulated). Whole machines were suspended during a stalled collective, so that no kernel answered a probe. They stopped within 2 s of each other, and woke within 2 s.
+The last to stop had listed links to the first, and the first to wake counted on from those listings. Among 256 agents that blamed a link in 4 runs of 8, and in 1 before that mend and [the quick repeats](faults-in-a-row.md).
+So after a pause of over 2.25 s, no heartbeat of before it is counted on for 2 s, and 0.3 s more for each doubling of the job beyond 8 nodes. `nor_a_link_if_their_kernels_stop_too` fails without that.
+In 45 runs on 128 to 512 agents, a link was blamed in 7 before all these changes, and now in none. On 16 and 64 it was none of 48 even without the new rule.
+The cost falls on a node that was itself paused for that long. It may learn that much later of a broken link whose prober is lost, but still within [the time for which it listens](../../docs/design/failures.md#a-node-that-was-paused).

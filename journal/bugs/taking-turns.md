@@ -99,3 +99,6 @@ The status says so, and another node then takes what its clock has left out of s
 
 **What is left.** A node that is lost before it has watched the process leaves a listing like those of a job that is paused in turns. To count on from that in full would blame a healthy rank after five turns of 2 s.
 `nor_do_four_if_the_node_is_lost_just_after_the_first` is expected to fail.
+
+**Attacked** (simulated). 256 agents in a stalled collective were suspended for up to 14 s, and up to 2 s out of step, and nobody was taken for silent. Those nodes had one process each, so they say little about one that is watched.
+The same runs [blamed a link](pause-behind-a-queue.md), which is mended.

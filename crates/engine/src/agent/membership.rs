@@ -135,6 +135,11 @@ pub struct Listing {
     status: Status,
 }
 
+/// How much longer a heartbeat takes to cross this job than one of a few nodes.
+fn time_to_cross(job: &JobMap) -> Duration {
+    GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2()
+}
+
 impl Membership {
     pub fn new(job: &JobMap) -> Self {
         Self {
@@ -342,7 +347,7 @@ impl Membership {
     /// A short suspension of this node must not put off the error for another. So it counts against those that are still
     /// unheard when they would be suspects anyway, and when their heartbeats have had time to cross a large job.
     fn make_up_for_suspensions(&mut self, job: &JobMap, clock: Duration) {
-        let patience = SUSPICION + GOSSIP_DOUBLING * (job.nodes() / 8).max(1).ilog2();
+        let patience = SUSPICION + time_to_cross(job);
         if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + patience) {
             return;
         }
@@ -577,9 +582,12 @@ impl Membership {
         if self.resumed_at.is_some_and(is_rising) { millis(RISING).saturating_sub(spent_ms) } else { 0 }
     }
 
-    /// Whether a heartbeat was dated before a suspension so recent that a newer may be on its way.
-    fn only_seems_old(&self, heard: &Heard, clock: Duration) -> bool {
+    /// Whether a heartbeat was dated before a suspension so recent that a newer may be on its way. After a long one
+    /// even a sure date says little: its author may have been suspended too, and may wake later.
+    fn only_seems_old(&self, job: &JobMap, heard: &Heard, clock: Duration) -> bool {
+        let may_be_waking = |then| heard.at_ms < millis(then) && clock < then + RISING + time_to_cross(job);
         heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING)
+            || self.long_pause_at.is_some_and(may_be_waking)
     }
 
     /// The links that were failing when a node at one end was last heard, and that it would by now have called broken.
@@ -591,14 +599,15 @@ impl Membership {
                 continue;
             };
             let silence = self.silence(node, clock);
-            let limit =
-                if (FAILING_LINK_SILENCE..SILENCE).contains(&silence) && !self.only_seems_old(heard, clock) {
-                    FAILING_LINK_TIMEOUT.saturating_sub(silence)
-                } else if silence < SILENCE && status.has_quiet_processes() {
-                    FAILING_LINK_TIMEOUT
-                } else {
-                    continue;
-                };
+            let limit = if (FAILING_LINK_SILENCE..SILENCE).contains(&silence)
+                && !self.only_seems_old(job, heard, clock)
+            {
+                FAILING_LINK_TIMEOUT.saturating_sub(silence)
+            } else if silence < SILENCE && status.has_quiet_processes() {
+                FAILING_LINK_TIMEOUT
+            } else {
+                continue;
+            };
             let ends = status.failing_at(heard.counter, limit);
             links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
         }

@@ -199,8 +199,11 @@ impl Unanswered {
             latest_at + QUICK_RETRY
         } else if tries < SLOW_TRIES {
             first_at + SUSPICION * tries / (SLOW_TRIES - 1)
+        } else if latest_at < first_at + SUSPICION {
+            // Quick tries have had it listed. If it has healed, that must be taken back before this node can pause.
+            latest_at + PROBE_RETRY
         } else {
-            (latest_at + Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND).max(first_at + SUSPICION)
+            latest_at + Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND
         }
     }
 }

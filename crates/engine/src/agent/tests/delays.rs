@@ -241,6 +241,22 @@ fn and_by_its_prober_though_the_other_end_is_then_cut_off() {
     assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
 }
 
+/// The outage has the link listed, and other nodes count on from a listing while its author is silent.
+#[test]
+fn but_a_link_that_has_healed_is_not_blamed_when_its_prober_pauses() {
+    let mut cluster = stalled(256);
+    cluster.cut_interfaces.extend([20, 50, 80, 110].map(|node| (node, 0)));
+    cluster.run(2.0);
+    cluster.cut_interfaces.clear();
+    cluster.run(1.0);
+    cluster.sites[0].state = State::Frozen;
+    for tenth in 0..60 {
+        cluster.run(0.1);
+        let view = &cluster.sites[200].view;
+        assert!(view.abandoned_links.is_empty() && view.silent.is_empty(), "an alarm after {tenth} tenths");
+    }
+}
+
 /// A known issue: that end's silence explains probes that began to fail under `PROBE_LEAD` before it. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the error is late")]

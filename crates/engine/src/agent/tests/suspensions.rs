@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::cluster::{Cluster, State};
-use crate::control::{Report, Waits};
+use super::cluster::{Cluster, Site, State};
+use crate::control::{Report, Waits, ring_neighbours};
 
 /// Node 0 resumes after `length_s`, and each other so many tenths of a second later. A tenth of all packets is lost.
 /// Returns whether anybody was taken for silent.
@@ -38,6 +38,36 @@ fn if_they_resume_within_two_seconds() {
 #[test]
 fn also_among_512_nodes() {
     assert!(!blames(512, 7.0, |rng| rng.usize(..=20)));
+}
+
+/// Whole machines are suspended during a stalled collective, so no kernel answers a probe. They stop within 2 s of each other,
+/// and the last to do so have by then listed links to the first.
+#[test]
+fn nor_a_link_if_their_kernels_stop_too() {
+    const NODES: usize = 256;
+    for (seed, length) in [(1, 60), (2, 80), (3, 120)] {
+        let (mut cluster, mut rng) = (Cluster::new(NODES, 0), Rng::with_seed(seed));
+        cluster.run(1.0);
+        for node in 0..NODES {
+            let partner_nodes = ring_neighbours(node, NODES).into_iter().collect();
+            let waits = Waits { collective_nodes: (0..NODES).into(), partner_nodes, ..Waits::default() };
+            cluster.report(node, &Report { waits, ..Report::default() });
+        }
+        cluster.run(3.5 + rng.f64());
+        let spans: Vec<_> = (0..NODES).map(|_| rng.usize(..20)..length + rng.usize(..=20)).collect();
+        for tenth in 0..length + 70 {
+            let is_stopped = |node: usize| spans[node].contains(&tenth);
+            for (node, site) in cluster.sites.iter_mut().enumerate() {
+                site.state = if is_stopped(node) { State::Frozen } else { State::Running };
+            }
+            cluster.cut_interfaces = (0..NODES).filter(|&it| is_stopped(it)).map(|it| (it, 0)).collect();
+            cluster.run(0.1);
+            for Site { view, .. } in &cluster.sites {
+                let is_calm = view.abandoned_links.is_empty() && view.broken_links.is_empty();
+                assert!(is_calm && view.silent.is_empty(), "a false alarm with seed {seed}");
+            }
+        }
+    }
 }
 
 /// The last of eight nodes stops `skew_s` before the others. All resume within 0.1 s, and its second process 0.3 s later.
