@@ -13,9 +13,14 @@ A lost bell is not rung, and lost memory fails the call. A rank that has lost it
 **Left.** Sockets are not checked. Their calls fail on a file, but succeed on another socket, and closing succeeds on anything. A check would add a system call to each frame,
 and could not be complete, since the program can replace a descriptor between the check and the use. That gap remains for files too. It is [a known issue](../../tests/known/socket_is_taken_over/README.md).
 
-**Test.** The last three of [closed.rs](../../tests/suite/closed.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
+**Test.** The last four of [closed.rs](../../tests/suite/closed.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
 
 **Cost.** One `fstat` for each ring of a bell, each wake-up by a bell or the alarm, and each mapping. It was not measured.
+
+**Attacked.** Linux gives all event counters and timers one inode, so the program's own `eventfd` passed for a bell, and the library emptied it. The bells and the alarm now carry `O_APPEND`,
+which means nothing for them, and the check asks for it, at one more system call. One that the program has given that flag too would still pass.
+No harm came to programs that close only their own descriptors, call `closefrom` in a forked child or after `MPI_Finalize`, or have seccomp refuse `fstat`.
+The two files of shared memory are made by `memfd_create`, so no overlay can change their inodes.
 
 ## What else was tried
 

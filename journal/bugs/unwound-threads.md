@@ -13,10 +13,20 @@ The process cannot go on, since the engine holds the buffers of the call that wa
 **Left: `longjmp`.** The C library can run a handler for the frames that a `longjmp` passes (`_pthread_cleanup_push`), but it tells them by their addresses, and so runs it for a switch to a coroutine too.
 An operation may switch and come back, so that would end valid programs. Until it comes back, nothing tells the two apart. It is [a known issue](../../tests/known/operation_leaves_by_longjmp/README.md).
 
-**Test.** [unwound.rs](../../tests/suite/unwound.rs). Its first and third tests fail without the fix. The others hold what must not change.
+**Test.** [unwound.rs](../../tests/suite/unwound.rs). Its tests of a cancelled call and of an operation that ends its rank fail without the fix. The others hold what must not change.
 
 **Cost.** Above `MPI_THREAD_SINGLE`, each call takes about 19 ns more: `MPI_Comm_rank` went from 7 ns to 26 (measured on a busy machine, without link-time optimisation). At that level it went from 5 ns to 6.
-A thread that waits in a call cannot be cancelled, which was already so once it slept. If a callback other than the handler of a failed call throws, its thread stays uncancellable.
+A thread that waits in a call cannot be cancelled, which for the deferred type was already so once it slept. If an attribute's callback throws, its thread stays uncancellable.
 
 **Also tried,** on one node and on three. Leaving an error handler or an attribute's delete callback, by `longjmp`, an exception or `pthread_exit`, does no harm.
 A rank that leaves a copy callback has not entered its `MPI_Comm_dup`, and the others wait for it as for any late rank.
+
+**Attacked.** Two faults showed, and each has tests that fail without its fix.
+
+- An exception out of `MPI_Comm_call_errhandler` or `MPI_Reduce_local` left its thread uncancellable for good, and a handler's own change of that state was undone.
+  These calls use no engine, and now put cancellation off only to raise an error.
+- Cancelling a thread of the asynchronous type that polled with `MPI_Iprobe` still hung or aborted its rank. A signal that is already on its way acts although cancellation has been disabled,
+  so a call now makes the type deferred too. POSIX leaves such a program undefined. Since then, 8,000 such cancellations did no harm. With it, `MPI_Comm_rank` took 27 ns, measured as above.
+
+No harm came from `backtrace` in an operation, which reaches `main`, or in a profiler's signal every 200 us. Nor did any from exceptions that an operation catches, in C++ or Python, even out of its own calls.
+A thread that had disabled cancellation keeps it so. No build for another processor was tried.

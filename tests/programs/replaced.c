@@ -1,14 +1,15 @@
 /* Puts a file of its own on the numbers of one kind of the library's descriptors, and goes on calling MPI.
- * Argument: a part of their name in /proc. */
+ * Arguments: a part of their name in /proc, and any word for an event counter in place of the file. */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { COUNT = 300000, MOST_DESCRIPTORS = 256 };
+enum { COUNT = 300000, MOST_DESCRIPTORS = 256, EVENTS = 1000 };
 
 static int field[COUNT];
 
@@ -18,11 +19,12 @@ int main(int argc, char **argv) {
     int file = memfd_create("results", 0), replaced = 0;
     if (ftruncate(file, 1L << 40))
         return 2;
+    int counter = argc > 2 ? eventfd(EVENTS, EFD_NONBLOCK) : -1;
     for (int number = 3; number < MOST_DESCRIPTORS; number++) {
         char path[64], name[256] = "";
         snprintf(path, sizeof path, "/proc/self/fd/%d", number);
-        if (readlink(path, name, sizeof name - 1) > 0 && strstr(name, argv[1]))
-            replaced += dup2(file, number) == number;
+        if (number != counter && readlink(path, name, sizeof name - 1) > 0 && strstr(name, argv[1]))
+            replaced += dup2(argc > 2 ? counter : file, number) == number;
     }
     /* A new group needs shared memory, and a revocation rings the agent's bell. Each may fail. */
     MPI_Comm copy;
@@ -33,5 +35,7 @@ int main(int argc, char **argv) {
     MPI_Finalize();
     struct stat about;
     fstat(file, &about);
-    puts(!replaced ? "not staged" : about.st_blocks || lseek(file, 0, SEEK_CUR) ? "touched" : "untouched");
+    eventfd_t events = 0;
+    int is_touched = argc > 2 ? eventfd_read(counter, &events) || events != EVENTS : about.st_blocks || lseek(file, 0, SEEK_CUR);
+    puts(!replaced ? "not staged" : is_touched ? "touched" : "untouched");
 }

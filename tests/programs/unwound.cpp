@@ -13,7 +13,16 @@ static bool has_returned;
 
 static bool is(const char *other) { return strcmp(name, other) == 0; }
 
+static void expect_cancellation(int expected) {
+    int kind;
+    pthread_setcanceltype(PTHREAD_CANCEL_DEFERRED, &kind);
+    if (kind != expected)
+        puts("the wrong type of cancellation");
+}
+
 static void operation(void *, void *, int *, MPI_Datatype *) {
+    if (is("asynchronous"))
+        return expect_cancellation(PTHREAD_CANCEL_DEFERRED);
     if (is("exits"))
         pthread_exit(NULL);
     if (is("cancelled"))
@@ -31,22 +40,30 @@ static void handler(MPI_Comm *, int *, ...) { throw 0; }
 static void sum(void) {
     MPI_Op op;
     MPI_Op_create(operation, 1, &op);
-    if (is("locally"))
+    if (is("locally") || is("cancelled_later"))
         MPI_Reduce_local(field, result, COUNT, MPI_INT, op);
     has_returned = MPI_Allreduce(field, result, COUNT, MPI_INT, op, MPI_COMM_WORLD) == MPI_SUCCESS;
 }
 
 static void *work(void *) {
-    if (is("handled")) {
+    if (is("handled") || is("told")) {
         MPI_Errhandler throwing;
         MPI_Comm_create_errhandler(handler, &throwing);
         MPI_Comm_set_errhandler(MPI_COMM_SELF, throwing);
     }
-    if (is("cancelled") || is("handled"))
+    if (is("cancelled") || is("handled") || is("told") || is("cancelled_later"))
         pthread_cancel(pthread_self());
+    if (is("asynchronous")) {
+        pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, NULL);
+        sum();
+        expect_cancellation(PTHREAD_CANCEL_ASYNCHRONOUS);
+        return NULL;
+    }
     if (is("uncaught"))
         sum();
     try {
+        if (is("told"))
+            MPI_Comm_call_errhandler(MPI_COMM_SELF, MPI_ERR_OTHER);
         is("handled") ? (void)MPI_Send(field, -1, MPI_INT, 0, 0, MPI_COMM_SELF) : sum();
     } catch (const std::exception &) {
     } catch (int) {

@@ -27,6 +27,11 @@ fn a_file_on_the_number_of_a_bell_is_neither_written_nor_read() {
 }
 
 #[test]
+fn nor_is_an_event_counter_though_it_has_the_bells_inode() {
+    is_untouched("eventfd counter");
+}
+
+#[test]
 fn a_file_on_the_number_of_the_shared_memory_is_not_mapped() {
     is_untouched("memfd:shoal-");
 }

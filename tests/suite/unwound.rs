@@ -23,8 +23,23 @@ fn a_thread_is_cancelled_only_after_its_call_has_returned() {
 }
 
 #[test]
+fn asynchronous_cancellation_is_deferred_for_the_call_alone() {
+    both_say("summed, ended, met", "asynchronous");
+}
+
+#[test]
 fn it_can_still_be_cancelled_after_an_error_handler_has_thrown() {
     both_say("not summed, cancelled, met", "handled");
+}
+
+#[test]
+fn so_it_can_if_the_program_called_the_handler_itself() {
+    both_say("not summed, cancelled, met", "told");
+}
+
+#[test]
+fn so_it_can_after_an_exception_has_left_a_local_reduction() {
+    both_say("not summed, cancelled, met", "cancelled_later");
 }
 
 #[test]

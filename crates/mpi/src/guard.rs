@@ -17,12 +17,14 @@ use crate::{comm, job, stray};
 pub struct Entry {
     pub name: &'static str,
     pub anytime: bool,
+    pub cancellable: bool,
     pub collective: bool,
     pub unhandled: bool,
 }
 
 impl Entry {
-    pub const PLAIN: Self = Self { name: "", anytime: false, collective: false, unhandled: false };
+    pub const PLAIN: Self =
+        Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
 }
 
 /// Runs a call, and returns its error code.
@@ -39,7 +41,7 @@ pub fn call_or_reject(
     work: impl FnOnce() -> Result,
     reject: impl Fn(),
 ) -> c_int {
-    let uncancellable = job::put_off_cancellation();
+    let uncancellable = if entry.cancellable { None } else { job::put_off_cancellation() };
     if let (true, Owner::Comm(comm)) = (entry.collective, owner) {
         stray::settle(comm, entry.name);
     }
@@ -68,6 +70,7 @@ fn raise(
     if entry.unhandled || error.cause() == Cause::Interruption {
         return error.class();
     }
+    let uncancellable = uncancellable.or_else(job::put_off_cancellation);
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);

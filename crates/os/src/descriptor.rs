@@ -6,7 +6,7 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{Mode, OFlags, fstat, open};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
 /// Why a descriptor of the library's no longer works.
@@ -45,7 +45,11 @@ where
 pub struct Checked {
     descriptor: OwnedFd,
     identity: Identity,
+    is_marked: bool,
 }
+
+/// All event counters and timers share one inode. Ours are told from the program's by a flag that means nothing for them.
+const MARK: OFlags = OFlags::APPEND;
 
 /// A device and an inode.
 type Identity = (u64, u64);
@@ -57,13 +61,16 @@ fn identity(descriptor: &OwnedFd) -> Result<Identity, Errno> {
 impl Checked {
     /// Notes what the descriptor stands for.
     pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        Ok(Self { identity: identity(&descriptor)?, descriptor })
+        let is_marked = !FileType::from_raw_mode(fstat(&descriptor)?.st_mode).is_file()
+            && fcntl_getfl(&descriptor).and_then(|flags| fcntl_setfl(&descriptor, flags | MARK)).is_ok();
+        Ok(Self { identity: identity(&descriptor)?, descriptor, is_marked })
     }
 
     /// Fails if the number is closed or stands for something else. A sandbox that forbids asking fails nothing.
     pub fn get(&self) -> io::Result<BorrowedFd<'_>> {
-        let is_lost =
-            identity(&self.descriptor).map_or_else(|error| error == Errno::BADF, |now| now != self.identity);
+        let is_lost = identity(&self.descriptor)
+            .map_or_else(|error| error == Errno::BADF, |now| now != self.identity)
+            || self.is_marked && fcntl_getfl(&self.descriptor).is_ok_and(|flags| !flags.contains(MARK));
         if is_lost { Err(io::Error::other(LOST)) } else { Ok(self.descriptor.as_fd()) }
     }
 

@@ -4,25 +4,32 @@
 
 use std::ffi::c_int;
 
-/// The same number in every C library for Linux.
+/// The same numbers in every C library for Linux.
 const CANCEL_DISABLE: c_int = 1;
+const CANCEL_DEFERRED: c_int = 0;
 
 unsafe extern "C" {
     fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
+    fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) -> c_int;
 }
 
 /// While it lives, a `pthread_cancel` of this thread stays pending.
 pub struct Uncancellable {
     old_state: c_int,
+    old_kind: c_int,
 }
 
 impl Uncancellable {
-    /// The same thread must drop it.
+    /// The same thread must drop it. Disabling is not enough: if the type is asynchronous, glibc acts on a signal that
+    /// was already on its way.
     pub fn begin() -> Self {
-        let mut old_state = 0;
-        // SAFETY: it writes one integer.
-        unsafe { pthread_setcancelstate(CANCEL_DISABLE, &mut old_state) };
-        Self { old_state }
+        let (mut old_state, mut old_kind) = (0, 0);
+        // SAFETY: each writes one integer.
+        unsafe {
+            pthread_setcanceltype(CANCEL_DEFERRED, &mut old_kind);
+            pthread_setcancelstate(CANCEL_DISABLE, &mut old_state);
+        }
+        Self { old_state, old_kind }
     }
 }
 
@@ -30,6 +37,10 @@ impl Drop for Uncancellable {
     fn drop(&mut self) {
         // SAFETY: as above.
         unsafe { pthread_setcancelstate(self.old_state, &mut 0) };
+        if self.old_kind != CANCEL_DEFERRED {
+            // SAFETY: as above.
+            unsafe { pthread_setcanceltype(self.old_kind, &mut 0) };
+        }
     }
 }
 
