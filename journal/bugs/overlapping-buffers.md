@@ -31,6 +31,8 @@ So did shuffled blocks, and 256 pending calls of one column each took over 24 Mi
 
 Now a merge that has too much to hold gives way to a bitmap of at most 1 MiB, and only an input of up to 8 KiB is copied unasked. The list of pieces is bounded too.
 A valid input is still copied if the bitmap would take more steps than the buffers have bytes. By calculation, single doubles must lie at random in over 512 MiB for that, and their type is then several times the size of the copy.
+`doubles_that_lie_at_random_in_a_vast_array_are_found_to_be_apart` has 600,000 in 2 GiB, and is expected to fail. Without the limit on steps the proof succeeds, and the test takes 0.5 s (measured).
+The limit stays, since every run is listed again for each 64 MiB of the array. By calculation, a call on 64 GiB would take seconds before it began.
 
 The cost falls on interleaved inputs of 8 to 256 KiB with no single stride. `MPI_Sendrecv` of 16,384 such values took 790 µs in place of 360 to 430, and of 2,048 took 110 to 130 in place of 30 to 40.
 A type that is nested thousands deep, or 256 columns, took four to six times as long. A million fields of records took 58 ms in place of 164, and one column is unchanged (measured, on a busy machine).

@@ -57,7 +57,7 @@ The simulated `a_sealed_transpose_has_no_copies_kept_of_what_it_sends` failed be
 
 The last row has no network, and shows what the seals themselves take: 0.1 to 0.25 MiB, for the table and a copy or two of at most 68 KiB. That does not grow with the number of ranks.
 The flat route is not chosen beyond 256 ranks. Where `streamed` seemed to have grown by 0.4 to 1.3 MiB in single runs, that was less than two runs differ by.
-Its peaks pass the budget with and without seals. They were not traced; [frames that await their acknowledgement](../../docs/capacity.md#memory) would explain them, since ranks that share cores answer late. The trial on 513 nodes was not repeated.
+Its peaks pass the budget with and without seals. They are mostly [slabs that arrive out of turn](slabs-out-of-turn.md). The trial on 513 nodes was not repeated.
 
 Nothing else failed, and no wrong success was found:
 - The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.

@@ -70,5 +70,7 @@ Such an answer is now sent at once and then repeated at the pace for packets tha
 To drop each at once was tried first. An agent that asks fewer nodes asks more slowly, so the error came up to 2.7 s later.
 `members_that_have_forgotten_the_group_say_so_in_a_few_packets_each` failed before, with 3,850 packets from 120 nodes, and now counts 378. Among 190 nodes the peak is 88 a second.
 A member behind 188 that had forgotten the group is found 3.4 s after the notice, as before. No format has changed. One that has a miscarriage to tell of, and has freed 4,096 groups since, still answers every second.
+It cannot tell that its failed call was not this group's. The asker cannot tell from the answer whether that member is still making the group, and may yet fail to. So to ask no more could make an error late, and a mend needs a new field.
+`they_do_so_after_those_and_a_call_that_made_no_group` is expected to fail. It counts 276 packets from 12 nodes, against 45 without the failed call (simulated).
 
 No valid program had an error: 30 runs with idle groups across a broken link that nothing needed (simulated), and 8 jobs that finalized during the questions or just as they ended (measured).

@@ -455,3 +455,53 @@ fn members_that_have_forgotten_the_group_say_so_in_a_few_packets_each() {
     let answers = packets_to_rank_0(true) - packets_to_rank_0(false);
     assert!(answers <= PACKETS_PER_NODE * NODES as u64, "{answers} packets came from {NODES} nodes");
 }
+
+/// The same among a few nodes, whose ranks then free so many groups that nothing is left of the first.
+fn assert_few_answers_long_after(has_miscarried: bool) {
+    const NODES: usize = 12;
+    const PACKETS_PER_NODE: u64 = 6;
+    const TOMBSTONES: usize = 4096;
+    let packets_to_rank_0 = |keeps_the_group: bool| {
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            let pair = caller.split(world, (caller.me() / 2) as u8).await.unwrap();
+            let revoked = create(&caller, |engine| engine.duplicate(world)).await.unwrap();
+            caller.compute(ENTRY_AT).await;
+            caller.with(|engine| engine.revoke(revoked));
+            if has_miscarried {
+                split(&caller, revoked).await.unwrap_err();
+            }
+            caller.compute(10 * PROMISED).await;
+            let group = split(&caller, world).await.unwrap();
+            if caller.me() > 0 || !keeps_the_group {
+                caller.with(|engine| engine.free(group));
+            }
+            for _ in 0..TOMBSTONES + 100 {
+                let copy = create(&caller, |engine| engine.duplicate(pair)).await.unwrap();
+                caller.with(|engine| engine.free(copy));
+            }
+            caller.compute(12 * PROMISED - caller.now()).await;
+            if caller.me() == 1 {
+                caller.with(|engine| engine.revoke(world));
+            }
+            caller.compute(10 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
+        while simulation.step(17 * PROMISED) {}
+        simulation.control_packets()[0][1].total()
+    };
+    let answers = packets_to_rank_0(true) - packets_to_rank_0(false);
+    assert!(answers <= PACKETS_PER_NODE * NODES as u64, "too many answers: {answers} from {NODES} nodes");
+}
+
+#[test]
+fn they_do_so_after_thousands_of_further_groups() {
+    assert_few_answers_long_after(false);
+}
+
+/// A known issue: they cannot tell that their failed call was not this group's. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "too many answers")]
+fn they_do_so_after_those_and_a_call_that_made_no_group() {
+    assert_few_answers_long_after(true);
+}

@@ -327,3 +327,23 @@ fn one_shared_cell_is_found_among_shuffled_rows() {
         }
     }
 }
+
+/// A known issue: the proof is given up, so all 4.6 MiB of the input are copied. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a valid input would be copied")]
+fn doubles_that_lie_at_random_in_a_vast_array_are_found_to_be_apart() {
+    const PAIRS: u64 = 1 << 27;
+    let memory = Region::zeroed(16 * PAIRS as usize);
+    // The input has the first double of some pairs, and the output the second. No step here maps two pairs to one.
+    let [input, output] = [0, 8].map(|offset| {
+        let mut builder = ShapeBuilder::default();
+        for index in 0..600_000_u64 {
+            let mixed = index * 0x9e37_79b1 % PAIRS;
+            let pair = (mixed ^ mixed >> 13) * 0x85eb_ca6b % PAIRS;
+            builder.push_run(16 * pair as isize + offset, 8);
+        }
+        // SAFETY: every place is within the memory, which lives as long.
+        unsafe { Region::from_shape(memory.target(0, 0), 1, 0, &builder.finish(), true) }
+    });
+    assert!(!input.may_overlap(&output), "a valid input would be copied");
+}

@@ -1,0 +1,49 @@
+//! The private memory that a transpose takes while it runs.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use shoal_plan::{Call, Collective, Layout, Machine};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const BUDGET_BYTES: usize = 4 << 20;
+
+/// A transpose among eight nodes of one rank, at 100 Gbit/s. Nothing passes from node 7 to node 0 for a while.
+fn assert_within_budget(hold_up: Duration) {
+    const NODES: usize = 8;
+    const BLOCK_BYTES: usize = 2 << 20;
+    let (start, most_bytes) = (Duration::from_secs(1), Cell::new(0));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(start - caller.now()).await;
+        let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
+        caller.finish(caller.collective(world, call, &vec![7; NODES * BLOCK_BYTES])).await.unwrap();
+        // A buffer is made only when none of its size is idle, so all of these were in use at once.
+        most_bytes.set(most_bytes.get().max(caller.with(|engine| engine.idle_bytes())));
+        caller.compute(start).await;
+    };
+    let machine = Machine { link_bytes_per_ms: 12_500_000, ..Machine::default() };
+    let layout = Layout::block(&[1; NODES]);
+    let setup = Setup { machine, algorithm: Some("streamed".to_owned()), ..Setup::new(&layout, 1) };
+    let mut simulation = Simulation::new(&setup, program);
+    while simulation.step(start + Duration::from_micros(500)) {}
+    if !hold_up.is_zero() {
+        simulation.open_black_hole(7, 0);
+        while simulation.step(start + hold_up) {}
+        simulation.close_black_hole(7, 0);
+    }
+    simulation.run(10 * start);
+    assert!(most_bytes.get() <= BUDGET_BYTES, "over the budget: {} KiB", most_bytes.get() >> 10);
+}
+
+#[test]
+fn a_transpose_stays_within_the_budget() {
+    assert_within_budget(Duration::ZERO);
+}
+
+/// A known issue: the slabs that overtake a late one are copied and kept. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "over the budget")]
+fn it_does_so_though_one_link_is_held_up() {
+    assert_within_budget(Duration::from_millis(200));
+}
