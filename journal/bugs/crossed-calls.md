@@ -44,3 +44,6 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 **Cost.** One store each time that a blocking call looks at its request.
 
 **Left open.** `MPI_Wait` shares its code with `MPI_Waitany`, which may return for another request. A neighbourhood collective need not wait for the rank in the muster. Both still wait for the deadline.
+
+**Attacked.** No valid program failed, with four real ranks and one of them 7 s late: asleep, in another communicator's barrier or a neighbourhood collective, behind a nonblocking barrier, or in a second thread, a user's operation, an attribute callback or an error handler.
+Seven kinds of crossed call all failed after 4.4 s (measured). Both tests fail with the old `reminder.rs`, and 10,000 fresh seeds pass (simulated). The neighbourhood collective now has [a test](../../tests/known/muster_meets_a_neighbourhood_collective/README.md).

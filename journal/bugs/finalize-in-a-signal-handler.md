@@ -25,3 +25,6 @@ It also stops making way for those who want the lock, since the interrupted call
 **Cost.** One store when the lock is taken without its bias.
 
 **Limits.** MPI allows no call from a handler, and this does not make one safe. A signal can also come inside `malloc`, under the lock of a table of handles, or just before the holder is noted.
+
+**Attacked.** No rank was ended for calls from a user's operation, its coroutine, an attribute callback or an error handler, nor among three threads that called MPI while they got 5,000 signals (measured).
+The lock's test fails if `is_jammed` gives up on another thread, as it did before. The hangs inside `malloc` and under a table's lock are both real, and have [a test](../../tests/known/signal_handler_waits_for_a_lock/README.md).

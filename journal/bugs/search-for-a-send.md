@@ -25,3 +25,6 @@ An exchange finds its receives by their patterns and serial numbers.
 **Test.** `very_many_exchanges_fail_when_a_neighbour_finalizes` and the one after it in [requests.rs](../../tests/suite/requests.rs) run out of time without the fix.
 
 **Cost.** Beats still take up to half the time of such a process, and come up to half as often.
+
+**Attacked.** The binary search is sound, since a receive is posted only by the call that gives it its serial number. A pause inside a beat puts off the next by at most 0.5 s more. Both were checked by reading.
+The error for a stopped neighbour takes 7.3 s with 1,000 exchanges pending, 8.2 s with 200,000, 9.8 s with 600,000 and [12.6 s with a million](../../tests/known/a_million_exchanges_fail_late/README.md), which is too late (measured). The fix stays, since without it such a program does not get through starting them.
