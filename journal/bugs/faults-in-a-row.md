@@ -40,3 +40,7 @@ Now a listed link is tried every 0.4 s. That costs up to five more probes of a l
 | The same, for 4.5 or 5.5 s | 12 | 0 | 4 | 1 |
 
 In the one that is left, the outage of 2 s and the pause of 5.5 s together are longer than a link is given. The others cannot tell that from a broken link whose prober is lost.
+
+`nor_is_it_if_the_pause_begins_as_it_heals` stages it, and is expected to fail. The alarm came at two of four points in the probes' period.
+One mend was tried: to count on only from a listing of 2.2 s or more, and leave the rest to the prober's silence. That ended this alarm. But a broken link whose prober was then cut off took up to 10.5 s and not 9.3,
+and `also_by_a_node_that_is_cut_off_before_the_prober_says_so` failed, so it was not kept (all simulated).

@@ -36,3 +36,15 @@ The last to stop had listed links to the first, and the first to wake counted on
 So after a pause of over 2.25 s, no heartbeat of before it is counted on for 2 s, and 0.3 s more for each doubling of the job beyond 8 nodes. `nor_a_link_if_their_kernels_stop_too` fails without that.
 In 45 runs on 128 to 512 agents, a link was blamed in 7 before all these changes, and now in none. On 16 and 64 it was none of 48 even without the new rule.
 The cost falls on a node that was itself paused for that long. It may learn that much later of a broken link whose prober is lost, but still within [the time for which it listens](../../docs/design/failures.md#a-node-that-was-paused).
+
+**That cost passes the 10 seconds.** A link was cut, its prober lost power 5 to 7.6 s later, and a third node was paused. These are the seconds from the cut until that node knew of a fault (simulated).
+
+| Its pauses, in seconds after the cut | 3 nodes, without the rule | With it | 256 nodes, without | With it |
+|---|--:|--:|--:|--:|
+| None | 9.0 | 9.0 | 7.9 | 7.9 |
+| 5.5 to 7.8 | 8.9 | 9.8 | 7.9 | 11.3 |
+| 6.2 to 8.5 | 8.9 | 10.5 | 8.5 | 12.0 |
+| 7.6 to 9.9 | 9.9 | 11.9 | 9.9 | 13.4 |
+| Three of 2.3 s, from 6, 9.5 and 13 | 8.9 | 16.2 | 8.3 | 15.3 |
+
+Each pause starts the wait afresh, until the prober's silence gives the error. The rule stays, since an error with no fault is the worse. `even_if_that_pause_was_a_little_longer` is expected to fail.

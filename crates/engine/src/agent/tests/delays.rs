@@ -257,6 +257,23 @@ fn but_a_link_that_has_healed_is_not_blamed_when_its_prober_pauses() {
     }
 }
 
+/// A known issue: the prober stops before it can take its listing back. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn nor_is_it_if_the_pause_begins_as_it_heals() {
+    let mut cluster = stalled(256);
+    cluster.run(0.4);
+    cluster.cut_interfaces.extend([20, 50, 80, 110].map(|node| (node, 0)));
+    cluster.run(2.0);
+    cluster.cut_interfaces.clear();
+    for tenth in 0..70 {
+        cluster.sites[0].state = if tenth < 55 { State::Frozen } else { State::Running };
+        cluster.run(0.1);
+        let is_calm = cluster.sites.iter().all(|site| site.view.abandoned_links.is_empty());
+        assert!(is_calm, "a false alarm after {tenth} tenths");
+    }
+}
+
 /// A known issue: that end's silence explains probes that began to fail under `PROBE_LEAD` before it. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the error is late")]
@@ -300,4 +317,11 @@ fn so_is_one_among_few_nodes_by_a_node_that_has_just_been_paused() {
     assert!(is_in_time_beside(0..0));
     assert!(is_in_time_beside(74..94), "the error is late");
     assert!(is_in_time_beside(76..96), "the error is late if its last answer has waited for it");
+}
+
+/// A known issue: after a pause of over `SHORT_PAUSE` it counts on from no listing for 2 s. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn even_if_that_pause_was_a_little_longer() {
+    assert!(is_in_time_beside(62..85), "the error is late");
 }
