@@ -58,7 +58,7 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | Change | Verdict |
 |---|---|
 | A stalled collective among 1,000 nodes may cost 770 packets a second, not 510 | Allowed: the 10 s come before the budget, it grows only while a call is stalled, and [the cost is recorded](bugs/news-took-six-hops.md). As strict: the simulated peak is 760 |
-| The oracle allows 2/3 of a packet for each node beyond 160, not 256 | Allowed. A collective's probes grew by 4/15 of a packet for each node, which is 137 among 512, and the limit by 64. It is looser by those 64 where only messages are stalled, since the oracle does not tell stalls apart. The staged tests hold those to their old figures |
+| The oracle allows 2/3 of a packet for each node beyond 160, not 256 | Allowed. A collective's probes grew by 4/15 of a packet for each node, which is 137 among 512, and the limit by 64. It was also looser by those 64 where only messages were stalled. The oracle now tells stalls apart, and those have the 256 again |
 | Five expected failures became ordinary tests | Stricter. Their assertions are the same, and one has a further case |
 
 ### The simulator as a whole
@@ -76,7 +76,7 @@ by the oracle of 6873b5f, by that of 1a47bcb, and by the present one. All figure
 | A swap was not timed from the loss of one peer while the other was late (8cdcb5c) | There were no swaps at 6873b5f. To time all would be wrong, since that half may be over | Every error that blames a peer is timed from that peer's loss: also in a neighbourhood collective, and also for a kill, a pause or a cut. No seed fails. The rest is staged, as above |
 
 Every other change to the four files is stricter, or concerns only calls that the old workload did not make. No act or fault has been taken from the workload.
-Two changes outside them stay: above 160 nodes `budget.rs` allows a stalled call more packets, and the model's dials are [up to 32 ms late](bugs/failing-seeds.md), without which seed 2000000031420 fails.
+Two changes outside them stay: `budget.rs` allows more packets to a stalled collective above 160 nodes and to a stalled message above 256, and the model's dials are [up to 32 ms late](bugs/failing-seeds.md), without which seed 2000000031420 fails.
 
 The seeds that had failed:
 

@@ -14,9 +14,10 @@ use crate::fabric::{BUDGET_SECONDS, PacketCounts};
 /// What a node may send, and be sent, while nothing happens.
 pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 
-/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 434 at 512,
-/// where the probes of a collective and their answers are 342.
-const UNHURRIED_NODES: usize = 160;
+/// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 370 at 512.
+const UNHURRIED_NODES: usize = 256;
+/// The same while a collective is. That makes 434 at 512, where its probes and their answers are 342.
+const UNHURRIED_NODES_OF_A_COLLECTIVE: usize = 160;
 const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.
@@ -28,18 +29,24 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// Returns the highest rate.
 pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 2]]) -> u32 {
     let (events, mut most) = (events(history), 0);
-    let stalls = stalls(history);
-    let for_a_stall = (control.len().saturating_sub(UNHURRIED_NODES) * BUDGET_SECONDS * 2 / 3) as u32;
+    let (all_stalls, collective_stalls) = (stalls(history, |_| true), stalls(history, is_collective));
+    let beyond = |nodes| (control.len().saturating_sub(nodes) * BUDGET_SECONDS * 2 / 3) as u32;
     for (node, counts) in control.iter().enumerate() {
         for (verb, counts) in ["sent", "was sent"].into_iter().zip(counts) {
             for (second, packets) in counts.windows().enumerate() {
                 let [start, end] = [second, second + BUDGET_SECONDS].map(|at| Duration::from_secs(at as u64));
                 let events = events.iter().filter(|event| event.start < end && event.end >= start).count();
                 let extra = PACKETS_PER_NODE_AND_EVENT * (events * control.len()) as u32;
-                let is_stalled = stalls.iter().any(|stall| stall.start < end && stall.end >= start);
-                let extra = extra + if is_stalled { for_a_stall } else { 0 };
+                let overlaps = |stall: &Range<Duration>| stall.start < end && stall.end >= start;
+                let for_a_stall = if collective_stalls.iter().any(overlaps) {
+                    beyond(UNHURRIED_NODES_OF_A_COLLECTIVE)
+                } else if all_stalls.iter().any(overlaps) {
+                    beyond(UNHURRIED_NODES)
+                } else {
+                    0
+                };
                 assert!(
-                    packets <= BUDGET_PACKETS_PER_SECOND * BUDGET_SECONDS as u32 + extra,
+                    packets <= BUDGET_PACKETS_PER_SECOND * BUDGET_SECONDS as u32 + extra + for_a_stall,
                     "node {node} of {} {verb} {packets} control packets from {start:?} to {end:?}, with {events} errors and agreements",
                     control.len()
                 );
@@ -50,8 +57,16 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
     most.div_ceil(BUDGET_SECONDS as u32)
 }
 
-/// When some wait had lasted long enough to be reported. The spans do not overlap.
-fn stalls(history: &History) -> Vec<Range<Duration>> {
+fn is_collective(activity: Activity) -> bool {
+    match activity {
+        Activity::Message(_) | Activity::Wildcard(_) => false,
+        Activity::Swap { is_collective, .. } => is_collective,
+        Activity::Collective | Activity::Muster | Activity::Vote | Activity::Finalize => true,
+    }
+}
+
+/// When some wait that `counts` had lasted long enough to be reported. The spans do not overlap.
+fn stalls(history: &History, counts: fn(Activity) -> bool) -> Vec<Range<Duration>> {
     // A wait has no end on record if its process died in it.
     let death = |process| {
         let kills = |it: &&Incident| {
@@ -60,7 +75,7 @@ fn stalls(history: &History) -> Vec<Range<Duration>> {
         history.incidents.iter().filter(kills).map(|it| it.span.start).min().unwrap_or(Duration::MAX)
     };
     let end = |wait: &Wait| wait.end.as_ref().map_or_else(|| death(wait.process), |end| end.0);
-    let spans = history.waits.iter().map(|it| it.since + STALL..end(it));
+    let spans = history.waits.iter().filter(|it| counts(it.activity)).map(|it| it.since + STALL..end(it));
     let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
     spans.sort_unstable_by_key(|span| span.start);
     spans.dedup_by(|next, kept| {
