@@ -98,6 +98,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
+- [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
@@ -107,9 +108,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
+- [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
 - [A link with a deep queue was called broken](bugs/deep-queues.md)
+- [A datatype of very many levels overflowed the stack](bugs/deep-types.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [A member that had left was hidden behind one that computed](bugs/deserter-behind-a-late-member.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
@@ -123,6 +126,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
+- [A forked child that finalized hung, and broke its parent's links](bugs/finalize-in-a-child.md)
+- [A signal handler that finalized hung the job](bugs/finalize-in-a-signal-handler.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
@@ -134,6 +139,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
 - [A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data](bugs/fortran-unlinked-library.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
+- [A new key found the attribute of a freed one](bugs/freed-keyval-came-back.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
@@ -150,6 +156,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
+- [A rank whose last thread had ended lived on](bugs/last-thread.md)
 - [A late rank that entered the call started the ten seconds afresh](bugs/late-entry-restarted-soundings.md)
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
@@ -176,6 +183,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
 - [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
+- [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
@@ -184,20 +192,25 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
+- [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [A pending collective's buffer was sent after the program had freed it](bugs/sealed-collectives.md)
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
+- [Failing or cancelling very many sends took minutes](bugs/search-for-a-send.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
 - [Numbers that are cut short, or wrap](bugs/short-numbers.md)
+- [A partition that was never sent had arrived](bugs/short-partitioned-message.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
+- [A transpose keeps copies of the slabs that arrive out of turn](bugs/slabs-out-of-turn.md)
 - [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
@@ -214,6 +227,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
 - [A large job that was suspended for a few seconds blamed the nodes that resumed last](bugs/suspended-job-resumed-unevenly.md)
@@ -230,10 +244,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
+- [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
 - [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
 - [`MPI_Waitany` outlasts a peer that has finalized](bugs/waitany-outlasts-a-finalized-peer.md)

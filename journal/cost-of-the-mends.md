@@ -35,3 +35,20 @@ The same commands and turns, against 6873b5f.
 All the ranges overlap. On 8x3 the median step during a transpose is 8% worse, and only the old build had runs that were a third faster than the rest.
 The main job has no nonblocking sends. [Their checksums](bugs/seals.md) make long ones take 60 to 80% longer inside a node, and up to 23% between nodes.
 Its transposes got [checksums](bugs/sealed-collectives.md) after these runs. On four cores that made them 62% longer inside a node, and 22 to 36% between nodes.
+
+## Again at 5dcdeba
+
+The same commands and turns, against 6873b5f.
+
+| | Before | After |
+|---|---|---|
+| 8x3: a step, in us | 125 (123 to 135) | 124 (122 to 131) |
+| 8x3: a transpose, in ms | 107.5 (107.1 to 108.7) | 107.2 (107.2 to 108.0) |
+| 8x3: a step during a transpose, in us | 323 (301 to 338) | 339 (336 to 405) |
+| 1x24: a step, in us | 5.7 (5.3 to 6.2) | 5.2 (4.1 to 6.1) |
+| 1x24: a transpose, in ms | 11.6 (10.7 to 12.4) | 11.5 (11.3 to 13.4) |
+| 1x24: a step during a transpose, in us | 45 (43 to 47) | **76 (72 to 87)** |
+
+**A step during a transpose is 69% slower inside a node,** and 5% between nodes. The slowest such step took 5.7 to 8.2 ms on 1x24, where it took 0.4 to 0.8, and 6 to 12 ms on 8x3, where it took about 2.
+That is put down to the checksums of the pending transpose, and was not traced.
+The rows of a transpose alone are of the blocking call, which has no checksums.

@@ -103,3 +103,23 @@ Side by side, at load averages of up to 589 on 32 cores (measured, emulated node
 | Acceptance runs | 8 for exact results, 18 with faults and 6 in weather. Those in weather held again on a quiet machine |
 | Recorded histories | 73 of 73. The one with [a late leader](bugs/guesses-about-a-late-leader.md) fails in about 2 runs of 10 |
 | `make audit` | 1,475 of 1,475 |
+
+## At 5dcdeba
+
+All is measured, once, on an idle machine with emulated nodes. The four large trials of `make endurance` passed:
+
+| Trial | A pause was an error after | Private memory after the shrink, of 4,096 KiB |
+|---|--:|--:|
+| 1000x4 | 7.8 s | 3,456 |
+| 128x64 | 8.0 s | 1,572 |
+| 513 uneven nodes | 7.8 s | 3,336 |
+| Full nodes on slow links | 7.3 s | 2,904 |
+
+In the fleet's three faults all results were exact, and no healthy rank was lost:
+
+| `rehearse.py LAYOUT three` | Checks held | Last error | Stepping again |
+|---|--:|--:|--:|
+| 256x4 | 16 of 16 | 7.3 s | 8.4 s |
+| 512x4 | **15 of 16** | 7.4 s | 8.6 s |
+
+On 512x4 the script's first fault, after 3 s, met no transpose. Its times were left as they are.

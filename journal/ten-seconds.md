@@ -50,4 +50,15 @@ So the test could fail on any machine. Behind those queues the oldest heartbeat 
 To pay for the probes, an inquiry or the first packets of a table no longer cost the agent a turn. Among 1,000 nodes that is about 40 turns a second of 90 (calculated).
 
 The rest is waiting for a processor. Two runs on 1,000 nodes shared the machine with work that took about half of it. Before these mends, agents went without a turn for up to 3 s, a hop took up to 5 s, the last error came after 20 s, and a healthy node was blamed.
-After them, one was blamed before the fault. **Neither says how an idle machine would do, and that has not been measured since.**
+After them, one was blamed before the fault. Neither says how an idle machine would do.
+
+## On an idle machine
+
+At 5dcdeba the trials with real processes passed for the first time. They were run once, and no healthy node was blamed.
+
+| Emulated, 1,000x1 | A cut link | A paused node | A killed node | A cut link that carries no data |
+|---|--:|--:|--:|--:|
+| A transpose | 9.0 | 9.9 | 2.7 | |
+| A halo exchange | 7.5 | 7.2 | 0.1 | 7.2 |
+
+The paused node leaves only 0.1 s, with 31 nodes to a core, so another run may well fail. The six simulated trials passed shortly before cb477f7, the slowest with 7.5 s.

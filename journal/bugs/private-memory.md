@@ -99,5 +99,7 @@ Ranks need not drop the same ones, since a plan carries nothing from call to cal
 A program mixed ten collectives of random sizes and roots, blocking, nonblocking and persistent, with up to 12 in flight, and checked every element.
 All 12,998 calls were right, in six jobs of 5 to 40 ranks, three with a forced algorithm (measured, on one node and on emulated ones).
 
-**Still open.** The trial of 513 nodes was not repeated, and it had only 28 KiB to spare. The bound is for each lane of each communicator, and one plan can be large by itself.
+The trial of 513 nodes, which had only 28 KiB to spare, ended at 3,336 KiB of 4,096 at 5dcdeba (measured, once).
+
+**Still open.** The bound is for each lane of each communicator, and one plan can be large by itself.
 It leaves out the tables that a strand's writer has captured. The ranks of a node must replace the plans of uneven calls in step, so those are still bounded only in number.

@@ -17,7 +17,8 @@ The nodes were joined by TCP over loopback. Their links had no conditions, so th
 | No algorithm forced, 4x16 and 2x32 | 3.1 to 3.4 | |
 
 The choice follows the links as they are measured at start-up, and was not recorded. The high peaks came while the machine was busiest. At 100 Gbit/s the cost model takes `flat` for 8x1, and `streamed` for 1024x1.
-Several nodes of 64 were not run.
+On an otherwise idle machine, with no algorithm forced, neither build had a high peak. In six runs each, 8x1 had 1.5 to 1.8 MiB now and 2.5 to 3.9 before, and 24x1 had 3.0 to 4.9 now and 2.6 to 4.8 before.
+One run on 4x64 had 4.3 now and 4.1 before. Those figures include the frames that are kept to be sent again.
 
 **Cause.** A rank listens for one slab of a stream at a time, but grants up to eight windows of 4 MiB ahead. Each slab that overtakes a late one is copied to private memory until its turn.
 On 8x1, heaptrack found 25 MB of such copies in a rank, and 3 MB of frames that were kept to be sent again. [The table](../../docs/capacity.md#memory) counts those frames apart from the budget, but not the copies.
