@@ -147,6 +147,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
+- [A loop of recovery gave up on a broken link after 4 seconds, and not 48](bugs/hasty-rounds.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
 - [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)

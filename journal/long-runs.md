@@ -123,3 +123,6 @@ In the fleet's three faults all results were exact, and no healthy rank was lost
 | 512x4 | **15 of 16** | 7.4 s | 8.6 s |
 
 On 512x4 the script's first fault, after 3 s, met no transpose. Its times were left as they are.
+
+498,000 fresh seeds ran (simulated): 99,600 each from 99000000, 1990000000, 1000990000000, 4000990000000 and 5000990000000 on. **One failed,** for [a bug](bugs/hasty-rounds.md) that has since been mended.
+At 74b0359, which has the same library, the 39 known cases of wrong answers held three times in a row, and the 31 of hangs twice (measured, beside other work).

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_engine::{ErrorKind, GroupId, Outcome};
 use shoal_plan::{Call, Collective, Layout};
-use shoal_sim::{Caller, Setup, Simulation};
+use shoal_sim::{Caller, Setup, Simulation, faults};
 
 const SECOND: Duration = Duration::from_secs(1);
 const RANKS: usize = 3;
@@ -203,4 +203,10 @@ fn a_spare_gets_the_error_from_the_same_shrink_as_the_others() {
     simulation.set_cut(0, 1, true);
     while simulation.step(150 * SECOND) {}
     assert_eq!(*endings.borrow(), [4; 4]);
+}
+
+/// One member sees the link close its groups, and another's frames stay stuck. See journal/bugs/hasty-rounds.md.
+#[test]
+fn the_rounds_are_spaced_out_though_no_member_sees_both_signs_of_the_outage() {
+    faults::run(faults::FIRST_WITH_EXCHANGES + 990_037_520, false).expect("the seed passes");
 }

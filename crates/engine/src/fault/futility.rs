@@ -61,8 +61,9 @@ impl Futility {
     }
 
     /// Whether it is too early to enter one. The last round, which is to fail, need not wait.
+    /// A member waits even if it has seen the outage end, since the round counts unless all have.
     pub fn is_too_soon(&self, outages: Outages, now: Duration) -> bool {
-        self.flags(outages, now) == 0
+        self.flags(outages, now) & SAW_NO_BROKEN_LINK == 0
             && (1..FUTILE_RECOVERIES).contains(&self.rounds)
             && now < self.decided_at + FUTILE_RECOVERY_INTERVALS[self.rounds as usize - 1]
     }
