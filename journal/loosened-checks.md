@@ -138,28 +138,59 @@ No kernel holds only one frame of 250 bytes. Nothing was changed, and the seeds 
 
 ## A spoilt collective that may still be exact
 
-Two new tests in [exiting.rs](../tests/suite/exiting.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. On crowded cores one got the exact result in 8 runs of 50 (measured), since its data had left before it was spoilt.
+Two tests in [exiting.rs](../tests/suite/exiting.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. One was new.
+The other, `a_collective_whose_buffer_was_freed_before_a_failing_exit_fails`, was older, and had been an expected failure. On crowded cores one got the exact result in 8 runs of 50 (measured), since its data had left before it was spoilt.
 That keeps the promise, so the tests were wrong. They now accept either outcome with that buffer, and demand the error with one ten times as long. Wrong data fails both.
 Somebody who did not write the change read it, and found it as strict.
 
 ## Sentences of docs/promises.md
 
-Where a promise collides with another, a right answer comes first, then one side of a partition, and the 10 s before the budget of packets.
+The page had gained many exceptions since 6873b5f. It was held against that commit sentence by sentence, as were the README, docs/recovery.md and docs/settings.md.
+Its limits no longer have numbers. Those in the journal are the numbers that they had at 6873b5f.
 
-| Weaker than at 6873b5f, or than the brief | Verdict |
+### Taken back
+
+Each promise has its old strength again, or more. What breaks it is a bug, with a line in the README's [known issues](../README.md#known-issues) and a test that is expected to fail.
+
+| The exception that has gone | Its test |
 |---|---|
-| Limit 1: a majority of the job, not of the group | Required. Otherwise [both sides of a partition go on](bugs/crossed-evictions.md) |
-| Limit 7: a cut-off rank's abort ends its own side | Required. It cannot know that it was left out, and [a fatal error must end the job](bugs/acting-in-doubt.md) |
-| The receive of a send that was unfinished at `MPI_Finalize` fails | Required. It [got wrong data](bugs/buffer-read-after-finalize.md), and MPI forbids such a send |
-| Crossed calls wait until the deadline if another thread might still match them | Required. A correct program looks the same. At 6873b5f they always waited |
-| Limit 5: a node that was paused listens before it blames | [No design can avoid it](../docs/design/failures.md#a-node-that-was-paused) |
-| Limit 8: errors that only a late leader can pass on | [Nor this](bugs/guesses-about-a-late-leader.md) |
-| An exit handler's requests can fail | An open bug. The page says so |
-| Limit 2: links whose round trips take seconds | An open bug. The page now says that a slow link is no fault |
-| Limits 3, 4 and 5: late errors | Open bugs. The page has the promise again, and points to the known issues |
-| Limit 6: Hydra and programs that need a wrapper | An open bug. The page says so |
-| Limit 8: a late leader fails healthy groups, and a member can be hidden | Open bugs. The page says so |
+| A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/mismatches.rs) |
+| Valid calls fail after rejected ones, or "unless all members made as many such calls". Agree and shrink were only never refused "for an earlier error" | [A new one](../tests/known/valid_call_fails_after_an_invalid_one/README.md), and [that of the wrong match](../tests/known/stray_calls_cancel_out/README.md) |
+| An unsupported collective closes its communicator only at the next call | [A new one](../tests/known/unsupported_collective_closes_late/README.md) |
+| Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/retries.rs) |
+| Crossed calls wait for the deadline if there is another thread | [A new one](../tests/known/crossed_calls_wait_for_the_deadline/README.md) |
+| The fifth shrink on a broken link fails | [A new one](../tests/known/fifth_shrink_is_refused/README.md) |
+| Limit 7: a cut-off rank's abort ends its side | [A new one](../tests/known/cut_off_abort_ends_its_side/README.md) |
+| Some waits outlast a finalized peer | [Of a wait for any](../tests/known/waitany_outlasts_a_finalized_peer/README.md), and [of tests and threads](../tests/known/orphan_waits_for_the_deadline/README.md) |
+| `MPI_Sendrecv` keeps its error after 16 copies | [compounds.rs](../crates/sim/tests/compounds.rs) |
+| An exit handler's requests can fail | [Its own](../tests/known/exit_handler_cannot_finish_request/README.md) |
+| Limit 2: some slow links are taken for broken | [repairs.rs](../crates/transport/src/channel/tests/repairs.rs), [full_links.rs](../crates/transport/src/channel/tests/full_links.rs) |
+| Limits 3, 4 and 5: late errors, such as of damage during a pause | Each has its own line |
+| Limit 6: Hydra and programs that need a wrapper | [Its own](../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) |
+| Limit 8: a late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/reminders.rs), [roll_calls.rs](../crates/sim/tests/roll_calls.rs) |
 
-Each open bug had a line among the known issues and a test that is expected to fail, but for one. **New channels give a false alarm on a link with long round trips.** Only the design's page said so.
+### What stays changed
+
+Where a promise collides with another, a right answer comes first, then one side of a partition, and the 10 s before the budget of packets.
+Each of these was asked for with the mend of a known bug, or is a limit that has been shown to have no fix.
+
+| Changed since 6873b5f | Why |
+|---|---|
+| A majority is of the job, and not of the group or of an intercommunicator's two | It is the one rule of eviction that was asked for. Otherwise [both sides of a partition go on](bugs/crossed-evictions.md), and one side comes before availability |
+| The receive of a send that was unfinished at `MPI_Finalize` fails | It [got wrong data](bugs/buffer-read-after-finalize.md), and an error is better than a wrong success |
+| Agree, shrink and rebuild fail at `SHOAL_DEADLINE`, where they waited "however long it computes" | They [hung for ever](bugs/late-for-an-agreement.md) on a stuck rank, and were to obey the deadline |
+| Messages and idle spares have a deadline if one is set | [That setting](bugs/deadlines-for-messages.md) was owed. It is off by default |
+| `MPI_Waitall` can return while requests are pending, as MPI allows | No wait may outlast a failed peer, and [this one did](bugs/wait-for-all-kept-an-error.md) |
+| `MPIX_Comm_get_failed` also lists members that an agreement found to have left | Otherwise [no agreement succeeded again](bugs/departed-members.md) |
+| Start-up fails if builds or four settings differ | They gave [a wrong sum](bugs/unequal-settings.md), and were to be one clear error |
+| docs/recovery.md describes the fifth shrink's error | The loop of recovery [had to end](bugs/recovery-loops.md), by going on or by an error. The promises make no exception for it |
+| All that is left of limits 3, 4 and 5: a node that was paused listens before it blames | [No design can avoid it](../docs/design/failures.md#a-node-that-was-paused) |
+| All that is left of limit 7: groups on a cut-off side carry on | Groups with no failed member must, and [that side cannot know more](bugs/acting-in-doubt.md) |
+| All that is left of limit 8: errors that only a late leader can pass on | [Nothing can be known sooner](bugs/guesses-about-a-late-leader.md). It is among the known issues too |
+| The budget of 200 packets a second grows while a call is stalled | The 10 s come first. The known issues say so too |
+
+### A bug that had no line
+
+An earlier reading found one more. **New channels give a false alarm on a link with long round trips.** Only the design's page said so.
 In simulation, crossed dials and crowds of 64 bear round trips of 1.6 s. At 2 s a crowd to 64 receivers failed in all 8 seeds, crossed dials in 2, and a crowd to one receiver in 1. A lone channel bears 3.4 s, and fails at 4.
 It now has its line, and tests in [repairs.rs](../crates/transport/src/channel/tests/repairs.rs). [Two fixes were tried](bugs/slow-lossy-and-crowded.md#round-trips-of-2-s-and-more).

@@ -10,3 +10,5 @@ Here one member's groups were closed, and another's frames were stuck. So every 
 **Test.** The seed is in [futility.rs](../../crates/sim/tests/futility.rs), and failed before.
 
 **Cost.** If a second outage closes a group within 8 to 20 s of the last round, the next shrink or rebuild now waits for the rest of that time too. It still does not wait if a member is lost.
+
+**Attacked.** Somebody who did not write it attacked the last mend, d595809, in 1,750 staged runs. Nothing broke, and the longest call took 23.2 s (simulated).
