@@ -20,6 +20,8 @@ The choice follows the links as they are measured at start-up, and was not recor
 On an otherwise idle machine, with no algorithm forced, neither build had a high peak. In six runs each, 8x1 had 1.5 to 1.8 MiB now and 2.5 to 3.9 before, and 24x1 had 3.0 to 4.9 now and 2.6 to 4.8 before.
 One run on 4x64 had 4.3 now and 4.1 before. Those figures include the frames that are kept to be sent again.
 
+Other long calls have such peaks too. On nodes of two ranks and one, an allgather of 48 MiB had up to 26 MiB and a sum up to 14, in 40 runs on a busy machine. Those were not traced with a profiler.
+
 **Cause.** A rank listens for one slab of a stream at a time, but grants up to eight windows of 4 MiB ahead. Each slab that overtakes a late one is copied to private memory until its turn.
 On 8x1, heaptrack found 25 MB of such copies in a rank, and 3 MB of frames that were kept to be sent again. [The table](../../docs/capacity.md#memory) counts those frames apart from the budget, but not the copies.
 

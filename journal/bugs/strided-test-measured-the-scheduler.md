@@ -1,0 +1,17 @@
+# A test of strided buffers failed now and then
+
+**How it showed.** CI refused d595809 for `a_strided_buffer_is_not_packed_into_a_second_one`, in [datatypes.rs](../../tests/suite/datatypes.rs). The test makes seven calls of 48 MiB twice with plain arrays and then with strided ones,
+and the last round may raise no rank's peak of memory by 6 MiB. CI kept no more of its output. On a busy machine its job on two emulated nodes failed in 5 runs of 150, by 6.1 to 8.0 MiB (measured).
+
+**Cause.** The strides had no part in it. With plain arrays in all three rounds, it failed in 4 runs of 150.
+Between nodes, a long call's peak depends on which rank gets a core when: a channel keeps up to 4 MiB until that is acknowledged, and a rank keeps [the slabs that come out of turn](slabs-out-of-turn.md).
+Over loopback the windows are wide, and the peaks of one and the same plain call ran from under 4 to 27 MiB, as they do at 6873b5f. The test failed whenever the worst of those fell into its last round.
+
+**Fix.** The test was wrong to blame the strides, and is replaced. The program, its sizes, its limit and its job on one node are the same. The job on two nodes is given the cost model of a slow link, and so narrow windows.
+It runs three times, so that it also meets the algorithms that a fast link would choose. With ranks paused at random, the last round then added at most 4.2 MiB to what a rank held as it began, in 78 runs. That is one channel's share.
+
+The peaks themselves are a bug of the library, which this does not mend. It is a [known issue](../../README.md#known-issues) with a test of its own.
+
+**Test.** The new jobs passed 300 runs of 300 at a load of over 100, with at most 3.8 MiB. A copy of 12 MiB that was planted in the last round failed 30 runs of 30, as it did with the old job.
+
+**Cost.** None to the library. The test takes a few seconds longer.
