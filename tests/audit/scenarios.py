@@ -7,6 +7,7 @@ import random
 import agent_scenarios
 import batch_scenarios
 import exit_scenarios
+import field_scenarios
 import founding_scenarios
 import host_scenarios
 import mail_scenarios
@@ -40,6 +41,7 @@ LATER_FAMILIES = {
     19000: [agent_scenarios.spares_that_pause],
     19100: exit_scenarios.FAMILIES,
     19300: founding_scenarios.ROLL_CALLS,
+    19400: field_scenarios.FAMILIES,
     19500: recovery_scenarios.FAMILIES,
     19700: stall_scenarios.EMULATED_FAMILIES,
     19800: recovery_scenarios.LAST_AGREEMENTS,

@@ -12,6 +12,7 @@
 #include <sys/time.h>
 
 #include "../../network/stock_buffers.h"
+#include "field.h"
 #include "memory.h"
 
 enum { COMMS = 1024, SLOTS = 8192, MAX_RANKS = 256, LAST_TAG = 999, BLOCKING = -1, ANY = -1 };
@@ -32,6 +33,7 @@ typedef struct {
     int stride;   /* Of a take's words in its buffer. */
     int flag;     /* Of an agreement. */
     int made;     /* The name of the communicator that it makes, if any. */
+    int in_column, out_column; /* Of the field, or 0 if its buffers are its own. */
 } Operation;
 
 static MPI_Comm comms[COMMS];
@@ -168,6 +170,19 @@ static int start_take(const Step *step, MPI_Comm comm, Operation *op) {
     return code || mode ? code : MPI_Start(&op->request);
 }
 
+/* A message, a halo or a transpose between two columns of the field. Its seed picks whether a message is persistent. */
+static int start_in_field(const Step *step, MPI_Comm comm, Operation *op) {
+    op->in_column = move_to_column(op->in), op->out_column = move_to_column(op->out);
+    void *in = (void *)cell(op->in_column, 0), *out = (void *)cell(op->out_column, 0);
+    int runs = step->count / field.run_words, is_persistent = step->seed % 3 == 0, code;
+    if (is(step, "halo") || is(step, "alltoall"))
+        return (is(step, "halo") ? MPI_Ineighbor_alltoall : MPI_Ialltoall)(in, runs, field.run, out, runs, field.run, comm, &op->request);
+    if (is(step, "ssend")) return MPI_Issend(in, runs, field.run, step->peer, step->tag, comm, &op->request);
+    if (is(step, "send")) code = (is_persistent ? MPI_Send_init : MPI_Isend)(in, runs, field.run, step->peer, step->tag, comm, &op->request);
+    else code = (is_persistent ? MPI_Recv_init : MPI_Irecv)(out, runs, field.run, step->peer, step->tag, comm, &op->request);
+    return code || !is_persistent ? code : MPI_Start(&op->request);
+}
+
 static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation *op) {
     *op = (Operation){.id = op->id, .is_take = is(step, "take"), .is_agreement = is(step, "agree"), .flag = step->count};
     if (op->is_agreement) return MPIX_Comm_iagree(comm, &op->flag, &op->request);
@@ -181,7 +196,8 @@ static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation 
     op->out = take_buffer(op->id, sends ? 0 : blocks * count);
     uint64_t *in = op->in.words, *out = op->out.words;
     if (torn == OUTPUT) tear(op->out);
-    if (is(step, "receive")) return MPI_Irecv(out, count, MPI_DOUBLE, step->peer, step->tag, comm, &op->request);
+    if (is(step, "receive"))
+        return field.words ? start_in_field(step, comm, op) : MPI_Irecv(out, count, MPI_DOUBLE, step->peer, step->tag, comm, &op->request);
     if (is(step, "allreduce")) {
         fill_operands(in, count, step->seed, rank);
         seal(op->in);
@@ -191,6 +207,7 @@ static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation 
     for (int to = 0; to < blocks; to++) fill_block(in + to * count, count, step->seed, rank, sends ? step->peer : to);
     seal(op->in);
     if (torn == INPUT) tear(op->in);
+    if (field.words) return start_in_field(step, comm, op);
     if (sends)
         return (is(step, "send") ? MPI_Isend : MPI_Issend)(in, count, MPI_DOUBLE, step->peer, step->tag, comm, &op->request);
     return (is(step, "halo") ? MPI_Ineighbor_alltoall : MPI_Ialltoall)(in, count, MPI_DOUBLE, out, count, MPI_DOUBLE, comm,
@@ -200,6 +217,11 @@ static int start(const Step *step, MPI_Comm comm, int rank, int size, Operation 
 /* Records the result, and takes the buffers back. */
 static void conclude(Operation *op, const char *result) {
     char flag[16];
+    if (op->in_column) {
+        move_from_column(op->in_column, op->in, true);
+        move_from_column(op->out_column, op->out, false);
+        result = digest(op->out.words, op->out.count);
+    }
     sprintf(flag, "%d", op->flag);
     int error = record_exit(op->id, op->code, op->is_agreement ? flag : op->code ? "null" : result);
     give_back(op->in, error);
@@ -437,6 +459,8 @@ static void play_alone(const Step *step) {
     Operation *op = &operations[step->slot == BLOCKING ? 0 : step->slot];
     if (is(step, "init")) join();
     else if (is(step, "guard")) is_guarded = true;
+    else if (is(step, "open_field")) open_field(step->peer, step->count, directory);
+    else if (is(step, "close_field")) close_field();
     else if (is(step, "move")) move_to_a_thread(step->count);
     else if (is(step, "limit_files")) setrlimit(RLIMIT_NOFILE, &(struct rlimit){step->count, step->count});
     else if (is(step, "until")) sleep_until(began_s + step->count * 1e-3);
