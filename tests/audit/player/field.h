@@ -9,7 +9,8 @@
 
 #include "memory.h"
 
-enum { COLUMNS = 64, COLUMN_WORDS = 1 << 15, INTERIOR_EVERY = 4, SWEEP_PAUSE_US = 200 };
+enum { COLUMNS = 64, COLUMN_WORDS = 1 << 15, INTERIOR_EVERY = 4 };
+enum { SWEEP_PAUSE_US = 15000 }; /* Or these threads would take the cores from the audit's other runs. */
 typedef enum { ON_THE_HEAP, IN_A_FILE, IN_A_WINDOW } Home;
 
 static struct {
