@@ -232,7 +232,7 @@ timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build
 	python3 tests/fleet/rehearse.py 5x2 partition
 	python3 tests/known/check.py --small
 
-known-issues: all hydra build/audit-player
+known-issues: all hydra build/audit-workload build/audit-player
 	python3 tests/known/check.py $(ISSUES)
 
 large-simulations:

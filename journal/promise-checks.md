@@ -342,7 +342,7 @@ Some other seeds took three to four times as long as usual beside the failed run
 Four later replays traced the channels, and found no signed dial, no flow that made way, and no stall of 2 s. The rig has no segmentation offload, so a transpose costs its ranks about 2.7 s of processor time.
 That stayed the same with one core for all eight, where a transpose took 2.5 to 3.3 s, and with a third of one, where it took 6.4 to 10 s (measured). At that rate 52 s are a twentieth of a core.
 In the failed run, joining and filling the buffers took five to six times as long as in a run that passed. A bare TCP flow was about as fast signed as plain, and recovered within 2 s from a limit on its rate.
-So the time follows the processor, and nothing was found in the channels. The 52 s were not staged again.
+So the time follows the processor, and nothing was found in the channels. The 52 s were not staged again then, but [have been since](bugs/starved-transposes.md).
 
 **Seed 15003,** by reading: a member that is not its group's leader has no bridge, so `early_error` in `connection.rs` uses the job's ranks, and the text does not say so. That code has not changed since c292fd0.
 The run counts as failed. P34 is counted as holding, since the text is true and the culprit was not in the caller's group.

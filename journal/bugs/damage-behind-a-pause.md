@@ -32,6 +32,7 @@ These are runs of the real channels, on two nodes with round trips of 0 to 0.6 s
 | *Runs in which lasting damage is reported after over 10 s, with the sender paused for 2 to 6.8 s* | 2,000 | 1,706 | 431 | 575 | 1,706 |
 
 The runs of the fourth row that had an alarm before, and those that have one now, nearly all have resets. The request for an acknowledgement changes which runs they are: 36 gain an alarm and 27 lose one.
+The alarms in resets [have since been traced](storms-of-resets.md).
 
 No such rule can be right in every run. A long frame's checksum comes at its end, so if its sender is paused midway, the damage is first seen after the waking.
 Both ends then see just what they would if the damage had begun at the waking, and that run is promised 7.5 s of repairs. A false error is worse than a late one, so the rule was undone.

@@ -50,3 +50,10 @@ A limit below 64 leaves too few for one link, on which chance losses could then 
 
 Nothing else was found. Jobs of 24x2 and 2x24 ran under limits from 32 to 128. A program that is started by `system` inherits none of the sockets, and a forked child that held them changed nothing.
 Nor did a program that bound every port of its host. A stranger cannot reach such a socket, since it never listens and has no port between probes (read, not tried).
+
+**Attacked** again, after those two mends. One process sent to 128 others, with the tables that limits of 64, 128 and 256 files gave before and after, and with a tenth of all packets lost or up to 56 links stuck.
+None of 1,080 runs had a false alarm, before or after. Under 128 and 256 every report was in time. Under 64, 149 of 280 runs with stuck links were late before and 151 after, and the worst took 20.8 s and not 17.8 (simulated).
+That is [the known issue of many tablefuls](waiting-for-room.md), which a smaller table meets sooner.
+
+Other threads meet the refusal of `poll` too. A process that lowers its limit to under 5 files keeps a core busy while it waits in a call, under 3 also between calls, and under 2 it keeps two busy.
+Its sum was exact, and it had no error in 12 s (measured, with limits of 0, 1, 2, 4 and 5). Those sleeps ignored the refusal before the mend too, and were left as they are.

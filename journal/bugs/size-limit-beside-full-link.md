@@ -42,3 +42,7 @@ That attack found a late report which is older than the mend. A flow dies behind
 The flow is replaced only after 4 s, and the peer's first word on the new one acknowledges that frame and clears the stall. With round trips of 60 to 600 ms, 69 to 90 reports of 100 were late, and took up to 13.9 s.
 **Tried, and not kept:** a dialler took no acknowledgement that came with the welcome for progress, while frames still waited. All were then in time. But on lossy links the false alarms rose from 43 to 57 in 9,000 runs,
 and `a_peer_that_has_replaced_many_connections_is_no_broken_link` failed. `so_it_is_if_the_flow_dies_too_behind_a_queue` is expected to fail (all simulated).
+
+**Attacked** again, on that late report: 3,600 runs at round trips of up to 0.6 s, with and without a queue, an earlier frame, and frames the other way (simulated). Every fault was reported, within 13.4 s.
+It was in time whenever both ends sent, or no earlier frame waited. But it needs no queue if round trips have always taken 0.6 s: 58 reports of 100 were then late, by up to 0.8 s. That has a test that is expected to fail.
+The first test would have passed as well with no report at all, so `that_report_is_at_most_4_seconds_late_and_in_time_without_the_queue` now bounds the delay.

@@ -85,6 +85,22 @@ So counting a stall behind a late acknowledgement did no harm that we could find
 The bound is therefore 20 ms again once a wait in the stall has lasted a second. The last two rows are then 0 and 2, and the test is `nor_is_a_quicker_one_by_waits_of_over_a_second`, which failed before.
 With such waits, a link that passes only handshakes is as late as it was at first, which has a test that is expected to fail. With waits of up to 0.6 s it is reported as with the higher bound.
 
+**Attacked** again, on that return to 20 ms, with the same seeds with and without it: twelve kinds of weather and fault, round trips of up to 0.6 s, and waits of up to 3 s (simulated).
+Only round trips of 30 and 90 ms differed, and the reports of cuts and of large packets that are dropped did not.
+
+| At those round trips | Runs | Without | With |
+|---|--:|--:|--:|
+| False alarms in [resets about once a second](storms-of-resets.md) | 11,200 | 828 | 561 |
+| False alarms from losses, some damage or a dead flow | 33,600 | 11 | 8 |
+| Late reports of a link that passes 100 bytes a packet, with waits of up to 0.6 s and one pause of 2 s | 160 | 27, worst 12.2 s | 120, worst 17.0 s |
+| The same for damage | 160 | 98, worst 19.7 s | 124, worst 27.4 s |
+
+So one pause is enough to have all the short waits after it excused. The last row is a cost that had not been seen: a dialler whose hello is damaged sees only a reset, so damage does not end its excuse.
+On slower links that needs no pause. With round trips of 0.2 s, all 40 new channels reported damage late, and 13 with no excuse for waits. `nor_that_of_damage_to_a_new_channel_on_a_slow_link` is expected to fail.
+The mend stays. Ending the excuse at a reset would give up the first row's gain, and a false error is worse than a late one.
+
+The false alarm with frames of 8 kB, which is the nearest that the model comes to the real case, now has a test that is expected to fail: `nor_is_a_slow_and_lossy_link_that_carries_long_frames_between_waits`.
+
 ## Round trips of 2 s and more
 
 Crowds of new channels and crossed dials [raise false alarms](../../crates/transport/src/channel/tests/repairs.rs) on such a link, even if it loses nothing. The cause is that a SYN is repeated after a second, and the model then does not time the dial.

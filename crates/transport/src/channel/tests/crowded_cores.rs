@@ -1,5 +1,7 @@
 //! Processes that wait for a core most of the time, and links that are both slow and lossy.
 
+use std::cell::Cell;
+
 use super::*;
 
 /// Each member runs for 20 ms at a time, with random waits of up to `longest_wait` between. Returns whether it was done in time.
@@ -66,6 +68,84 @@ fn nor_is_a_quicker_one_by_waits_of_over_a_second() {
 fn nor_is_one_whose_round_trip_takes_over_a_second() {
     let alarms = false_alarms(ms(600), ms(1), 300);
     assert!(alarms == 0, "{alarms} false alarms");
+}
+
+/// Both ends send a frame. `meddle` is called whenever time has passed.
+/// Returns whether the link is called broken before both frames are acknowledged.
+fn exchange_has_alarm(
+    mut job: Job,
+    bytes: usize,
+    longest_wait: Duration,
+    meddle: impl Fn(&mut World),
+) -> bool {
+    job.send(0, 1, bytes);
+    job.send(1, 0, bytes);
+    let is_over = |job: &mut Job| {
+        meddle(&mut job.world());
+        !job.reports.is_empty() || job.members.iter().all(|it| it.channels.cx.store.kept_bytes == 0)
+    };
+    assert!(run_in_turns(&mut job, longest_wait, 5 * MINUTE, is_over), "seed {} hangs", job.seed);
+    !job.reports.is_empty()
+}
+
+#[track_caller]
+fn assert_no_alarms(runs: u64, has_alarm: impl Fn(u64) -> bool) {
+    let alarms = (0..runs).filter(|&seed| has_alarm(seed)).count();
+    assert!(alarms == 0, "false alarms in {alarms} runs of {runs}");
+}
+
+/// A known issue: waits for a core are excused only for short frames.
+#[test]
+#[should_panic(expected = "false alarms")]
+fn nor_is_a_slow_and_lossy_link_that_carries_long_frames_between_waits() {
+    assert_no_alarms(2000, |seed| {
+        let job = Job::new(2, Weather { loss: 100, latency: ms(300), ..Weather::FINE }, seed);
+        exchange_has_alarm(job, 8000, ms(1500), |_| ())
+    });
+}
+
+/// A known issue: each end wakes, accepts the other's new connection, and replaces it before the other has run again.
+#[test]
+#[should_panic(expected = "false alarms")]
+fn nor_is_a_quick_link_on_which_one_flow_dies_between_long_waits() {
+    assert_no_alarms(2000, |seed| {
+        let job = Job::connected_pair(seed);
+        job.world().kill_flows(0);
+        exchange_has_alarm(job, 8000, ms(3000), |_| ())
+    });
+}
+
+/// One end or the other is reset every second on average, with gaps of up to 2 s.
+fn resets_raise_alarm(latency: Duration, longest_wait: Duration, seed: u64) -> bool {
+    let job = Job::connected_pair(seed);
+    job.world().weather.latency = latency;
+    let next_reset = Cell::new(job.now());
+    exchange_has_alarm(job, 8000, longest_wait, |world| {
+        if world.now >= next_reset.get() {
+            let [host, gap] = [2, 2000].map(|bound| world.draw(bound));
+            world.reset(host);
+            next_reset.set(world.now + ms(gap as u64));
+        }
+    })
+}
+
+#[test]
+fn resets_every_second_are_repaired_on_a_quick_link_between_short_waits() {
+    assert_no_alarms(500, |seed| resets_raise_alarm(ms(1), ms(600), seed));
+}
+
+/// The same known issue as with the flow that dies.
+#[test]
+#[should_panic(expected = "false alarms")]
+fn so_they_are_between_long_waits() {
+    assert_no_alarms(500, |seed| resets_raise_alarm(ms(1), ms(3000), seed));
+}
+
+/// A known issue: a repair takes three round trips, and few connections last so long.
+#[test]
+#[should_panic(expected = "false alarms")]
+fn so_they_are_on_a_slow_link_with_no_waits() {
+    assert_no_alarms(100, |seed| resets_raise_alarm(ms(300), ms(1), seed));
 }
 
 fn is_reported_in_time(passes_bytes: Option<usize>, latency: Duration, seed: u64) -> bool {
@@ -173,6 +253,19 @@ fn damage_is_reported_in_time_however_the_waits_fall() {
             "seed {seed} is late"
         );
     }
+}
+
+/// A known issue: a dialler whose hello is damaged sees only a reset, so on a slow link its waits are excused too.
+#[test]
+#[should_panic(expected = "late")]
+fn nor_that_of_damage_to_a_new_channel_on_a_slow_link() {
+    let is_late = |&seed: &u64| {
+        let mut job = Job::new(2, Weather { latency: ms(100), damage: 1000, ..Weather::FINE }, seed);
+        job.send(0, 1, 300);
+        !run_in_turns(&mut job, ms(600), ms(10_000), |job| !job.reports.is_empty())
+    };
+    let late = (0..40).filter(is_late).count();
+    assert!(late == 0, "{late} reports of 40 are late");
 }
 
 #[test]

@@ -218,6 +218,41 @@ fn so_it_is_if_the_flow_dies_too_behind_a_queue() {
     assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
 }
 
+/// Returns the longest time to the report in 100 runs, in which the flow dies at different times after a frame has arrived.
+fn slowest_report_after_a_dead_flow(first_latency: Duration, latency: Duration) -> Duration {
+    let time_to_report = |seed| {
+        let mut job = Job::new(2, Weather { latency: first_latency, ..Weather::FINE }, seed);
+        job.send(0, 1, 8);
+        job.run_for(ms(6000));
+        job.world().weather.latency = latency;
+        job.send(0, 1, 8);
+        job.run_for(2 * latency + ms(1 + 7 * seed));
+        job.world().weather.passes_bytes = Some(1400);
+        job.world().kill_flows(0);
+        job.send(0, 1, 3000);
+        let start = job.now();
+        assert!(job.run_until(MINUTE, |job| !job.reports.is_empty()), "seed {seed} has no report");
+        job.now() - start
+    };
+    (0..100).map(time_to_report).max().expect("there are runs")
+}
+
+#[test]
+fn that_report_is_at_most_4_seconds_late_and_in_time_without_the_queue() {
+    for latency in [15, 100].map(ms) {
+        assert!(slowest_report_after_a_dead_flow(latency, latency) <= ms(10_000), "{latency:?}");
+        assert!(slowest_report_after_a_dead_flow(ms(1), latency) <= ms(14_000), "{latency:?}");
+    }
+}
+
+/// The same known issue: on so long a link the replacement takes seconds with no queue.
+#[test]
+#[should_panic(expected = "late")]
+fn so_it_is_in_time_if_round_trips_have_always_taken_over_half_a_second() {
+    let time = slowest_report_after_a_dead_flow(ms(300), ms(300));
+    assert!(time <= ms(10_000), "the report is late, after {time:?}");
+}
+
 #[test]
 fn flows_that_make_way_for_each_other_raise_no_alarm() {
     for (seed, is_on_one_node) in seeds(4).zip([false, true].into_iter().cycle()) {
