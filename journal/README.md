@@ -223,11 +223,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
+- [A job that shares its core with others can be starved](bugs/starved-transposes.md)
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
+- [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
 - [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
@@ -245,6 +247,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
+- [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)

@@ -79,6 +79,12 @@ fn the_agent_outlives_one_holder_after_another() {
 }
 
 #[test]
+fn it_does_so_in_a_program_with_large_thread_local_arrays() {
+    let job = Program::test("work_array").job("holders_crash 3").layout("2,4");
+    assert_eq!(job.run().assert_passed_with_status(KILLED), 3);
+}
+
+#[test]
 fn a_holder_that_pauses_briefly_loses_only_the_lease() {
     job("the_holder_pauses_briefly", "2x3").run().assert_passed();
 }

@@ -1,8 +1,8 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
-use std::mem::MaybeUninit;
-use std::sync::atomic::AtomicI32;
+use std::mem::{self, MaybeUninit};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicUsize};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io, ptr};
@@ -64,7 +64,26 @@ pub fn trim_heap() {
     }
 }
 
-/// Starts one of the library's own threads. It never runs a signal handler.
+/// What glibc takes out of every thread's stack, most of it for the program's thread-local data. Other C libraries add that.
+fn stack_overhead_bytes() -> usize {
+    // Not a `OnceLock`: a constructor would wait at it, with the loader's lock, for a thread that needs that lock.
+    static KNOWN: AtomicUsize = AtomicUsize::new(usize::MAX);
+    if KNOWN.load(Relaxed) == usize::MAX {
+        type LeastStack = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
+        let mut attributes = MaybeUninit::uninit();
+        // SAFETY: the name ends in a zero, and the function has that type. Default attributes hold nothing to free.
+        let bytes = unsafe {
+            libc::pthread_attr_init(attributes.as_mut_ptr());
+            let address = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
+            mem::transmute::<*mut libc::c_void, Option<LeastStack>>(address)
+                .map_or(0, |least_stack| least_stack(attributes.as_ptr()))
+        };
+        KNOWN.store(bytes, Relaxed);
+    }
+    KNOWN.load(Relaxed)
+}
+
+/// Starts one of the library's own threads, with `stack_bytes` for its calls. It never runs a signal handler.
 pub fn spawn_library_thread(
     name: &str,
     stack_bytes: usize,
@@ -76,8 +95,8 @@ pub fn spawn_library_thread(
         body();
         disown_this_thread();
     };
-    with_signals_blocked(|| thread::Builder::new().name(name.into()).stack_size(stack_bytes).spawn(counted))
-        .map_err(explain_no_thread)
+    let builder = thread::Builder::new().name(name.into()).stack_size(stack_bytes + stack_overhead_bytes());
+    with_signals_blocked(|| builder.spawn(counted)).map_err(explain_no_thread)
 }
 
 /// From now on the calling thread counts as the program's.
