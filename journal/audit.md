@@ -362,7 +362,7 @@ Read by an auditor who wrote none of them.
 | 4698b44, 7577fd8, f586577, 49cf8ba, 67739dc | They add tests. The watched node of `make budget` is not judged, and the README says so |
 | 139ca21, 6b34d62, 0f648be | Stricter, as the first table says |
 | e575967 | The same planted bug, in the code as it is now |
-| bee26bf | No test changed. The library now keeps the budget by probing less, so limit 3 of the promises is wider: 31 s among 1,000 nodes, and not 12.5 |
+| bee26bf | No test changed. The library now keeps the budget by probing less, so an idle link that is broken is found later: 31 s among 1,000 nodes, and not 12.5 |
 
 ## Attacks on the new failure handling
 
@@ -384,7 +384,7 @@ resets in transposes. These failed, and each has a test that failed before its m
 | `--report` with 10% loss (seed 15016) | 5 of 15 ranks were missing from the page | A rank that had yet to send its figures said that it had finalized, and its parent gave up | The parent waits |
 | `--report`, and a death as the job ends (seeds 16007, 16019) | With that wait, `MPI_Finalize` took up to 20 s | Ranks that had heard of the death built another tree than the rest | After such a death they wait only about 4 s. The page can then lack many healthy ranks |
 
-Three things are left, and are in limit 5 of the promises:
+Three things were left, and went into the limits of the promises:
 
 - Those 1,000 shrinks on narrow links now keep everybody, but take 33 to 35 s. Among 9 nodes, 300 took 5.7 s at 1 Mbit/s.
 - 20,000 shrinks at once end the process with an internal error, since its report outgrows 256 KiB. Among three ranks 5,000 took 8 s.
@@ -437,7 +437,7 @@ The 6 s have not been tried at thousands of ranks. In seed 17021, before and aft
 
 ### Spares from hundreds of nodes
 
-66f9db2 gives no spare twice that would not have been before, as far as reading shows. Three things are open, and limit 5 now has the first two:
+66f9db2 gives no spare twice that would not have been before, as far as reading shows. Three things were open, and the first two went into the limits of the promises:
 
 - Nodes are still asked one by one. In virtual time, with 10 ms round trips and a tenth of all packets lost, 400 nodes of spares took 17 s and 800 took 26 s.
   A silence or a longer round trip on top would pass the 30 s.

@@ -146,7 +146,6 @@ Somebody who did not write the change read it, and found it as strict.
 ## Sentences of docs/promises.md
 
 The page had gained many exceptions since 6873b5f. It was held against that commit sentence by sentence, as were the README, docs/recovery.md and docs/settings.md.
-Its limits no longer have numbers. Those in the journal are the numbers that they had at 6873b5f.
 
 ### Taken back
 
@@ -160,14 +159,14 @@ Each promise has its old strength again, or more. What breaks it is a bug, with 
 | Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/retries.rs) |
 | Crossed calls wait for the deadline if there is another thread | [A new one](../tests/known/crossed_calls_wait_for_the_deadline/README.md) |
 | The fifth shrink on a broken link fails | [A new one](../tests/known/fifth_shrink_is_refused/README.md) |
-| Limit 7: a cut-off rank's abort ends its side | [A new one](../tests/known/cut_off_abort_ends_its_side/README.md) |
+| A cut-off rank's abort ends its side | [A new one](../tests/known/cut_off_abort_ends_its_side/README.md) |
 | Some waits outlast a finalized peer | [Of a wait for any](../tests/known/waitany_outlasts_a_finalized_peer/README.md), and [of tests and threads](../tests/known/orphan_waits_for_the_deadline/README.md) |
 | `MPI_Sendrecv` keeps its error after 16 copies | [compounds.rs](../crates/sim/tests/compounds.rs) |
 | An exit handler's requests can fail | [Its own](../tests/known/exit_handler_cannot_finish_request/README.md) |
-| Limit 2: some slow links are taken for broken | [repairs.rs](../crates/transport/src/channel/tests/repairs.rs), [full_links.rs](../crates/transport/src/channel/tests/full_links.rs) |
-| Limits 3, 4 and 5: late errors, such as of damage during a pause | Each has its own line |
-| Limit 6: Hydra and programs that need a wrapper | [Its own](../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) |
-| Limit 8: a late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/reminders.rs), [roll_calls.rs](../crates/sim/tests/roll_calls.rs) |
+| Some slow links are taken for broken | [repairs.rs](../crates/transport/src/channel/tests/repairs.rs), [full_links.rs](../crates/transport/src/channel/tests/full_links.rs) |
+| Late errors, such as of damage during a pause | Each has its own line |
+| Hydra and programs that need a wrapper | [Its own](../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) |
+| A late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/reminders.rs), [roll_calls.rs](../crates/sim/tests/roll_calls.rs) |
 
 ### What stays changed
 
@@ -184,9 +183,9 @@ Each of these was asked for with the mend of a known bug, or is a limit that has
 | `MPIX_Comm_get_failed` also lists members that an agreement found to have left | Otherwise [no agreement succeeded again](bugs/departed-members.md) |
 | Start-up fails if builds or four settings differ | They gave [a wrong sum](bugs/unequal-settings.md), and were to be one clear error |
 | docs/recovery.md describes the fifth shrink's error | The loop of recovery [had to end](bugs/recovery-loops.md), by going on or by an error. The promises make no exception for it |
-| All that is left of limits 3, 4 and 5: a node that was paused listens before it blames | [No design can avoid it](../docs/design/failures.md#a-node-that-was-paused) |
-| All that is left of limit 7: groups on a cut-off side carry on | Groups with no failed member must, and [that side cannot know more](bugs/acting-in-doubt.md) |
-| All that is left of limit 8: errors that only a late leader can pass on | [Nothing can be known sooner](bugs/guesses-about-a-late-leader.md). It is among the known issues too |
+| A node that was paused listens before it blames | [No design can avoid it](../docs/design/failures.md#a-node-that-was-paused). It is among the known issues too |
+| Groups on a cut-off side carry on | Groups with no failed member must, and [that side cannot know more](bugs/acting-in-doubt.md) |
+| Some errors can be passed on only by a late leader | [Nothing can be known sooner](bugs/guesses-about-a-late-leader.md). It is among the known issues too |
 | The budget of 200 packets a second grows while a call is stalled | The 10 s come first. The known issues say so too |
 
 ### A bug that had no line

@@ -157,16 +157,16 @@ link_then_partition, three_faults and bridge_with_late_leader were as late as be
 
 | Sentence | Is there a proof? |
 |---|---|
-| Limit 1: going on takes a majority of the job, where it took one of the group | Yes: [two groups' majorities can be on different sides](bugs/crossed-evictions.md), and an eviction holds in all groups |
-| Limit 7: a cut-off rank's abort ends its own side, where it ended that rank alone | Yes: it cannot tell whether it was left out, and otherwise [a fatal error would not end the job](bugs/acting-in-doubt.md) |
+| Going on takes a majority of the job, where it took one of the group | Yes: [two groups' majorities can be on different sides](bugs/crossed-evictions.md), and an eviction holds in all groups |
+| A cut-off rank's abort ends its own side, where it ended that rank alone | Yes: it cannot tell whether it was left out, and otherwise [a fatal error would not end the job](bugs/acting-in-doubt.md) |
 | After a mismatch, ranks whose neighbours were right may get the error only from their next call | Yes: they wait for neighbours only, as was always promised |
-| Limit 8: different groups, labels or tags wait until the deadline | Yes: they look like correct calls whose other members are late |
-| Limit 8: a group hears of no fault in the other until all its members have entered | Only if the late member is the leader |
-| Limit 8: the other group fails after 5 s, even if the late leader would have shrunk first | No. It is a new false alarm |
+| Different groups, labels or tags wait until the deadline | Yes: they look like correct calls whose other members are late |
+| A group hears of no fault in the other until all its members have entered | Only if the late member is the leader |
+| The other group fails after 5 s, even if the late leader would have shrunk first | No. It is a new false alarm |
 | At `exit`, buffers must be intact, and sends beyond 64 MiB fail | In part. Two known issues have the arguments, and tests: [the first, since mended](bugs/sealed-collectives.md), [the second](../tests/known/exit_handler_cannot_finish_request) |
-| Limit 3: a full link that drops large packets can add 20 s, where it promised 10 for stuck data | No |
-| Limit 4: receives from more than 180 nodes, or 90, are late, where it said jobs of more than 400 | No. The figure is calculated |
-| Limit 5: ten thousand agreements can pass 30 s | No. It replaces a crash |
+| A full link that drops large packets can add 20 s, where it promised 10 for stuck data | No |
+| Receives from more than 180 nodes, or 90, are late, where it said jobs of more than 400 | No. The figure is calculated |
+| Ten thousand agreements can pass 30 s | No. It replaces a crash |
 | Sends to live ranks have no deadline, where it named only receives | Yes: see below. They never had one |
 
 A send whose receiver never comes looks like one whose receiver is still computing, which a correct program may do for any time. So a default deadline would be
@@ -249,10 +249,10 @@ Of the first table's sentences without a proof, those about 180 nodes and ten th
 
 | Sentence | Since then |
 |---|---|
-| Limit 3: soundings leave out the links of a process that exchanges data with over 128 nodes, as in a transpose at full size, and links whose ends are both late | At 3d1c6d2 it still had neither |
-| Limit 4: a deep queue can add 20 s | It is a known issue with a test, and now says 60 s |
-| Limit 5: an error behind 20,000 others is late | It is a known issue with a test, and now says 65,536 |
-| Limit 5: a rebuild waits for spares that another holds | It has left the limits |
+| Soundings leave out the links of a process that exchanges data with over 128 nodes, as in a transpose at full size, and links whose ends are both late | At 3d1c6d2 it still had neither |
+| A deep queue can add 20 s | It is a known issue with a test, and now says 60 s |
+| An error behind 20,000 others is late | It is a known issue with a test, and now says 65,536 |
+| A rebuild waits for spares that another holds | It has left the limits |
 
 ## The repeat at fbc7c6b
 

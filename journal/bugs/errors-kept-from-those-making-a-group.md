@@ -14,7 +14,7 @@ its letter. That replaces closing the bridge. A leader that has not come answers
 A muster
 holds its members against the silent set and the announced broken links. A rank with an invalid argument takes part in an agreement, and closes what comes of it.
 
-What stays in limit 8 cannot be known: nobody but a leader knows the other group, and a rank with an invalid group knows no members.
+What is left cannot be known: nobody but a leader knows the other group, and a rank with an invalid group knows no members.
 
 **Test.** `crates/sim/tests/reminders.rs`, and `nobody_waits_for_a_rank_that_has_left_a_call_for_an_invalid_argument` in `tests/suite/mismatches.rs`.
 
@@ -25,7 +25,7 @@ A rejected call that nobody else made fails the next such call in which somebody
 **Attacked.** A second reader found that the first version failed correct programs. A member whose group had not gathered after 5 s gave up on any new fault
 outside it, and a late leader reported any of its groups that had failed. So two healthy groups could not be joined if a rank was late just after a recovery, or after a third
 group's failure. The member's guess is undone: it cannot tell those from a fault in the other group, and a late error does less harm than a false one. That fault again waits for the
-group's own late member (limit 8). The leader now says nothing if it has a healthy group, or has revoked the failed one. The three tests
+group's own late member. The leader now says nothing if it has a healthy group, or has revoked the failed one. The three tests
 `a_late_member_is_waited_for_…` and `a_late_leader_is_waited_for_if_it_has_begun_to_recover` failed before, in the simulator.
 
 A valid call made at once after a rejected one still matched the others' first call, which was [mended later](retry-matched-the-rejected-call.md).

@@ -1,6 +1,6 @@
 # Probes and inquiries had fixed rates, so a process with many waits had its errors late
 
-Cases: what `halo_cut_link_found_late`, `idle_receives_put_error_off` and `stalled_communicators_put_error_off` left in limits 3 and 4 of the promises.
+Cases: what `halo_cut_link_found_late`, `idle_receives_put_error_off` and `stalled_communicators_put_error_off` still showed in large jobs.
 
 **How it showed.** All in simulated time, each after more than 10 s:
 

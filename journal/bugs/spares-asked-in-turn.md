@@ -1,6 +1,6 @@
 # A rebuild's waits for nodes of spares added up
 
-Cases: none. It was limit 5 of the promises.
+Cases: none. The promises used to list it among their limits.
 
 **How it showed** (simulated). Nodes of spares that stopped answering one after another cost 20 s each. Healthy ones cost a round trip each.
 

@@ -1,6 +1,6 @@
 # A freed handle came back after 511 objects, and an error's code after 127 errors
 
-No case. Both were known and had been left (A10, A11).
+No case. Both were known and had been left.
 
 **How it showed.** A program that used a freed handle got an error, unless just 511 objects had come and gone in its slot. Then the call worked on the wrong object.
 And an old error code could give the text of a newer error, with another culprit, though only two of that class had happened.

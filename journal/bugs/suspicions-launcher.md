@@ -17,8 +17,8 @@ A supervisor that is frozen in start-up is the case `machine_paused_in_startup_h
 
 | Suspicion | Outcome |
 |---|---|
-| 200x2 with 10% loss had a broken link on a crowded machine | Not run again. It was seen once, before [full links](full-links.md) were told from broken ones. Beyond that, a starved process is limit 2 |
-| 64x64 lost healthy ranks at 680 ranks a core | Not run again. A rank's turn then comes seconds apart, and one that gets no processor for 7 s cannot be told from a paused one: limit 2 |
+| 200x2 with 10% loss had a broken link on a crowded machine | Not run again. It was seen once, before [full links](full-links.md) were told from broken ones. Beyond that, [a starved process looks like a paused one](../../docs/promises.md#limits) |
+| 64x64 lost healthy ranks at 680 ranks a core | Not run again. A rank's turn then comes seconds apart, and one that gets no processor for 7 s cannot be told from a paused one |
 | A cut during `MPI_Init` takes 16 to 18 s, and is blamed on a firewall | Reproduced: 15.6 s. The error now names a cut as the other cause. The time has [its own fix](cut-in-start-up.md) |
 | With only 70 to 84 bytes passing, errors named a healthy node | Not run again. Such a node is now [silent](heartbeats-shorter-than-errors.md), and the test of that tries limits from 20 to 390 bytes |
 | A user's operation on an intercommunicator; `SHOAL_ALGORITHM=tree:nonsense` | [Fixed](suspicions-mismatches.md) |
@@ -26,22 +26,22 @@ A supervisor that is frozen in start-up is the case `machine_paused_in_startup_h
 
 ## What the documents admitted
 
-| Row | Outcome |
+| What was admitted | Outcome |
 |---|---|
-| E1, a slow link is called broken | [Fixed](full-links.md) for a full link. Round trips of seconds remain limit 2 |
-| E2, a short accept queue | [Fixed](floods.md) |
-| E3, an agent that blocks in the allocator | Left, and not reproduced. It takes a state of over the 2 MiB that its thread reserves, while the program locks its address space for 7 s. The result is an error, not a wrong answer |
-| E4, no processor for 7 s | No fix is possible. Such a process does just what a paused one does, and that must be an error within 10 s |
-| E5, a fifth of all packets lost | Dismissed. The promise is a tenth, and at some rate loss cannot be told from a cut in 10 s |
-| E6, a loan that cannot be read | [Fixed](sandbox.md) |
-| E7, a link that the call does not need | Dismissed. There is a fault between two of the group's nodes, the error names it, and docs/promises.md says so |
-| E8, a node with one link left | [Fixed](one-link-left.md), up to the size in limit 5 |
-| E9, no side has a quorum | By design. A rank cannot tell that from being the minority, whose majority may have gone on. One side comes before availability |
-| E10, a rebuild loses its spare after 15 s | By design. A reservation that never lapsed would be lost with a dead rebuild. The group gets an error from its first collective, as if the spare had died just then |
-| E11, the first interface is the node | Left. It is a real fault with a prompt error. To move the control traffic would be a new feature |
-| E12, launchers kill survivors | [Fixed](hydra-killed-survivors.md) for programs that call the recovery functions, and open for others. Without its option Hydra kills by design |
-| G1, private memory | [Traced](private-memory.md), and open |
-| G2, the wrong culprit | [Settled](suspicions-groups.md) |
-| G3, a fault in `MPI_Finalize` costs the report healthy ranks | Left. The page lists who is missing, and to wait for them would pass the 10 s. The 6 s for a greeting are still untried at thousands of ranks |
-| G4, `shoal status` passes the budget of packets | A known issue of its own in the README, unless it has since been mended |
-| G5, a restarted machine is no spare; a wildcard does not stay pending | Dismissed. The promise allows a refusal, the receive ends with an error, and both are documented |
+| A slow link is called broken | [Fixed](full-links.md) for a full link. Round trips of seconds remain a [known issue](../../README.md#known-issues) |
+| A short accept queue | [Fixed](floods.md) |
+| An agent that blocks in the allocator | Left, and not reproduced. It takes a state of over the 2 MiB that its thread reserves, while the program locks its address space for 7 s. The result is an error, not a wrong answer |
+| No processor for 7 s | No fix is possible. Such a process does just what a paused one does, and that must be an error within 10 s |
+| A fifth of all packets lost | Dismissed. The promise is a tenth, and at some rate loss cannot be told from a cut in 10 s |
+| A loan that cannot be read | [Fixed](sandbox.md) |
+| A link that the call does not need | Dismissed. There is a fault between two of the group's nodes, the error names it, and docs/promises.md says so |
+| A node with one link left | [Fixed](one-link-left.md), but for one lost packet among 1,000 nodes |
+| No side has a quorum | By design. A rank cannot tell that from being the minority, whose majority may have gone on. One side comes before availability |
+| A rebuild loses its spare after 15 s | By design. A reservation that never lapsed would be lost with a dead rebuild. The group gets an error from its first collective, as if the spare had died just then |
+| The first interface is the node | Left. It is a real fault with a prompt error. To move the control traffic would be a new feature |
+| Launchers kill survivors | [Fixed](hydra-killed-survivors.md) for programs that call the recovery functions, and open for others. Without its option Hydra kills by design |
+| Private memory | [Traced](private-memory.md), and open |
+| The wrong culprit | [Settled](suspicions-groups.md) |
+| A fault in `MPI_Finalize` costs the report healthy ranks | Left. The page lists who is missing, and to wait for them would pass the 10 s. The 6 s for a greeting are still untried at thousands of ranks |
+| `shoal status` passes the budget of packets | [Fixed](status-over-budget.md) |
+| A restarted machine is no spare; a wildcard does not stay pending | Dismissed. The promise allows a refusal, the receive ends with an error, and both are documented |

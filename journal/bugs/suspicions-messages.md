@@ -6,11 +6,11 @@ All were reproduced and fixed.
 |---|---|
 | A message waits behind a wildcard that has gone | [receives-that-missed-their-messages.md](receives-that-missed-their-messages.md) |
 | Cancelling a send that `MPI_Mprobe` has matched waits for `MPI_Mrecv` | [cancelled-sends.md](cancelled-sends.md) |
-| A failure during a cancellation leaves a gap (A12) | [cancelled-sends.md](cancelled-sends.md) |
-| A left-out rank stores into a shared window (A5) | [shared-windows.md](shared-windows.md) |
+| A failure during a cancellation leaves a gap | [cancelled-sends.md](cancelled-sends.md) |
+| A left-out rank stores into a shared window | [shared-windows.md](shared-windows.md) |
 | Calls that make no pass starve pending requests | Below |
 
-The simulator did not assert that a request's buffer holds no payload for resending when the request ends (A15). `Caller::finish` now
+The simulator did not assert that a request's buffer holds no payload for resending when the request ends. `Caller::finish` now
 does, in every test. It trips if `Message::end` omits its release.
 
 ## Calls that make no pass

@@ -83,6 +83,20 @@ fn one_of_1000_nodes_is_still_heard_with_one_link_left() {
     assert_stays(1000, [500, 497], |_| false);
 }
 
+/// A known issue: among so many, its search for that link has room for only one ping to each node.
+#[test]
+#[should_panic(expected = "taken for silent")]
+fn also_if_that_link_loses_one_packet() {
+    let (mut cluster, [lonely, hub], mut is_first) = (started(1000, 0), [500, 497], true);
+    for _ in 0..24 {
+        cluster.run_with(0.5, |from, to, _| {
+            let is_lost = [from, to] == [lonely, hub] && std::mem::take(&mut is_first);
+            !is_lost && (![from, to].contains(&lonely) || [from, to].contains(&hub))
+        });
+        assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()), "taken for silent");
+    }
+}
+
 #[test]
 fn a_node_is_still_heard_if_only_one_of_its_links_works_both_ways() {
     for hub in [47, 53, 150] {

@@ -222,6 +222,22 @@ fn nor_do_four_if_the_node_is_lost_just_after_the_first() {
     assert!(is_on_time(2.0, &[1..15, 29..49, 53..73, 76..96], Some(17)), "a late error");
 }
 
+/// A known issue: node 0 pauses for 9 s just as node 2 loses power. To node 0, the whole job may have been suspended.
+#[test]
+#[should_panic(expected = "a late error")]
+fn nor_does_a_long_pause_of_the_node_that_waits() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run(2.0);
+    (cluster.sites[0].state, cluster.sites[2].state) = (State::Frozen, State::Off);
+    cluster.run(9.0);
+    cluster.sites[0].state = State::Running;
+    cluster.run(1.0);
+    let is_on_time = cluster.sites[0].view.silent.contains(2);
+    cluster.run(5.0);
+    assert!(cluster.sites[0].view.silent.contains(2), "no error once it has listened");
+    assert!(is_on_time, "a late error");
+}
+
 /// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent that wakes may take a turn
 /// or two before it has read all that queued for it, and before its second process beats. Returns whether anybody was taken for silent.
 fn blames_the_other_half(nodes: usize, length: RangeInclusive<usize>, seed: u64) -> bool {
