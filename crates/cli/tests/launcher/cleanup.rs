@@ -7,17 +7,29 @@ use crate::support::{Launcher, eventually, run, shell, state};
 /// Prints the numbers of its keeper, itself, a child, and a daemon that has left its session and lost its parent.
 const FAMILY: &str = "sleep 1000 & echo $PPID $$ $! $(setsid sleep 1000 >&2 & echo $!)";
 
+/// When a process began, which tells it from a later one with the same number.
+fn birth(pid: &str) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+}
+
 fn assert_all_end(lines: &[String]) {
     eventually("all have ended", || {
         lines.iter().flat_map(|line| line.split(' ')).all(|pid| state(pid).is_none())
     });
 }
 
+/// In those 15 s, the numbers of the ranks, which end at once, can go to strangers.
 #[test]
 fn descendants_have_ended_when_the_launcher_has() {
-    let outcome = run(&mut shell("--layout 2x2", FAMILY));
-    let states: Vec<_> = outcome.output.split_whitespace().map(state).collect();
-    assert_eq!(states, vec![None; 16]);
+    let mut launcher = Launcher::start(&mut shell("--layout 2x2", FAMILY));
+    let families = launcher.read_lines(4).join(" ");
+    let members: Vec<_> = families.split_whitespace().map(|pid| (pid, birth(pid))).collect();
+    let outcome = launcher.finish();
+    let states =
+        members.iter().map(|(pid, born)| state(pid).filter(|_| born.is_some() && birth(pid) == *born));
+    assert_eq!(states.collect::<Vec<_>>(), vec![None; 16]);
+    assert_eq!(outcome.output, "");
     outcome.assert_one_line(1, "left running for 15s, such as `sleep`");
 }
 
