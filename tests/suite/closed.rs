@@ -41,3 +41,24 @@ fn a_rank_that_can_no_longer_poll_its_connections_ends_and_says_why() {
     let run = Program::test("replaced").job("eventpoll").layout("2x1").run();
     assert!(!run.status.success() && run.stderr.contains("closed or replaced a descriptor"), "{run}");
 }
+
+#[test]
+fn a_socket_on_the_number_of_a_connection_is_left_alone_and_the_messages_arrive() {
+    let run = Program::test("taken").job("connections").layout("2x1").run();
+    assert!(run.status.success() && run.stdout == "untouched\n", "{run}");
+}
+
+/// The job fails, since the launcher no longer hears the rank finalize.
+#[test]
+fn so_is_one_on_the_numbers_of_all_the_librarys_sockets() {
+    let run = Program::test("taken").job("sockets").layout("1x2").run();
+    assert!(run.stdout == "untouched\n", "{run}");
+}
+
+#[test]
+fn a_rank_ends_and_says_why_if_the_programs_own_timer_or_epoll_set_has_such_a_number() {
+    for kind in ["timerfd", "eventpoll"] {
+        let run = Program::test("taken").job(kind).layout("2x1").run();
+        assert!(!run.status.success() && run.stderr.contains("closed or replaced a descriptor"), "{run}");
+    }
+}

@@ -4,9 +4,10 @@
 //! a peer, or kill the process with SIGPIPE.
 
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fcntl_setfl, fstat, open};
+use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
 /// Why a descriptor of the library's no longer works.
@@ -40,42 +41,58 @@ where
     Ok(if made.as_raw_fd() < FIRST_FREE { fcntl_dupfd_cloexec(&made, FIRST_FREE)? } else { made }.into())
 }
 
-/// A descriptor that is read, written or mapped. The program may close it, as `closefrom` does, and open a file on its number.
-/// Calls on sockets, timers and epoll sets need no such care, since they fail on a file.
-pub struct Checked {
-    descriptor: OwnedFd,
-    identity: Identity,
+/// A descriptor that is kept while the program runs. The program may close it, as `closefrom` does, and open something of its
+/// own on that number. The library then neither uses that nor closes it.
+#[derive(Debug)]
+pub struct Checked<T: AsFd = OwnedFd> {
+    descriptor: ManuallyDrop<T>,
+    /// `None` in a sandbox that forbids asking.
+    identity: Option<Identity>,
     is_marked: bool,
 }
 
-/// All event counters and timers share one inode. Ours are told from the program's by a flag that means nothing for them.
+/// All event counters, timers and epoll sets share one inode. Ours are told from the program's by a flag that means nothing for them.
 const MARK: OFlags = OFlags::APPEND;
 
 /// A device and an inode.
 type Identity = (u64, u64);
 
-fn identity(descriptor: &OwnedFd) -> Result<Identity, Errno> {
-    fstat(descriptor).map(|about| (about.st_dev, about.st_ino))
+fn identity(about: Stat) -> Identity {
+    (about.st_dev, about.st_ino)
 }
 
-impl Checked {
+impl<T: AsFd> Checked<T> {
     /// Notes what the descriptor stands for.
-    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        let is_marked = !FileType::from_raw_mode(fstat(&descriptor)?.st_mode).is_file()
+    pub fn new(descriptor: T) -> Self {
+        let about = fstat(&descriptor).ok();
+        let kind = about.map(|about| FileType::from_raw_mode(about.st_mode));
+        let is_marked = kind.is_some_and(|kind| !kind.is_file() && !kind.is_socket())
             && fcntl_getfl(&descriptor).and_then(|flags| fcntl_setfl(&descriptor, flags | MARK)).is_ok();
-        Ok(Self { identity: identity(&descriptor)?, descriptor, is_marked })
+        Self { descriptor: ManuallyDrop::new(descriptor), identity: about.map(identity), is_marked }
     }
 
     /// Fails if the number is closed or stands for something else. A sandbox that forbids asking fails nothing.
-    pub fn get(&self) -> io::Result<BorrowedFd<'_>> {
-        let is_lost = identity(&self.descriptor)
-            .map_or_else(|error| error == Errno::BADF, |now| now != self.identity)
-            || self.is_marked && fcntl_getfl(&self.descriptor).is_ok_and(|flags| !flags.contains(MARK));
-        if is_lost { Err(io::Error::other(LOST)) } else { Ok(self.descriptor.as_fd()) }
+    pub fn get(&self) -> io::Result<&T> {
+        if self.is_lost() { Err(io::Error::other(LOST)) } else { Ok(&self.descriptor) }
     }
 
     /// For polling, and for passing it on at start-up.
     pub fn unchecked(&self) -> BorrowedFd<'_> {
         self.descriptor.as_fd()
+    }
+
+    fn is_lost(&self) -> bool {
+        let is_another = |about| self.identity.is_some_and(|ours| identity(about) != ours);
+        fstat(self.unchecked()).map_or_else(|error| error == Errno::BADF, is_another)
+            || self.is_marked && fcntl_getfl(self.unchecked()).is_ok_and(|flags| !flags.contains(MARK))
+    }
+}
+
+impl<T: AsFd> Drop for Checked<T> {
+    fn drop(&mut self) {
+        if !self.is_lost() {
+            // SAFETY: this is its last use.
+            unsafe { ManuallyDrop::drop(&mut self.descriptor) };
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
+use shoal_os::descriptor::Checked;
 
 use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES};
 use crate::line::Line;
@@ -42,7 +43,7 @@ pub enum Error {
 /// leaving has a short one of its own.
 #[derive(Debug)]
 pub struct Client {
-    socket: OwnedFd,
+    socket: Checked,
     unread: Vec<u8>,
     deadline: Instant,
     rank: usize,
@@ -68,6 +69,7 @@ impl Client {
     }
 
     fn unopened(socket: OwnedFd, deadline: Instant) -> Self {
+        let socket = Checked::new(socket);
         Self { socket, unread: Vec::new(), deadline, rank: 0, size: 0, store: String::new(), value_bytes: 0 }
     }
 
@@ -145,7 +147,7 @@ impl Client {
     /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.
     ///
     /// Returns the socket if the launcher would still take its closing for a failure, as Hydra does with `-disable-auto-cleanup`.
-    pub fn finalize(mut self) -> Option<OwnedFd> {
+    pub fn finalize(mut self) -> Option<Checked> {
         self.deadline = Instant::now() + FAREWELL;
         self.ask("finalize", "finalize_ack").ok()?;
         // Without that option Hydra has now closed its end. Other launchers need not expect another word.
@@ -228,7 +230,7 @@ impl Client {
         mut call: impl FnMut(BorrowedFd) -> Result<T, Errno>,
     ) -> Result<T, Error> {
         loop {
-            match call(self.as_fd()) {
+            match call(self.socket.get()?.as_fd()) {
                 Err(Errno::AGAIN | Errno::INTR) => {}
                 Err(Errno::PIPE | Errno::CONNRESET) => return Err(Error::Gone),
                 outcome => return outcome.map_err(|errno| Error::Io(errno.into())),
@@ -244,7 +246,7 @@ impl Client {
 
 impl AsFd for Client {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.socket.unchecked()
     }
 }
 

@@ -1,11 +1,23 @@
-/* Rank 1 puts a socket of its own on the numbers of the library's connections, and sends a message. */
+/* Rank 1 puts a socket of its own on the number of a connection, just after the library has checked that number. */
 #include <mpi.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+static int pair[2];
+static atomic_int is_armed;
+
+/* It replaces the C library's, and does what another thread could do at this moment. */
+ssize_t sendmsg(int number, const struct msghdr *message, int flags) {
+    if (atomic_exchange(&is_armed, 0))
+        dup2(pair[0], number);
+    return syscall(SYS_sendmsg, number, message, flags);
+}
+
 int main(void) {
-    int rank, pair[2];
+    int rank;
     char byte = 0;
     MPI_Init(NULL, NULL);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -15,13 +27,10 @@ int main(void) {
         return MPI_Finalize();
     }
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair);
-    for (int number = 3; number < 256; number++) {
-        struct sockaddr_storage peer;
-        if (!getpeername(number, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) && peer.ss_family != AF_UNIX)
-            dup2(pair[0], number);
-    }
+    is_armed = 1;
     MPI_Send(&byte, 1, MPI_CHAR, 0, 0, MPI_COMM_WORLD);
     sleep(1);
-    puts(read(pair[1], &byte, 1) > 0 ? "BUG: the library wrote to the program's socket" : "held");
+    if (!is_armed)
+        puts(read(pair[1], &byte, 1) > 0 ? "BUG: the library wrote to the program's socket" : "held");
     return 1;
 }

@@ -12,12 +12,13 @@ use std::os::unix::net::UnixDatagram;
 
 use rustix::io::Errno;
 use rustix::net::{self, SendFlags, SocketAddrUnix};
+use shoal_os::descriptor::Checked;
 
 use super::segment::Local;
 use crate::directory::{Seal, Secret};
 
 pub struct Doorbell {
-    socket: UnixDatagram,
+    socket: Checked<UnixDatagram>,
     secret: Secret,
     node: usize,
 }
@@ -28,7 +29,7 @@ impl Doorbell {
         shoal_os::socket::require_tag(&socket, 0, &tag)?;
         net::bind(&socket, &address)?;
         socket.set_nonblocking(true)?;
-        Ok(Self { socket, secret, node })
+        Ok(Self { socket: Checked::new(socket), secret, node })
     }
 
     /// Makes the doorbell of `sleeper` readable, if that process still exists.
@@ -38,20 +39,20 @@ impl Doorbell {
         let ring_by = |socket: &UnixDatagram| net::sendto(socket, &tag, SendFlags::DONTWAIT, &address);
         // Unanswered rings count against the socket that sent them. If a fresh one would block too, it is the
         // sleeper's queue that is full, which wakes it just as well.
-        if ring_by(&self.socket) == Err(Errno::AGAIN) {
+        if self.socket.get().ok().is_none_or(|socket| ring_by(socket) == Err(Errno::AGAIN)) {
             let _ = UnixDatagram::unbound().map(|fresh| ring_by(&fresh));
         }
     }
 
     /// Takes one ring off the queue. Any others only end the next sleep early.
     pub fn answer(&self) {
-        let _ = self.socket.recv(&mut []);
+        let _ = self.socket.get().map(|socket| socket.recv(&mut []));
     }
 }
 
 impl AsFd for Doorbell {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.socket.unchecked()
     }
 }
 
@@ -74,9 +75,9 @@ mod tests {
         // The last is what it would learn by taking the name of a dead neighbour.
         for bytes in [&[][..], b"x", &[0; 16], &address_and_tag(&secret, 0, 1).1] {
             net::sendto(UnixDatagram::unbound().unwrap(), bytes, SendFlags::DONTWAIT, &name).unwrap();
-            assert!(doorbell.socket.recv(&mut []).is_err());
+            assert!(doorbell.socket.get().unwrap().recv(&mut []).is_err());
         }
         doorbell.ring(0);
-        assert!(doorbell.socket.recv(&mut []).is_ok());
+        assert!(doorbell.socket.get().unwrap().recv(&mut []).is_ok());
     }
 }

@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
+use shoal_os::descriptor::Checked;
 use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -60,11 +61,11 @@ pub struct RealFabric {
 /// What a thread can sleep on without holding the fabric.
 pub struct Descriptors {
     /// Readable when there is a new connection or a hang-up.
-    pub control: OwnedFd,
+    pub control: Checked,
     /// Readable when the view has changed, or a letter has come.
     pub view: Arc<Bell>,
     /// Readable when frames from or to other nodes can move.
-    pub data: OwnedFd,
+    pub data: Checked,
     /// Readable when something has happened on this node since [`RealFabric::announce_sleep`].
     pub doorbell: Arc<Doorbell>,
 }
@@ -123,9 +124,9 @@ impl RealFabric {
     /// Copies of the descriptors that announce work.
     pub fn descriptors(&self) -> io::Result<Descriptors> {
         Ok(Descriptors {
-            control: self.network.control_work().try_clone_to_owned()?,
+            control: Checked::new(self.network.control_work().try_clone_to_owned()?),
             view: self.pulse.view_bell(),
-            data: self.network.any_work().try_clone_to_owned()?,
+            data: Checked::new(self.network.any_work().try_clone_to_owned()?),
             doorbell: self.node.doorbell().clone(),
         })
     }

@@ -60,7 +60,7 @@ impl Store {
         let head = Region::map(&file, 0, head_bytes)?.leak();
         let ledger = head.slice(head_bytes - LEDGER_BYTES, LEDGER_BYTES);
         let backing = Backing::choose(entry(&ledger, CHOICE), file_bytes)?;
-        let file = Checked::new(file)?;
+        let file = Checked::new(file);
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
         Ok(Self { head, body, ledger, backing, file })
     }

@@ -4,7 +4,6 @@
 //! however often it calls. So the service thread never wakes to see whether it is needed, only when it is.
 
 use std::io;
-use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use rustix::thread::sched_getcpu;
@@ -17,7 +16,7 @@ use super::limits::{FLURRY_LEAVES, FLURRY_TIME, ROUND_INTERVAL, TAKEOVER_TIME};
 use super::metronome::Metronome;
 
 pub struct Alarm {
-    timer: OwnedFd,
+    timer: Checked,
     pub metronome: Metronome,
     rings_at: Instant,
     /// When the caller last handed over, and how many more times it may leave before it does so again.
@@ -32,7 +31,7 @@ impl Alarm {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC | TimerfdFlags::NONBLOCK)?;
         Ok(Self {
-            timer,
+            timer: Checked::new(timer),
             metronome: Metronome::new(),
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
@@ -43,7 +42,7 @@ impl Alarm {
 
     /// A descriptor that becomes readable when the alarm rings.
     pub fn bell(&self) -> io::Result<Checked> {
-        Checked::new(self.timer.try_clone()?)
+        Ok(Checked::new(self.timer.get()?.try_clone()?))
     }
 
     pub fn ring(&mut self) {
@@ -115,7 +114,7 @@ impl Alarm {
 
     fn set(&mut self, now: Instant, delay: Duration) {
         let once = Itimerspec { it_interval: timespec(Duration::ZERO), it_value: timespec(delay) };
-        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect(LOST);
+        timerfd_settime(self.timer.get().expect(LOST), TimerfdTimerFlags::empty(), &once).expect(LOST);
         self.rings_at = now + delay;
         self.go_stale();
     }

@@ -178,7 +178,7 @@ impl Service {
     fn sleep(&self, sleep: &Sleep) {
         let Descriptors { control, view, data, doorbell } = &self.descriptors;
         let mut watched =
-            [self.alarm.unchecked(), control.as_fd(), view.as_fd(), data.as_fd(), doorbell.as_fd()]
+            [self.alarm.unchecked(), control.unchecked(), view.as_fd(), data.unchecked(), doorbell.as_fd()]
                 .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
         let count = if sleep.is_driving { watched.len() } else { 3 };
         // An interrupted sleep is only a short one.

@@ -13,6 +13,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
 use shoal_os::Region;
+use shoal_os::descriptor::Checked;
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};
@@ -87,7 +88,7 @@ pub fn write(
 /// Reads the file of a job of `size` processes. It stays open as long as the directory lasts.
 pub fn read(file: File, size: usize) -> Result<Census, StartupError> {
     let Summary { nodes, crowding, may_fetch, .. } = summary(&file, size)?;
-    let memory = Region::map(&file, 0, size * Directory::PROCESS_BYTES)?.guarded(file);
+    let memory = Region::map(&file, 0, size * Directory::PROCESS_BYTES)?.guarded(Checked::new(file));
     Ok(Census { directory: Directory::over(nodes, memory), crowding, may_fetch })
 }
 

@@ -4,11 +4,12 @@
 
 use std::ffi::CStr;
 use std::io::{self, BufRead, BufReader};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::{fs, iter};
 
 use rustix::net::{SendFlags, send};
+use shoal_os::descriptor::Checked;
 use shoal_os::launch::run_apart;
 
 /// The holder is an orphan, since the program may wait for all its children. It says its number, and awaits leave to stay.
@@ -16,9 +17,9 @@ use shoal_os::launch::run_apart;
 const SCRIPT: &CStr = c"cd /; exec 3<&0; \
     { read pid rest < /proc/self/stat; echo $pid; read leave <&1 || exec sleep 1; while read line <&3; do :; done; } &";
 
-pub(crate) fn hand_on(socket: OwnedFd) -> io::Result<()> {
+pub(crate) fn hand_on(socket: Checked) -> io::Result<()> {
     let (ours, theirs) = UnixStream::pair()?;
-    run_apart(c"shoal-holder", SCRIPT, socket.as_fd(), theirs.as_fd())?;
+    run_apart(c"shoal-holder", SCRIPT, socket.get()?.as_fd(), theirs.as_fd())?;
     drop(theirs);
     let mut holder = String::new();
     BufReader::new(&ours).read_line(&mut holder)?;

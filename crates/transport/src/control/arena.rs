@@ -102,12 +102,12 @@ impl Arena {
         if bytes == id.len() {
             file.read_exact_at(&mut id, 0)?;
             let mapped = Region::attach(u32::from_ne_bytes(id))?;
-            return Ok(Self { file: Checked::new(file.into())?, bytes: mapped.len(), mapped });
+            return Ok(Self { file: Checked::new(file.into()), bytes: mapped.len(), mapped });
         }
         file.read_exact_at(&mut written, LOCALS as u64).map_err(|_| exhausted())?;
         let locals = locals.unwrap_or(u64::from_ne_bytes(written) as usize);
         let mapped = Region::map(&file, 0, bytes.min(MAPPED_BYTES + locals * MAPPED_BYTES_PER_PROCESS))?;
-        Ok(Self { file: Checked::new(file.into())?, mapped, bytes })
+        Ok(Self { file: Checked::new(file.into()), mapped, bytes })
     }
 
     /// Copies a buffer's contents. They may be torn unless the word that published them is still the same afterwards.

@@ -61,11 +61,9 @@ impl NodeControl {
     /// The owner is not on the emulated switch.
     pub(super) fn answer_owner(&self, address: SocketAddr, letter: &[u8]) {
         let packed = self.keys.pack(Kind::Owner, self.setup.node, OWNER, letter);
-        Sender::new(self.setup.directory.interface(self.setup.node, 0).clone()).send(
-            &self.files.socket,
-            &self.keys,
-            &packed,
-            address,
-        );
+        let mut sender = Sender::new(self.setup.directory.interface(self.setup.node, 0).clone());
+        if let Ok(socket) = self.files.socket.get() {
+            sender.send(socket, &self.keys, &packed, address);
+        }
     }
 }

@@ -46,11 +46,11 @@ use crate::tcp::endpoint::{Endpoint, SocketOptions, search_ports};
 /// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
 pub struct ControlFiles {
     block: Block,
-    socket: OwnedFd,
+    socket: Checked,
     /// Rung when there is a new report or letter.
     bell: Bell,
     /// Keeps everybody off the TCP port that probes are sent to.
-    probed: OwnedFd,
+    probed: Checked,
 }
 
 impl ControlFiles {
@@ -60,17 +60,19 @@ impl ControlFiles {
     /// The files of a node of `locals` processes.
     pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
         let (block, bell) = (Block::create(locals)?, Bell::new()?);
-        Ok(Self { block, socket: socket.packets.into(), bell, probed: socket.probed.into() })
+        let [socket, probed] = [socket.packets, socket.probed].map(|it| Checked::new(it.into()));
+        Ok(Self { block, socket, bell, probed })
     }
 
     /// The files that another process has passed on.
     pub fn open([block, socket, bell, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        Ok(Self { block: Block::open(block)?, socket, bell: Bell(Checked::new(bell)?), probed })
+        let [socket, bell, probed] = [socket, bell, probed].map(Checked::new);
+        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), probed })
     }
 
     /// What [`open`](Self::open) takes.
     pub fn descriptors(&self) -> [BorrowedFd<'_>; Self::COUNT] {
-        [self.block.as_fd(), self.socket.as_fd(), self.bell.as_fd(), self.probed.as_fd()]
+        [self.block.as_fd(), self.socket.unchecked(), self.bell.as_fd(), self.probed.unchecked()]
     }
 }
 
@@ -142,7 +144,7 @@ impl NodeControl {
     /// It runs nothing yet.
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
         let keys = Keys::of_job(&setup.secret);
-        packets::narrow(&files.socket, &keys, setup.node);
+        packets::narrow(files.socket.unchecked(), &keys, setup.node);
         Self { files, keys, setup, reserve: Reserve::default() }
     }
 
@@ -209,7 +211,7 @@ pub struct Bell(Checked);
 
 impl Bell {
     fn new() -> io::Result<Self> {
-        Ok(Self(Checked::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)?))
+        Ok(Self(Checked::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)))
     }
 
     fn ring(&self) {

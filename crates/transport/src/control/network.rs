@@ -47,7 +47,8 @@ impl<'a> ControlNetwork<'a> {
             Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
         });
         let sender = Sender::new(directory.interface(setup.node, 0).clone());
-        let probes = Probes::new(dscp_of(&control.files.socket)).with_reserve(control.reserve.clone());
+        let probes =
+            Probes::new(dscp_of(control.files.socket.unchecked())).with_reserve(control.reserve.clone());
         let (delayed, buffer) = (Vec::new(), vec![0; PACKET_BYTES]);
         Self {
             control,
@@ -78,7 +79,8 @@ impl<'a> ControlNetwork<'a> {
     /// they may be another holder's by then.
     pub fn wait(&self, until: Duration) -> Ready {
         let ControlFiles { block, socket, bell, .. } = &self.control.files;
-        let inputs = [bell.as_fd(), socket.as_fd()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+        let inputs =
+            [bell.as_fd(), socket.unchecked()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
         let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
         let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
@@ -105,7 +107,8 @@ impl<'a> ControlNetwork<'a> {
         }
         let mut needs_turn = false;
         for _ in 0..PACKETS_PER_TURN {
-            let Ok((length, _)) = recv(&files.socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
+            let Ok(socket) = files.socket.get() else { break };
+            let Ok((length, _)) = recv(socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
                 break;
             };
             let Some((kind, from, bytes)) = keys.unpack(setup.node, &self.buffer[..length]) else { continue };
@@ -160,7 +163,9 @@ impl<'a> ControlNetwork<'a> {
     /// Sends it at once, past the emulator.
     pub fn transmit_packet(&mut self, node: usize, packed: &[u8]) {
         let NodeControl { files, setup, keys, .. } = self.control;
-        self.sender.send(&files.socket, keys, packed, setup.directory.agent_address(node));
+        if let Ok(socket) = files.socket.get() {
+            self.sender.send(socket, keys, packed, setup.directory.agent_address(node));
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use std::os::fd::AsFd;
 
 use rustix::io::Errno;
 use rustix::net::{SendFlags, sendto};
+use shoal_os::descriptor::Checked;
 use socket2::{Domain, Socket, Type};
 use zerocopy::IntoBytes;
 
@@ -119,7 +120,7 @@ fn filter(socket: impl AsFd, words: &[[u8; 4]]) {
 /// socket is full, packets leave by a spare one from any port, and a spare that is full is replaced.
 pub struct Sender {
     interface: Interface,
-    spare: Option<Socket>,
+    spare: Option<Checked<Socket>>,
 }
 
 impl Sender {
@@ -130,11 +131,13 @@ impl Sender {
     /// The packet may be lost.
     pub fn send(&mut self, socket: impl AsFd, keys: &Keys, packed: &[u8], to: SocketAddr) {
         let is_full = |socket| sendto(socket, packed, SendFlags::DONTWAIT, &to) == Err(Errno::AGAIN);
-        if is_full(socket.as_fd()) && self.spare.as_ref().is_none_or(|spare| is_full(spare.as_fd())) {
-            self.spare = bind(&self.interface, 0, dscp_of(&socket), keys).ok();
-            if let Some(spare) = &self.spare {
+        let spare = || self.spare.as_ref()?.get().ok();
+        if is_full(socket.as_fd()) && spare().is_none_or(|spare| is_full(spare.as_fd())) {
+            let spare = bind(&self.interface, 0, dscp_of(&socket), keys).ok();
+            if let Some(spare) = &spare {
                 let _ = spare.send_to(packed, &to.into());
             }
+            self.spare = spare.map(Checked::new);
         }
     }
 }
@@ -198,7 +201,7 @@ mod tests {
         }
         receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         assert_eq!(receiver.recv(&mut [0; 8]).unwrap(), 4);
-        assert_eq!(sender.spare.map(dscp_of), Some(34));
+        assert_eq!(sender.spare.map(|spare| dscp_of(spare.unchecked())), Some(34));
     }
 
     #[test]

@@ -93,7 +93,8 @@ impl ControlNetwork<'_> {
         let (car, is_echo) = (ping.car as usize, ping.is_echo != 0);
         let load_bytes = if is_echo { 0 } else { CAR_BYTES.get(..=car)?.iter().sum() };
         let emulated_ns = self.port.as_ref().map_or(0, |port| port.transit_ns(node, load_bytes));
-        let arrived = shoal_os::socket::last_arrival(&self.control.files.socket).unwrap_or_else(wall_clock);
+        let arrived =
+            shoal_os::socket::last_arrival(self.control.files.socket.unchecked()).unwrap_or_else(wall_clock);
         let way_ns = (arrived.as_nanos() as i64 + emulated_ns as i64).checked_sub(ping.sent_ns)?;
         if is_echo {
             let train = self.trains.kept.iter_mut().find(|train| train.number == ping.train)?;

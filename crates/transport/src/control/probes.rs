@@ -2,13 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::net::connect_unspec;
 use shoal_engine::Probe;
+use shoal_os::descriptor::Checked;
 use shoal_os::socket::tcp_state;
 use socket2::{Domain, Socket, Type};
 
@@ -28,7 +29,7 @@ pub struct Probes {
 /// Sockets from a process's start, each with its rail, for when the program has used up the descriptors. They are used
 /// again and again, since the program could take the number of one that was closed.
 #[derive(Clone, Default)]
-pub struct Reserve(Vec<(usize, Arc<Socket>)>);
+pub struct Reserve(Vec<(usize, Arc<Checked<Socket>>)>);
 
 impl Reserve {
     /// For the process of `node` that may open `file_limit` files.
@@ -42,7 +43,7 @@ impl Reserve {
             }
             // Not every sandbox lets a socket be used twice.
             connect_unspec(&socket).ok()?;
-            Some((rail, Arc::new(socket)))
+            Some((rail, Arc::new(Checked::new(socket))))
         };
         Self((0..Self::size(directory, file_limit)).filter_map(|index| open(index % rails)).collect())
     }
@@ -62,16 +63,18 @@ fn new_socket(address: SocketAddr) -> io::Result<Socket> {
 
 struct Open {
     link: Probe,
-    socket: Arc<Socket>,
+    socket: Arc<Checked<Socket>>,
     started: Duration,
 }
 
 /// A socket of the reserve sends no more, and is as good as new.
 impl Drop for Open {
     fn drop(&mut self) {
-        if Arc::strong_count(&self.socket) > 1 {
-            let _ = connect_unspec(&*self.socket);
-            let _ = self.socket.take_error();
+        if Arc::strong_count(&self.socket) > 1
+            && let Ok(socket) = self.socket.get()
+        {
+            let _ = connect_unspec(socket);
+            let _ = socket.take_error();
         }
     }
 }
@@ -104,7 +107,9 @@ impl Probes {
         }
         match new_socket(address) {
             Ok(socket) if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) => {}
-            Ok(socket) => self.send(Open { link, socket: Arc::new(socket), started: now }, address),
+            Ok(socket) => {
+                self.send(Open { link, socket: Arc::new(Checked::new(socket)), started: now }, address)
+            }
             Err(_) => self.start_from_reserve(link, address, now),
         }
     }
@@ -119,7 +124,7 @@ impl Probes {
     }
 
     fn send(&mut self, probe: Open, address: SocketAddr) {
-        let socket = &*probe.socket;
+        let Ok(socket) = probe.socket.get() else { return };
         mark_urgent(socket, self.dscp);
         let _ = shoal_os::socket::limit_syn_retries(socket, SYN_RETRIES);
         // Should somebody listen there after all, closing leaves nothing behind.
@@ -141,7 +146,7 @@ impl Probes {
 
     /// Each becomes writable when its probe has ended.
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.open.iter().map(|probe| probe.socket.as_fd())
+        self.open.iter().map(|probe| probe.socket.unchecked())
     }
 
     /// Tells the same by asking each socket, without waiting.
@@ -155,7 +160,7 @@ impl Probes {
         let (mut have_ended, mut answered) = (have_ended.iter(), std::mem::take(&mut self.answered));
         self.open.retain(|probe| {
             let has_ended = have_ended.next() == Some(&true);
-            if has_ended && probe.socket.take_error().is_ok_and(is_answer) {
+            if has_ended && probe.socket.get().and_then(Socket::take_error).is_ok_and(is_answer) {
                 answered.push(probe.link);
             }
             !has_ended && now < probe.started + PROBE_LIFE
@@ -218,7 +223,7 @@ mod tests {
             let links: Vec<_> = (0..reserved_probes(None, 1)).map(|node| Probe { node, rail }).collect();
             for _ in 0..3 {
                 links.iter().for_each(|&link| probes.start_from_reserve(link, lost, Duration::ZERO));
-                let source = probes.open[0].socket.local_addr().unwrap().as_socket().unwrap();
+                let source = probes.open[0].socket.get().unwrap().local_addr().unwrap().as_socket().unwrap();
                 assert_eq!((source.ip(), probes.sockets().count()), (ips[rail].into(), links.len()));
                 assert_eq!(probes.finish(&[], PROBE_LIFE), []);
 

@@ -15,6 +15,7 @@ use std::time::Duration;
 use rustix::fs::{self, MemfdFlags};
 use sha2::{Digest, Sha256};
 use shoal_os::Region;
+use shoal_os::descriptor::Checked;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"shoalsw2");
 const RECORD_BYTES: usize = 256;
@@ -120,7 +121,7 @@ pub struct Conditions {
 /// node by its index among the names given to [`create`](Self::create), and `None` stands for every node.
 #[derive(Clone, Debug)]
 pub struct Switchboard {
-    descriptor: Arc<OwnedFd>,
+    descriptor: Arc<Checked>,
     memory: Region,
     nodes: usize,
 }
@@ -131,8 +132,11 @@ impl Switchboard {
         let (nodes, bytes) = (names.len(), size_bytes(names.len()));
         let descriptor = fs::memfd_create("shoal-switchboard", MemfdFlags::CLOEXEC)?;
         fs::ftruncate(&descriptor, bytes as u64)?;
-        let board =
-            Self { memory: Region::map(&descriptor, 0, bytes)?, descriptor: Arc::new(descriptor), nodes };
+        let board = Self {
+            memory: Region::map(&descriptor, 0, bytes)?,
+            descriptor: Arc::new(Checked::new(descriptor)),
+            nodes,
+        };
         board.preamble(Preamble::Magic).store(MAGIC, Relaxed);
         board.preamble(Preamble::Nodes).store(nodes as u64, Relaxed);
         board.preamble(Preamble::LatencyNs).store(link.latency.as_nanos() as u64, Relaxed);
@@ -161,7 +165,7 @@ impl Switchboard {
         if read(Preamble::Magic) != MAGIC || bytes != size_bytes(nodes) {
             return Err(invalid());
         }
-        Ok(Self { descriptor: Arc::new(descriptor), memory, nodes })
+        Ok(Self { descriptor: Arc::new(Checked::new(descriptor)), memory, nodes })
     }
 
     /// The link that it emulates.
@@ -247,7 +251,7 @@ impl Switchboard {
 /// The descriptor to pass down. It is closed on exec unless the launcher says otherwise.
 impl AsFd for Switchboard {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.descriptor.as_fd()
+        self.descriptor.unchecked()
     }
 }
 

@@ -1,7 +1,7 @@
 //! A process's whole network: frames over [channels](crate::channel) and TCP.
 //!
-//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Nothing blocks
-//! but [`Network::close`].
+//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each comes with a
+//! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
 
 #[cfg(test)]
 mod tests;

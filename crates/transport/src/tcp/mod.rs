@@ -77,7 +77,8 @@ impl Link for Tcp {
     }
 
     fn addresses(&mut self, stream: &mut Watched) -> io::Result<[SocketAddr; 2]> {
-        let [own, other] = [stream.local_addr()?, stream.peer_addr()?].map(|address| address.as_socket());
+        let socket = stream.socket()?;
+        let [own, other] = [socket.local_addr()?, socket.peer_addr()?].map(|address| address.as_socket());
         Ok(own.zip(other).ok_or(ErrorKind::Unsupported)?.into())
     }
 
@@ -91,7 +92,8 @@ impl Link for Tcp {
         for _ in 0..=self.twins.len() {
             let listener = self.twins.get(self.next_listener).unwrap_or(&self.listener);
             self.next_listener = (self.next_listener + 1) % (self.twins.len() + 1);
-            let accept = || net::accept_with(&**listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
+            let listener = listener.socket()?;
+            let accept = || net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
             match shoal_os::descriptor::above_standard(accept) {
                 Err(Errno::AGAIN) => {}
                 outcome => return Ok(self.poller.adopt(outcome?.into())),
@@ -101,16 +103,18 @@ impl Link for Tcp {
     }
 
     fn turn_away(&mut self) {
-        let twins: Vec<&Socket> = self.twins.iter().map(|twin| &**twin).collect();
+        let twins: io::Result<Vec<&Socket>> = self.twins.iter().map(Watched::socket).collect();
         // If this fails, dials are refused from now on, which their diallers report just the same.
-        let _ = listeners::turn_away(&self.listener, &twins, &self.secret);
+        let _ = twins.and_then(|twins| listeners::turn_away(self.listener.socket()?, &twins, &self.secret));
     }
 
     fn identify(&mut self, stream: Watched, _: Process, lane: Lane) -> Watched {
-        match lane {
-            // Not every kernel hands the listener's priority down.
-            Lane::Small => endpoint::mark_urgent(&stream, self.options.dscp),
-            _ => endpoint::unmark(&stream),
+        if let Ok(socket) = stream.socket() {
+            match lane {
+                // Not every kernel hands the listener's priority down.
+                Lane::Small => endpoint::mark_urgent(socket, self.options.dscp),
+                _ => endpoint::unmark(socket),
+            }
         }
         stream
     }
@@ -118,46 +122,48 @@ impl Link for Tcp {
     /// Never raises SIGPIPE, which would end a C program.
     #[inline]
     fn write(&mut self, stream: &mut Watched, parts: &[IoSlice]) -> io::Result<usize> {
-        Ok(net::sendmsg(&**stream, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
+        Ok(net::sendmsg(stream.socket()?, parts, &mut SendAncillaryBuffer::default(), SendFlags::NOSIGNAL)?)
     }
 
     #[inline]
     fn write_frame(&mut self, stream: &mut Watched, prefix: &[u8], payload: Span) -> io::Result<usize> {
-        payload.region.send(&**stream, prefix, payload.offset, payload.bytes)
+        payload.region.send(stream.socket()?, prefix, payload.offset, payload.bytes)
     }
 
     #[inline]
     fn read(&mut self, stream: &mut Watched, room: Span) -> io::Result<usize> {
-        room.region.receive(&**stream, room.offset, room.bytes)
+        room.region.receive(stream.socket()?, room.offset, room.bytes)
     }
 
     fn receipt(&mut self, stream: &mut Watched) -> Receipt {
         // A socket that cannot say has failed, which reading it will show.
-        let undelivered_bytes = shoal_os::socket::unacknowledged_bytes(&**stream).unwrap_or(usize::MAX);
-        let state = (undelivered_bytes > 0).then(|| shoal_os::socket::tcp_state(&**stream)).flatten();
+        let socket = stream.socket().ok();
+        let undelivered_bytes =
+            socket.and_then(|it| shoal_os::socket::unacknowledged_bytes(it).ok()).unwrap_or(usize::MAX);
+        let state = socket.filter(|_| undelivered_bytes > 0).and_then(shoal_os::socket::tcp_state);
         let (zero_window_age, resent_packets) = state.map_or((None, 0), |it| (it.idle, it.resent_packets));
         Receipt { undelivered_bytes, zero_window_age, resent_packets }
     }
 
     fn round_trip(&mut self, stream: &mut Watched) -> Option<Duration> {
-        shoal_os::socket::tcp_state(&**stream)?.round_trip
+        shoal_os::socket::tcp_state(stream.socket().ok()?)?.round_trip
     }
 
     fn average_round_trip(&mut self, stream: &mut Watched) -> Option<Duration> {
-        Some(shoal_os::socket::tcp_state(&**stream)?.average_round_trip)
+        Some(shoal_os::socket::tcp_state(stream.socket().ok()?)?.average_round_trip)
     }
 
     fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
-        let _ = shoal_os::socket::limit_rate(&**stream, rate);
+        let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
     }
 
     /// Closing alone would tell the peer nothing while a forked child holds the socket. A reset is one packet where
     /// an orderly end is three, and leaves no port in TIME_WAIT.
     fn close(&mut self, stream: Watched, ending: Ending) {
-        let _ = match ending {
-            Ending::Abort => net::connect_unspec(&*stream).map_err(io::Error::from),
-            Ending::Flush => stream.shutdown(Shutdown::Write),
-        };
+        let _ = stream.socket().and_then(|socket| match ending {
+            Ending::Abort => net::connect_unspec(socket).map_err(io::Error::from),
+            Ending::Flush => socket.shutdown(Shutdown::Write),
+        });
     }
 
     #[inline]

@@ -5,15 +5,14 @@
 
 use std::io;
 use std::mem::MaybeUninit;
-use std::ops::Deref;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::io::Errno;
 use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
-use shoal_os::descriptor::LOST;
+use shoal_os::descriptor::{Checked, LOST};
 use socket2::Socket;
 
 use crate::link::{Clock, Token};
@@ -53,25 +52,30 @@ impl Events {
 
 /// A handle to the two sets.
 #[derive(Clone)]
-pub(crate) struct Poller(Arc<[OwnedFd; 2]>);
+pub(crate) struct Poller(Arc<[Checked; 2]>);
 
 impl Poller {
     pub fn new() -> io::Result<Self> {
-        let set = || epoll::create(CreateFlags::CLOEXEC);
+        let set = || epoll::create(CreateFlags::CLOEXEC).map(Checked::new);
         Ok(Self(Arc::new([set()?, set()?])))
     }
 
     pub fn any(&self) -> BorrowedFd<'_> {
-        self.0[0].as_fd()
+        self.0[0].unchecked()
     }
 
     pub fn control(&self) -> BorrowedFd<'_> {
-        self.0[1].as_fd()
+        self.0[1].unchecked()
     }
 
     /// Takes charge of a socket, which waits for nothing so far.
     pub fn adopt(&self, socket: Socket) -> Watched {
-        Watched { socket, poller: self.clone(), token: Token::Listener, events: Events::NONE }
+        Watched {
+            socket: Checked::new(socket),
+            poller: self.clone(),
+            token: Token::Listener,
+            events: Events::NONE,
+        }
     }
 
     /// Looks for ready sockets, without waiting.
@@ -79,21 +83,25 @@ impl Poller {
     pub fn poll(&self, ready: &mut Vec<Token>) {
         let mut events = [MaybeUninit::uninit(); READY_SOCKETS];
         match epoll::wait(self.any(), &mut events, Some(&ZERO)) {
-            Ok((events, _)) => ready.extend(events.iter().map(|event: &epoll::Event| decode(event.data))),
+            // Most polls find nothing, and those take nothing from a set of the program's.
+            Ok(([], _)) => {}
+            Ok((events, _)) if self.0[0].get().is_ok() => {
+                ready.extend(events.iter().map(|event: &epoll::Event| decode(event.data)))
+            }
             // The process would be deaf for good, and still pass for healthy.
-            Err(Errno::BADF | Errno::INVAL) => panic!("{LOST}"),
+            Ok(_) | Err(Errno::BADF | Errno::INVAL) => panic!("{LOST}"),
             // A signal. Whatever was ready still is the next time.
             Err(_) => {}
         }
     }
 
     fn change(&self, file: BorrowedFd, token: Token, old: Events, new: Events) -> io::Result<()> {
-        for (set, old, new) in [(self.any(), old.any, new.any), (self.control(), old.control, new.control)] {
+        for (set, old, new) in [(&self.0[0], old.any, new.any), (&self.0[1], old.control, new.control)] {
             match (old.is_empty(), new.is_empty()) {
                 (true, true) => {}
-                (true, false) => epoll::add(set, file, encode(token), new)?,
-                (false, true) => epoll::delete(set, file)?,
-                (false, false) => epoll::modify(set, file, encode(token), new)?,
+                (true, false) => epoll::add(set.get()?, file, encode(token), new)?,
+                (false, true) => epoll::delete(set.get()?, file)?,
+                (false, false) => epoll::modify(set.get()?, file, encode(token), new)?,
             }
         }
         Ok(())
@@ -102,28 +110,26 @@ impl Poller {
 
 /// A socket that the poller may report.
 pub(crate) struct Watched {
-    socket: Socket,
+    socket: Checked<Socket>,
     poller: Poller,
     token: Token,
     events: Events,
 }
 
 impl Watched {
+    /// Fails if the program has taken its number. A channel treats that as any broken connection, and dials again.
+    #[inline]
+    pub fn socket(&self) -> io::Result<&Socket> {
+        self.socket.get()
+    }
+
     #[inline]
     pub fn watch(&mut self, token: Token, events: Events) -> io::Result<()> {
         if (token, events) != (self.token, self.events) {
-            self.poller.change(self.socket.as_fd(), token, self.events, events)?;
+            self.poller.change(self.socket()?.as_fd(), token, self.events, events)?;
             (self.token, self.events) = (token, events);
         }
         Ok(())
-    }
-}
-
-impl Deref for Watched {
-    type Target = Socket;
-
-    fn deref(&self) -> &Socket {
-        &self.socket
     }
 }
 
@@ -135,13 +141,13 @@ impl Drop for Watched {
 }
 
 /// The alarm comes as an event too, so polling reads no clock, and setting it need not wake a sleeper.
-pub(crate) struct Timer(OwnedFd);
+pub(crate) struct Timer(Checked);
 
 impl Timer {
     pub fn new(poller: &Poller) -> io::Result<Self> {
         let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
         poller.change(timer.as_fd(), Token::Clock, Events::NONE, Events::READ)?;
-        Ok(Self(timer))
+        Ok(Self(Checked::new(timer)))
     }
 }
 
@@ -157,7 +163,7 @@ impl Clock for Timer {
 
     fn set_alarm(&mut self, time: Option<Duration>) {
         let setting = Itimerspec { it_interval: ZERO, it_value: time.map_or(ZERO, timespec) };
-        time::timerfd_settime(&self.0, TimerfdTimerFlags::ABSTIME, &setting).expect(LOST);
+        time::timerfd_settime(self.0.get().expect(LOST), TimerfdTimerFlags::ABSTIME, &setting).expect(LOST);
     }
 }
 

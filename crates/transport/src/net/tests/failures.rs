@@ -6,7 +6,7 @@ use crate::emulation::Stream;
 fn reset(member: &mut Member) {
     for (_, stream) in member.network.channels.parts().2 {
         let Stream::Plain(socket) = stream else { panic!("it is emulated") };
-        rustix::net::connect_unspec(&**socket).unwrap();
+        rustix::net::connect_unspec(socket.socket().unwrap()).unwrap();
     }
 }
 
@@ -91,7 +91,7 @@ fn forgetting_a_peer_drops_its_backlog() {
 fn a_dial_that_gets_no_answer_is_made_again() {
     let mut members = job(2);
     // The kernel ignores whoever calls while the listener's queue is full.
-    members[1].network.channels.parts().0.inner.listener.listen(0).unwrap();
+    members[1].network.channels.parts().0.inner.listener.socket().unwrap().listen(0).unwrap();
     let _in_the_way = std::net::TcpStream::connect(members[0].directory.address(1)).unwrap();
     members[0].send(1, Lane::Small, 8);
     run_until(&mut members[..1], |members| members[0].streams() == 2);

@@ -96,6 +96,7 @@ fn only_the_small_lane_is_marked_at_both_ends_and_the_systems_congestion_control
     for mut member in connected_pair() {
         for (route, stream) in member.network.channels.parts().2 {
             let Stream::Plain(socket) = stream else { panic!("it is emulated") };
+            let socket = socket.socket().unwrap();
             assert_eq!(socket.priority().unwrap() > 0, route.lane == Lane::Small);
             assert!(socket.tcp_nodelay().unwrap());
             assert_eq!(socket.tos_v4().unwrap() >> 2, if route.lane == Lane::Small { 46 } else { 0 });

@@ -75,7 +75,7 @@ fn the_next_job_gets_a_port_on_which_connections_linger() {
 #[test]
 fn a_peer_gets_past_a_queue_that_strangers_keep_full() {
     let mut members = job(2);
-    members[1].network.channels.parts().0.inner.listener.listen(0).unwrap();
+    members[1].network.channels.parts().0.inner.listener.socket().unwrap().listen(0).unwrap();
     let _in_the_way = TcpStream::connect(members[0].directory.address(1)).unwrap();
     members[0].send(1, Lane::Small, 8);
     let start = Instant::now();
