@@ -346,14 +346,14 @@ static void handler_aborts_deep_in_a_copy(void) {
     fwrite(text, 1, 3 * PAGE_BYTES, stream(MAIN));
 }
 
-/* The processor traps after each instruction, up to the first of glibc's function that copies text. */
+/* The processor traps after each instruction, up to the first of the function `goal`. */
 #ifdef __x86_64__
-static void *copier;
-static void step_to_the_copier(int signal, siginfo_t *info, void *context) {
+static void *goal;
+static void step_to_the_goal(int signal, siginfo_t *info, void *context) {
     enum { TRAP_FLAG = 0x100 };
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
     (void)info;
-    if (registers[REG_RIP] == (greg_t)copier)
+    if (registers[REG_RIP] == (greg_t)goal)
         call_abort(signal);
     registers[REG_EFL] |= TRAP_FLAG;
 }
@@ -363,10 +363,24 @@ static void handler_aborts_before_a_copy(void) {
     choose_writer();
     put(MAIN);
 #ifdef __x86_64__
-    copier = dlsym(RTLD_DEFAULT, "_IO_file_xsputn");
-    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_copier, .sa_flags = SA_SIGINFO}, NULL);
+    goal = dlsym(RTLD_DEFAULT, "_IO_file_xsputn");
+    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_goal, .sa_flags = SA_SIGINFO}, NULL);
     raise(SIGTRAP);
     put(MAIN);
+#endif
+    call_abort(0);
+}
+
+/* The flush has begun, but no register shows yet that it is to write the buffer. */
+static void handler_aborts_early_in_a_flush(void) {
+    choose_writer();
+    put(MAIN);
+#ifdef __x86_64__
+    goal = library ? dlsym(library, "_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi") : dlsym(RTLD_DEFAULT, "_IO_do_write");
+    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_goal, .sa_flags = SA_SIGINFO}, NULL);
+    raise(SIGTRAP);
+    flush(MAIN);
+    _exit(EXIT_FAILURE);
 #endif
     call_abort(0);
 }
@@ -662,7 +676,7 @@ int main(int argc, char **argv) {
                           CASE(signalled_while_it_has_no_core), CASE(signalled_in_an_abort),
                           CASE(aborts_while_a_crash_is_handled), CASE(aborts_while_the_loader_is_locked),
                           CASE(handler_aborts_deep_in_a_copy), CASE(handler_aborts_before_a_copy),
-                          CASE(signalled_as_an_abort_begins)};
+                          CASE(signalled_as_an_abort_begins), CASE(handler_aborts_early_in_a_flush)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -259,6 +259,13 @@ fn a_handler_that_aborts_as_text_is_copied_saves_what_came_before() {
 }
 
 #[test]
+fn so_does_one_that_aborts_in_a_flush_that_has_yet_to_come_to_its_write() {
+    for writer in ["c".into(), "unlocked".into(), cpp()] {
+        assert_eq!(lines("handler_aborts_early_in_a_flush", &writer, ABORTED), [1, 1], "{writer}");
+    }
+}
+
+#[test]
 fn a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed() {
     for case in ["handler_reopens_in_a_copy", "handler_reopens_after_a_line"] {
         // The handler's own line is not flushed, and may be lost.

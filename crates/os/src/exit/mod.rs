@@ -28,6 +28,8 @@ mod heap;
 mod objects;
 mod output;
 mod patience;
+#[cfg(target_arch = "x86_64")]
+mod rehearsal;
 mod shield;
 mod signals;
 mod stack;
