@@ -47,12 +47,41 @@ Aborting at each instruction of an `fwrite` to a file that is only for writing (
 A second reader aborted at each instruction of a long `fwrite`, in modes `w` and `r+`, with full and line buffering. Every file held a prefix of its text.
 With a handler that first adds text or flushes, about 50 of 585 places repeated text, as many as before the change. There the handler uses a stream that is in the middle of a flush.
 
-**Why no safe fix is left.** Inside a flush, the buffer is the same before and after its `write`. The only evidence is the place in glibc's unnamed code, and running on from there has damaged files, as told above.
+**Why running on is not safe.** Inside a flush, the buffer is the same before and after its `write`. The only evidence is the place in glibc's unnamed code, and running on from there has damaged files, as told above.
 Comparing the file with the buffer cannot tell a repeated line from a written one, and cannot be done for a pipe.
 A hidden, stripped libgfortran has no name, note or fixed layout to be found by. Its destructor is among the program's own, and nothing tells which it is. Running them all may remove files, or write a buffer that is in use.
 Calling a function that was guessed from its bytes could do anything to the files, and another compiler's runtime cannot be flushed safely without knowing its locks.
 
-**Stepping was weighed, and not built.** The library could run the interrupted flush one instruction at a time, and let it go on only if it comes to a `write` of just what the buffer holds. That would save the buffer wherever the `write` is still ahead.
+**Stepping in place was weighed, and not built.** The library could run the interrupted flush one instruction at a time, and let it go on only if it comes to a `write` of just what the buffer holds. That would save the buffer wherever the `write` is still ahead.
 But the evidence comes only after those instructions have run. If the handler has closed the stream, they store into freed memory, which may now be another file's buffer. To lose a buffer is better than that.
+
+**The flush is now rehearsed in a copy of the process.** There those stores harm nothing. [The copy](../../crates/os/src/exit/rehearsal.rs) has no descriptor but a scratch file in the place of the stream's, and runs the interrupted call to its end.
+If what it writes begins with all that the buffer holds, the buffer has yet to be written, and the rank saves it as it stands. The rank itself resumes nothing more than before.
+`so_does_one_that_aborts_in_a_flush_that_has_yet_to_come_to_its_write` has the known issue's old program, and one in C++. It fails without the fix.
+
+Aborting at each instruction, these lost a buffer (measured):
+
+| Call | Instructions | Before | Now |
+|---|---|---|---|
+| `fflush` | 259 | 78 | 0 |
+| `fflush(NULL)` with two streams | 693 | 176 | 0 |
+| A long `fwrite` | 583 | 88 | 0 |
+| `fputc` that ends a buffered line | 291 | 98 | 1 |
+| C++'s `flush` | 272 | 98 | 0 |
+| C++'s long `write` | 273 | 114 | 0 |
+| `fflush` that must seek | 281 | 98 | 98 |
+| `fflush` of a wide stream | 586 | 385 | 385 |
+
+No file had wrong or repeated text. With handlers that add a line, flush and add one, or close the stream and open another, at 1,593 more places, the only change was that more text was saved.
+A handler that adds a line still loses the buffer at 73 places of 259 in C, and 78 of 272 in C++.
+
+The cost is a copy of the page tables at such an abort, for up to three streams: 0.13 s each for 4 GiB (measured). A rank that has used more is not copied, so that its end is not late.
+A copy that sticks is waited for 1.5 s. It needs `close_range`, from Linux 5.9. A class that the program has derived from `filebuf` can have its members run in the copy too.
+
+What is left cannot be told by a rehearsal. A stream that must seek, or a wide one, may have done its seek or conversion already, and saving it would repeat that. One without a descriptor would run the program's own functions.
+A handler that has added text leaves a buffer of which the call writes only a part, and the one place in `fputc` has counted a character that it has yet to store.
+
+**A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
+That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.
 
 **Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).

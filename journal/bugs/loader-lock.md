@@ -20,3 +20,7 @@ No case. It was found by reading the code that hears of exits.
 - Standing in for `__cxa_atexit` and `on_exit` would keep it the newest without the loader's lock. But each static object of every C++ program would then add a second handler, which `dlclose` would have to remove without taking that for an exit.
   And the hang would stay wherever Shoal is loaded with `dlopen`.
 - Another thread could try the lock first, with a time limit. A `dlopen` may begin just after that, so the hang would only become rare.
+
+**A third was built as a prototype, and failed.** It found the loader's lock in glibc's private data, waited 0.4 s for it, and went without the destructor if it stayed taken. The known issue's program then ended well.
+But a wait for a constructor that will return looks the same. Beside one that took 2 s, a thread left a receive pending, added an exit handler and called `errx`.
+The message was then written into a buffer that the handler had taken back, which does not happen today (both measured). Any mend that returns without the destructor has that gap, and damaged memory is worse than a hang.

@@ -10,10 +10,7 @@ A rank whose epoll set had been overwritten by `dup2` hung its job.
 **Fix.** The descriptors that are read, written or mapped after start-up are [checked](../../crates/os/src/descriptor.rs) against their inode before each use: the bells, the alarm, and the two files of shared memory.
 A lost bell is not rung, and lost memory fails the call. A rank that has lost its epoll set ends, as one that had lost a timer already did. Both now name the cause.
 
-**Left.** Sockets are not checked. Their calls fail on a file, but succeed on another socket, and closing succeeds on anything. A check would add a system call to each frame,
-and could not be complete, since the program can replace a descriptor between the check and the use. That gap remains for files too. It is [a known issue](../../tests/known/socket_is_taken_over/README.md).
-
-**Test.** The last four of [closed.rs](../../tests/suite/closed.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
+**Test.** The third to sixth of [closed.rs](../../tests/suite/closed.rs), whose cases each fail without the fix. By hand, each of a rank's 42 descriptors was overwritten in turn with a file, and none of those was written.
 
 **Cost.** One `fstat` for each ring of a bell, each wake-up by a bell or the alarm, and each mapping. It was not measured.
 
@@ -21,6 +18,23 @@ and could not be complete, since the program can replace a descriptor between th
 which means nothing for them, and the check asks for it, at one more system call. One that the program has given that flag too would still pass.
 No harm came to programs that close only their own descriptors, call `closefrom` in a forked child or after `MPI_Finalize`, or have seccomp refuse `fstat`.
 The two files of shared memory are made by `memfd_create`, so no overlay can change their inodes.
+
+## Sockets, and closing
+
+**How it showed.** That fix left sockets out, to spare each frame a system call. The library sent its frames to a socket of the program's that had got such a number, and closed whatever was on any of its numbers.
+
+**Fix.** Every socket has an inode of its own, so the same check now comes before each use of a connection, a listener, a probe, a doorbell, the agent's socket and the launcher's. Timers and epoll sets carry the bells' flag.
+A descriptor that fails the check is not closed either. A lost connection counts as broken, so it is dialled again and its messages arrive. A rank that has lost a timer or an epoll set ends, and says why.
+A poll that finds nothing is not checked, so one batch of events can be read from an epoll set of the program's before that end.
+
+**Test.** The last three of [closed.rs](../../tests/suite/closed.rs) fail without the fix. The first has the known issue's old program, with more checks.
+
+**Cost.** Four more system calls for each message between nodes: one to send it and three to receive it. An `fstat` of a socket takes 0.16 µs (measured), so that is about 0.6 µs.
+A ping-pong of 8 bytes between two emulated nodes could not resolve it on a busy machine: 8.1 to 9.2 µs before, and 5.5 to 9.3 µs after. Inside a node it stayed at 0.35 µs (measured, five runs each).
+
+**Why the rest has no fix.** The program can replace a descriptor [between the check and the call](../../tests/known/socket_is_taken_over/README.md), and Linux has no call that does both.
+A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
+And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
 
 ## What else was tried
 

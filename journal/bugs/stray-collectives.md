@@ -24,6 +24,10 @@ Protocol: one more signature, and that tag. Calls' numbers in errors include the
 
 **Still open.** [Every member makes as many strays](../../tests/known/stray_calls_cancel_out/README.md), but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
 
+**The stricter rule was tried, and failed.** In a prototype, wrappers revoked the world after any sum or duplication without a communicator. The known issue's program then had its error.
+But two modules of mpi4py's tests, `exceptions` and `p2p_obj`, went from 131 passes to 46 failures on two ranks (measured), since all ranks try to duplicate a null handle and go on.
+The library sees the same calls in both kinds of program, so no rule can fail only the one.
+
 ## Attacked
 
 With real processes, by somebody who did not write the fix. No valid program failed, and none whose ranks all made the same slips.

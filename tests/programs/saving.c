@@ -353,6 +353,7 @@ static void step_to_the_goal(int signal, siginfo_t *info, void *context) {
     enum { TRAP_FLAG = 0x100 };
     greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
     (void)info;
+    registers[REG_EFL] &= ~TRAP_FLAG;
     if (registers[REG_RIP] == (greg_t)goal)
         call_abort(signal);
     registers[REG_EFL] |= TRAP_FLAG;

@@ -13,14 +13,15 @@
 
 enum { MOST_DESCRIPTORS = 256, ROUNDS = 20 };
 
-static int taken[MOST_DESCRIPTORS], count;
+static int taken[MOST_DESCRIPTORS], count, pair[2], decoy[2];
 
 static void find(const char *kind) {
     for (int number = 3; number < MOST_DESCRIPTORS; number++) {
         char path[64], name[256] = "";
         struct sockaddr_storage peer;
         snprintf(path, sizeof path, "/proc/self/fd/%d", number);
-        if (readlink(path, name, sizeof name - 1) < 0)
+        int is_own = number == pair[0] || number == pair[1] || number == decoy[0] || number == decoy[1];
+        if (is_own || readlink(path, name, sizeof name - 1) < 0)
             continue;
         int is_connection = !getpeername(number, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) && peer.ss_family != AF_UNIX;
         if (!strcmp(kind, "connections") ? is_connection : !!strstr(name, strcmp(kind, "sockets") ? kind : "socket:"))
@@ -66,7 +67,7 @@ static int are_all_on(int descriptor) {
 }
 
 int main(int argc, char **argv) {
-    int rank, pair[2], decoy[2];
+    int rank;
     char bytes[2];
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -74,10 +75,10 @@ int main(int argc, char **argv) {
     if (rank == 0)
         return exchange(rank, ROUNDS) || MPI_Finalize();
 
-    find(argv[1]);
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair);
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, decoy);
     send(pair[1], "x", 1, 0);
+    find(argv[1]);
     if (!strcmp(argv[1], "timerfd")) {
         put(timerfd_create(CLOCK_MONOTONIC, 0));
     } else if (!strcmp(argv[1], "eventpoll")) {
