@@ -74,3 +74,21 @@ It cannot tell that its failed call was not this group's. The asker cannot tell 
 `they_do_so_after_those_and_a_call_that_made_no_group` is expected to fail. It counts 276 packets from 12 nodes, against 45 without the failed call (simulated).
 
 No valid program had an error: 30 runs with idle groups across a broken link that nothing needed (simulated), and 8 jobs that finalized during the questions or just as they ended (measured).
+
+**Attacked a fourth time** (simulated). With many ranks on a node, the search widened within that node again and again, and among 200 nodes each further question to the same node waits 4 s.
+That was so before the answers were slowed. The slower answers added 1 to 3 s in most runs where the forgetful ranks also wait for the asker in another group, since an answer then waits for its node's next packet.
+
+Once a member has said that it forgot the group, other nodes are now asked whole, and one answer from a node is enough to go on beyond it. Seconds from the revocation to the error:
+
+| Members that have forgotten it | Before | Now | Before, while they wait | Now |
+|---|--:|--:|--:|--:|
+| 64 on one node | 8.9 | 0.9 | 11.2 | 3.2 |
+| 128 on one node | 12.8 | 0.9 | 12.8 | 3.2 |
+| 2 nodes of 64 | 9.3 | 1.3 | 12.8 | 7.2 |
+| 12 nodes of 8 | 5.7 | 1.7 | 9.4 | 8.3 |
+
+`it_does_so_though_whole_nodes_before_that_member_have_freed_the_group` has two of these, which failed before. No format has changed, and with one rank on each node nothing has.
+The cost: a process with over 8 groups in doubt asks by the channels, and so may send a frame to every member of a node where it would have sent a few.
+
+**Still open.** Behind 400 nodes of one rank that wait, the error takes 11.1 s, against 4.0 s if they do not. `it_does_so_though_hundreds_of_nodes_have_freed_it_and_wait_for_the_receiver` is expected to fail.
+An agent would have to send a new answer ahead of its turn. That was not tried.

@@ -16,6 +16,7 @@ use shoal_plan::Rank;
 
 use crate::control::{Inquiry, Topic};
 use crate::error::{Cause, Failure};
+use crate::host::Host;
 use crate::limits::{MISCARRIAGES, NEW_GROUP_DOUBT, REPORTED_DOUBTS, STRANGERS_LULL};
 use crate::members::SERIAL_BITS;
 use crate::range_set::RangeSet;
@@ -138,6 +139,8 @@ impl NewGroups {
 impl<F: Fabric> Engine<F> {
     /// The questions to the next member of each new group, while a fault is recent. That is on this node or the group's next.
     /// The more have turned out not to have the group, the more are asked at once. Each comes with the number of its group.
+    /// In a large job, a further question to the same node waits for seconds. So from then on other nodes are asked whole,
+    /// and one answer from a node is enough to go on beyond it.
     pub(crate) fn doubts(&self) -> impl Iterator<Item = (u64, Inquiry)> {
         let (host, NewGroups { groups, doubted_until, .. }) = (&self.host, &self.new_groups);
         let is_recent = !doubted_until.is_zero() && host.fabric.now() < *doubted_until;
@@ -149,7 +152,12 @@ impl<F: Fabric> Engine<F> {
                     (host.position(host.job.me), group.roster.members.positions(&host.everybody));
                 let next = |&position: &usize| members.first_from(position + 1).or(members.first());
                 let others = std::iter::successors(next(&me), next).take_while(|&other| other != me);
-                let mut about: RangeSet = others.take(1 + 4 * strangers.len()).collect();
+                let widen = |set: &RangeSet| with_their_neighbours(host, set).intersection(members);
+                let passed = widen(strangers).len();
+                let mut about: RangeSet = others.take(1 + passed + 3 * strangers.len()).collect();
+                if !strangers.is_empty() {
+                    about = widen(&about);
+                }
                 if !settled.is_empty() && host.fabric.now() >= *lull_at {
                     about = about.without(settled);
                 }
@@ -213,6 +221,14 @@ impl<F: Fabric> Engine<F> {
         self.with_group(id, |group, host| group.sever(host, from, explain(&group.roster, from, failure)));
         true
     }
+}
+
+/// Some positions, and all that share another node than this one with any of them.
+fn with_their_neighbours<F: Fabric>(host: &Host<F>, positions: &RangeSet) -> RangeSet {
+    let beside = |position| host.positions_on(host.node_of(host.everybody.layout().rank_in_seat(position)));
+    let nodes = positions.ranges().map(|range| beside(range.start).start..beside(range.end - 1).end);
+    let own = RangeSet::from_ranges([beside(host.position(host.job.me))]);
+    RangeSet::from_ranges(nodes).without(&own).union(positions)
 }
 
 /// Why `member` does not have the group. A fault among the group's members is its own, and anything else is hearsay.

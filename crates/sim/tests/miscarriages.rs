@@ -247,6 +247,71 @@ fn it_does_so_though_the_member_before_has_freed_the_group() {
     assert!(has_failed.get(), "the error is late");
 }
 
+/// Rank 0 keeps the group, and the ranks of the next nodes forget it. The last member never got it, since its revocation
+/// divided the call. The job has so many more nodes that packets which all of them might send to one are seconds apart.
+/// If the forgetful `are_waiting`, each has a receive from rank 0 posted in another group.
+fn time_to_hear_from_behind(
+    forgetful_nodes: &[usize],
+    are_waiting: bool,
+    revocation_us: u64,
+) -> Option<Duration> {
+    let last = 1 + forgetful_nodes.iter().sum::<usize>();
+    let layout = Layout::block(&[&[1], forgetful_nodes, &[1; 200]].concat());
+    let (made, failed_at) = (RefCell::new(Vec::new()), Cell::new(None));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        let other = create(&caller, |engine| engine.duplicate(world)).await.unwrap();
+        let is_waiting = are_waiting && (1..last).contains(&caller.me());
+        let _receive = is_waiting.then(|| caller.receive(other, Some(0), None, 0));
+        caller.compute(PROMISED - caller.now()).await;
+        if caller.me() <= last {
+            let members = caller.select(world, 0..=last);
+            let request = caller.with(|engine| engine.muster(world, members, 0));
+            if caller.me() == last {
+                caller.compute(Duration::from_micros(revocation_us)).await;
+                caller.with(|engine| engine.revoke(world));
+            }
+            if let Ok(group) = create(&caller, |_| request).await {
+                made.borrow_mut().push(caller.me());
+                if caller.me() == 0 {
+                    caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                    failed_at.set(Some(caller.now()));
+                } else {
+                    forget(&caller, group).await;
+                }
+            }
+        }
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&layout, 1), program);
+    while simulation.step(PROMISED + Duration::from_millis(50)) {}
+    if made.borrow().len() != last || made.borrow().contains(&last) {
+        return None;
+    }
+    while failed_at.get().is_none() && simulation.step(6 * PROMISED) {}
+    Some(failed_at.get().expect("the receive fails") - PROMISED)
+}
+
+fn assert_it_is_heard_from_behind(forgetful_nodes: &[usize], are_waiting: bool, first_us: u64) {
+    let mut revocations_us = (first_us..2 * first_us).step_by(25);
+    let time = revocations_us.find_map(|us| time_to_hear_from_behind(forgetful_nodes, are_waiting, us));
+    let time = time.expect("a revocation divides the call");
+    assert!(time < PROMISED, "the error is late: {time:?}");
+}
+
+#[test]
+fn it_does_so_though_whole_nodes_before_that_member_have_freed_the_group() {
+    assert_it_is_heard_from_behind(&[128], false, 100);
+    assert_it_is_heard_from_behind(&[64, 64], true, 200);
+}
+
+/// A known issue: each answer waits for its node's next packet to rank 0. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn it_does_so_though_hundreds_of_nodes_have_freed_it_and_wait_for_the_receiver() {
+    assert_it_is_heard_from_behind(&[1; 400], true, 350);
+}
+
 /// Frees the group, and so many more that it is not kept.
 async fn forget(caller: &Caller, group: GroupId) {
     caller.with(|engine| engine.free(group));
