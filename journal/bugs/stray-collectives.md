@@ -52,3 +52,22 @@ In other jobs all ranks also gave agreements no communicator, through four death
 
 One gap showed. An agreement that named a communicator too early took part without the count, so the others had `MPI_ERR_NOT_SAME` though all had made the same slip.
 It now carries the count. The case `early_after_a_stray_agreement` failed before.
+
+## Recovery after a stray agreement
+
+**How it showed.** One rank gave `MPIX_Comm_agree` a null handle, as one does that a split has left out. From then on the world could be neither shrunk nor rebuilt, so the documented loop gave up.
+
+**Cause.** One count served all three calls, though a shrink cannot stand in for a missed agreement: the members compare the kind of call too.
+
+**Fix.** Stray shrinks and rebuilds are also counted apart, and a shrink or a rebuild carries only that count. Agreements on the old communicator fail as before, and the new one starts afresh.
+That alone would not be safe. If the slip was meant for this communicator, the rank's first shrink can meet the others' agreement, and its second would then succeed as their first.
+So once a member's shrink or rebuild has failed for a mismatch or for lateness, its later ones there carry the whole count.
+
+**Test.** `recovery_after_a_stray_agreement` in `rejections.c` failed before. `shrinks_apart_after_a_stray_agreement` holds the other side.
+
+**Cost.** No packet has changed. If every rank slips once, but some in an agreement and some in a shrink, the next shrink now fails, and the program must make another.
+
+**Still open.** [A stray shrink or rebuild bars recovery for good](../../tests/known/valid_call_fails_after_an_invalid_one/README.md). A rank that only tried a null handle makes the very same calls as one that is a shrink ahead,
+whose new communicator would be the others' previous one.
+
+**Attacked.** The count of an early agreement had a second reader, who found no harm. A valid program never makes an early call. Each later call declares its own count, so an older one that is caught up cannot lower that.

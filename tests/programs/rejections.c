@@ -368,6 +368,29 @@ static void stray_agreements(void) {
     }
 }
 
+/* Rank 1's slip costs the documented loop one leg, and the new communicator starts afresh. */
+static void recovery_after_a_stray_agreement(void) {
+    return_errors();
+    for (int kind = 2; kind < 4; kind++) {
+        MPI_Comm comm;
+        MPI_Comm_dup(WORLD, &comm);
+        if (rank == 1)
+            agreement(0, MPI_COMM_NULL);
+        CHECK(class_of(agreement(0, comm)) == MPI_ERR_NOT_SAME, "the agreement before kind %d", kind);
+        CHECK(agreement(kind, comm) == MPI_SUCCESS, "kind %d failed", kind);
+        CHECK(agreement(0, made) == MPI_SUCCESS, "the agreement after kind %d failed", kind);
+        CHECK(class_of(agreement(0, comm)) == MPI_ERR_NOT_SAME, "kind %d let the old one agree", kind);
+    }
+}
+
+/* Rank 1's slip was meant for the world. Its first shrink meets the agreement, so each later one meets the one before. */
+static void shrinks_apart_after_a_stray_agreement(void) {
+    return_errors();
+    CHECK(agreement(0, rank == 1 ? MPI_COMM_NULL : WORLD) != MPI_SUCCESS, "the agreement succeeded");
+    for (int round = 1; round <= (rank == 1 ? 3 : 2); round++)
+        CHECK(class_of(agreement(2, WORLD)) == MPI_ERR_NOT_SAME, "shrink %d", round);
+}
+
 /* All slip while a duplicate is being made, and rank 0 then names it too early. That call must carry the count too. */
 static void early_after_a_stray_agreement(void) {
     MPI_Comm comm;
@@ -448,6 +471,7 @@ int main(int argc, char **argv) {
         CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
         CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
         CASE(leaving_early),            CASE(early_after_a_stray_agreement),
+        CASE(recovery_after_a_stray_agreement), CASE(shrinks_apart_after_a_stray_agreement),
         CASE(while_it_computes),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));

@@ -93,6 +93,17 @@ fn an_agreement_after_one_that_named_no_communicator_succeeds_only_if_all_made_t
 }
 
 #[test]
+fn one_ranks_agreement_that_named_no_communicator_bars_no_recovery() {
+    Program::test("rejections").job("recovery_after_a_stray_agreement").layout("2x2").run().assert_passed();
+}
+
+#[test]
+fn nor_does_it_let_a_shrink_stand_in_for_an_earlier_one() {
+    let program = Program::test("rejections");
+    program.job("shrinks_apart_after_a_stray_agreement").layout("2x2").run().assert_passed();
+}
+
+#[test]
 fn an_agreement_that_comes_too_early_after_such_a_slip_by_all_still_takes_part() {
     Program::test("rejections").job("early_after_a_stray_agreement").layout("2x2").run().assert_passed();
 }

@@ -22,7 +22,7 @@ use crate::parting::MovedOutput;
 use crate::working::Working;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Missed, Notice, Outcome,
-    Process, Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
+    Process, Purpose, Request, SendMode, Signature, Sources, StrayAgreements, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -41,7 +41,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) miscarriages: VecDeque<Miscarriage>,
     pub(crate) new_groups: NewGroups,
     /// The calls that were [missed](crate::missed) on groups that are being made, in order, each with the request that makes its group.
-    pub(crate) early_calls: Vec<(Request, Missed, u32)>,
+    pub(crate) early_calls: Vec<(Request, Missed, StrayAgreements)>,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.

@@ -16,6 +16,15 @@ pub enum Missed {
     Rebuild,
 }
 
+/// How many calls that named no group may have been meant for one group's agreements.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StrayAgreements {
+    /// Agreements, shrinks and rebuilds.
+    pub all: u32,
+    /// The shrinks and rebuilds among them.
+    pub recoveries: u32,
+}
+
 impl<F: Fabric> Engine<F> {
     /// Stands in for a call on `group`, and closes that. Agreements are never refused, so this member takes part in those,
     /// but closes any group that comes of them.
@@ -36,7 +45,7 @@ impl<F: Fabric> Engine<F> {
 
     /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
     /// `strays` is what [`set_stray_agreements`](Self::set_stray_agreements) would be told.
-    pub fn miss_early(&mut self, making: Request, call: Missed, strays: u32) {
+    pub fn miss_early(&mut self, making: Request, call: Missed, strays: StrayAgreements) {
         if call != Missed::Collective || !self.early_calls.contains(&(making, call, strays)) {
             self.early_calls.push((making, call, strays));
         }

@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
-use shoal::raw::{self, Action, Missed, Purpose};
+use shoal::raw::{self, Action, Missed, Purpose, StrayAgreements};
 
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
@@ -36,6 +36,8 @@ pub struct Communicator {
     pub stray_musters: Watch,
     /// Never settled, since a mismatch does not stop the next agreement.
     stray_agreements: Watch,
+    /// The same for shrinks and rebuilds.
+    stray_recoveries: Watch,
     /// How many collectives that Shoal does not implement have named it since the last that it does.
     pub unsupported_calls: AtomicU64,
     pub shape: Option<Arc<Shape>>,
@@ -107,6 +109,7 @@ impl Communicator {
             strays: stray::COLLECTIVES.watch(),
             stray_musters: stray::MUSTERS.watch(),
             stray_agreements: stray::AGREEMENTS.watch(),
+            stray_recoveries: stray::RECOVERIES.watch(),
             unsupported_calls: AtomicU64::new(0),
             handle: OnceLock::new(),
             errhandler: Slot::new(handler),
@@ -118,7 +121,15 @@ impl Communicator {
 
     /// Comes before each agreement, shrink or rebuild.
     pub fn declare_stray_agreements(&self) {
-        self.stray_agreements.declare(self);
+        if let strays @ StrayAgreements { all: 1.., .. } = self.count_stray_agreements() {
+            self.set_stray_agreements(strays);
+        }
+    }
+
+    fn count_stray_agreements(&self) -> StrayAgreements {
+        let [agreements, recoveries] = [&self.stray_agreements, &self.stray_recoveries]
+            .map(|watch| watch.count().try_into().unwrap_or(u32::MAX));
+        StrayAgreements { all: agreements.saturating_add(recoveries), recoveries }
     }
 
     /// What the program knows it by, or did before freeing it.
@@ -229,7 +240,7 @@ pub fn miss(comm: Comm, call: Missed) -> Result {
         comm.declare_stray_agreements();
         raw.miss(call);
     } else if let (Some(making), Ok(job)) = (*making, job::get()) {
-        job.miss_early(making, call, comm.stray_agreements.declared());
+        job.miss_early(making, call, comm.count_stray_agreements());
     }
     Ok(())
 }

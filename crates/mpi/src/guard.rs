@@ -107,7 +107,8 @@ fn release_the_others(entry: &Entry, owner: Owner) {
     match comm::miss(comm, missed) {
         Ok(()) => {}
         Err(_) if entry.collective => stray::note(entry.name),
-        Err(_) => _ = stray::AGREEMENTS.add(),
+        Err(_) if missed == Missed::Agreement => _ = stray::AGREEMENTS.add(),
+        Err(_) => _ = stray::RECOVERIES.add(),
     }
 }
 

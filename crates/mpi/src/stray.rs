@@ -41,8 +41,10 @@ pub struct Strays(AtomicU64);
 pub static COLLECTIVES: Strays = Strays(AtomicU64::new(0));
 /// Calls of `MPI_Comm_create_group`, which only some members make.
 pub static MUSTERS: Strays = Strays(AtomicU64::new(0));
-/// Agreements, shrinks and rebuilds, which have an order of their own.
+/// Agreements, which have an order of their own.
 pub static AGREEMENTS: Strays = Strays(AtomicU64::new(0));
+/// Shrinks and rebuilds, which share that order.
+pub static RECOVERIES: Strays = Strays(AtomicU64::new(0));
 /// Fences that named no window.
 pub static FENCES: Strays = Strays(AtomicU64::new(0));
 /// Starts that named no request.
@@ -90,18 +92,6 @@ impl Watch {
     #[inline]
     pub fn settle(&self, comm: &raw::Comm) {
         self.settle_if(comm, |_| true);
-    }
-
-    /// Comes before each agreement on `comm`, which then carries the count.
-    pub fn declare(&self, comm: &raw::Comm) {
-        if let strays @ 1.. = self.declared() {
-            comm.set_stray_agreements(strays);
-        }
-    }
-
-    /// The count as an agreement carries it.
-    pub fn declared(&self) -> u32 {
-        self.count().try_into().unwrap_or(u32::MAX)
     }
 
     /// `is_in_doubt` is told how many had been settled, and says whether the members must compare the rest.

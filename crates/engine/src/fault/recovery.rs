@@ -20,7 +20,7 @@ use crate::host::Fate;
 use crate::limits::LATE_WARNING;
 use crate::miscarriage::Origin;
 use crate::range_set::RangeSet;
-use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request};
+use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request, StrayAgreements};
 
 /// A group's agreements, which run one after another.
 #[derive(Default)]
@@ -42,7 +42,9 @@ pub(crate) struct Agreements {
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
     latecomers: Vec<Call>,
     /// How many that named no group may have been meant for this one.
-    strays: u32,
+    strays: StrayAgreements,
+    /// Whether a shrink or a rebuild has failed here for meeting another call, or none. The members may then be shrinks apart.
+    has_lost_step: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -50,7 +52,7 @@ struct Call {
     request: Request,
     purpose: Purpose,
     flags: u32,
-    strays: u32,
+    strays: StrayAgreements,
     made_at: Duration,
 }
 
@@ -176,8 +178,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Says how many agreements this process has refused for naming no group, since it began to make this one. Members that
-    /// differ may be rounds apart, so their agreements from now on fail.
-    pub fn set_stray_agreements(&mut self, group: GroupId, strays: u32) {
+    /// differ may be rounds apart, so their agreements from now on fail. A stray `agree` alone lets them shrink or rebuild,
+    /// for as long as each of those has met the others' of the same turn.
+    pub fn set_stray_agreements(&mut self, group: GroupId, strays: StrayAgreements) {
         self.with_group(group, |group, _| group.agreements.strays = strays);
     }
 
@@ -195,6 +198,7 @@ impl<F: Fabric> Engine<F> {
         }
         if purpose != Purpose::Overdue && agreements.missed > 0 {
             agreements.missed -= 1;
+            agreements.has_lost_step |= purpose.makes_group();
             let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
             return self.host.requests.complete(request, Err(error));
         }
@@ -277,8 +281,9 @@ impl<F: Fabric> Engine<F> {
         if *is_put_off {
             return;
         }
-        let Agreements { calls, number, excluded, .. } = &group.agreements;
+        let Agreements { calls, number, excluded, has_lost_step, .. } = &group.agreements;
         let Some(&Call { purpose, flags: own_flags, strays, .. }) = calls.front() else { return };
+        let strays = if purpose.makes_group() && !has_lost_step { strays.recoveries } else { strays.all };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
@@ -329,6 +334,7 @@ impl<F: Fabric> Engine<F> {
             let call = agreements.calls.pop_front().expect("an entry stands for a call");
             // If all were overdue, whoever had called it has failed. Then no program has missed it.
             agreements.missed += u64::from(call.purpose == Purpose::Overdue && decision.mismatch.is_some());
+            agreements.has_lost_step |= call.purpose.makes_group() && decision.mismatch.is_some();
             call
         });
         match self.outcome(key, purpose, decision) {

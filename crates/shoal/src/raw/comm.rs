@@ -226,8 +226,8 @@ impl Comm {
     }
 
     /// Has later agreements, shrinks and rebuilds fail, unless all ranks have given the same count of those that named
-    /// no communicator.
-    pub fn set_stray_agreements(&self, strays: u32) {
+    /// no communicator. Stray agreements alone still let them recover.
+    pub fn set_stray_agreements(&self, strays: super::StrayAgreements) {
         self.runtime.with(|engine| engine.set_stray_agreements(self.group, strays));
     }
 

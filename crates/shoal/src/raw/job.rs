@@ -7,7 +7,7 @@ use shoal_engine::{GroupId, Outcome, Process, Samples};
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
-use super::{Comm, Missed, Request, Result};
+use super::{Comm, Missed, Request, Result, StrayAgreements};
 use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
@@ -231,7 +231,7 @@ impl Job {
     }
 
     /// Like [`Comm::miss`], for the communicator that `making` is to create. That must [catch up](Comm::catch_up).
-    pub fn miss_early(&self, making: Request, call: Missed, strays: u32) {
+    pub fn miss_early(&self, making: Request, call: Missed, strays: StrayAgreements) {
         if let Request(Some(making)) = making {
             self.runtime.with(|engine| engine.miss_early(making, call, strays));
         }
