@@ -40,6 +40,9 @@ A type that is nested thousands deep, or 256 columns, took four to six times as 
 No wrong answer showed in about 40,000 calls with random types whose buffers were laid over each other at random, held against a model of every byte. A third of the collectives were persistent, and refilled between starts.
 A neighbourhood all-to-all with 32,768 blocks for one peer takes 6.5 s, but just as long with two arrays, so the check is not the cause.
 
+**The bitmap was attacked** by a second reader, who found no harm. In 684 calls on four layouts, cells of 1 to 5,000 bytes lay shuffled among each other in arrays of up to 200 MB, so that many needed several windows.
+A third also shared one to three cells. They were `MPI_Sendrecv`, its nonblocking form, and nonblocking and persistent `MPI_Alltoallw`, and every byte was right (measured, on one node and on emulated ones).
+
 ## What else was tried
 
 With real processes, and no wrong answer showed.

@@ -103,3 +103,6 @@ The trial of 513 nodes, which had only 28 KiB to spare, ended at 3,336 KiB of 4,
 
 **Still open.** The bound is for each lane of each communicator, and one plan can be large by itself.
 It leaves out the tables that a strand's writer has captured. The ranks of a node must replace the plans of uneven calls in step, so those are still bounded only in number.
+
+Two tests show what is left, and are expected to fail. Among 32,768 ranks placed at random, the plan of one short sum takes 2,186 KiB (measured), so a few communicators pass the budget: see `plans.rs`.
+And in [budget.rs](../../crates/sim/tests/budget.rs), 64 sets of counts on each of 16 communicators of 64 ranks keep 13.5 MiB more in a rank than one set does (simulated).

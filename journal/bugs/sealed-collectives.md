@@ -67,3 +67,7 @@ Nothing else failed, and no wrong success was found:
 - Nonblocking transposes with small sums beside them stayed exact through 26 resets, and failed within 7.2 s of a kill, a pause or a cut (emulated, `flat` and `streamed` on 2x2; the resets with `flat`).
 
 The fix should stay, since it replaces wrong answers by errors. But on 1x16 and 1x64, sharing four cores, the transposes took 1.6 to 2 times as long as without seals (one run each).
+
+**Attacked again.** A third reader found no harm in those two mends. The root of a scatter in place rewrote its own block between all its tests, with blocks of 1 byte to 600 kB, plain and strided, nonblocking and persistent.
+Each rank overwrote its input as soon as a scatter or a transpose had ended. All of 17,000 such calls were exact, on three layouts and with four algorithms forced, and so were 27,000 in jobs whose connections were reset four times a second.
+The random program passed 9,500 more rounds (measured, on one node and on emulated ones).

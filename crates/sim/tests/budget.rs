@@ -1,10 +1,11 @@
-//! The private memory that a transpose takes while it runs.
+//! The private memory that a transpose takes while it runs, and that the plans of uneven calls keep.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_plan::{Call, Collective, Layout, Machine};
-use shoal_sim::{Caller, Setup, Simulation};
+use shoal_engine::Outcome;
+use shoal_plan::{Call, Collective, Flow, Layout, Machine};
+use shoal_sim::{Caller, Setup, Simulation, traffic};
 
 const BUDGET_BYTES: usize = 4 << 20;
 
@@ -46,4 +47,40 @@ fn a_transpose_stays_within_the_budget() {
 #[should_panic(expected = "over the budget")]
 fn it_does_so_though_one_link_is_held_up() {
     assert_within_budget(Duration::from_millis(200));
+}
+
+/// What the simulation holds for each rank, after 64 uneven all-to-alls on each of 16 groups, with so many sets of counts.
+fn bytes_after_uneven_calls(sets: usize) -> usize {
+    const RANKS: usize = 64;
+    let (layout, finished) = (Layout::cyclic(&[8; RANKS / 8]), Cell::new(0));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        for _ in 0..16 {
+            let copy = caller.run(|engine| engine.duplicate(world)).await;
+            let Ok(Outcome::Created(group)) = copy else { panic!("{copy:?}") };
+            for set in (0..sets).cycle().take(64) {
+                let bytes = |from, to| 1 + (from + to + set) % 64;
+                let call = traffic::call(Flow::AllToAll, RANKS, caller.me(), bytes);
+                let input = vec![7; call.input_bytes(caller.me(), RANKS)];
+                caller.finish(caller.collective(group, call, &input)).await.unwrap();
+            }
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(Duration::from_secs(100)).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&layout, 1), program);
+    let heap = allocation_counter::measure(|| {
+        while finished.get() < RANKS && simulation.step(Duration::from_secs(60)) {}
+    });
+    assert_eq!(finished.get(), RANKS);
+    heap.bytes_current as usize / RANKS
+}
+
+/// A known issue: each group keeps up to 64 such plans, whatever their size. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "over the budget")]
+fn uneven_calls_whose_counts_keep_changing_stay_within_it() {
+    // What both runs hold includes the simulator's own memory.
+    let bytes = bytes_after_uneven_calls(64).saturating_sub(bytes_after_uneven_calls(1));
+    assert!(bytes <= BUDGET_BYTES, "over the budget: {} KiB", bytes >> 10);
 }

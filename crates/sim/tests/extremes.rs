@@ -1,12 +1,12 @@
 //! Failures in several communicators at once, and errors that must get past a crowd of other news.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{GroupId, Outcome};
+use shoal_engine::{GroupId, Membership, Outcome};
 use shoal_plan::{Call, Layout, Node};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -291,6 +291,79 @@ fn thousands_of_revocations_all_arrive_in_time() {
         Some(caller.now() - since)
     });
     assert!(time < PROMISED, "{time:?}");
+}
+
+/// Every rank of some nodes starts so many agreements on the world, and then waits for all.
+fn time_of_a_queue_of_agreements(nodes: usize, count: usize) -> Duration {
+    time_taken(&Layout::block(&vec![1; nodes]), async |caller| {
+        let (world, since) = (caller.world().await, caller.now());
+        let requests: Vec<_> = (0..count).map(|_| caller.with(|engine| engine.agree(world, 1))).collect();
+        for request in requests {
+            caller.run(|_| request).await.unwrap();
+        }
+        Some(caller.now() - since)
+    })
+}
+
+#[test]
+fn agreements_that_queue_on_one_group_take_two_milliseconds_each_among_three_nodes() {
+    for count in [1000, 12_000] {
+        let time = time_of_a_queue_of_agreements(3, count);
+        assert!(time < Duration::from_micros(2100) * count as u32, "{count} took {time:?}");
+    }
+}
+
+/// A known issue: they run in turn, and the proposer's packets are rationed. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the last agreement took")]
+fn any_number_of_them_end_in_time() {
+    let time = time_of_a_queue_of_agreements(4, 12_000);
+    assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
+}
+
+/// Two of five nodes are cut off, and the rest go on without them. Returns whether rank 3 outlives rank 4's abort.
+fn outlives_an_abort_on_its_side(is_healed_first: bool) -> bool {
+    const ABORT_AT: Duration = Duration::from_secs(30);
+    let (has_aborted, survivors) = (Cell::new(false), RefCell::new(BTreeSet::new()));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        compute_until(&caller, 2 * FAULT_AT).await;
+        if caller.me() < 3 {
+            assert_eq!(caller.place_in(shrink(&caller, world).await.unwrap()).1, 3);
+        }
+        compute_until(&caller, ABORT_AT).await;
+        if caller.me() == 4 {
+            caller.with(|engine| {
+                let is_in_doubt = engine.membership() != Membership::Member;
+                engine.abort(1, is_in_doubt);
+            });
+            has_aborted.set(true);
+        }
+        caller.compute(PROMISED).await;
+        survivors.borrow_mut().insert(caller.me());
+        caller.compute(LIMIT).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 5]), 1), program);
+    for (at, is_cut) in [(FAULT_AT, true), (HEAL_AT, !is_healed_first)] {
+        while simulation.step(at) {}
+        (0..3).for_each(|node| (3..5).for_each(|other| simulation.set_cut(node, other, is_cut)));
+    }
+    while simulation.step(ABORT_AT + 2 * PROMISED) {}
+    let survivors = survivors.borrow();
+    assert!(has_aborted.get() && (0..3).all(|rank| survivors.contains(&rank)), "{survivors:?}");
+    survivors.contains(&3)
+}
+
+#[test]
+fn the_abort_of_a_rank_that_was_left_out_ends_no_other() {
+    assert!(outlives_an_abort_on_its_side(true));
+}
+
+/// A known issue, by design: it cannot know that it was left out, and a fatal error must end a job that has no majority.
+#[test]
+#[should_panic(expected = "the abort has ended its side")]
+fn nor_does_it_while_that_rank_is_still_cut_off() {
+    assert!(outlives_an_abort_on_its_side(false), "the abort has ended its side");
 }
 
 /// The 64 columns of 512 nodes of 64 need half as many messages again, all from one node.

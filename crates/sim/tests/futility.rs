@@ -78,6 +78,15 @@ fn the_fifth_recovery_on_a_broken_link_fails_everywhere() {
     }
 }
 
+/// A known issue, by design: a shrink is never to be refused, but the loop must end. The test above holds the other side.
+#[test]
+#[should_panic(expected = "a shrink was refused")]
+fn no_shrink_is_refused_though_the_link_stays_broken() {
+    let endings = recipe(false, |_| true);
+    assert_eq!(endings.len(), RANKS);
+    assert!(endings.iter().all(|(_, error)| error.is_none()), "a shrink was refused: {endings:?}");
+}
+
 #[test]
 fn an_outage_of_half_a_minute_does_not_use_up_the_rounds() {
     let endings = recipe(false, |second| second < 30 || second % 60 > 45);

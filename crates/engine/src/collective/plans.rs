@@ -189,7 +189,10 @@ mod tests {
 
     /// 513 uneven nodes, with 3,591 ranks placed at random.
     fn scattered(rank: usize) -> Roster {
-        let mut nodes: Vec<_> = (0..513).flat_map(|node| vec![node as u32; 1 + node * 5 % 13]).collect();
+        shuffled((0..513).flat_map(|node| vec![node as u32; 1 + node * 5 % 13]).collect(), rank)
+    }
+
+    fn shuffled(mut nodes: Vec<u32>, rank: usize) -> Roster {
         fastrand::Rng::with_seed(1).shuffle(&mut nodes);
         let members = Members::new(0..nodes.len(), &nodes.into_iter().collect());
         Roster::new(GroupId::WORLD, Arc::new(members), rank)
@@ -231,6 +234,17 @@ mod tests {
             // The plans differ a little, and the chooser remembers its winners.
             assert!(one > 200 && many <= one + 256 + 64, "one takes {one} KiB, and 16 take {many}");
         }
+    }
+
+    /// A known issue: among scattered ranks, an ordered sum has a step for most of them. Once it is mended, expect no panic.
+    #[test]
+    #[should_panic(expected = "over the budget")]
+    fn one_short_sum_on_each_of_three_groups_fits_the_budget_among_32_768_scattered_ranks() {
+        let roster = shuffled((0..512).flat_map(|node| [node; 64]).collect(), 0);
+        let mut groups = [(); 3].map(|()| Plans::default());
+        let sums = || groups.iter_mut().for_each(|plans| _ = start(plans, &roster, &sum(1)));
+        let bytes = allocation_counter::measure(sums).bytes_current;
+        assert!(bytes <= 4 << 20, "over the budget: {} KiB", bytes >> 10);
     }
 
     #[test]
