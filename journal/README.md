@@ -247,6 +247,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
+- [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
