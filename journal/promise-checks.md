@@ -490,3 +490,50 @@ On that build 30 more runs of the teams held. So did three in which another user
 
 **Again at 17539a8,** without those mends and four scenarios at a time: 72 of the history check's 73 held, with 1.3 million calls, and so did the 24 new seeds. The slowest error took 9.1 s.
 In `thousands_of_agreements`, 12,000 at once took 32.8 s, which breaks P47. Two more runs on cores of their own took up to 24.0 s, so the time probably follows the processor. The run counts as failed, which leaves 35 of 60.
+
+## The repeat at 74b0359
+
+The history check held in all 73 scenarios. The whole of `make audit` held in 1,495 of its 1,499 runs, on a machine whose load was over 500. These figures are measured.
+
+All four failures were of `status_names_the_culprit` (P60). In seeds 2057, 2137 and 2177, `shoal status` took 6.7 to 7.5 s, where 5 are allowed. In seed 2117 it missed rank 5.
+Each passed a replay, which does not show the cause, so they count as failed. With P14 and P60 among the broken, 34 of the 60 promises held.
+
+## The repeat at d595809
+
+The builds had no link-time optimization. All runs shared 5 cores of a machine whose load was between 15 and 240. All figures are measured. No run got a wrong answer, lost, doubled or reordered a message, or hung.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 73 of 73 | 1.6 million | 8.3 s | 27.0 s |
+| Two seeds or more of each of the audit's 161 families, none of over 96 ranks | 351 of 352 | 3.4 million | 8.6 s | 14.5 s |
+| Two new families: row 168 of [its tables](../tests/audit/README.md) | 30 of 30 | 35,000 | 7.4 s | Not noted |
+| 88 other seeds, at e11c4cb | 88 of 88 | 1.5 million | 8.5 s | 14.4 s |
+
+**Seed 25015 counts as failed,** and was not replayed. Its last transpose was exact, but ended 12.2 s after the last of 150 resets. The eleven before it took under 2 s each.
+For just those seconds six other jobs with busy threads had the same cores, which fits [a starved job](bugs/starved-transposes.md) and does not prove it.
+
+**The new families** put the buffers of all pending calls into the columns of one array, while a thread updates the columns between. A planted receive that put back what it had read from a gap was caught.
+That thread was made to sleep longer afterwards, so as not to starve other runs. The 30 runs are of that version.
+
+### Valid programs
+These were throwaway programs, with real processes on emulated nodes.
+
+| Attack | Runs | Result |
+|---|---|---|
+| A random model that checks itself and shrinks: halos in one array, one input for many calls, padded records, transposes level by level, meshes, forks and an output server. Kills, pauses, cuts and resets. 50 runs had floating-point traps and a profiler's timer | 80 | Exact, and every survivor's error in time |
+| A freed send whose buffer is unmapped once a third rank says that it has arrived, among resets and losses | 6 | Exact |
+| A user's operation or a duplication is pending while its rank blocks in one of 16 other kinds of call | 2 | No hang |
+| Calls from coroutines, thread destructors and attribute callbacks. Thousands of threads, windows, communicators and tags | 17 | Exact, and nothing grew once freed |
+| 14 ways in which a model crashes with a transpose pending, such as a stack overflow in OpenMP or a mapped file that is cut short | 14 | Every error within 1.5 s |
+| Odd limits, masks, users and allocators' settings, 3 GB of static data, and small stacks | 16 | `MPI_Init` overflows a thread's stack of 32 KiB. With 64 KiB the model runs |
+| Large thread-local arrays | About 70 | Two bugs |
+
+| Promise | Bug |
+|---|---|
+| P29, P46, P59 | With 240 kB of thread-local data, [ranks died of SIGSEGV](bugs/thread-local-arrays.md) in `MPI_Finalize`, or after a crash on their node. Mended by e11c4cb |
+| P29, P59 | `MPI_Init` [fails](../tests/known/aligned_thread_local_fails_init) if such data is aligned to 512 KiB or more. Before that mend 128 KiB were enough |
+
+**That mend, attacked.** It held with 112 kB to 64 MB, with initialized data, in a shared library and with Fortran's `threadprivate`. So did ten runs of the model with 2 MB, eight of them with faults.
+
+**34 of the 60 promises hold, as far as is known.** With each known issue counted, these 26 are broken: P1, P7, P10, P14, P19 to P26, P29, P30, P32, P34 to P38, P42, P46, P47 and P58 to P60.
+These runs broke none that was not among them. P47 and P60 held here, but stay for their earlier failures. P57 counts among the 34, but is only simulated.
