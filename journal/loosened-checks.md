@@ -58,7 +58,7 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | Change | Verdict |
 |---|---|
 | A stalled collective among 1,000 nodes may cost 770 packets a second, not 510 | Allowed: the 10 s come before the budget, it grows only while a call is stalled, and [the cost is recorded](bugs/news-took-six-hops.md). As strict: the simulated peak is 760 |
-| The oracle allows 2/3 of a packet for each node beyond 160, not 256 | Allowed. A collective's probes grew by 4/15 of a packet for each node, which is 137 among 512, and the limit by 64. It was also looser by those 64 where only messages were stalled. The oracle now tells stalls apart, and those have the 256 again |
+| The oracle allows 2/3 of a packet for each node beyond 160, not 256 | Allowed. A collective's probes grew by 4/15 of a packet for each node, which is 137 among 512, and the limit by 64. It was also looser by those 64 where only messages were stalled. The oracle now tells stalls apart, and those have the 256 again. A job of up to 256 nodes now has [200](bugs/news-took-six-hops.md#the-shorter-period-passed-the-budget-on-200-nodes) |
 | Five expected failures became ordinary tests | Stricter. Their assertions are the same, and one has a further case |
 
 ### The simulator as a whole

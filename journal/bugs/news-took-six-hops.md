@@ -29,3 +29,28 @@ With 511 it was 586 and then 213, against 384 and then 30. Every node had every 
 | A tenth of all packets is lost and nodes pause for 2 s, among 128, 256 and 512 | 110, 139, 257 | 122, 208, 377 |
 
 When one of 1,000 nodes loses power, 500 now list their links to it. For two seconds the agents' packets then have a fifth more bytes.
+
+## The shorter period passed the budget on 200 nodes
+
+**How it showed.** 200 emulated nodes of 4 ranks waited 10 s for one rank in a broadcast. The busiest sent 225 packets a second, where it had sent 178 (measured).
+
+**Cause.** Probes and their answers had grown to 131 a second. Inquiries were 25, heartbeats 19, and soundings with their acknowledgements 30 to 40 (measured).
+
+**A longer period for all links of such a job makes errors late.** A link was cut just after its probe, and a node was cut off 2.6 to 4.6 s later. These are the most seconds until a fault was known (simulated, 200 agents).
+
+| Cut off | Probes every 1.5 s | 1.8 s | 2 s | 2.5 s |
+|---|--:|--:|--:|--:|
+| The prober, or a bystander | 9.5 | 9.9 | 10.1 | 10.5 |
+| The link's other end | 10.7 | 11.0 | 11.0 | 11.6 |
+
+**Fix.** Two savings, in jobs of up to 256 nodes. Larger ones behave as before.
+
+- A member in one short call knows every link that its part needs, and says so in its report. Its other links are probed every 2.5 s again, while they answer within a tick. A node with a late member, a long call or several calls keeps the 1.5 s.
+- That left the late rank's node with 206 to 210. So a collective's inquiry is no longer relayed to a node that is heard to ask the same. It still goes there directly every 2 s.
+
+The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In two more, as the machine's load rose to over 400, it sent 196 and 205 (measured). So the margin is thin.
+
+**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix. The two tests after it time a cut link.
+In such jobs the oracle's allowance for a stalled collective now begins at 200 nodes, and not 160. It cannot be 256, since a long call there needs 171 probes and answers a second, and 44 or so of the rest.
+
+**Cost.** A report has one more flag. A link that the call does not need is found up to a second later, after at most 9.2 s. A long collective that is stalled on 200 nodes still passes the budget, by calculation.

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use shoal_engine::SendMode;
-use shoal_plan::{Layout, Rank};
+use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::faults::BUDGET_PACKETS_PER_SECOND;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -66,6 +66,77 @@ fn a_crowd_that_waits_keeps_every_node_within_the_budget() {
         assert!(each_second <= BUDGET_PACKETS_PER_SECOND, "{each_second} packets a second");
     });
     assert!(failed_at.iter().all(Option::is_none));
+}
+
+/// Soundings come on top of the agents' packets. On the wire those of 200 nodes were up to 40 a second.
+#[test]
+fn so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings() {
+    const SOUNDINGS_PER_SECOND: u32 = 40;
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+        caller.compute(if caller.me() == SOUGHT { 100 * PROMISED } else { PROMISED }).await;
+        let end = caller.finish(caller.collective(world, Call::BARRIER, &[])).await;
+        panic!("a member is late, and the barrier ended with {:?}", end.err());
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 200]), 1), program);
+    let totals = [1, 2].map(|times| {
+        run_until(&mut simulation, times * PROMISED);
+        simulation.control_packets().iter().flatten().map(|counts| counts.total()).collect::<Vec<_>>()
+    });
+    let most = totals[1].iter().zip(&totals[0]).map(|(after, before)| after - before).max().unwrap();
+    let each_second = most.div_ceil(PROMISED.as_secs()) as u32;
+    assert!(
+        each_second + SOUNDINGS_PER_SECOND <= BUDGET_PACKETS_PER_SECOND,
+        "{each_second} packets a second"
+    );
+}
+
+/// 200 nodes wait for [`SOUGHT`] in `calls`, and a link is cut just after `prober` has tried it. Returns how soon all have failed.
+fn time_to_find_a_cut(calls: &[Call], prober: Rank) -> Duration {
+    const NODES: usize = 200;
+    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
+    let ends_after_cut = |at: Duration| {
+        let ends = RefCell::new(Vec::new());
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+            caller.compute(if caller.me() == SOUGHT { 100 * PROMISED } else { Duration::ZERO }).await;
+            let start = |call: &Call| {
+                caller.collective(world, call.clone(), &vec![0; call.contribution_bytes(caller.me(), NODES)])
+            };
+            for pending in calls.iter().map(start).collect::<Vec<_>>() {
+                caller.finish(pending).await.unwrap_err();
+            }
+            ends.borrow_mut().push(caller.now());
+            caller.compute(100 * PROMISED).await;
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
+        run_until(&mut simulation, at);
+        simulation.cut(prober, prober + 87);
+        while ends.borrow().len() < NODES - 1 {
+            assert!(simulation.step(at + PROMISED), "the error is late");
+        }
+        ends.take()
+    };
+    // A first run shows when the link is probed.
+    let at = ends_after_cut(PROMISED / 2)[0] - PROBE_TIMEOUT + Duration::from_millis(10);
+    ends_after_cut(at)[NODES - 2] - at
+}
+
+#[test]
+fn a_cut_link_that_their_call_does_not_need_is_still_found_in_time() {
+    assert!(time_to_find_a_cut(&[Call::BARRIER], 20) < PROMISED);
+}
+
+/// That leaves room for a second fault.
+#[test]
+fn and_a_second_sooner_if_its_prober_cannot_know_that() {
+    let (barrier, long) = (Call::BARRIER, Call::new(Collective::Broadcast { root: SOUGHT }, 256 << 10));
+    for (calls, prober) in [(vec![barrier.clone()], SOUGHT), (vec![barrier; 2], 20), (vec![long], 20)] {
+        let time = time_to_find_a_cut(&calls, prober);
+        assert!(time < Duration::from_millis(8400), "{time:?} by rank {prober} in {calls:?}");
+    }
 }
 
 #[test]

@@ -11,8 +11,8 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FIRST_INQUIRY_HURRY, INQUIRIES, INQUIRY_GRACE, INQUIRY_PACKETS, INQUIRY_RATE, KEPT_INQUIRIES, Rate,
-    SHOWING_TURN, STALL_PERIOD,
+    FEW_NODES, FIRST_INQUIRY_HURRY, INQUIRIES, INQUIRY_GRACE, INQUIRY_PACKETS, INQUIRY_RATE, KEPT_INQUIRIES,
+    Rate, SHOWING_TURN, STALL_PERIOD, THRIFTY_NODES,
 };
 use super::packet::{Body, Budget, Pace, fill};
 use crate::control::{Inquiry, Topic};
@@ -45,6 +45,8 @@ struct Asked {
     next: [usize; 2],
     /// Every other packet goes by a relay, in case the link is broken.
     uses_relay: bool,
+    /// It has itself asked all the same since the last such packet was due, so the next is left out.
+    knows_all: bool,
 }
 
 impl Inquiries {
@@ -54,6 +56,27 @@ impl Inquiries {
 
     pub fn note_new_reports(&mut self) {
         self.outgoing = None;
+        for asked in self.asked.values_mut() {
+            asked.knows_all = false;
+        }
+    }
+
+    /// A node that asks about a collective asks its own members too. So it needs no relay to bring it the same question.
+    pub fn note_what_is_known(&mut self, context: &Context, node: Node, theirs: &[Inquiry]) {
+        let is_known = |ours: &Inquiry| {
+            theirs.iter().any(|it| match (&it.topic, &ours.topic) {
+                (Topic::Collective(a), Topic::Collective(b)) => {
+                    it.comm == ours.comm && a.signature == b.signature && a.age >= b.age
+                }
+                _ => false,
+            })
+        };
+        if (FEW_NODES + 1..=THRIFTY_NODES).contains(&context.job.nodes())
+            && let Some(ours) = self.outgoing.as_ref().and_then(|outgoing| outgoing.get(&node))
+            && let Some(asked) = self.asked.get_mut(&node)
+        {
+            asked.knows_all = ours.iter().all(is_known);
+        }
     }
 
     pub fn hear(&mut self, context: &Context, inquiries: &[Inquiry]) {
@@ -115,6 +138,7 @@ impl Inquiries {
                 second_due: Some(clock + pace.delay + STALL_PERIOD),
                 next: [job.node; 2],
                 uses_relay: false,
+                knows_all: false,
             };
             let asked = self.asked.entry(node).or_insert_with(first);
             asked.due = asked.due.min(clock + pace.period);
@@ -133,10 +157,14 @@ impl Inquiries {
             let membership = &mut context.membership;
             let pick_relay =
                 || membership.known_relay(job, node).or_else(|| membership.next_relay(job, node, clock));
-            let relay = asked.uses_relay.then(pick_relay).flatten();
+            let is_needless = asked.uses_relay && std::mem::take(&mut asked.knows_all);
+            let relay = (asked.uses_relay && !is_needless).then(pick_relay).flatten();
             asked.due =
                 asked.second_due.take().filter(|&due| due > clock + STALL_PERIOD).unwrap_or(clock + period);
             asked.uses_relay = !asked.uses_relay;
+            if is_needless {
+                continue;
+            }
             for packet in asked.next_packets(inquiries) {
                 context.outbox.send_by(relay, node, None, Body::Inquiries(packet));
             }

@@ -262,7 +262,12 @@ impl Agent {
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
-                    Some((_, Body::Inquiries(news))) => inquiries.hear(&context, &news),
+                    Some((author, Body::Inquiries(news))) => {
+                        if author.relay.is_none() {
+                            inquiries.note_what_is_known(&context, author.node, &news);
+                        }
+                        inquiries.hear(&context, &news);
+                    }
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
                     Some((author, Body::Revocations(offers))) => {

@@ -18,6 +18,8 @@ pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 const UNHURRIED_NODES: usize = 256;
 /// The same while a collective is. That makes 434 at 512, where its probes and their answers are 342.
 const UNHURRIED_NODES_OF_A_COLLECTIVE: usize = 160;
+/// The same in a job of up to [`UNHURRIED_NODES`], which relays fewer inquiries. A long call still has each link probed every 1.5 s.
+const UNHURRIED_NODES_OF_A_SMALLER_JOB: usize = 200;
 const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.
@@ -31,6 +33,8 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
     let (events, mut most) = (events(history), 0);
     let (all_stalls, collective_stalls) = (stalls(history, |_| true), stalls(history, is_collective));
     let beyond = |nodes| (control.len().saturating_sub(nodes) * BUDGET_SECONDS * 2 / 3) as u32;
+    let is_large = control.len() > UNHURRIED_NODES;
+    let unhurried = if is_large { UNHURRIED_NODES_OF_A_COLLECTIVE } else { UNHURRIED_NODES_OF_A_SMALLER_JOB };
     for (node, counts) in control.iter().enumerate() {
         for (verb, counts) in ["sent", "was sent"].into_iter().zip(counts) {
             for (second, packets) in counts.windows().enumerate() {
@@ -39,7 +43,7 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
                 let extra = PACKETS_PER_NODE_AND_EVENT * (events * control.len()) as u32;
                 let overlaps = |stall: &Range<Duration>| stall.start < end && stall.end >= start;
                 let for_a_stall = if collective_stalls.iter().any(overlaps) {
-                    beyond(UNHURRIED_NODES_OF_A_COLLECTIVE)
+                    beyond(unhurried)
                 } else if all_stalls.iter().any(overlaps) {
                     beyond(UNHURRIED_NODES)
                 } else {
