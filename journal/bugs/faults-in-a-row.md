@@ -44,3 +44,11 @@ In the one that is left, the outage of 2 s and the pause of 5.5 s together are l
 `nor_is_it_if_the_pause_begins_as_it_heals` stages it, and is expected to fail. The alarm came at two of four points in the probes' period.
 One mend was tried: to count on only from a listing of 2.2 s or more, and leave the rest to the prober's silence. That ended this alarm. But a broken link whose prober was then cut off took up to 10.5 s and not 9.3,
 and `also_by_a_node_that_is_cut_off_before_the_prober_says_so` failed, so it was not kept (all simulated).
+
+A second mend was tried: to count a listing as broken after 8.2 s, and not 7.8. The staged alarm then came at none of four points, but a pause of 6 s brought it back at two.
+It also put every such error off by 0.4 s: from 9.3 to 9.7 s, and from 11.0 to 11.4 s where a hop takes 0.1 to 0.2 s (all simulated). So it only moves the line, and was not kept.
+Until the prober wakes, the others have heard the very same as if the link were broken and the prober lost. Only the link's other end could know better, by probing it too.
+That was not tried: its probe would pass a link that loses only large packets, or blocks dials in one direction, and would then put a real error off.
+
+**The quick repeats stay, since the old bug was worse.** This alarm needs an outage and then a pause of the one node that probes, and that pause is within 1.7 s of being an error by itself.
+Without them, any broken link among hundreds of nodes that a partition followed within 6 s had its error late, after up to 15 s.

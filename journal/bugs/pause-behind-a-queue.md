@@ -48,3 +48,14 @@ The cost falls on a node that was itself paused for that long. It may learn that
 | Three of 2.3 s, from 6, 9.5 and 13 | 8.9 | 16.2 | 8.3 | 15.3 |
 
 Each pause starts the wait afresh, until the prober's silence gives the error. The rule stays, since an error with no fault is the worse. `even_if_that_pause_was_a_little_longer` is expected to fail.
+
+**A mend was tried:** to count on at once from a listing that was already 3 s old, since machines that stop within 2 s of each other make none so old. Among 3 agents, the three single pauses of the table were then in time.
+But a link was then blamed if it had healed just before the whole job was suspended for 2.5 or 5 s, and its prober woke up to 2 s after the rest (simulated).
+
+| Seconds for which it had been out | 1 to 4 | 4.5 | 5 | 5.5 | 6 |
+|---|--:|--:|--:|--:|--:|
+| False alarms in 40 runs, with the rule as it is | 0 | 0 | 0 | 0 | 0 |
+| With that mend | 0 | 2 | 10 | 20 | 28 |
+
+The node that wakes holds the same listing in both cases, and has heard nothing since. So one of the two must remain, and the mend was not kept.
+The old bug was the worse: it failed a healthy job that had only been suspended. This one needs a broken link, a lost prober and a pause of over 2.25 s within 10 s, and only delays the paused node's error.
