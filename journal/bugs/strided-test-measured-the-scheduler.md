@@ -15,3 +15,18 @@ The peaks themselves are a bug of the library, which this does not mend. It is a
 **Test.** The new jobs passed 300 runs of 300 at a load of over 100, with at most 3.8 MiB. A copy of 12 MiB that was planted in the last round failed 30 runs of 30, as it did with the old job.
 
 **Cost.** None to the library. The test takes a few seconds longer.
+
+## A second reading
+
+By somebody who wrote none of it. All figures are measured, on four cores of a busy machine. **The old test was wrong, and the new one is as strict.**
+
+- **The old job** on two nodes failed in 19 runs of 404, by 6.0 to 15.1 MiB, and in 4 of 134 with no stride at all. Each failure was that of the limit on memory. None was a false alarm, a crash or a hang,
+  and the program checks no result. So that is very likely what CI saw, though nothing can prove it.
+- **A real copy is caught.** The library was made to pack a strided input: of a send, of an allreduce, and of an allgather, which has the smallest. Each of the four new jobs failed for each, by 16 MiB or more.
+  By `shoal explain`, they also have every algorithm that five other links would choose for these calls, though with shorter slabs.
+- **The new jobs** passed 407 runs of 407. They ran four to a core, with ranks stopped at random for up to 2 s, with threads at unequal priorities, and with extreme values of
+  the cost model's other parameters, which are still measured at start-up. Of the 6 MiB, those on two nodes used at most 3.8, and the one on one node 1.8.
+  No rank rose by more than 4.4 MiB above what it held as the last round began, so the limit does not rest on the luck of the earlier rounds.
+
+**What could still fail it** is the harness's 300 s for a job, since short slabs need many turns on a core. A job takes 2.5 s alone, and took up to 67 s with ten at once on the four cores.
+One whose threads had been given unequal priorities took 160 s. The harness runs no jobs side by side that would share a core, so it does not crowd them like that.
