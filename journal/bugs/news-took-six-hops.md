@@ -48,9 +48,12 @@ When one of 1,000 nodes loses power, 500 now list their links to it. For two sec
 - A member in one short call knows every link that its part needs, and says so in its report. Its other links are probed every 2.5 s again, while they answer within a tick. A node with a late member, a long call or several calls keeps the 1.5 s.
 - That left the late rank's node with 206 to 210. So a collective's inquiry is no longer relayed to a node that is heard to ask the same. It still goes there directly every 2 s.
 
-The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In two more, as the machine's load rose to over 400, it sent 196 and 205 (measured). So the margin is thin.
+The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In four more, with the machine's load at up to 470, it sent 205, 196, 194 and 199 (measured). So the margin is thin.
 
 **Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix. The two tests after it time a cut link.
 In such jobs the oracle's allowance for a stalled collective now begins at 200 nodes, and not 160. It cannot be 256, since a long call there needs 171 probes and answers a second, and 44 or so of the rest.
 
 **Cost.** A report has one more flag. A link that the call does not need is found up to a second later, after at most 9.2 s. A long collective that is stalled on 200 nodes still passes the budget, by calculation.
+
+**What is left.** On 48 nodes `make budget` measured 207 once, where it had measured 201 to 225. Every link is sounded there, and [cheaper soundings](../control-packets.md#cheaper-soundings) would make errors late.
+Of 73 fresh seeds with over 100 nodes, one passed the oracle's allowance, by two packets a second. It has 407 nodes, where this fix changes nothing. `a_stall_among_407_nodes_keeps_within_its_allowance` is expected to fail.

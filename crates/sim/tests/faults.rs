@@ -176,6 +176,14 @@ fn seeds_with_many_nodes_that_once_broke_the_budget() {
         .for_each(|seed| all_pass(faults::FIRST_WITH_MANY_NODES + seed, 1));
 }
 
+/// A known issue: see journal/bugs/news-took-six-hops.md. Once it is mended, expect no panic.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "control packets from")]
+fn a_stall_among_407_nodes_keeps_within_its_allowance() {
+    all_pass(faults::FIRST_WITH_MANY_NODES + 7_100_035, 1);
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
