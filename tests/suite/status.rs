@@ -110,6 +110,19 @@ fn a_stopped_node_and_a_stopped_rank_are_named() {
     shows(&job, &["ranks 576-639 (node9) do not answer"], &[") is stopped", "rank 63 (node0"]);
 }
 
+/// On a crowded machine, reading them all takes longer than the look. A silent node makes it ask whether the job has ended.
+#[test]
+fn given_a_pid_it_does_not_search_the_whole_machine() {
+    if !std::path::Path::new("/proc/thread-self/children").exists() {
+        return eprintln!("skipped: this kernel does not list a process's children");
+    }
+    let shim = Program::fortran("libno_search.so", "-shared -fPIC tests/programs/no_search.c");
+    let job = Program::test("troubles").job("late 0").layout("2x1").env("SHOAL_TIMEOUTS", "off");
+    let job = job.options("--fault pause:node=1@0s").start("applied");
+    let screen = output(status(&job).env("LD_PRELOAD", shim.path()));
+    assert!(screen.contains("not answer"), "{screen}");
+}
+
 #[test]
 fn a_node_answers_although_no_engine_there_can_be_had() {
     let status = json(&Program::test("agent").job("a_copy_never_ends 600").layout("2x1").start("stuck"));

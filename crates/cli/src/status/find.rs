@@ -16,27 +16,33 @@ pub struct Job {
 }
 
 /// The user's jobs, or just those in which process `pid` is a rank or has started one.
+///
+/// Reading every process's descriptors takes seconds on a crowded machine, so that is the last resort.
 pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
-    let Some(pid) = pid else { return own_jobs() };
+    let Some(pid) = pid else { return Ok(jobs_of(everybody()?)) };
     let Some(is_own) = is_own(pid) else { bail!("there is no process {pid}") };
     ensure!(is_own, "process {pid} is another user's, and only a job's owner may ask about it");
-    let mut jobs = own_jobs()?;
-    let key = survey(pid).map(|survey| *survey.key.expose());
-    jobs.retain(|job| match key {
-        Some(key) => key == *job.survey.key.expose(),
-        None => job.pids.iter().any(|&rank| ancestors(rank).any(|ancestor| ancestor == pid)),
-    });
-    Ok(jobs)
+    let jobs = jobs_of(if survey(pid).is_some() { vec![pid] } else { descendants(pid) });
+    if !jobs.is_empty() {
+        return Ok(jobs);
+    }
+    // Not every kernel lists a process's children.
+    Ok(jobs_of(everybody()?.filter(|&other| ancestors(other).any(|ancestor| ancestor == pid))))
 }
 
 /// Whether the job still has a process here.
 pub fn is_running(job: &Job) -> Result<bool> {
-    Ok(own_jobs()?.iter().any(|other| other.survey.key.expose() == job.survey.key.expose()))
+    let is_same = |other: &Job| other.survey.key.expose() == job.survey.key.expose();
+    Ok(jobs_of(job.pids.clone()).iter().any(is_same) || jobs_of(everybody()?).iter().any(is_same))
 }
 
-fn own_jobs() -> Result<Vec<Job>> {
+fn everybody() -> Result<impl Iterator<Item = u32>> {
+    Ok(fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()))
+}
+
+fn jobs_of(pids: impl IntoIterator<Item = u32>) -> Vec<Job> {
     let (mut jobs, mut placed) = (Vec::<Job>::new(), HashSet::new());
-    for pid in fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()) {
+    for pid in pids {
         if placed.contains(&pid) || is_own(pid) != Some(true) {
             continue;
         }
@@ -50,7 +56,7 @@ fn own_jobs() -> Result<Vec<Job>> {
             }
         }
     }
-    Ok(jobs)
+    jobs
 }
 
 /// `None` if there is no such process.
@@ -64,6 +70,18 @@ fn survey(pid: u32) -> Option<Survey> {
     let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
     let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*census))?;
     Survey::read(File::open(path).ok()?)
+}
+
+fn descendants(pid: u32) -> Vec<u32> {
+    let mut family = Vec::new();
+    for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
+        let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|child| child.parse().ok()) {
+            family.push(child);
+            family.extend(descendants(child));
+        }
+    }
+    family
 }
 
 fn ancestors(pid: u32) -> impl Iterator<Item = u32> {

@@ -1,5 +1,7 @@
 //! The one line that says what is wrong.
 
+use std::collections::HashSet;
+
 use shoal::directory::Directory;
 
 use super::Findings;
@@ -61,8 +63,22 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
     if absent.state >= State::Polling && findings.nodes.iter().any(is_bottleneck) {
         return None;
     }
-    let culprit = format!("{}{}", located(&absent.ranks, directory), doing(absent));
-    Some(format!("HELD UP: {culprit}; the others wait in {}", group.collective))
+    let frozen = idle(findings, State::Silent).or(idle(findings, State::Stopped));
+    let say = |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
+    let (culprit, more) = match frozen {
+        Some(silent) if absent.state == State::Silent => (say(&whole_nodes(absent, silent, directory)), None),
+        // They are not in this group, but its absentees may be waiting for them.
+        Some(frozen) if absent.state > State::Stopped => (say(absent), Some(format!("; {}", say(frozen)))),
+        _ => (say(absent), None),
+    };
+    Some(format!("HELD UP: {culprit}; the others wait in {}{}", group.collective, more.unwrap_or_default()))
+}
+
+/// All the `silent` ranks on the nodes of those that are `absent` from a group, which may have only some of them.
+fn whole_nodes(absent: &Activity, silent: &Activity, directory: &Directory) -> Activity {
+    let nodes: HashSet<_> = absent.ranks.0.iter().map(|&rank| directory.node_of(rank)).collect();
+    let ranks = silent.ranks.0.iter().copied().filter(|&rank| nodes.contains(&directory.node_of(rank)));
+    Activity { ranks: Ranks(ranks.collect()), call: String::new(), ..*silent }
 }
 
 fn idle(findings: &Findings, state: State) -> Option<&Activity> {
@@ -104,4 +120,45 @@ fn straggler(findings: &Findings, directory: &Directory) -> Option<String> {
     let more = if count > 1 { format!("; {count} ranks are late") } else { String::new() };
     let (rank, late) = (located(&Ranks(vec![worst.rank]), directory), time(worst.late_s));
     Some(format!("STRAGGLER: {rank} is {late} late for each collective{more}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use shoal::directory::{self, Listing};
+    use shoal::status::Sighting;
+
+    use super::super::activity;
+    use super::super::groups::Group;
+    use super::super::sample::Sample;
+    use super::*;
+
+    /// Of three nodes with two ranks each, only the first answers. A barrier waits for the `absent` rank.
+    fn verdict(absent: usize) -> String {
+        let node = |index| directory::Node::new(format!("node{index}"), [127, 0, 0, 1].into(), 0);
+        let listing = |rank: u16| Listing { pid: 100, node: rank / 2, port: 0 };
+        let directory = Directory::new((0..3).map(node).collect(), (0..6).map(listing).collect());
+        let sighting = |rank| (rank < 2).then(|| Sighting { is_inside: true, ..Sighting::default() });
+        let sample = Sample { taken_at: Instant::now(), sightings: (0..6).map(sighting).collect() };
+        let group = Group {
+            ranks: Ranks(vec![0, absent]),
+            collective: "barrier #1".into(),
+            waiting_s: Some(5.0),
+            absent: activity::of(&sample, [absent].into_iter()),
+        };
+        let ranks = activity::of(&sample, 0..6);
+        of(&Findings { groups: vec![group], ranks, stragglers: Vec::new(), nodes: Vec::new() }, &directory)
+    }
+
+    #[test]
+    fn a_silent_node_is_named_whole_though_the_stalled_group_has_only_one_of_its_ranks() {
+        assert!(verdict(3).starts_with("HELD UP: ranks 2-3 (node1) do not answer"), "{}", verdict(3));
+    }
+
+    #[test]
+    fn silent_ranks_are_named_though_the_stalled_group_has_none_of_them() {
+        let verdict = verdict(1);
+        assert!(verdict.starts_with("HELD UP: rank 1 ") && verdict.contains("ranks 2-5 do not"), "{verdict}");
+    }
 }
