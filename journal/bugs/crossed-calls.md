@@ -47,3 +47,6 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Attacked.** No valid program failed, with four real ranks and one of them 7 s late: asleep, in another communicator's barrier or a neighbourhood collective, behind a nonblocking barrier, or in a second thread, a user's operation, an attribute callback or an error handler.
 Seven kinds of crossed call all failed after 4.4 s (measured). Both tests fail with the old `reminder.rs`, and 10,000 fresh seeds pass (simulated). The neighbourhood collective now has [a test](../../tests/known/muster_meets_a_neighbourhood_collective/README.md).
+
+**Attacked again.** Three of four ranks made a group behind a pending `MPI_Ibarrier`, with one of them 6 s late and a latency of 100 ms. The fourth was already in the parent's next broadcast or duplication, which the others entered at once.
+All calls succeeded (measured). By reading, the request that a call blocked on earlier does no harm, since it counts only while it is still pending.

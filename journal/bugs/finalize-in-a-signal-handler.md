@@ -28,3 +28,9 @@ It also stops making way for those who want the lock, since the interrupted call
 
 **Attacked.** No rank was ended for calls from a user's operation, its coroutine, an attribute callback or an error handler, nor among three threads that called MPI while they got 5,000 signals (measured).
 The lock's test fails if `is_jammed` gives up on another thread, as it did before. The hangs inside `malloc` and under a table's lock are both real, and have [a test](../../tests/known/signal_handler_waits_for_a_lock/README.md).
+
+**Attacked again.** Three threads of each of four ranks made collectives, while six handlers that called no MPI slept for 2.5 s in them, which is longer than the lock's patience. All calls succeeded (measured).
+Making way had no test. `a_signal_handler_does_not_make_way_for_the_call_that_it_has_interrupted` in `lock.rs` signals a thread that waits for the lock, and fails without that part of the fix.
+
+One thing broke. A thread that has ended the lock's bias holds its plain mutex until the favourite has left, and was noted only then. A handler that interrupted it there took the favourite for the holder, and so its `MPI_Finalize` hung (measured, 3 runs of 3).
+The thread is now noted as it takes the plain mutex, and the favourite counts too while it is inside. That call now returns its error. The test of both holders in `os/src/biased.rs` fails without this, and it costs nothing.

@@ -36,6 +36,9 @@ A ping-pong of 8 bytes between two emulated nodes could not resolve it on a busy
 A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
 
+**Attacked again.** Four ranks set `FD_CLOEXEC` and added `O_NONBLOCK` on every descriptor, closed them all in a forked child, and called `system`. Then 50 duplications and barriers with a late rank all succeeded (measured).
+By reading, nothing in the library clears the flag, and a kernel that refuses it only loses the check.
+
 ## What else was tried
 
 With real processes, and nothing was found.

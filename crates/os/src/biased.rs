@@ -42,7 +42,7 @@ pub struct BiasedMutex<T> {
     /// Whether `membarrier` has failed, so that there must be no more bias. Used only under `plain`.
     is_unfenced: AtomicBool,
     is_inside: AtomicBool,
-    /// Who last got in by `plain`. While the bias stands, that is the favourite.
+    /// Who last took `plain`, even if it still waits for the favourite to leave.
     last_holder: AtomicUsize,
     value: UnsafeCell<T>,
 }
@@ -93,9 +93,9 @@ impl<T> BiasedMutex<T> {
         Some(self.guard(if self.slip_in() { None } else { Some(self.try_lock_plain()?) }))
     }
 
-    /// Whether this thread holds the mutex, or was the last to.
+    /// Whether this thread holds the mutex, is about to, or was the last to.
     pub fn is_last_holder(&self) -> bool {
-        self.last_holder.load(Relaxed) == this_thread()
+        self.last_holder.load(Relaxed) == this_thread() || self.is_favourite() && self.is_inside.load(Relaxed)
     }
 
     #[inline(always)]
@@ -137,11 +137,16 @@ impl<T> BiasedMutex<T> {
             Err(TryLockError::Poisoned(error)) => error.into_inner(),
             Err(TryLockError::WouldBlock) => return None,
         };
-        self.take_turn(&mut streak).then_some(streak)
+        if !self.take_turn(&mut streak) {
+            self.last_holder.store(NOBODY, Relaxed);
+            return None;
+        }
+        Some(streak)
     }
 
     /// Whether the holder of the plain mutex may go on.
     fn take_turn(&self, streak: &mut u32) -> bool {
+        self.last_holder.store(this_thread(), Relaxed);
         if self.is_favourite() && !self.is_unfenced.load(Relaxed) {
             *streak = STREAK.min(*streak + 1);
         } else {
@@ -152,11 +157,7 @@ impl<T> BiasedMutex<T> {
             }
         }
         // Acquire: pairs with the release in `drop`.
-        let may_go_on = !self.is_inside.load(Acquire);
-        if may_go_on {
-            self.last_holder.store(this_thread(), Relaxed);
-        }
-        may_go_on
+        !self.is_inside.load(Acquire)
     }
 
     /// Makes sure that `is_inside` is up to date, if the favourite has got in before the bias ended. A sandbox that
@@ -234,6 +235,26 @@ mod tests {
         thread::scope(|scope| assert!(scope.spawn(|| mutex.try_lock().is_none()).join().unwrap()));
         drop(inside);
         thread::scope(|scope| assert!(scope.spawn(|| mutex.try_lock().is_some()).join().unwrap()));
+    }
+
+    /// A signal handler on either thread would wait for itself.
+    #[test]
+    fn a_favourite_that_is_inside_and_a_thread_that_has_ended_its_bias_are_both_holders() {
+        let mutex = biased();
+        if !mutex.is_biased.load(Relaxed) {
+            return eprintln!("skipped: membarrier is refused");
+        }
+        thread::scope(|scope| {
+            let _inside = mutex.lock();
+            scope.spawn(|| drop(mutex.lock()));
+            // Acquire: pairs with the store in `take_turn`.
+            while mutex.is_biased.load(Acquire) {
+                thread::yield_now();
+            }
+            assert!(![NOBODY, this_thread()].contains(&mutex.last_holder.load(Relaxed)));
+            assert!(mutex.is_last_holder());
+        });
+        assert!(!mutex.is_last_holder());
     }
 
     #[test]

@@ -152,7 +152,48 @@ fn end_if_interrupted() {
 
 #[cfg(test)]
 mod tests {
+    use std::ffi::c_int;
+    use std::os::unix::thread::{JoinHandleExt, RawPthread};
+    use std::sync::LazyLock;
+
+    use rustix::process::Signal;
+
     use super::*;
+
+    #[test]
+    #[expect(unsafe_code, reason = "nothing else runs code in a signal handler")]
+    fn a_signal_handler_does_not_make_way_for_the_call_that_it_has_interrupted() {
+        static LOCK: LazyLock<Lock<()>> = LazyLock::new(|| Lock::new((), || {}));
+        static STEPS: AtomicUsize = AtomicUsize::new(0);
+        unsafe extern "C" {
+            fn signal(number: c_int, handler: extern "C" fn(c_int)) -> usize;
+            fn pthread_kill(thread: RawPthread, number: c_int) -> c_int;
+        }
+        extern "C" fn handler(_: c_int) {
+            STEPS.store(1, SeqCst);
+            drop(LOCK.make_way(LOCK.enter()));
+            STEPS.store(2, SeqCst);
+        }
+        let until = |holds: &dyn Fn() -> bool| {
+            let start = Instant::now();
+            while !holds() {
+                assert!(start.elapsed() < Duration::from_secs(60), "it still waits");
+                thread::sleep(LAST_WORDS_INTERVAL);
+            }
+        };
+        let guard = LOCK.enter();
+        let caller = thread::spawn(|| drop(LOCK.enter()));
+        until(&|| LOCK.is_wanted());
+        // SAFETY: no other test uses this signal, and the thread cannot end without the lock.
+        unsafe {
+            signal(Signal::USR2.as_raw(), handler);
+            pthread_kill(caller.as_pthread_t(), Signal::USR2.as_raw());
+        }
+        until(&|| STEPS.load(SeqCst) == 1);
+        drop(guard);
+        until(&|| STEPS.load(SeqCst) == 2);
+        caller.join().unwrap();
+    }
 
     #[test]
     fn a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow() {
