@@ -16,7 +16,7 @@ An operation may switch and come back, so that would end valid programs. Until i
 **Test.** [unwound.rs](../../tests/suite/unwound.rs). Its tests of a cancelled call and of an operation that ends its rank fail without the fix. The others hold what must not change.
 
 **Cost.** Above `MPI_THREAD_SINGLE`, each call takes about 19 ns more: `MPI_Comm_rank` went from 7 ns to 26 (measured on a busy machine, without link-time optimisation). At that level it went from 5 ns to 6.
-A thread that waits in a call cannot be cancelled, which for the deferred type was already so once it slept. If an attribute's callback throws, its thread stays uncancellable.
+A thread that waits in a call cannot be cancelled, which for the deferred type was already so once it slept.
 
 **Also tried,** on one node and on three. Leaving an error handler or an attribute's delete callback, by `longjmp`, an exception or `pthread_exit`, does no harm.
 A rank that leaves a copy callback has not entered its `MPI_Comm_dup`, and the others wait for it as for any late rank.
@@ -30,3 +30,14 @@ A rank that leaves a copy callback has not entered its `MPI_Comm_dup`, and the o
 
 No harm came from `backtrace` in an operation, which reaches `main`, or in a profiler's signal every 200 us. Nor did any from exceptions that an operation catches, in C++ or Python, even out of its own calls.
 A thread that had disabled cancellation keeps it so. No build for another processor was tried.
+
+**Attacked again.** Three faults showed with real ranks. Each has a test in `unwound.rs` that fails without its fix.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| An exception out of the callback of an attribute or a generalized request left its thread uncancellable | The library has no paths for unwinding | The frame that surrounds an operation now surrounds these too. It enables cancellation if that was enabled before the call, and lets the exception pass |
+| A thread with a pending cancellation never returned from `MPI_Init_thread`, and MPI could not be started again | Cancellation was put off only once the thread level was known | It is put off until then too |
+| Cancelling threads of the asynchronous type that looped in `MPI_Comm_call_errhandler` hung their ranks | The first fix above left that call's locks unprotected. So were those that any failed call takes after its handler | Cancellation is put off for all but the handler itself. Since then, 6,000 such cancellations did no harm (measured) |
+
+That costs two stores to a thread-local variable in each call above `MPI_THREAD_SINGLE`, which was not measured. A callback that leaves by `longjmp` is [a known issue](../../tests/known/callback_leaves_by_longjmp/README.md).
+A pending cancellation did not cut short a fatal error in `MPI_Comm_call_errhandler` or `MPI_Reduce_local`. The latter does not defer the asynchronous type, but 6,000 such cancellations in it did no harm (measured).

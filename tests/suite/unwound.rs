@@ -42,6 +42,26 @@ fn so_it_can_after_an_exception_has_left_a_local_reduction() {
     both_say("not summed, cancelled, met", "cancelled_later");
 }
 
+/// Here `summed` says that the thread was not cancelled before it had caught the exception.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn so_it_can_after_a_callback_has_thrown_unless_it_could_not_before() {
+    for case in ["callback_copy", "callback_delete", "callback_request"] {
+        both_say("summed, cancelled, met", case);
+    }
+    both_say("summed, ended, met", "callback_disabled");
+}
+
+#[test]
+fn start_up_is_not_cancelled_half_way() {
+    both_say("not summed, cancelled, met", "starting");
+}
+
+#[test]
+fn asynchronous_cancellation_is_deferred_again_once_an_error_handler_has_returned() {
+    both_say("not summed, ended, met", "retired");
+}
+
 #[test]
 fn an_operation_that_throws_or_ends_its_thread_ends_its_rank() {
     for (case, layout) in [("throws", "1x2"), ("throws", "2x1"), ("exits", "1x2"), ("exits", "2x1")] {

@@ -7,6 +7,8 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
 
+use shoal_os::unwinding::call_back;
+
 use crate::abi::*;
 use crate::annotation::Annotated;
 use crate::error::{Error, Result, fail};
@@ -69,14 +71,17 @@ pub fn create_keyval<H: Annotated>(
             let (result, mut is_copied) = (Cell::new(Address::NULL), 0);
             let place = Address::of(result.as_ptr());
             // SAFETY: the program gave this function for such arguments.
-            let code = unsafe { copy(H::from_bits(object), keyval, state, value, place, &mut is_copied) };
+            let code = call_back(|| unsafe {
+                copy(H::from_bits(object), keyval, state, value, place, &mut is_copied)
+            });
             Error::of_callback(code, "an attribute's copy function")
                 .map(|()| (is_copied != 0).then(|| result.get()))
         }
     });
     let delete = Box::new(move |object, keyval, value| {
         // SAFETY: likewise.
-        let code = delete.map(|delete| unsafe { delete(H::from_bits(object), keyval, value, state) });
+        let code =
+            delete.map(|delete| call_back(|| unsafe { delete(H::from_bits(object), keyval, value, state) }));
         Error::of_callback(code.unwrap_or(SUCCESS), "an attribute's delete function")
     });
     let key = |handle| Some(Arc::new(Key { handle, kind: H::KIND, copy, delete }));

@@ -7,6 +7,8 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::{Mutex, Once};
 
+use shoal_os::unwinding::Uncancellable;
+
 use crate::abi::*;
 use crate::comm::Communicator;
 use crate::error::{self, Error, Result, fail};
@@ -175,10 +177,12 @@ impl Listener {
         }
     }
 
-    /// Calls the program's function, if the handler has one.
-    pub fn tell(&self, code: c_int) {
+    /// Calls the program's function, if the handler has one. It may never return, so cancellation is not put off for it.
+    pub fn tell(&self, code: c_int, uncancellable: &mut Option<Uncancellable>) {
         if let Some(custom) = self.handler.custom() {
+            *uncancellable = None;
             (custom.function)(self.object_bits, code);
+            *uncancellable = job::put_off_cancellation();
         }
     }
 }
@@ -214,11 +218,12 @@ pub fn get_errhandler(object: impl Handled, errhandler: &Cell<Errhandler>) -> Re
 }
 
 pub fn call_errhandler(object: impl Handled, code: c_int) -> Result {
+    let mut uncancellable = job::put_off_cancellation();
     let listener = Listener::of(object)?;
     if listener.handler.is_fatal() {
         fail!(ERR_OTHER, "{}", error::describe(code)?);
     }
-    listener.tell(code);
+    listener.tell(code, &mut uncancellable);
     Ok(())
 }
 

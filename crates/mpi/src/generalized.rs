@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 
 use shoal::raw;
+use shoal_os::unwinding::call_back;
 
 use crate::abi::*;
 use crate::error::{Error, Result, fail};
@@ -44,7 +45,7 @@ impl Generalized {
     pub fn query(&self, status: StatusOut) -> Result {
         let mut report = Status::EMPTY;
         // SAFETY: by the caller's contract it is a function of this type, and the status outlasts the call.
-        let code = self.query.map(|query| unsafe { query(self.state.0, &raw mut report) });
+        let code = self.query.map(|query| call_back(|| unsafe { query(self.state.0, &raw mut report) }));
         report.store(status);
         check("query", code)
     }
@@ -52,13 +53,13 @@ impl Generalized {
     #[cold]
     pub fn free(&self) -> Result {
         // SAFETY: by the caller's contract it is a function of this type.
-        check("free", self.free.map(|free| unsafe { free(self.state.0) }))
+        check("free", self.free.map(|free| call_back(|| unsafe { free(self.state.0) })))
     }
 
     pub fn cancel(&self) -> Result {
         let is_complete = self.is_complete.load(Ordering::SeqCst).into();
         // SAFETY: as in `free`.
-        check("cancel", self.cancel.map(|cancel| unsafe { cancel(self.state.0, is_complete) }))
+        check("cancel", self.cancel.map(|cancel| call_back(|| unsafe { cancel(self.state.0, is_complete) })))
     }
 
     /// Notes that one of its two owners is done with it. Until both are, copies of the handle stay good.

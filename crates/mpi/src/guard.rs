@@ -70,7 +70,7 @@ fn raise(
     if entry.unhandled || error.cause() == Cause::Interruption {
         return error.class();
     }
-    let uncancellable = uncancellable.or_else(job::put_off_cancellation);
+    let mut uncancellable = uncancellable.or_else(job::put_off_cancellation);
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
@@ -88,8 +88,7 @@ fn raise(
         comm.reject();
     }
     let code = error.code();
-    drop(uncancellable);
-    listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code });
+    listener.tell(if code == ERR_IN_STATUS { error.recorded_code() } else { code }, &mut uncancellable);
     code
 }
 

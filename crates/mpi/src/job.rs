@@ -43,7 +43,7 @@ pub fn get() -> Result<&'static raw::Job> {
 /// A call that is cancelled in a system call would keep the engine's lock. A program of one thread is spared the cost.
 #[inline]
 pub fn put_off_cancellation() -> Option<Uncancellable> {
-    INITIALIZED.get().is_some_and(|it| it.thread_level != THREAD_SINGLE).then(Uncancellable::begin)
+    INITIALIZED.get().is_none_or(|it| it.thread_level != THREAD_SINGLE).then(Uncancellable::begin)
 }
 
 type Argc<'a> = Option<&'a Cell<c_int>>;

@@ -2,15 +2,22 @@
 //!
 //! The library is built without paths for unwinding. Such a thread would keep its locks, and leave its work half done.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 
 /// The same numbers in every C library for Linux.
+const CANCEL_ENABLE: c_int = 0;
 const CANCEL_DISABLE: c_int = 1;
 const CANCEL_DEFERRED: c_int = 0;
 
 unsafe extern "C" {
     fn pthread_setcancelstate(state: c_int, old_state: *mut c_int) -> c_int;
     fn pthread_setcanceltype(kind: c_int, old_kind: *mut c_int) -> c_int;
+}
+
+thread_local! {
+    /// Whether this thread could be cancelled before its current call.
+    static WAS_CANCELLABLE: Cell<bool> = const { Cell::new(false) };
 }
 
 /// While it lives, a `pthread_cancel` of this thread stays pending.
@@ -29,12 +36,14 @@ impl Uncancellable {
             pthread_setcanceltype(CANCEL_DEFERRED, &mut old_kind);
             pthread_setcancelstate(CANCEL_DISABLE, &mut old_state);
         }
+        WAS_CANCELLABLE.set(old_state == CANCEL_ENABLE);
         Self { old_state, old_kind }
     }
 }
 
 impl Drop for Uncancellable {
     fn drop(&mut self) {
+        WAS_CANCELLABLE.set(false);
         // SAFETY: as above.
         unsafe { pthread_setcancelstate(self.old_state, &mut 0) };
         if self.old_kind != CANCEL_DEFERRED {
@@ -44,13 +53,34 @@ impl Drop for Uncancellable {
     }
 }
 
-/// What to do about a function that is left by unwinding.
-pub trait Escape {
-    /// Runs in place of whatever would have caught it.
-    fn end() -> !;
+/// Runs a function of the program's inside a call. An exception out of it drops no [`Uncancellable`], so that is made up for.
+pub fn call_back<T>(function: impl FnOnce() -> T) -> T {
+    struct Allow;
+
+    impl Escape for Allow {
+        fn on_unwinding() {
+            // SAFETY: it writes one integer.
+            unsafe { pthread_setcancelstate(CANCEL_ENABLE, &mut 0) };
+        }
+    }
+
+    if !WAS_CANCELLABLE.get() {
+        return function();
+    }
+    let (mut function, mut result) = (Some(function), None);
+    contain::<Allow>(&mut || result = function.take().map(|function| function()));
+    // The function may have made calls of its own.
+    WAS_CANCELLABLE.set(true);
+    result.expect("the function has returned")
 }
 
-/// Runs `work`, and calls [`Escape::end`] if that is unwound. An exception that nobody would catch takes its usual course.
+/// What to do about a function that is left by unwinding.
+pub trait Escape {
+    /// Runs before whatever catches it.
+    fn on_unwinding();
+}
+
+/// Runs `work`, and calls [`Escape::on_unwinding`] if that is unwound. An exception that nobody would catch takes its usual course.
 #[cfg(target_arch = "x86_64")]
 pub fn contain<E: Escape>(mut work: &mut dyn FnMut()) {
     /// The unwinder's `_UA_SEARCH_PHASE` and `_URC_CONTINUE_UNWIND`.
@@ -59,7 +89,10 @@ pub fn contain<E: Escape>(mut work: &mut dyn FnMut()) {
 
     /// The unwinder calls it for the frame: first as it looks for a handler, and again as it goes there.
     extern "C" fn personality<E: Escape>(_version: c_int, actions: c_int) -> c_int {
-        if actions & SEARCHING == 0 { E::end() } else { CONTINUE }
+        if actions & SEARCHING == 0 {
+            E::on_unwinding();
+        }
+        CONTINUE
     }
 
     extern "C" fn run(work: &mut &mut dyn FnMut()) {

@@ -107,7 +107,7 @@ impl Bound {
 /// The collective would wait for the function for ever, and the engine holds the buffers of the call that was left.
 /// The others see this process fail.
 impl Escape for Bound {
-    fn end() -> ! {
+    fn on_unwinding() {
         job::report(
             "a user's operation was left by an exception or by the end of its thread; it must return",
         );
