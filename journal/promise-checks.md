@@ -495,7 +495,7 @@ In `thousands_of_agreements`, 12,000 at once took 32.8 s, which breaks P47. Two 
 
 The history check held in all 73 scenarios. The whole of `make audit` held in 1,495 of its 1,499 runs, on a machine whose load was over 500. These figures are measured.
 
-All four failures were of `status_names_the_culprit` (P60). In seeds 2057, 2137 and 2177, `shoal status` took 6.7 to 7.5 s, where 5 are allowed. In seed 2117 it missed rank 5.
+All four failures were of `status_names_the_culprit` (P60). In seeds 2057, 2137 and 2177, `shoal status` took 6.7 to 7.5 s, where 5 are allowed. In seed 2117 it missed rank 5. Both causes are [mended](bugs/status-slow-or-incomplete.md).
 Each passed a replay, which does not show the cause, so they count as failed. With P14 and P60 among the broken, 34 of the 60 promises held.
 
 ## The repeat at d595809

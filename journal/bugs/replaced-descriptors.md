@@ -19,6 +19,9 @@ which means nothing for them, and the check asks for it, at one more system call
 No harm came to programs that close only their own descriptors, call `closefrom` in a forked child or after `MPI_Finalize`, or have seccomp refuse `fstat`.
 The two files of shared memory are made by `memfd_create`, so no overlay can change their inodes.
 
+**Attacked again.** Four ranks set `FD_CLOEXEC` and added `O_NONBLOCK` on every descriptor, closed them all in a forked child, and called `system`. Then 50 duplications and barriers with a late rank all succeeded (measured).
+By reading, nothing in the library clears the flag, and a kernel that refuses it only loses the check.
+
 ## Sockets, and closing
 
 **How it showed.** That fix left sockets out, to spare each frame a system call. The library sent its frames to a socket of the program's that had got such a number, and closed whatever was on any of its numbers.
@@ -35,9 +38,6 @@ A ping-pong of 8 bytes between two emulated nodes could not resolve it on a busy
 **Why the rest has no fix.** The program can replace a descriptor [between the check and the call](../../tests/known/socket_is_taken_over/README.md), and Linux has no call that does both.
 A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
-
-**Attacked again.** Four ranks set `FD_CLOEXEC` and added `O_NONBLOCK` on every descriptor, closed them all in a forked child, and called `system`. Then 50 duplications and barriers with a late rank all succeeded (measured).
-By reading, nothing in the library clears the flag, and a kernel that refuses it only loses the check.
 
 ## What else was tried
 
