@@ -537,3 +537,5 @@ These were throwaway programs, with real processes on emulated nodes.
 
 **34 of the 60 promises hold, as far as is known.** With each known issue counted, these 26 are broken: P1, P7, P10, P14, P19 to P26, P29, P30, P32, P34 to P38, P42, P46, P47 and P58 to P60.
 These runs broke none that was not among them. P47 and P60 held here, but stay for their earlier failures. P57 counts among the 34, but is only simulated.
+
+**Again at d9752ae,** with the mend of the stacks and the checks of each socket's identity: the history check held in all 73 scenarios, with 1.4 million calls. The slowest error took 8.4 s, and the slowest agreement 27.2 s. Later changes are not covered.
