@@ -9,6 +9,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -99,6 +100,9 @@ static inline int class_of(int error) {
     MPI_Error_class(error, &error_class);
     return error_class;
 }
+
+/* Where the kernel gives huge pages unasked, one more byte of heap can make 2 MiB resident. */
+static inline void use_small_pages(void) { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
 
 static inline long resident_bytes(void) {
     long pages = 0;

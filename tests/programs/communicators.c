@@ -109,6 +109,7 @@ static void make_use_and_free(int rounds) {
  */
 static void churn(void) {
     enum { ROUNDS = 2000, SLACK_BYTES = 2 * ROUNDS * 512 };
+    use_small_pages();
     make_use_and_free(ROUNDS / 2);
     long bytes = resident_bytes();
     int descriptors = open_descriptors();

@@ -169,6 +169,7 @@ static void make_and_free(int rounds) {
 /* A leak of 16 bytes a communicator shows. */
 static void churn(void) {
     enum { COMMUNICATORS = 100000 };
+    use_small_pages();
     make_and_free(1000);
     long bytes = resident_bytes();
     make_and_free(COMMUNICATORS / 5);
