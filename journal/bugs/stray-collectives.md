@@ -71,3 +71,11 @@ So once a member's shrink or rebuild has failed for a mismatch or for lateness, 
 whose new communicator would be the others' previous one.
 
 **Attacked.** The count of an early agreement had a second reader, who found no harm. A valid program never makes an early call. Each later call declares its own count, so an older one that is caught up cannot lower that.
+
+**Attacked again,** with real processes. Each of 2,000 random programs was a row of agreements, shrinks and rebuilds, blocking or not, in which every rank gave a null handle to some calls of its own choice.
+On two ranks, 7 calls succeeded though they had met an earlier or a later one, and 2 did on three ranks (measured). The fix had brought that wrong answer back.
+A member that had lost step carried its count of all strays, and another that of its stray shrinks alone. The two could be equal, though the members were a shrink apart.
+
+A shrink or a rebuild now carries the whole count or nothing, and nothing only if its member is in step and has had no stray shrink or rebuild. So where any member has had one, all compare what they did before the fix.
+`shrinks_apart_after_strays_of_both_kinds` failed before. The same programs now have no such success, and no survivors got different groups when a rank was killed among the calls.
+The cost: if all ranks have given a shrink a null handle, one rank's stray agreement bars recovery again.

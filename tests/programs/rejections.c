@@ -391,6 +391,18 @@ static void shrinks_apart_after_a_stray_agreement(void) {
         CHECK(class_of(agreement(2, WORLD)) == MPI_ERR_NOT_SAME, "shrink %d", round);
 }
 
+/* The program is two agreements and three shrinks. All slip in the first call, rank 1 in the second too, and the others in
+ * two shrinks. So their third shrink meets its second, when they have missed as many shrinks as it has missed calls. */
+static void shrinks_apart_after_strays_of_both_kinds(void) {
+    return_errors();
+    agreement(0, MPI_COMM_NULL);
+    agreement(0, rank == 1 ? MPI_COMM_NULL : WORLD);
+    agreement(2, rank == 1 ? WORLD : MPI_COMM_NULL);
+    if (rank != 1)
+        agreement(2, MPI_COMM_NULL);
+    CHECK(class_of(agreement(2, WORLD)) == MPI_ERR_NOT_SAME, "a shrink stood in for another");
+}
+
 /* All slip while a duplicate is being made, and rank 0 then names it too early. That call must carry the count too. */
 static void early_after_a_stray_agreement(void) {
     MPI_Comm comm;
@@ -472,7 +484,7 @@ int main(int argc, char **argv) {
         CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
         CASE(leaving_early),            CASE(early_after_a_stray_agreement),
         CASE(recovery_after_a_stray_agreement), CASE(shrinks_apart_after_a_stray_agreement),
-        CASE(while_it_computes),
+        CASE(while_it_computes),        CASE(shrinks_apart_after_strays_of_both_kinds),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -101,6 +101,7 @@ fn one_ranks_agreement_that_named_no_communicator_bars_no_recovery() {
 fn nor_does_it_let_a_shrink_stand_in_for_an_earlier_one() {
     let program = Program::test("rejections");
     program.job("shrinks_apart_after_a_stray_agreement").layout("2x2").run().assert_passed();
+    program.job("shrinks_apart_after_strays_of_both_kinds").layout("2x2").run().assert_passed();
 }
 
 #[test]

@@ -178,7 +178,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Says how many agreements this process has refused for naming no group, since it began to make this one. Members that
-    /// differ may be rounds apart, so their agreements from now on fail. A stray `agree` alone lets them shrink or rebuild,
+    /// differ may be rounds apart, so their agreements from now on fail. Strays of `agree` alone let them shrink or rebuild,
     /// for as long as each of those has met the others' of the same turn.
     pub fn set_stray_agreements(&mut self, group: GroupId, strays: StrayAgreements) {
         self.with_group(group, |group, _| group.agreements.strays = strays);
@@ -283,7 +283,9 @@ impl<F: Fabric> Engine<F> {
         }
         let Agreements { calls, number, excluded, has_lost_step, .. } = &group.agreements;
         let Some(&Call { purpose, flags: own_flags, strays, .. }) = calls.front() else { return };
-        let strays = if purpose.makes_group() && !has_lost_step { strays.recoveries } else { strays.all };
+        // All or none: one member's count of some strays must not pass for another's count of all.
+        let is_in_step = purpose.makes_group() && !has_lost_step && strays.recoveries == 0;
+        let strays = if is_in_step { 0 } else { strays.all };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
