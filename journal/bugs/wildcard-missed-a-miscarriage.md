@@ -92,3 +92,15 @@ The cost: a process with over 8 groups in doubt asks by the channels, and so may
 
 **Still open.** Behind 400 nodes of one rank that wait, the error takes 11.1 s, against 4.0 s if they do not. `it_does_so_though_hundreds_of_nodes_have_freed_it_and_wait_for_the_receiver` is expected to fail.
 An agent would have to send a new answer ahead of its turn. That was not tried.
+
+**Attacked a fifth time** (simulated). Asking whole nodes had brought a storm. If just one rank of each node had forgotten a group, its answer let the search pass that node, so after any notice every node asked the whole job.
+A node is now passed on one answer only if all the members between it and the asker have forgotten the group. Any that still has it asks onward for itself. In the minute after a revocation, with 8 ranks on a node:
+
+| | Before whole nodes were asked | With the storm | Now |
+|---|--:|--:|--:|
+| Control packets of 128 nodes, with one group | 161,000 | 449,000 | 163,000 |
+| The most of those at one node, each second | 26 | 107 | 28 |
+| Channels that 32 nodes opened, with 12 groups | 384 | 9,376 | 800 |
+
+`one_forgetful_rank_on_each_node_does_not_have_all_ask_the_whole_job` failed before. This mend changed no time of the table above, nor those of four more layouts. One of these, 30 nodes of 4 that wait, is late at 11.2 s.
+No receive in those jobs had a false error or lost its message, even when a link that nothing needed was broken.

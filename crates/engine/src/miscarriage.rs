@@ -140,7 +140,8 @@ impl<F: Fabric> Engine<F> {
     /// The questions to the next member of each new group, while a fault is recent. That is on this node or the group's next.
     /// The more have turned out not to have the group, the more are asked at once. Each comes with the number of its group.
     /// In a large job, a further question to the same node waits for seconds. So from then on other nodes are asked whole,
-    /// and one answer from a node is enough to go on beyond it.
+    /// and one answer from a node is enough to go on beyond it, provided that all the members before have forgotten the group.
+    /// Otherwise one forgetful member on each node would have every node ask the whole job.
     pub(crate) fn doubts(&self) -> impl Iterator<Item = (u64, Inquiry)> {
         let (host, NewGroups { groups, doubted_until, .. }) = (&self.host, &self.new_groups);
         let is_recent = !doubted_until.is_zero() && host.fabric.now() < *doubted_until;
@@ -153,7 +154,8 @@ impl<F: Fabric> Engine<F> {
                 let next = |&position: &usize| members.first_from(position + 1).or(members.first());
                 let others = std::iter::successors(next(&me), next).take_while(|&other| other != me);
                 let widen = |set: &RangeSet| with_their_neighbours(host, set).intersection(members);
-                let passed = widen(strangers).len();
+                let in_a_row = others.clone().take_while(|&other| strangers.contains(other)).collect();
+                let passed = widen(&in_a_row).union(strangers).len();
                 let mut about: RangeSet = others.take(1 + passed + 3 * strangers.len()).collect();
                 if !strangers.is_empty() {
                     about = widen(&about);

@@ -570,3 +570,31 @@ fn they_do_so_after_thousands_of_further_groups() {
 fn they_do_so_after_those_and_a_call_that_made_no_group() {
     assert_few_answers_long_after(true);
 }
+
+/// One rank of each node has forgotten more groups than the agents carry questions for. The ranks after it still have them
+/// and ask for themselves, so nobody need ask far.
+#[test]
+fn one_forgetful_rank_on_each_node_does_not_have_all_ask_the_whole_job() {
+    const NODES: usize = 24;
+    const RANKS_PER_NODE: usize = 8;
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        for _ in 0..12 {
+            let group = split(&caller, world).await.unwrap();
+            if caller.me().is_multiple_of(RANKS_PER_NODE) {
+                forget(&caller, group).await;
+            }
+        }
+        caller.compute(PROMISED - caller.now()).await;
+        if caller.me() == 1 {
+            caller.with(|engine| engine.revoke(world));
+        }
+        caller.compute(10 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[RANKS_PER_NODE; NODES]), 1), program);
+    while simulation.step(PROMISED - ENTRY_AT) {}
+    let before = simulation.channels();
+    while simulation.step(5 * PROMISED) {}
+    let opened = simulation.channels() - before;
+    assert!(opened <= 5 * NODES * RANKS_PER_NODE, "the questions opened {opened} channels");
+}
