@@ -34,3 +34,6 @@ Making way had no test. `a_signal_handler_does_not_make_way_for_the_call_that_it
 
 One thing broke. A thread that has ended the lock's bias holds its plain mutex until the favourite has left, and was noted only then. A handler that interrupted it there took the favourite for the holder, and so its `MPI_Finalize` hung (measured, 3 runs of 3).
 The thread is now noted as it takes the plain mutex, and the favourite counts too while it is inside. That call now returns its error. The test of both holders in `os/src/biased.rs` fails without this, and it costs nothing.
+
+**Attacked a third time.** Three threads of each of up to four ranks made collectives, with a signal every millisecond whose handler slept and called no MPI. All results were right (measured).
+By reading, the earlier note shows only to the thread that holds the plain mutex, and so only to its own signal handler. The two new tests passed 40 times on four cores, and 40 times on one.

@@ -31,3 +31,11 @@ By reading, it named no stopped rank at all if that group had none, and waited f
 **Test.** The two in `cli/src/status/verdict.rs` fail without the fix.
 
 **Cost.** None.
+
+## Attacked
+
+Four ranks ran under `shoal run`, on two `--machines`, under Hydra behind a wrapper, after a double fork, in one PID namespace, and in one each.
+Given the PID of any rank, or of any process above one, the tool named the right rank and no other (measured). Ranks that were already in `MPI_Finalize` were not named.
+A paused node outside the stalled group came at the end of the verdict. Under Hydra a rank that forks twice is no longer below `mpiexec`, so only a rank's PID finds that job. By reading, that was so before.
+
+Without a PID the tool still misses its five seconds among very many descriptors, which is [a known issue](../../tests/known/status_searches_every_descriptor/README.md). No mend was tried.

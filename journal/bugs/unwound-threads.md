@@ -41,3 +41,7 @@ A thread that had disabled cancellation keeps it so. No build for another proces
 
 That costs two stores to a thread-local variable in each call above `MPI_THREAD_SINGLE`, which was not measured. A callback that leaves by `longjmp` is [a known issue](../../tests/known/callback_leaves_by_longjmp/README.md).
 A pending cancellation did not cut short a fatal error in `MPI_Comm_call_errhandler` or `MPI_Reduce_local`. The latter does not defer the asynchronous type, but 6,000 such cancellations in it did no harm (measured).
+
+**Attacked a third time.** Three threads ran copy callbacks that duplicated a communicator, called an error handler, and caught an exception out of a delete callback. They also ran generalized requests and failed calls.
+Each thread kept its state of cancellation, whether enabled or disabled, and start-up kept the asynchronous type (measured). Callbacks in Fortran and in three threads of Python worked too.
+By reading, an exception out of a callback restores the state but not the type, so a thread of the asynchronous type is left with the deferred one.
