@@ -55,5 +55,6 @@ Nor did a program that bound every port of its host. A stranger cannot reach suc
 None of 1,080 runs had a false alarm, before or after. Under 128 and 256 every report was in time. Under 64, 149 of 280 runs with stuck links were late before and 151 after, and the worst took 20.8 s and not 17.8 (simulated).
 That is [the known issue of many tablefuls](waiting-for-room.md), which a smaller table meets sooner.
 
-Other threads meet the refusal of `poll` too. A process that lowers its limit to under 5 files keeps a core busy while it waits in a call, under 3 also between calls, and under 2 it keeps two busy.
-Its sum was exact, and it had no error in 12 s (measured, with limits of 0, 1, 2, 4 and 5). Those sleeps ignored the refusal before the mend too, and were left as they are.
+Other threads met the refusal of `poll` too. A process that lowered its limit to under 5 files kept a core busy while it waited in a call, under 3 also between calls, and under 2 it kept two busy.
+Its sum was exact, and it had no error in 12 s (measured, with limits of 0, 1, 2, 4 and 5). All those sleeps now share `await_input`, which turns to `select` when `poll` is refused.
+`a_rank_that_has_lowered_its_limit_on_files_still_sleeps` in [surroundings.rs](../../tests/suite/surroundings.rs) found 100% of a core before. The cost is one refused call for each sleep of such a process.

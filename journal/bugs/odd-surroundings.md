@@ -15,3 +15,25 @@ Three errors are prompt but poorly worded, and were left: with no `/dev/null` th
 **Test.** [containers.rs](../../crates/cli/tests/launcher/containers.rs) and [surroundings.rs](../../tests/suite/surroundings.rs) hold the first four rows, and each failed before its fix. The last row was checked by hand.
 
 **Cost.** One comparison in each allocation, which was not measured. A rank that runs out of memory leaves no core.
+
+## Other surroundings
+
+[Thread-local arrays](thread-local-arrays.md) led to a search for what else a valid program brings along. One program checked random collectives and messages on 3x2, lost a rank, shrank and went on (measured, emulated nodes, mostly one run each). It was right with:
+
+- traps for floating-point exceptions, `-Ofast`, `-pg`, AddressSanitizer, `MALLOC_PERTURB_` and `mlockall`;
+- 5,000 timer signals a second without `SA_RESTART`, all signals blocked, SIGCHLD ignored, and `system`, `popen` or `fork` amid pending calls;
+- 3,000 open files, a deleted working directory, no `HOME` or `TMPDIR`, `clearenv`, and a `clock_gettime` whose wall clock jumped by decades;
+- buffers that were unaligned, read-only or in mapped files, and `ulimit -s` from 64 KiB to unlimited.
+
+Several of these also ran with a node paused or cut off, or under Hydra. Fortran's static arrays of 3.4 GB worked with `-mcmodel=medium`. Other allocators and locales were not tried.
+
+With `MPI_Init` the program used 55 KiB of its thread's stack, and so crashed with 32. After it, it used 24 KiB. ThreadSanitizer cannot see the library's locks, and reports races in it unless it is given `ignore_noninstrumented_modules=1`.
+
+## A hard limit on the size of files
+
+A node's shared memory then is [one sparse System V segment](../shared-memory.md#a-limit-on-the-size-of-files), which can only be mapped whole. Two things follow, and both are still open.
+
+- Under a `ulimit -v` of 4 GiB as well, two ranks could not use a single copy of their communicator ([test](../../tests/known/two_limits_leave_few_groups)).
+- `mlockall` fills the segment. Under that limit a lone rank had 1,098 MiB resident, and 7 with `MCL_ONFAULT` ([test](../../tests/known/mlockall_fills_shared_memory)). Without the limit the segment has 16 TiB, and that was not run.
+
+No mend was tried. One needs either smaller rooms or a segment for each, which was rejected there.

@@ -13,6 +13,7 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
+#include <time.h>
 #include <unistd.h>
 
 enum { PAGE = 4096 };
@@ -177,6 +178,27 @@ static int memory_of_plans(void) {
     return MPI_Finalize();
 }
 
+/* Rank 0 computes, as it were, and the others wait. Prints the largest share of a core that any has used, in percent. */
+static int waits_with_few_files(int files) {
+    enum { SECONDS = 4 };
+    struct rlimit usual;
+    int rank;
+    MPI_Init(NULL, NULL);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (getrlimit(RLIMIT_NOFILE, &usual) || setrlimit(RLIMIT_NOFILE, &(struct rlimit){files, usual.rlim_max}))
+        return 2;
+    clock_t start = clock();
+    if (rank == 0)
+        sleep(SECONDS);
+    MPI_Barrier(MPI_COMM_WORLD);
+    long percent = (clock() - start) * 100 / (SECONDS * CLOCKS_PER_SEC);
+    MPI_Allreduce(MPI_IN_PLACE, &percent, 1, MPI_LONG, MPI_MAX, MPI_COMM_WORLD);
+    if (rank == 0)
+        printf("percent %ld\n", percent);
+    return MPI_Finalize();
+}
+
 int main(int argc, char **argv) {
     if (argc == 2 && !strcmp(argv[1], "terminated_as_process_1"))
         return terminated_as_process_1();
@@ -188,5 +210,7 @@ int main(int argc, char **argv) {
         return memory_between_calls();
     if (argc == 2 && !strcmp(argv[1], "memory_of_plans"))
         return memory_of_plans();
+    if (argc == 3 && !strcmp(argv[1], "waits_with_few_files"))
+        return waits_with_few_files(atoi(argv[2]));
     return heap_after_start_up();
 }

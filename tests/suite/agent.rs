@@ -32,6 +32,13 @@ fn the_launcher_confirms_the_death_of_whole_nodes() {
     assert_eq!(run.assert_passed(), 2);
 }
 
+/// That is the usual cure for a plug-in that "cannot allocate memory in static TLS block", and the launcher inherits it.
+#[test]
+fn it_does_so_if_glibc_keeps_much_room_for_thread_local_data() {
+    let job = job("holders_crash 1", "3x1").env("GLIBC_TUNABLES", "glibc.rtld.optional_static_tls=4000000");
+    assert_eq!(job.run().assert_passed_with_status(KILLED), 2);
+}
+
 #[test]
 fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
     let (_folder, secret) = new_secret();
@@ -81,6 +88,12 @@ fn the_agent_outlives_one_holder_after_another() {
 #[test]
 fn it_does_so_in_a_program_with_large_thread_local_arrays() {
     let job = Program::test("work_array").job("holders_crash 3").layout("2,4");
+    assert_eq!(job.run().assert_passed_with_status(KILLED), 3);
+}
+
+#[test]
+fn it_does_so_if_such_an_array_is_aligned_to_a_huge_page() {
+    let job = Program::test("aligned_work_array").job("holders_crash 3").layout("2,4");
     assert_eq!(job.run().assert_passed_with_status(KILLED), 3);
 }
 

@@ -29,6 +29,15 @@ fn too_little_memory_for_start_up_is_a_clear_error() {
     }
 }
 
+/// Linux then refuses to `poll` as many files as the library's threads watch.
+#[test]
+fn a_rank_that_has_lowered_its_limit_on_files_still_sleeps() {
+    for files in [4, 0] {
+        let run = job(&format!("waits_with_few_files {files}")).layout("1x2").run();
+        assert!(run.status.success() && run.value("percent").parse::<usize>().unwrap() < 40, "{run}");
+    }
+}
+
 #[test]
 fn rank_0_keeps_no_buffers_from_measuring_the_links() {
     let run = job("heap_after_start_up").layout("2x1").run();

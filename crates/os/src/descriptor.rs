@@ -6,7 +6,11 @@
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::time::Duration;
 
+use rustix::event::{
+    FdSetElement, FdSetIter, PollFd, PollFlags, Timespec, fd_set_insert, fd_set_num_elements, poll, select,
+};
 use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
@@ -28,6 +32,29 @@ pub fn fill_standard() {
             let _ = stand_in.into_raw_fd();
         }
     }
+}
+
+/// Sleeps until one of the first `count` of `files` has input, and says which have. An interrupted sleep is only a short one.
+pub fn await_input<const N: usize>(
+    files: [BorrowedFd; N],
+    count: usize,
+    timeout: Option<Duration>,
+) -> [bool; N] {
+    let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+    let mut watched = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+    if poll(&mut watched[..count], timeout.as_ref()) != Err(Errno::INVAL) {
+        return watched.map(|file| !file.revents().is_empty());
+    }
+    // Linux refuses to poll more files than the process may open, and the program has lowered that limit. `select` has no such rule.
+    let numbers = files.map(|file| file.as_raw_fd());
+    let bound = numbers.iter().max().map_or(0, |highest| highest + 1);
+    let mut set = vec![FdSetElement::default(); fd_set_num_elements(count, bound)];
+    for &number in &numbers[..count] {
+        fd_set_insert(&mut set, number);
+    }
+    // SAFETY: the set has room for `bound` numbers, and those in it are borrowed.
+    let has_slept = unsafe { select(bound, Some(&mut set), None, None, timeout.as_ref()) }.is_ok();
+    numbers.map(|number| has_slept && FdSetIter::new(&set).any(|ready| ready == number))
 }
 
 /// For every descriptor that is made after start-up, when the program may close a standard one at any moment.

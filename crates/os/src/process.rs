@@ -70,17 +70,28 @@ fn stack_overhead_bytes() -> usize {
     static KNOWN: AtomicUsize = AtomicUsize::new(usize::MAX);
     if KNOWN.load(Relaxed) == usize::MAX {
         type LeastStack = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
-        let mut attributes = MaybeUninit::uninit();
-        // SAFETY: the name ends in a zero, and the function has that type. Default attributes hold nothing to free.
-        let bytes = unsafe {
+        type DataLayout = unsafe extern "C" fn(*mut usize, *mut usize);
+        let (mut attributes, mut data_bytes, mut alignment) = (MaybeUninit::uninit(), 0, 0);
+        // SAFETY: the names end in a zero, and the functions have those types. Default attributes hold nothing to free.
+        let least_bytes = unsafe {
+            let address = libc::dlsym(libc::RTLD_DEFAULT, c"_dl_get_tls_static_info".as_ptr());
+            if let Some(data_layout) = mem::transmute::<*mut libc::c_void, Option<DataLayout>>(address) {
+                data_layout(&raw mut data_bytes, &raw mut alignment);
+            }
             libc::pthread_attr_init(attributes.as_mut_ptr());
             let address = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
             mem::transmute::<*mut libc::c_void, Option<LeastStack>>(address)
                 .map_or(0, |least_stack| least_stack(attributes.as_ptr()))
         };
-        KNOWN.store(bytes, Relaxed);
+        // glibc rounds the stack's size down to the data's alignment, then the data's size up, and its address down.
+        KNOWN.store(least_bytes + 3 * alignment, Relaxed);
     }
     KNOWN.load(Relaxed)
+}
+
+/// For a thread that has `stack_bytes` for its calls, however much thread-local data there is.
+pub fn thread_with_stack(stack_bytes: usize) -> thread::Builder {
+    thread::Builder::new().stack_size(stack_bytes + stack_overhead_bytes())
 }
 
 /// Starts one of the library's own threads, with `stack_bytes` for its calls. It never runs a signal handler.
@@ -95,7 +106,7 @@ pub fn spawn_library_thread(
         body();
         disown_this_thread();
     };
-    let builder = thread::Builder::new().name(name.into()).stack_size(stack_bytes + stack_overhead_bytes());
+    let builder = thread_with_stack(stack_bytes).name(name.into());
     with_signals_blocked(|| builder.spawn(counted)).map_err(explain_no_thread)
 }
 

@@ -15,10 +15,10 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
-use shoal_os::process::with_signals_blocked;
+use shoal_os::process::{thread_with_stack, with_signals_blocked};
 use shoal_plan::Rank;
 
-use super::limits::{FOREGROUND_POLL, READ_BYTES, TICK};
+use super::limits::{FOREGROUND_POLL, READ_BYTES, STACK_BYTES, TICK};
 use super::supervisor::Event;
 use super::wire::Stream;
 
@@ -34,7 +34,7 @@ enum Item {
 /// Starts the thread that writes.
 pub fn open(events: Sender<Event>) -> io::Result<()> {
     let (queue, items) = mpsc::channel();
-    thread::Builder::new().spawn(move || write_each(items, &events))?;
+    thread_with_stack(STACK_BYTES).spawn(move || write_each(items, &events))?;
     QUEUE.get_or_init(|| queue);
     Ok(())
 }
@@ -122,7 +122,7 @@ pub fn input() -> io::Result<Stdio> {
     }
     let (reader, writer) = io::pipe()?;
     // A read from the background then fails. With SIGTTIN unblocked it would stop the supervisor.
-    with_signals_blocked(|| thread::Builder::new().spawn(|| relay_terminal(writer)))?;
+    with_signals_blocked(|| thread_with_stack(STACK_BYTES).spawn(|| relay_terminal(writer)))?;
     Ok(reader.into())
 }
 

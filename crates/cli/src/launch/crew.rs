@@ -1,5 +1,6 @@
 //! The supervisor's hold on its keepers.
 
+use std::env;
 use std::io::{self, BufReader};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
@@ -7,15 +8,15 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::{env, thread};
 
 use rustix::io::{FdFlags, fcntl_setfd};
 use shoal::emulation::Switchboard;
 use shoal::startup::list_addresses;
-use shoal_os::process::with_signals_blocked;
+use shoal_os::process::{thread_with_stack, with_signals_blocked};
 use shoal_plan::Node;
 use shoal_pmi::{MAPPING_KEY, process_mapping};
 
+use super::limits::STACK_BYTES;
 use super::machines::Listening;
 use super::supervisor::Event;
 use super::wire::{self, Assignment, Order, Pairs, Report};
@@ -59,7 +60,7 @@ impl Crew {
 
             let (stream, events, node) = (Arc::new(stream), events.clone(), nodes[0]);
             keepers.push(Keeper { nodes, stream: stream.clone() });
-            thread::Builder::new().spawn(move || listen(node, guard, &stream, &events))?;
+            thread_with_stack(STACK_BYTES).spawn(move || listen(node, guard, &stream, &events))?;
         }
         Ok(Self(keepers))
     }

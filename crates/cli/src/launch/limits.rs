@@ -28,6 +28,9 @@ pub const SUPERVISOR_THREADS: usize = 3;
 /// How often a keeper looks whether all processes of a node have ended without its being told.
 pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The stack of one of the launcher's threads, as Rust has it by default.
+pub const STACK_BYTES: usize = 2 << 20;
+
 /// The stack of a keeper's thread that runs a node's agent.
 pub const STANDBY_STACK_BYTES: usize = 256 << 10;
 

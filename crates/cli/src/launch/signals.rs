@@ -3,19 +3,21 @@
 //! A batch system sends its signals to every process of a job. So the supervisor catches all that a user can mean for the
 //! ranks, and guards and keepers have them blocked from birth.
 
+use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, LazyLock};
-use std::{io, thread};
 
 use rustix::process::Signal;
 use shoal_os::launch::{is_ignored, real_time_signals, unblock};
+use shoal_os::process::thread_with_stack;
 use signal_hook::consts::{
     SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2, SIGXCPU,
 };
 use signal_hook::iterator::Signals;
 
+use super::limits::STACK_BYTES;
 use super::supervisor::Event;
 
 const REQUESTS_TO_END: [i32; 5] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGXCPU];
@@ -56,7 +58,7 @@ pub fn relay(events: Sender<Event>) -> io::Result<()> {
     relayed.extend(real_time_signals().filter(|&signal| signals.add_signal(signal).is_ok()));
     HAS_NO_JOB.store(false, SeqCst);
     unblock(&relayed);
-    thread::Builder::new().spawn(move || {
+    thread_with_stack(STACK_BYTES).spawn(move || {
         for signal in signals.forever() {
             let _ = events.send(Event::Signal(signal));
         }

@@ -21,10 +21,9 @@ use std::sync::Arc;
 use std::sync::atomic::fence;
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Mapped, Process, Sources};
-use shoal_os::descriptor::Checked;
+use shoal_os::descriptor::{Checked, await_input};
 use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -138,13 +137,10 @@ impl RealFabric {
 
     /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
     pub fn await_work(&self, longest: Duration) {
-        let timeout = Timespec::try_from(self.time_to_delivery().map_or(longest, |due| due.min(longest)));
+        let timeout = self.time_to_delivery().map_or(longest, |due| due.min(longest));
         let doorbell = self.node.doorbell();
-        let mut watched = [doorbell.as_fd(), self.network.any_work()]
-            .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
-        // An interrupted sleep is only a short one.
-        let _ = poll(&mut watched, Some(&timeout.unwrap_or_default()));
-        if !watched[0].revents().is_empty() {
+        let [has_rung, _] = await_input([doorbell.as_fd(), self.network.any_work()], 2, Some(timeout));
+        if has_rung {
             doorbell.answer();
         }
     }

@@ -10,11 +10,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, poll};
 use shoal_engine::Sources;
-use shoal_os::descriptor::Checked;
+use shoal_os::descriptor::{Checked, await_input};
 
-use super::alarm::timespec;
 use super::limits::{
     FIRST_NAP, LONG_ABSENCE, LONGEST_NAP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
     SERVICE_STACK_BYTES,
@@ -102,10 +100,7 @@ impl Service {
 
     /// Sleeps for `time`, unless the alarm rings. Returns whether it did.
     fn nap(&self, time: Duration) -> bool {
-        let _ = poll(
-            &mut [PollFd::from_borrowed_fd(self.alarm.unchecked(), PollFlags::IN)],
-            Some(&timespec(time)),
-        );
+        await_input([self.alarm.unchecked()], 1, Some(time));
         self.silence_alarm()
     }
 
@@ -177,14 +172,10 @@ impl Service {
 
     fn sleep(&self, sleep: &Sleep) {
         let Descriptors { control, view, data, doorbell } = &self.descriptors;
-        let mut watched =
-            [self.alarm.unchecked(), control.unchecked(), view.as_fd(), data.unchecked(), doorbell.as_fd()]
-                .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+        let watched =
+            [self.alarm.unchecked(), control.unchecked(), view.as_fd(), data.unchecked(), doorbell.as_fd()];
         let count = if sleep.is_driving { watched.len() } else { 3 };
-        // An interrupted sleep is only a short one.
-        let _ = poll(&mut watched[..count], sleep.timeout.map(timespec).as_ref());
-        let [alarm_rang, _, view_rang, _, doorbell_rang] =
-            watched.map(|descriptor| !descriptor.revents().is_empty());
+        let [alarm_rang, _, view_rang, _, doorbell_rang] = await_input(watched, count, sleep.timeout);
         if alarm_rang {
             self.silence_alarm();
         }

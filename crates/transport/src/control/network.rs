@@ -8,6 +8,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 use shoal_engine::{Agent, Probe};
+use shoal_os::descriptor::await_input;
 
 use super::letters::Author;
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
@@ -86,12 +87,11 @@ impl<'a> ControlNetwork<'a> {
         let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
         let timeout =
             if self.probes.has_answers() { Duration::ZERO } else { until.saturating_sub(block.now()) };
-        let timeout = Timespec::try_from(timeout).ok();
         // An interrupted sleep is only a short one. But Linux refuses to watch more files than the process may open, and the
         // program may have lowered that limit. Then the probes are looked at after the sleep, which ends by the next tick.
-        if poll(&mut watched, timeout.as_ref()) == Err(Errno::INVAL) {
-            let _ = poll(&mut watched[..2], timeout.as_ref());
-            return Ready { bell: !watched[0].revents().is_empty(), probes: self.probes.have_ended() };
+        if poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) == Err(Errno::INVAL) {
+            let [bell, _] = await_input([bell.as_fd(), socket.unchecked()], 2, Some(timeout));
+            return Ready { bell, probes: self.probes.have_ended() };
         }
         let is_ready: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
         Ready { bell: is_ready[0], probes: is_ready[2..].to_vec() }

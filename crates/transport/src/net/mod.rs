@@ -11,11 +11,11 @@ use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags};
 use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Lifetime, Process};
 use shoal_os::Region;
+use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
 
 use crate::channel::deframer::Record;
@@ -29,7 +29,7 @@ use crate::link::Span;
 use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 pub use crate::tcp::listeners;
-use crate::tcp::poller::{Poller, Timer, timespec};
+use crate::tcp::poller::{Poller, Timer};
 
 /// How many callers the kernel lets wait at one listener. If it does not say, Linux's smallest default is assumed.
 fn accept_queue_length() -> usize {
@@ -185,8 +185,7 @@ impl Network {
             if self.channels.wind_down(now >= deadline) || cutoff.is_some_and(|cutoff| now >= cutoff) {
                 return self.channels.close();
             }
-            let mut work = [PollFd::from_borrowed_fd(self.any_work(), PollFlags::IN)];
-            let _ = rustix::event::poll(&mut work, Some(&timespec(self.next_due().unwrap_or(SWEEP))));
+            await_input([self.any_work()], 1, Some(self.next_due().unwrap_or(SWEEP)));
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread::{self, JoinHandle};
+use std::thread::JoinHandle;
 use std::{env, io};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -13,6 +13,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use shoal::control::NodeControl;
 use shoal::emulation::Switchboard;
 use shoal::startup::handover;
+use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
 
 use crate::launch::limits::{STANDBY_INTERVAL, STANDBY_STACK_BYTES};
@@ -95,7 +96,7 @@ impl Nodes {
 }
 
 fn spawn(body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
-    thread::Builder::new().stack_size(STANDBY_STACK_BYTES).spawn(body)
+    thread_with_stack(STANDBY_STACK_BYTES).spawn(body)
 }
 
 fn lock(nodes: &Mutex<Nodes>) -> MutexGuard<'_, Nodes> {

@@ -13,11 +13,12 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use shoal::directory::Secret;
 use shoal::net::listeners;
+use shoal_os::process::thread_with_stack;
 
 use super::channel::Channel;
 use super::roll::{Entry, Terms};
 use super::tree;
-use crate::launch::limits::{REDIAL, STRANGERS};
+use crate::launch::limits::{REDIAL, STACK_BYTES, STRANGERS};
 
 /// What a caller says first.
 #[derive(Serialize, Deserialize)]
@@ -87,7 +88,7 @@ impl Door {
         let (calls, door) = mpsc::channel();
         for listener in entrance.0 {
             let (secret, closing, calls) = (secret.clone(), closing.clone(), calls.clone());
-            thread::Builder::new()
+            thread_with_stack(STACK_BYTES)
                 .spawn(move || admit(&listener, expected + STRANGERS, &secret, &closing, &calls))?;
         }
         Ok(Self(door))
@@ -100,7 +101,7 @@ impl Door {
     /// Turns away all who call from now on.
     pub fn refuse_the_rest(self, commands: Vec<u64>, leavers: Leavers) -> io::Result<()> {
         let refuse = move || self.0.into_iter().for_each(|call| refuse_latecomer(call, &commands, &leavers));
-        thread::Builder::new().spawn(refuse).map(drop)
+        thread_with_stack(STACK_BYTES).spawn(refuse).map(drop)
     }
 }
 
@@ -139,7 +140,7 @@ fn admit(
         let caller = Arc::new(Arc::new(stream));
         unproven.push_back(Arc::downgrade(&caller));
         let (secret, calls) = (secret.clone(), calls.clone());
-        let _ = thread::Builder::new().spawn(move || {
+        let _ = thread_with_stack(STACK_BYTES).spawn(move || {
             let mut channel = Channel::answer(Arc::clone(&caller), &secret).ok()?;
             calls.send((channel.receiving.receive().ok()?, channel)).ok()
         });

@@ -3,18 +3,19 @@
 //! Each link has a thread for each direction, so a neighbour that is frozen or cut off holds up nobody. One
 //! machine alone is a tree with no links.
 
+use std::io;
 use std::net::Shutdown;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::{io, thread};
 
 use serde::{Deserialize, Serialize};
+use shoal_os::process::thread_with_stack;
 
 use super::channel::{Channel, encode};
 use super::rendezvous::{Guest, Meeting};
-use crate::launch::limits::{PARTING, RADIX};
+use crate::launch::limits::{PARTING, RADIX, STACK_BYTES};
 use crate::launch::supervisor::Event;
 use crate::launch::wire::Pairs;
 
@@ -149,7 +150,7 @@ impl Tree {
     pub fn outlive(&self, link: usize) {
         if let Some(guest) = self.guest.clone().filter(|guest| link == self.children && parent(guest.me) == 0)
         {
-            let _ = thread::Builder::new().spawn(move || guest.haunt_rendezvous());
+            let _ = thread_with_stack(STACK_BYTES).spawn(move || guest.haunt_rendezvous());
         }
     }
 
@@ -178,11 +179,11 @@ impl Link {
         let Channel { mut sending, mut receiving } = neighbour.channel;
         receiving.stream.set_read_timeout(None)?;
         let (outbox, queue) = mpsc::channel::<Arc<[u8]>>();
-        thread::Builder::new().spawn(move || {
+        thread_with_stack(STACK_BYTES).spawn(move || {
             let _ = queue.iter().try_for_each(|note| sending.send_encoded(&note));
             sending.stream.shutdown(Shutdown::Write)
         })?;
-        thread::Builder::new().spawn(move || {
+        thread_with_stack(STACK_BYTES).spawn(move || {
             while let Ok(note) = receiving.receive() {
                 let _ = events.send(Event::Heard(Heard { link, note: Some(note) }));
             }

@@ -88,8 +88,7 @@ impl Member {
     }
 
     fn rings(&self) -> bool {
-        let mut bell = [PollFd::from_borrowed_fd(self.network.control_work(), PollFlags::IN)];
-        rustix::event::poll(&mut bell, Some(&timespec(Duration::ZERO))) == Ok(1)
+        await_input([self.network.control_work()], 1, Some(Duration::ZERO)) == [true]
     }
 }
 
