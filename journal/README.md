@@ -103,6 +103,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
+- [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
@@ -150,6 +151,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A loop of recovery gave up on a broken link after 4 seconds, and not 48](bugs/hasty-rounds.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
+- [A huge page passed for a leak in two tests](bugs/huge-pages-passed-for-a-leak.md)
 - [Hydra died as several hosts finished, and lost their last output](bugs/hydra-died-as-hosts-finished.md)
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
@@ -227,6 +229,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
+- [`shoal status` was slow on a crowded machine, and left out a stopped rank](bugs/status-slow-or-incomplete.md)
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)

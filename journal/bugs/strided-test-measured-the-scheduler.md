@@ -30,3 +30,5 @@ By somebody who wrote none of it. All figures are measured, on four cores of a b
 
 **What could still fail it** is the harness's 300 s for a job, since short slabs need many turns on a core. A job takes 2.5 s alone, and took up to 67 s with ten at once on the four cores.
 One whose threads had been given unequal priorities took 160 s. The harness runs no jobs side by side that would share a core, so it does not crowd them like that.
+
+With huge pages emulated, the new jobs reached 4.8 MiB, so the program now [turns those off](huge-pages-passed-for-a-leak.md) too.

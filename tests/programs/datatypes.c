@@ -174,6 +174,7 @@ static long peak_bytes(void) {
  * takes two rounds. */
 static void no_second_buffer(void) {
     enum { COUNT = 6 << 20 };
+    use_small_pages();
     double *memory[2] = {(double *)guarded(2L * COUNT * sizeof(double)), (double *)guarded(2L * COUNT * sizeof(double))};
     long before = 0;
     for (int round = 0; round < 3; round++) {

@@ -85,7 +85,7 @@ pub struct Totals {
     pub calls: u64,
     /// Those of them that were collectives.
     pub collectives: u64,
-    /// The time in those that block and have returned, summed over threads.
+    /// The time in those that block and have returned, and in the chores after any call, summed over threads.
     pub inside: Duration,
     /// The calls that only polled.
     pub polls: u64,

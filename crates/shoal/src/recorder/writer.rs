@@ -107,6 +107,21 @@ impl Recorder {
         }
     }
 
+    /// Starts to time work of the library's that belongs to no record.
+    #[inline]
+    pub(crate) fn begin_chore(&mut self) -> u64 {
+        if RECORDS_CALLS { self.watch.read() } else { 0 }
+    }
+
+    /// Counts it as time inside calls.
+    #[inline]
+    pub(crate) fn end_chore(&mut self, began_ticks: u64) {
+        if RECORDS_CALLS {
+            let ticks = self.watch.read().saturating_sub(began_ticks);
+            self.add(Total::InsideTicks, ticks);
+        }
+    }
+
     /// Records a call that does not block.
     #[inline(always)]
     pub(crate) fn note(&mut self, deed: Deed, group: GroupId, first_request: u64) {

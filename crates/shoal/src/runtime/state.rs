@@ -204,17 +204,25 @@ impl State {
         state.wake_parked();
         let room = IDLE_BYTES.checked_sub(state.engine.idle_bytes());
         if room.is_none_or(|bytes| state.engine.fabric().idles_over(bytes)) {
-            state.give_back_memory();
+            state.chore(Self::give_back_memory);
         }
         if state.engine.is_busy() {
             if !state.alarm.is_fresh() {
-                state.hand_over();
+                state.chore(Self::hand_over);
                 drop(state);
                 exit::watch_this_thread();
             }
         } else if state.is_dozing {
-            state.stop_dozing();
+            state.chore(Self::stop_dozing);
         }
+    }
+
+    /// The call's return has been recorded by now, and what the library does after that must not pass for computing.
+    #[inline(always)]
+    fn chore(&mut self, work: fn(&mut Self)) {
+        let began = self.engine.fabric().recorder().begin_chore();
+        work(self);
+        self.engine.fabric().recorder().end_chore(began);
     }
 
     /// Not for the service thread, which must never wait to change a mapping.

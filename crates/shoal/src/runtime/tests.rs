@@ -107,6 +107,18 @@ fn a_long_wait_sleeps_and_is_woken_by_a_message_or_a_collective() {
     }
 }
 
+/// No call is recorded here, so nothing else can count.
+#[test]
+fn handing_work_over_does_not_pass_for_computing() {
+    let [runtime, _peer] = start([0, 1], true);
+    let inside = || runtime.lock.enter().engine.fabric().recorder().history().unwrap().totals.inside;
+    assert_eq!(inside(), Duration::ZERO);
+    let mut turn = runtime.turn();
+    barrier(&mut turn);
+    turn.end();
+    assert!(inside() > Duration::ZERO);
+}
+
 /// The caller tires before its first pass, so it makes no round that would start them. News may start them by chance.
 #[test]
 fn a_caller_that_falls_asleep_at_once_starts_the_timers() {
