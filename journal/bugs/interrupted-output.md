@@ -76,10 +76,23 @@ No file had wrong or repeated text. With handlers that add a line, flush and add
 A handler that adds a line still loses the buffer at 73 places of 259 in C, and 78 of 272 in C++.
 
 The cost is a copy of the page tables at such an abort, for up to three streams: 0.13 s each for 4 GiB (measured). A rank that has used more is not copied, so that its end is not late.
-A copy that sticks is waited for 1.5 s. It needs `close_range`, from Linux 5.9. A class that the program has derived from `filebuf` can have its members run in the copy too.
+A copy that sticks is waited for 1.5 s. It needs `close_range`, from Linux 5.9.
 
 What is left cannot be told by a rehearsal. A stream that must seek, or a wide one, may have done its seek or conversion already, and saving it would repeat that. One without a descriptor would run the program's own functions.
 A handler that has added text leaves a buffer of which the call writes only a part, and the one place in `fputc` has counted a character that it has yet to store.
+
+**Attacked.** Another reader aborted at every second to fifth instruction of flushes, seeks, reads and closes in C and C++. Plain streams had no text twice or over a synced record. No `atfork` handler ran, and no `SIGCHLD` came.
+But the rehearsal had brought four bugs. Each now has a test in [saving.rs](../../tests/suite/saving.rs) that failed before its mend.
+
+| What showed | Cause | Mend |
+|---|---|---|
+| An aborted `fclose` of a stream from `fopencookie` wrote over another file, by its name or through a shared mapping | That stream has left glibc's list, so it was not seen, and the copy ran the program's functions | The copy's shared memory is read-only, and any system call but a write ends it |
+| A class derived from `filebuf` passed its text on twice | Its `overflow` had done its part, and saving the buffer called it again | A buffer with an `overflow` of the program's is not rehearsed |
+| A sandbox that kills at `clone` cost the rank all its unflushed output, and its status | The rank copied itself | A rank that has more filters of system calls than its parent does not. One in a container still does |
+| An abort in a C++ `write` of 8 GiB took 1.57 s, and lost the buffer | The copy wrote all of it to the scratch file, which is memory | That file takes only as much as the buffer holds. The abort takes 0.05 s, and saves it (both measured) |
+
+The cost is that such a class, and a rank in a sandbox of its own or on a kernel without such filters, lose the interrupted buffer, as they did before there was a rehearsal.
+The rehearsal's first test and those of these mends passed 40 times on three cores and 40 on one. The first one's program also saved its lines in 480 runs, ten at a time, half of them on one core.
 
 **A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
 That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.

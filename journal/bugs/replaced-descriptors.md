@@ -35,6 +35,11 @@ A poll that finds nothing is not checked, so one batch of events can be read fro
 **Cost.** Four more system calls for each message between nodes: one to send it and three to receive it. An `fstat` of a socket takes 0.16 µs (measured), so that is about 0.6 µs.
 A ping-pong of 8 bytes between two emulated nodes could not resolve it on a busy machine: 8.1 to 9.2 µs before, and 5.5 to 9.3 µs after. Inside a node it stayed at 0.35 µs (measured, five runs each).
 
+**Attacked.** Another reader found no valid program that fails, leaks descriptors or spins. Six ranks on three emulated nodes made 160 checked all-to-alls, and counted their descriptors and their idle second's processor time.
+They did so in sandboxes that refuse `fstat` or `fcntl`, after a change of user, beside forked children that exit or call `closefrom`, and beside a thread that keeps opening and closing sockets, timers and epoll sets.
+So they did while each reset its connections about 175 times, and after rank 0 was killed. The two sandboxes and the children were also tried under Hydra, with and without `-disable-auto-cleanup`.
+The three tests passed 40 times on three cores and 40 on one. Their program gave the same outcome in 960 runs, ten at a time, half of them on one core, and with pauses of up to 9 s put into it.
+
 **Why the rest has no fix.** The program can replace a descriptor [between the check and the call](../../tests/known/socket_is_taken_over/README.md), and Linux has no call that does both.
 A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.

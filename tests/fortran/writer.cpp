@@ -10,9 +10,28 @@ static std::ofstream &stream(int file) {
 }
 
 extern "C" void put(int file) { stream(file) << "line\n"; }
+extern "C" void put_bytes(const char *bytes, long count) { stream(0).write(bytes, count); }
 extern "C" void put_wide() { *new std::wofstream("fort.10") << L"line\n"; }
 extern "C" void flush_file(int file) { stream(file).flush(); }
 extern "C" void read_for_ever() { std::cin.get(); }
+
+// Its text goes to the file by way of `overflow`, which then leaves the buffer to the library.
+struct Mirror : std::filebuf {
+    int overflow(int next) override {
+        if (pptr() > pbase())
+            stream(0).write(pbase(), pptr() - pbase()).flush(), before_the_librarys_overflow();
+        return std::filebuf::overflow(next);
+    }
+    void (*before_the_librarys_overflow)();
+};
+
+extern "C" void put_through_a_mirror(void (*callback)()) {
+    auto *mirror = new Mirror;
+    mirror->before_the_librarys_overflow = callback;
+    mirror->open("/dev/null", std::ios::out);
+    mirror->sputn("line\n", 5);
+    mirror->pubsync();
+}
 
 // The other buffer lies across two pages. The swap faults once it has exchanged the text, but not yet the files.
 extern "C" void crash_in_swap() {

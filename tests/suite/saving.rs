@@ -266,6 +266,28 @@ fn so_does_one_that_aborts_in_a_flush_that_has_yet_to_come_to_its_write() {
 }
 
 #[test]
+fn so_does_one_that_aborts_as_a_write_of_gigabytes_begins() {
+    assert_eq!(lines("handler_aborts_early_in_a_huge_write", &cpp(), ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_sandbox_that_forbids_the_rehearsal_of_a_flush_costs_no_other_file_its_text() {
+    assert_eq!(lines("handler_aborts_early_in_a_flush_in_a_sandbox", "c", ABORTED)[1], 1);
+}
+
+#[test]
+fn the_programs_own_code_changes_no_file_in_a_rehearsal() {
+    for case in ["handler_aborts_before_a_write_by_name", "handler_aborts_before_a_write_to_a_mapping"] {
+        assert_eq!(lines(case, "c", ABORTED)[0], 1, "{case}");
+    }
+}
+
+#[test]
+fn a_class_of_the_programs_that_has_passed_its_text_on_does_not_do_so_again() {
+    assert_eq!(lines("handler_aborts_after_a_mirror_has_written", &cpp(), ABORTED)[0], 1);
+}
+
+#[test]
 fn a_file_that_a_handler_opens_gets_no_text_of_the_one_that_it_has_closed() {
     for case in ["handler_reopens_in_a_copy", "handler_reopens_after_a_line"] {
         // The handler's own line is not flushed, and may be lost.

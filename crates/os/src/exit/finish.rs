@@ -23,6 +23,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 use super::activity::{self, Frame, RED_ZONE_BYTES, SIGNAL_FRAME_BYTES};
 use super::attempt::{self, Outcome, attempt, attempt_in_place};
+use super::cpp::Cpp;
 use super::output::Runtimes;
 use super::signals::{self, TICK};
 use super::stdio::{self, Unwritten};
@@ -183,10 +184,17 @@ impl Call {
             (&raw mut (*self.context).uc_sigmask).cast::<u64>().write(u64::MAX);
             return_from_handler(self.context)
         };
+        // The program's own `overflow` may have done its part already, and saving the buffer would call it again.
+        let plain_output_at = |word| {
+            // SAFETY: this is an attempt's step.
+            let of_cpp = |cpp: &Cpp| cpp.output_at(word).filter(|_| unsafe { cpp.is_plain(word) });
+            stdio::output_at(word).or_else(|| runtimes.cpp().find_map(of_cpp))
+        };
         // SAFETY: this is an attempt's step, and the buffers are those of open streams.
         stdio::are_all_plain()
             && self
-                .buffers(runtimes)
+                .words()
+                .filter_map(plain_output_at)
                 .filter(is_new)
                 .any(|buffer| unsafe { rehearsal::writes(&buffer, &run_on) })
     }
