@@ -79,3 +79,13 @@ A member that had lost step carried its count of all strays, and another that of
 A shrink or a rebuild now carries the whole count or nothing, and nothing only if its member is in step and has had no stray shrink or rebuild. So where any member has had one, all compare what they did before the fix.
 `shrinks_apart_after_strays_of_both_kinds` failed before. The same programs now have no such success, and no survivors got different groups when a rank was killed among the calls.
 The cost: if all ranks have given a shrink a null handle, one rank's stray agreement bars recovery again.
+
+**Attacked a third time,** and the rule held. Two members that carry the same whole count have made as many calls, as before the fix. If both carry nothing, then neither has missed a shrink or a rebuild,
+and the one that is ahead has had no such call fail for a mismatch, so each has met the other's of the same turn. Without strays every call carries nothing, as it always did.
+A model of the rule tried 1.2 million ways for two or three ranks to slip in up to seven calls. The first version let 4,160 calls succeed out of step, and this one none.
+
+Real processes ran 5,400 random programs on 2 to 5 ranks, with this version and with d595809, which is from before the fix (measured). They mixed agreements, shrinks, rebuilds and sums, with null handles in place of calls and between them.
+None of the 1,471 programs without strays had an error. Calls succeeded out of step only where the ranks' strays cancelled out, which is the known issue: 76 times, each of them among the 86 of d595809.
+890 calls that had failed now succeed, and one that had rightly succeeded now fails, in a program with strays.
+In 334 more programs a rank was killed among the calls. No call succeeded out of step, and all survivors had the same class of error, or a group of the same size.
+In the 107 of those without strays no shrink failed, and the other calls failed only for the dead rank or for want of a spare.

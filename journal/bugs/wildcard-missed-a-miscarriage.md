@@ -104,3 +104,11 @@ A node is now passed on one answer only if all the members between it and the as
 
 `one_forgetful_rank_on_each_node_does_not_have_all_ask_the_whole_job` failed before. This mend changed no time of the table above, nor those of four more layouts. One of these, 30 nodes of 4 that wait, is late at 11.2 s.
 No receive in those jobs had a false error or lost its message, even when a link that nothing needed was broken.
+
+**Attacked a sixth time** (simulated), and nothing broke. Random jobs of up to 146 uneven nodes made 1 or 12 groups of all or some ranks, in any order. Those who forgot them were nearly all, a random share, whole nodes,
+the first of each node, all but its first, or all but its last. A revocation either divided the last call, or came after it while a receive from any rank waited for a message that was sent at 20 s.
+454 jobs ran both with and without the asking of whole nodes. In 2,436 more, connections were reset, a member was paused for a second, and a rank outside the group, if there was one, was killed.
+No receive had a false error, lost its message or hung, and each error that was due came within 7 s of the call.
+
+There was no storm. In the 215 of those 454 that had no error, whole nodes cost 0.2% more control packets in all, and 8% at the worst. The busiest node had 108 a second either way.
+The 454 opened 7% fewer channels in all, but a job with 12 groups and one forgetful rank on each of 33 nodes opened 1,077 in place of 442.
