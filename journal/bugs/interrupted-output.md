@@ -55,13 +55,10 @@ Calling a function that was guessed from its bytes could do anything to the file
 **Stepping in place was weighed, and not built.** The library could run the interrupted flush one instruction at a time, and let it go on only if it comes to a `write` of just what the buffer holds. That would save the buffer wherever the `write` is still ahead.
 But the evidence comes only after those instructions have run. If the handler has closed the stream, they store into freed memory, which may now be another file's buffer. To lose a buffer is better than that.
 
-**The flush is now rehearsed in a copy of the process.** There those stores harm nothing. [The copy](../../crates/os/src/exit/rehearsal.rs) has no descriptor but a scratch file in the place of the stream's, and runs the interrupted call to its end.
-If what it writes begins with all that the buffer holds, the buffer has yet to be written, and the rank saves it as it stands. The rank itself resumes nothing more than before.
-`so_does_one_that_aborts_in_a_flush_that_has_yet_to_come_to_its_write` has the known issue's old program, and one in C++. It fails without the fix.
+**A rehearsal in a copy of the process was built, and undone.** There those stores harm nothing. The copy had no descriptor but a scratch file in the place of the stream's, and ran the interrupted call to its end.
+If what it wrote began with all that the buffer held, the rank saved the buffer as it stood. Aborting at each instruction, these lost a buffer (measured):
 
-Aborting at each instruction, these lost a buffer (measured):
-
-| Call | Instructions | Before | Now |
+| Call | Instructions | Without it | With it |
 |---|---|---|---|
 | `fflush` | 259 | 78 | 0 |
 | `fflush(NULL)` with two streams | 693 | 176 | 0 |
@@ -72,17 +69,7 @@ Aborting at each instruction, these lost a buffer (measured):
 | `fflush` that must seek | 281 | 98 | 98 |
 | `fflush` of a wide stream | 586 | 385 | 385 |
 
-No file had wrong or repeated text. With handlers that add a line, flush and add one, or close the stream and open another, at 1,593 more places, the only change was that more text was saved.
-A handler that adds a line still loses the buffer at 73 places of 259 in C, and 78 of 272 in C++.
-
-The cost is a copy of the page tables at such an abort, for up to three streams: 0.13 s each for 4 GiB (measured). A rank that has used more is not copied, so that its end is not late.
-A copy that sticks is waited for 1.5 s. It needs `close_range`, from Linux 5.9.
-
-What is left cannot be told by a rehearsal. A stream that must seek, or a wide one, may have done its seek or conversion already, and saving it would repeat that. One without a descriptor would run the program's own functions.
-A handler that has added text leaves a buffer of which the call writes only a part, and the one place in `fputc` has counted a character that it has yet to store.
-
-**Attacked.** Another reader aborted at every second to fifth instruction of flushes, seeks, reads and closes in C and C++. Plain streams had no text twice or over a synced record. No `atfork` handler ran, and no `SIGCHLD` came.
-But the rehearsal had brought four bugs. Each now has a test in [saving.rs](../../tests/suite/saving.rs) that failed before its mend.
+A second reader found four bugs in it, and mended them:
 
 | What showed | Cause | Mend |
 |---|---|---|
@@ -91,8 +78,17 @@ But the rehearsal had brought four bugs. Each now has a test in [saving.rs](../.
 | A sandbox that kills at `clone` cost the rank all its unflushed output, and its status | The rank copied itself | A rank that has more filters of system calls than its parent does not. One in a container still does |
 | An abort in a C++ `write` of 8 GiB took 1.57 s, and lost the buffer | The copy wrote all of it to the scratch file, which is memory | That file takes only as much as the buffer holds. The abort takes 0.05 s, and saves it (both measured) |
 
-The cost is that such a class, and a rank in a sandbox of its own or on a kernel without such filters, lose the interrupted buffer, as they did before there was a rehearsal.
-The rehearsal's first test and those of these mends passed 40 times on three cores and 40 on one. The first one's program also saved its lines in 480 runs, ten at a time, half of them on one core.
+A third reader then found three more ways in which it damaged a file (all measured). None shows without it.
+
+| What showed | Cause |
+|---|---|
+| A stream whose `codecvt` numbers its records wrote record 2 with the number 3 | The call had converted the text already, and saving the buffer converted it again |
+| A program whose own `write` keeps a second copy of a file got a line twice there, at 7 of the 116 instructions that were tried | That function had done half its work, and saving the buffer called it again |
+| `cout`, not tied to C's streams and stopped in a long write to a pipe, repeated its first line in 5 runs of 5 | The rest of that write began with what `stdout` held for the same descriptor, which cleared the whole call. The program put the address of `stdout` in a spare register; without that, none of 5 did |
+
+Each could be refused by one more rule, but nothing shows that the rules would then be complete. A rehearsal tells what the call has yet to write to one descriptor. It does not tell what the call has already done, or which stream it works on.
+To lose a buffer is better than to write it twice, so the rehearsal is gone, with its tests. The cost is the column "Without it" above.
+`a_flush_that_has_yet_to_come_to_its_write_does_not_convert_its_text_again` in [saving.rs](../../tests/suite/saving.rs) got 2 lines of 1 with the rehearsal.
 
 **A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
 That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.

@@ -30,4 +30,4 @@ Both tests fail without their fixes. The crowd then lost nothing in about 10,000
 
 **Why no fix is possible.** A thread that is stopped just before its `write` and one that is stopped just after it have the same buffer, and another thread cannot read their registers. To flush repeats the text of one, and not to flush loses that of the other.
 Only running the thread tells them apart, and a process without privileges cannot make the kernel do that. So the rank can only wait, and any limit is passed by some thread. Telling the others first would allow a longer wait, but only up to the 5 s after which launchers kill.
-[A rehearsal in a copy of the process](interrupted-output.md) does not help here: it starts from the registers, and a copy has none of another thread's.
+[A rehearsal in a copy of the process](interrupted-output.md) would not help here: it starts from the registers, and a copy has none of another thread's.

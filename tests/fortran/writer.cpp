@@ -1,4 +1,5 @@
 // C++'s part of tests/programs/saving.c. One stream is static and the other is on the heap.
+#include <algorithm>
 #include <fstream>
 #include <iostream>
 #include <sys/mman.h>
@@ -10,27 +11,31 @@ static std::ofstream &stream(int file) {
 }
 
 extern "C" void put(int file) { stream(file) << "line\n"; }
-extern "C" void put_bytes(const char *bytes, long count) { stream(0).write(bytes, count); }
 extern "C" void put_wide() { *new std::wofstream("fort.10") << L"line\n"; }
 extern "C" void flush_file(int file) { stream(file).flush(); }
 extern "C" void read_for_ever() { std::cin.get(); }
 
-// Its text goes to the file by way of `overflow`, which then leaves the buffer to the library.
-struct Mirror : std::filebuf {
-    int overflow(int next) override {
-        if (pptr() > pbase())
-            stream(0).write(pbase(), pptr() - pbase()).flush(), before_the_librarys_overflow();
-        return std::filebuf::overflow(next);
+// Leaves the text as it is, but passes it on to the first file.
+struct Mirror : std::codecvt<char, char, mbstate_t> {
+    bool do_always_noconv() const noexcept override { return false; }
+    result do_out(mbstate_t &, const char *text, const char *end, const char *&next, char *out, char *,
+                  char *&out_next) const override {
+        next = end, out_next = std::copy(text, end, out);
+        stream(0).write(text, end - text).flush();
+        callback();
+        return ok;
     }
-    void (*before_the_librarys_overflow)();
+    void (*callback)();
 };
 
-extern "C" void put_through_a_mirror(void (*callback)()) {
+extern "C" void put_through_a_facet(void (*callback)()) {
     auto *mirror = new Mirror;
-    mirror->before_the_librarys_overflow = callback;
-    mirror->open("/dev/null", std::ios::out);
-    mirror->sputn("line\n", 5);
-    mirror->pubsync();
+    mirror->callback = callback;
+    auto *buffer = new std::filebuf;
+    buffer->pubimbue(std::locale(std::locale(), mirror));
+    buffer->open("/dev/null", std::ios::out);
+    buffer->sputn("line\n", 5);
+    buffer->pubsync();
 }
 
 // The other buffer lies across two pages. The swap faults once it has exchanged the text, but not yet the files.

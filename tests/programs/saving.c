@@ -4,14 +4,11 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdatomic.h>
 #include <sys/inotify.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -375,43 +372,13 @@ static void handler_aborts_before_a_copy(void) {
     call_abort(0);
 }
 
-/* The flush has begun, but no register shows yet that it is to write the buffer. */
-static void handler_aborts_early_in_a_flush(void) {
-    choose_writer();
-    put(MAIN);
-#ifdef __x86_64__
-    goal = library ? dlsym(library, "_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi") : dlsym(RTLD_DEFAULT, "_IO_do_write");
-    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_goal, .sa_flags = SA_SIGINFO}, NULL);
-    raise(SIGTRAP);
-    flush(MAIN);
-    _exit(EXIT_FAILURE);
-#endif
-    call_abort(0);
-}
-
-/* The zeroes take no memory, and none of them is written. */
-static void handler_aborts_early_in_a_huge_write(void) {
-    choose_writer();
-    put(MAIN);
-#ifdef __x86_64__
-    const long bytes = 16L << 30;
-    void (*put_bytes)(const char *, long) = dlsym(library, "put_bytes");
-    const char *zeroes = mmap(NULL, bytes, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    goal = dlsym(library, "_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl");
-    CHECK(zeroes != MAP_FAILED && goal, "not staged");
-    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_goal, .sa_flags = SA_SIGINFO}, NULL);
-    raise(SIGTRAP);
-    put_bytes(zeroes, bytes);
-    _exit(EXIT_FAILURE);
-#endif
-    call_abort(0);
-}
-
-static void step_to_the_librarys_overflow(void) {
-#ifdef __x86_64__
-    if (goal)
+/* Only the first call does anything. */
+static void abort_at_the_next_write(void) {
+    static int calls;
+    if (calls++)
         return;
-    goal = dlsym(library, "_ZNSt13basic_filebufIcSt11char_traitsIcEE8overflowEi");
+#ifdef __x86_64__
+    goal = dlsym(RTLD_DEFAULT, "write");
     sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_to_the_goal, .sa_flags = SA_SIGINFO}, NULL);
     raise(SIGTRAP);
 #else
@@ -419,66 +386,12 @@ static void step_to_the_librarys_overflow(void) {
 #endif
 }
 
-static void handler_aborts_after_a_mirror_has_written(void) {
+static void handler_aborts_after_a_conversion(void) {
     choose_writer();
-    void (*put_through_a_mirror)(void (*)(void)) = dlsym(library, "put_through_a_mirror");
-    put_through_a_mirror(step_to_the_librarys_overflow);
+    void (*put_through_a_facet)(void (*)(void)) = dlsym(library, "put_through_a_facet");
+    put_through_a_facet(abort_at_the_next_write);
     _exit(EXIT_FAILURE);
 }
-
-/* Its sandbox kills a process that starts another. */
-static void handler_aborts_early_in_a_flush_in_a_sandbox(void) {
-    struct sock_filter rules[] = {
-        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0),
-        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_clone, 0, 1),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
-        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    };
-    CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0, "no sandbox");
-    CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){LENGTH(rules), rules}) == 0, "no sandbox");
-    handler_aborts_early_in_a_flush();
-}
-
-#ifdef __x86_64__
-/* A spare register still has the address of a stream with text, as if from an earlier call. */
-static void step_with_a_stale_address(int signal, siginfo_t *info, void *context) {
-    greg_t *registers = ((ucontext_t *)context)->uc_mcontext.gregs;
-    if (registers[REG_RIP] == (greg_t)goal)
-        registers[REG_R11] = (greg_t)stream(BYSTANDER);
-    step_to_the_goal(signal, info, context);
-}
-#endif
-
-/* The file has its line. The stream that would spoil it has left glibc's list, and has yet to call `spoil`. */
-static void abort_as_a_stream_closes(cookie_write_function_t *spoil) {
-    choose_writer();
-    put(MAIN), flush(MAIN);
-#ifdef __x86_64__
-    void *mapped = mmap(NULL, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open("fort.10", O_RDWR), 0);
-    FILE *own = fopencookie(mapped, "w", (cookie_io_functions_t){.write = spoil});
-    fputs("junk\n", own);
-    goal = dlsym(RTLD_DEFAULT, "_IO_file_close_it");
-    sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step_with_a_stale_address, .sa_flags = SA_SIGINFO}, NULL);
-    raise(SIGTRAP);
-    fclose(own);
-    _exit(EXIT_FAILURE);
-#endif
-    (void)spoil;
-    call_abort(0);
-}
-
-static ssize_t write_by_name(void *mapped, const char *bytes, size_t count) {
-    (void)mapped;
-    return write(open("fort.10", O_WRONLY), bytes, count);
-}
-
-static ssize_t write_to_a_mapping(void *mapped, const char *bytes, size_t count) {
-    memcpy(mapped, bytes, count);
-    return count;
-}
-
-static void handler_aborts_before_a_write_by_name(void) { abort_as_a_stream_closes(write_by_name); }
-static void handler_aborts_before_a_write_to_a_mapping(void) { abort_as_a_stream_closes(write_to_a_mapping); }
 
 /* The first line is written before the rest is copied. */
 static void put_more_than_a_line(int file) {
@@ -771,10 +684,7 @@ int main(int argc, char **argv) {
                           CASE(signalled_while_it_has_no_core), CASE(signalled_in_an_abort),
                           CASE(aborts_while_a_crash_is_handled), CASE(aborts_while_the_loader_is_locked),
                           CASE(handler_aborts_deep_in_a_copy), CASE(handler_aborts_before_a_copy),
-                          CASE(signalled_as_an_abort_begins), CASE(handler_aborts_early_in_a_flush),
-                          CASE(handler_aborts_early_in_a_flush_in_a_sandbox), CASE(handler_aborts_before_a_write_by_name),
-                          CASE(handler_aborts_before_a_write_to_a_mapping), CASE(handler_aborts_after_a_mirror_has_written),
-                          CASE(handler_aborts_early_in_a_huge_write)};
+                          CASE(signalled_as_an_abort_begins), CASE(handler_aborts_after_a_conversion)};
     if (argc > 1 && strstr(argv[1], "small_signal_stack"))
         give_small_signal_stack();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -259,32 +259,8 @@ fn a_handler_that_aborts_as_text_is_copied_saves_what_came_before() {
 }
 
 #[test]
-fn so_does_one_that_aborts_in_a_flush_that_has_yet_to_come_to_its_write() {
-    for writer in ["c".into(), "unlocked".into(), cpp()] {
-        assert_eq!(lines("handler_aborts_early_in_a_flush", &writer, ABORTED), [1, 1], "{writer}");
-    }
-}
-
-#[test]
-fn so_does_one_that_aborts_as_a_write_of_gigabytes_begins() {
-    assert_eq!(lines("handler_aborts_early_in_a_huge_write", &cpp(), ABORTED), [1, 1]);
-}
-
-#[test]
-fn a_sandbox_that_forbids_the_rehearsal_of_a_flush_costs_no_other_file_its_text() {
-    assert_eq!(lines("handler_aborts_early_in_a_flush_in_a_sandbox", "c", ABORTED)[1], 1);
-}
-
-#[test]
-fn the_programs_own_code_changes_no_file_in_a_rehearsal() {
-    for case in ["handler_aborts_before_a_write_by_name", "handler_aborts_before_a_write_to_a_mapping"] {
-        assert_eq!(lines(case, "c", ABORTED)[0], 1, "{case}");
-    }
-}
-
-#[test]
-fn a_class_of_the_programs_that_has_passed_its_text_on_does_not_do_so_again() {
-    assert_eq!(lines("handler_aborts_after_a_mirror_has_written", &cpp(), ABORTED)[0], 1);
+fn a_flush_that_has_yet_to_come_to_its_write_does_not_convert_its_text_again() {
+    assert_eq!(lines("handler_aborts_after_a_conversion", &cpp(), ABORTED)[0], 1);
 }
 
 #[test]

@@ -81,14 +81,6 @@ pub const LONGEST_REST_INTERVAL: Duration = Duration::from_millis(1);
 #[cfg(target_arch = "x86_64")]
 pub const FINISHING_STACK_BYTES: usize = 32 << 10;
 
-/// How much memory a process may have used for such a call to be rehearsed in a copy, whose making takes time for each page.
-#[cfg(target_arch = "x86_64")]
-pub const REHEARSED_MEMORY_BYTES: usize = 4 << 30;
-
-/// For how many of the streams that its frames name a call is rehearsed. All but one are left over from earlier calls.
-#[cfg(target_arch = "x86_64")]
-pub const REHEARSED_STREAMS: usize = 3;
-
 /// How long, by the clock, a thread may run on if it is short of a core, or seems to hold the lock that guards all of
 /// Fortran's units or the loader's list.
 pub const LONGEST_RUN_ON: Duration = Duration::from_millis(1500);

@@ -1,11 +1,10 @@
-/* Adds a line of wide characters to a file, and flushes it one instruction at a time. The handler of that trap aborts as glibc's function
+/* Adds a line to a file, and flushes it one instruction at a time. The handler of that trap aborts as glibc's function
  * that writes the buffer begins. For x86-64. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
-#include <wchar.h>
 
 enum { TRAP_FLAG = 0x100 };
 static void *writer;
@@ -21,8 +20,8 @@ static void step(int signal, siginfo_t *info, void *context) {
 int main(void) {
     MPI_Init(NULL, NULL);
     FILE *log = fopen("log", "w");
-    fputws(L"line\n", log);
-    writer = dlsym(RTLD_DEFAULT, "_IO_wdo_write");
+    fputs("line\n", log);
+    writer = dlsym(RTLD_DEFAULT, "_IO_do_write");
     sigaction(SIGTRAP, &(struct sigaction){.sa_sigaction = step, .sa_flags = SA_SIGINFO}, NULL);
     raise(SIGTRAP);
     return fflush(log);

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::time::Instant;
 use std::{array, mem, ptr};
 
+use rustix::fs::{Mode, OFlags, open};
+
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::{attempt, note_progress};
 use super::objects::{Object, wanted};
-use super::procfs;
 use super::stdio::{self, Stream, Unwritten};
 use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
 
@@ -116,18 +117,6 @@ impl Cpp {
         }
     }
 
-    /// Whether the buffer at this address flushes itself by this library's `overflow`, and not by one of the program's.
-    ///
-    /// # Safety
-    /// The caller must survive a fault.
-    pub unsafe fn is_plain(&self, address: usize) -> bool {
-        const OVERFLOW: usize = 13;
-        // SAFETY: the caller's promise.
-        let virtuals = unsafe { ptr::with_exposed_provenance::<*const usize>(address).read_volatile() };
-        // SAFETY: as above.
-        self.writes_in(unsafe { virtuals.wrapping_add(OVERFLOW).read_volatile() })
-    }
-
     unsafe fn has_output(&self, buffer: *const FileBuffer) -> bool {
         // SAFETY: the caller survives a fault.
         let FileBuffer { start, next, end, stream, storage, storage_characters, .. } =
@@ -147,7 +136,7 @@ impl Cpp {
         }
         let search_time = Cell::new(CPP_SEARCH_TIME);
         for sizes in SEARCHED_MAPPING_BYTES.windows(2) {
-            procfs::for_each_mapping(&["rw-p"], |mapping| {
+            for_each_mapping(|mapping| {
                 let next = Cell::new(mapping.start);
                 let is_left = || next.get() < mapping.end && !search_time.get().is_zero();
                 while (sizes[0]..sizes[1]).contains(&mapping.len()) && is_left() {
@@ -204,4 +193,28 @@ fn is_resident(page: usize) -> bool {
     let mut state = 0;
     // SAFETY: the call writes one byte for the one page.
     unsafe { libc::mincore(ptr::without_provenance_mut(page), 1, &mut state) == 0 && state % 2 == 1 }
+}
+
+/// Visits the process's private, writable mappings.
+fn for_each_mapping(mut visit: impl FnMut(Range<usize>)) {
+    let Ok(file) = open(c"/proc/self/maps", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()) else { return };
+    // The start of a line is enough, such as `7f00-7f80 rw-p`.
+    let (mut piece, mut line, mut length) = ([0; 2048], [0; 40], 0);
+    while let Ok(bytes @ 1..) = rustix::io::read(&file, &mut piece) {
+        for &byte in &piece[..bytes] {
+            if byte == b'\n' {
+                if let Some(mapping) = parse_mapping(&line[..mem::take(&mut length)]) {
+                    visit(mapping);
+                }
+            } else if length < line.len() {
+                line[length] = byte;
+                length += 1;
+            }
+        }
+    }
+}
+
+fn parse_mapping(line: &[u8]) -> Option<Range<usize>> {
+    let (start, end) = str::from_utf8(line).ok()?.split_once(" rw-p")?.0.split_once('-')?;
+    Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
 }

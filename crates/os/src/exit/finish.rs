@@ -8,7 +8,6 @@
 //!                   `------ runs on ------'   `-- set aside meanwhile, since the same stack is used --'
 //! ```
 //!
-//! If the handler may have changed what the call works on, that is only [rehearsed](super::rehearsal).
 //! If the call sticks or crashes, its buffer is left alone, as that of any other [unfinished output](super::activity).
 
 use std::arch::naked_asm;
@@ -17,20 +16,17 @@ use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::{hint, mem, ptr};
+use std::{hint, ptr};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 
 use super::activity::{self, Frame, RED_ZONE_BYTES, SIGNAL_FRAME_BYTES};
 use super::attempt::{self, Outcome, attempt, attempt_in_place};
-use super::cpp::Cpp;
 use super::output::Runtimes;
 use super::signals::{self, TICK};
 use super::stdio::{self, Unwritten};
-use super::{rehearsal, stack, warning};
-use crate::limits::{
-    FINISHING_STACK_BYTES, FLUSH_PATIENCE, LONGEST_RUN_ON, REHEARSED_STREAMS, REST_PATIENCE,
-};
+use super::{stack, warning};
+use crate::limits::{FINISHING_STACK_BYTES, FLUSH_PATIENCE, REST_PATIENCE};
 
 const WORD_BYTES: usize = size_of::<usize>();
 
@@ -62,25 +58,14 @@ pub fn has_finished(frame: &Frame) -> bool {
 /// Finishes the innermost such call of this thread, passing over the signals that the library itself is handling.
 pub fn interrupted_output(runtimes: &Runtimes, own_signals: usize) -> bool {
     static IS_TRIED: AtomicBool = AtomicBool::new(false);
-    static IS_REHEARSED: AtomicBool = AtomicBool::new(false);
-    let (call, is_up_to_date, is_finished) = (Cell::new(None), Cell::new(false), Cell::new(false));
-    // SAFETY: the process is ending. The first step only reads, and the others leave the stack as it was.
+    let (call, is_finished) = (Cell::new(None), Cell::new(false));
+    // SAFETY: the process is ending. The first step only reads, and the second leaves the stack as it was.
     unsafe {
         attempt_in_place(FLUSH_PATIENCE, &|| {
-            call.set(Call::find(runtimes, own_signals));
-            is_up_to_date.set(call.get().is_some_and(|it| it.is_up_to_date(runtimes)));
+            call.set(Call::find(runtimes, own_signals).filter(|it| it.is_up_to_date(runtimes)))
         });
-        let Some(call) = call.get() else { return false };
-        if is_up_to_date.get() && !IS_TRIED.swap(true, SeqCst) {
-            attempt(FLUSH_PATIENCE, &|| is_finished.set(call.top.is_none_or(|top| call.finish(top))));
-        } else if let Some(top) = call.top
-            && !is_up_to_date.get()
-            && !IS_REHEARSED.swap(true, SeqCst)
-        {
-            attempt(LONGEST_RUN_ON, &|| {
-                is_finished.set(call.is_yet_to_write(runtimes, top) && !IS_TRIED.swap(true, SeqCst))
-            });
-        }
+        let Some(call) = call.get().filter(|_| !IS_TRIED.swap(true, SeqCst)) else { return false };
+        attempt(FLUSH_PATIENCE, &|| is_finished.set(call.top.is_none_or(|top| call.finish(top))));
         is_finished.get() && FINISHED.set(call.bottom..call.end).is_ok()
     }
 }
@@ -150,53 +135,16 @@ impl Call {
             Some(_) => first == descriptor as usize && bytes.contains(&second) && third <= bytes.end - second,
             None => first == bytes.end,
         };
-        if self.top.is_none() && (self.is_in_copy || !self.words().any(stdio::may_hold_input)) {
+        let registers = self.context.addr()..self.context.addr() + SIGNAL_FRAME_BYTES;
+        let places = registers.chain(self.bottom..self.end).step_by(WORD_BYTES);
+        // SAFETY: they are on the stack.
+        let words = places.map(|place| unsafe { word_at(place) });
+        if self.top.is_none() && (self.is_in_copy || !words.clone().any(stdio::may_hold_input)) {
             return true;
         }
-        self.is_fortran || self.buffers(runtimes).any(is_at_work_on)
-    }
-
-    /// What its registers and frames hold.
-    fn words(&self) -> impl Iterator<Item = usize> {
-        let registers = self.context.addr()..self.context.addr() + SIGNAL_FRAME_BYTES;
-        // SAFETY: they are on the stack.
-        registers.chain(self.bottom..self.end).step_by(WORD_BYTES).map(|place| unsafe { word_at(place) })
-    }
-
-    /// Those of the streams that it may be working on. Each may come several times.
-    fn buffers(&self, runtimes: &Runtimes) -> impl Iterator<Item = Unwritten> {
-        self.words().filter_map(|word| {
-            stdio::output_at(word).or_else(|| runtimes.cpp().find_map(|cpp| cpp.output_at(word)))
-        })
-    }
-
-    /// Whether the next thing that it would write is all of a buffer, which can then be saved as it stands.
-    unsafe fn is_yet_to_write(&self, runtimes: &Runtimes, top: usize) -> bool {
-        let mut tried = [0; REHEARSED_STREAMS];
-        let is_new = |buffer: &Unwritten| {
-            let place = tried.iter_mut().find(|start| [0, buffer.bytes.start].contains(start));
-            place.is_some_and(|start| mem::replace(start, buffer.bytes.start) == 0)
-        };
-        // SAFETY: only the copy of the process runs this. With all signals blocked, a fault ends that.
-        let run_on = || unsafe {
-            ptr::with_exposed_provenance_mut::<usize>(top - WORD_BYTES)
-                .write(rehearsal::end as *const () as usize);
-            (&raw mut (*self.context).uc_sigmask).cast::<u64>().write(u64::MAX);
-            return_from_handler(self.context)
-        };
-        // The program's own `overflow` may have done its part already, and saving the buffer would call it again.
-        let plain_output_at = |word| {
-            // SAFETY: this is an attempt's step.
-            let of_cpp = |cpp: &Cpp| cpp.output_at(word).filter(|_| unsafe { cpp.is_plain(word) });
-            stdio::output_at(word).or_else(|| runtimes.cpp().find_map(of_cpp))
-        };
-        // SAFETY: this is an attempt's step, and the buffers are those of open streams.
-        stdio::are_all_plain()
-            && self
-                .words()
-                .filter_map(plain_output_at)
-                .filter(is_new)
-                .any(|buffer| unsafe { rehearsal::writes(&buffer, &run_on) })
+        let output_at =
+            |word| stdio::output_at(word).or_else(|| runtimes.cpp().find_map(|cpp| cpp.output_at(word)));
+        self.is_fortran || words.filter_map(output_at).any(is_at_work_on)
     }
 
     /// For an attempt's step. Until the stack is restored nothing there may be used, and that attempt's own record is there.

@@ -28,9 +28,6 @@ mod heap;
 mod objects;
 mod output;
 mod patience;
-mod procfs;
-#[cfg(target_arch = "x86_64")]
-mod rehearsal;
 mod shield;
 mod signals;
 mod stack;

@@ -13,9 +13,7 @@ use crate::limits::{FLUSH_PATIENCE, STREAMS};
 /// The start of `struct _IO_FILE`, which is part of glibc's ABI.
 #[repr(C)]
 pub struct Stream {
-    _flags_and_read_next: [usize; 2],
-    read_end: usize,
-    _read_start: usize,
+    _flags_and_reading: [usize; 4],
     write_start: usize,
     write_next: usize,
     _buffers: [usize; 7],
@@ -39,8 +37,6 @@ unsafe extern "C" {
     fn __fpending(stream: *mut Stream) -> usize;
     fn __freadable(stream: *mut Stream) -> c_int;
     fn __fwriting(stream: *mut Stream) -> c_int;
-    #[cfg(target_arch = "x86_64")]
-    fn fwide(stream: *mut Stream, mode: c_int) -> c_int;
     fn ftrylockfile(stream: *mut Stream) -> c_int;
     fn funlockfile(stream: *mut Stream);
     fn fflush_unlocked(stream: *mut Stream) -> c_int;
@@ -85,16 +81,6 @@ pub(super) fn may_hold_input(address: usize) -> bool {
     // SAFETY: as in `streams`.
     let may_hold = |stream| unsafe { __freadable(stream) != 0 && __fpending(stream) != 0 };
     streams().any(|stream| stream.addr() == address && may_hold(stream))
-}
-
-/// Whether a flush of any open stream is only a write of its buffer. Some first seek or convert, and some call the program.
-#[cfg(target_arch = "x86_64")]
-pub(super) fn are_all_plain() -> bool {
-    // SAFETY: as in `streams`. With a mode of 0, `fwide` only reads.
-    streams().all(|stream| unsafe {
-        let Stream { descriptor, read_end, write_start, write_next, .. } = stream.read_volatile();
-        descriptor >= 0 && (write_start == write_next || read_end == write_start && fwide(stream, 0) <= 0)
-    })
 }
 
 pub(super) fn is_any_locked_by_this_thread() -> bool {
