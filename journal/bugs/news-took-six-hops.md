@@ -43,17 +43,37 @@ When one of 1,000 nodes loses power, 500 now list their links to it. For two sec
 | The prober, or a bystander | 9.5 | 9.9 | 10.1 | 10.5 |
 | The link's other end | 10.7 | 11.0 | 11.0 | 11.6 |
 
-**Fix.** Two savings, in jobs of up to 256 nodes. Larger ones behave as before.
+**Fix.** Two savings, in jobs of up to 256 nodes. Larger ones behave as before. **The first made errors late and was taken back:** see "Attacked" below. The figures until then are with both.
 
 - A member in one short call knows every link that its part needs, and says so in its report. Its other links are probed every 2.5 s again, while they answer within a tick. A node with a late member, a long call or several calls keeps the 1.5 s.
 - That left the late rank's node with 206 to 210. So a collective's inquiry is no longer relayed to a node that is heard to ask the same. It still goes there directly every 2 s.
 
 The busiest node then sent 191 a second or fewer in two runs, and the others at most 181. In four more, with the machine's load at up to 470, it sent 205, 196, 194 and 199 (measured). So the margin is thin.
 
-**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix. The two tests after it time a cut link.
+**Test.** `so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings` in [crowds.rs](../../crates/sim/tests/crowds.rs) counts 143 of the agents' packets a second, and 184 without the fix.
 In such jobs the oracle's allowance for a stalled collective now begins at 200 nodes, and not 160. It cannot be 256, since a long call there needs 171 probes and answers a second, and 44 or so of the rest.
 
 **Cost.** A report has one more flag. A link that the call does not need is found up to a second later, after at most 9.2 s. A long collective that is stalled on 200 nodes still passes the budget, by calculation.
 
 **What is left.** On 48 nodes `make budget` measured 207 once, where it had measured 201 to 225. Every link is sounded there, and [cheaper soundings](../control-packets.md#cheaper-soundings) would make errors late.
 Of 73 fresh seeds with over 100 nodes, one passed the oracle's allowance, by two packets a second. It has 407 nodes, where this fix changes nothing. `a_stall_among_407_nodes_keeps_within_its_allowance` is expected to fail.
+
+**Attacked** (simulated). A link that this call does not need may be needed by the next. 200 nodes waited in a barrier, which a transpose followed, and both ends of one link were late for the transpose.
+The link was cut just after its probe, and 3 s later its prober was cut off. These are the seconds from the cut to the last error.
+
+| The others start the transpose | All links every 1.5 s | Unneeded ones every 2.5 s | The same, but due at once when needed |
+|---|--:|--:|--:|
+| When the barrier ends, as the link is cut | 9.7 | 10.2 | 9.7 |
+| Together with the barrier | 9.5 | Late | 10.2 |
+
+The last column is an attempt at a mend. It cannot help in the second row, where the prober does not know that others have started a further call. There, cutting off a bystander took 10.3 s too, against 9.3.
+Inquiries could carry that news, but at up to a second for each hop, and a probe is due within 1.5 s. That was not built. The 10 seconds come first, so **every link of a collective is probed every 1.5 s again,** and the report's flag is gone.
+`two_faults_are_found_in_time_if_the_next_call_needs_the_link` and the test after it in [crowds.rs](../../crates/sim/tests/crowds.rs) failed before.
+
+The saving of relays stays. It was compared with the code without it in 210 runs on 120 to 256 nodes, with up to three stalled communicators, long calls, receives, late members and a tenth of the datagrams lost.
+A member made another call, left, died or paused, in some runs behind one-way cuts from all its neighbours. No error was lost, the latest came after 7.3 s in both, and a pause of 2 s gave none.
+The oracle's change only lowered an allowance, and it stays too. But it is tighter than the code: of 54 fresh seeds with over 100 nodes, one of 203 nodes brings a node 211 packets a second where it allows 202.
+That is the same with both savings, and the earlier allowance of 228 would cover it. `so_does_one_among_203` is expected to fail. No other check failed in those seeds.
+
+**So 200 stalled nodes pass the budget again.** The agents send 167 packets a second, and up to 40 for soundings come on top. It was not measured again on the wire.
+The test of that budget is expected to fail, and `no_relay_brings_them_a_question_that_they_ask_themselves` holds the 167.

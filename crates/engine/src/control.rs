@@ -66,8 +66,6 @@ pub(crate) struct Waits {
     pub collective_nodes: RangeSet,
     /// Those of them that its part in the collectives is known to need.
     pub partner_nodes: RangeSet,
-    /// That part is known to need no others.
-    pub knows_all_partners: bool,
     /// The process [sounds](crate::fault::Soundings) more than one link.
     pub sounds_many: bool,
     /// The nodes of the peers that it is waiting for just now.

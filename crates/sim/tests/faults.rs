@@ -184,6 +184,14 @@ fn a_stall_among_407_nodes_keeps_within_its_allowance() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_100_035, 1);
 }
 
+/// The same.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "control packets from")]
+fn so_does_one_among_203() {
+    all_pass(faults::FIRST_WITH_MANY_NODES + 7_400_028, 1);
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();

@@ -15,7 +15,7 @@ use super::Context;
 use super::limits::{
     COLLECTIVE_PROBE_PERIOD, FAILING_TRIES, FEW_NODES, HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD,
     PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, QUICK_RETRY, QUIET, Rate, SLOW_TRIES, STALL_PERIOD,
-    SUSPICION, THRIFTY_NODES, TICK, TIMELY_PROBE_PERIOD,
+    SUSPICION, TICK, TIMELY_PROBE_PERIOD,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic, longest_by_node};
@@ -47,8 +47,8 @@ struct Link {
     /// When the next probe is due if the last was answered.
     due: Duration,
     unanswered: Option<Unanswered>,
-    /// Whether the last answer came before a repeat could have been due, if there has been any.
-    was_prompt: Option<bool>,
+    /// The last answer came before a repeat could have been due.
+    was_prompt: bool,
 }
 
 /// The probes since the last answer.
@@ -67,8 +67,6 @@ struct Wanted {
     partners: RangeSet,
     /// All others of those collectives.
     in_collectives: RangeSet,
-    /// Those of them that no plan needs, as far as that is known and worth knowing.
-    unneeded: RangeSet,
 }
 
 impl Probes {
@@ -112,7 +110,7 @@ impl Probes {
             && let Some(Unanswered { tries, first_at, .. }) = link.unanswered.take()
         {
             self.has_recovered |= tries > SLOW_TRIES;
-            link.was_prompt = Some(clock < first_at + TICK);
+            link.was_prompt = clock < first_at + TICK;
         }
     }
 
@@ -134,11 +132,9 @@ impl Probes {
         let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
         for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
             let (calm, is_for_collective) = (wanted.pace(context, node), for_collectives.contains(node));
-            let is_slow = self.links.get(&probe).is_some_and(|link| link.was_prompt == Some(false));
-            let is_urgent = is_for_collective && (is_slow || !wanted.unneeded.contains(node));
-            let timely = if is_urgent { COLLECTIVE_PROBE_PERIOD } else { TIMELY_PROBE_PERIOD };
+            let timely = if is_for_collective { COLLECTIVE_PROBE_PERIOD } else { TIMELY_PROBE_PERIOD };
             let pace = calm.hurried(timely, rails);
-            let first = Link { due: clock + pace.delay, unanswered: None, was_prompt: None };
+            let first = Link { due: clock + pace.delay, unanswered: None, was_prompt: false };
             let link = self.links.entry(probe).or_insert(first);
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
@@ -151,8 +147,7 @@ impl Probes {
                 self.broken_links.resize(rails, RangeSet::EMPTY);
                 self.broken_links[rail].add(&RangeSet::of(node));
             }
-            let may_be_quick =
-                is_for_collective && link.was_prompt == Some(true) && unanswered <= LISTED_LINKS;
+            let may_be_quick = is_for_collective && link.was_prompt && unanswered <= LISTED_LINKS;
             let repeat_at = |it: Unanswered| it.repeat_at(clock, calm.period, silence, may_be_quick);
             // Links that have not answered go first, and then those that matter most. Among equals each node begins
             // with the next on the ring, or all would probe the same one.
@@ -216,17 +211,10 @@ impl Unanswered {
 impl Wanted {
     fn of(context: &Context, inquiries: &[Inquiry]) -> Self {
         let (job, mut wanted) = (context.job, Self::default());
-        let mut unplanned = RangeSet::EMPTY;
         for (_, report) in context.live_reports().filter(|_| job.timeouts) {
             wanted.awaited.add(&report.waits.awaited_nodes);
             wanted.partners.add(&report.waits.partner_nodes);
             wanted.in_collectives.add(&report.waits.collective_nodes);
-            if !report.waits.knows_all_partners {
-                unplanned.add(&report.waits.collective_nodes);
-            }
-        }
-        if job.nodes() <= THRIFTY_NODES {
-            wanted.unneeded = wanted.in_collectives.without(&wanted.partners).without(&unplanned);
         }
         // The kernel may answer a probe by another interface than the one that it came by. So on several rails the node
         // that is waited for tests the way back itself.

@@ -277,11 +277,6 @@ impl<M: Clone> Program<M> {
             .any(|cursor| matches!(cursor.step(), Some(Step::Send { .. } | Step::Receive { .. })))
     }
 
-    /// Whether its first rounds are all that it has.
-    pub fn has_few_rounds(&self) -> bool {
-        self.cursors.iter().all(|cursor| cursor.rounds <= PARTNER_ROUNDS)
-    }
-
     /// One rank of each node that the first rounds, or all, send to or receive from. Only a stall pays for finding them.
     pub fn partners(&self, layout: &Layout, of_all_rounds: bool) -> &[Rank] {
         self.partners[usize::from(of_all_rounds)].get_or_init(|| {

@@ -495,13 +495,6 @@ impl<F: Fabric> Collectives<F> {
         program.map_or(&[][..], |program| program.partners(layout, false)).iter().copied()
     }
 
-    /// Whether [those](Self::likely_partners) are all that its pending calls need.
-    pub fn knows_all_partners(&self) -> bool {
-        let track = &self.tracks[Lane::Small as usize];
-        self.tracks.iter().map(|track| track.queue.len()).sum::<usize>() == 1
-            && matches!(track.current, Some(Current::Cached(index)) if track.plans[index].has_few_rounds())
-    }
-
     /// Ranks of other nodes that the running calls, short or long, need at any point.
     pub fn all_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
         self.tracks.iter().filter_map(Track::program).flat_map(|it| it.partners(layout, true)).copied()

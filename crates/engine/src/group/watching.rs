@@ -112,9 +112,6 @@ impl<F: Fabric> Group<F> {
 
         let has_open_call = self.has_open_call(host);
         if has_open_call {
-            let is_planned = !self.is_late() && self.compounds == 0 && self.collectives.knows_all_partners();
-            waits.knows_all_partners =
-                is_planned && (waits.knows_all_partners || waits.collective_nodes.is_empty());
             waits.collective_nodes.add(self.roster.members.nodes(&host.everybody));
             let mut awaited = Vec::new();
             self.collectives

@@ -18,7 +18,7 @@ pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 const UNHURRIED_NODES: usize = 256;
 /// The same while a collective is. That makes 434 at 512, where its probes and their answers are 342.
 const UNHURRIED_NODES_OF_A_COLLECTIVE: usize = 160;
-/// The same in a job of up to [`UNHURRIED_NODES`], which relays fewer inquiries. A long call still has each link probed every 1.5 s.
+/// The same in a job of up to [`UNHURRIED_NODES`], which relays fewer inquiries.
 const UNHURRIED_NODES_OF_A_SMALLER_JOB: usize = 200;
 const STALL: Duration = Duration::from_millis(300);
 

@@ -113,7 +113,6 @@ fn when_one_node_is_late_for_a_collective() {
             inquiries: vec![Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: nearby.clone() }],
             collective_nodes: (0..NODES).into(),
             partner_nodes: nearby,
-            knows_all_partners: false,
             awaited_nodes: RangeSet::of(VICTIM),
         };
         cluster.report(rank, &Report { waits, ..Report::default() });
