@@ -23,3 +23,16 @@ and a halo. The test that failed now and then is unchanged.
 
 **Attacked.** A second reader read it, and ran its test of a stall four times on two crowded cores. `model::so_does_an_abort_with_a_corrupt_heap` was wrong to want
 three ranks that still run on one line. It now demands each of the four ranks exactly once, and no silent node, which is as strict.
+
+## A short hitch brought the stall back
+
+**How it showed.** `the_page_does_not_blame_a_rank_that_stalled_once` failed once on six busy cores. Beside its stall of 200 ms, the rank had spent 30 ms outside calls, and was blamed for 89% of the waiting.
+
+**Cause.** The stall was taken out of the rank's work, but not out of the waiting that it had caused. Work that explains a tenth of the waiting makes a rank guilty of all of it.
+
+**Fix.** A rank or a node must now stand out without its costliest call, of which up to 2 s are excused. So coming last once, which is all that anybody does in a job of five calls and 1,024 ranks, convicts nobody. No threshold changed.
+
+**Test.** `a_short_hitch_does_not_get_a_rank_blamed_for_its_one_stall`, in [the report's tests](../../crates/report/src/tests.rs), fails without the fix.
+Real ranks that slept 200 ms and then 30 or 50 were blamed before, and are not now. Those that slept twice for 200 ms, five times for 50, or once for 3 s are still named (measured, 4x2 and 2x1 emulated).
+
+**Cost.** A rank that is late for n calls counts as late for n - 1. The summaries that ranks pass on have one more number for each latecomer.

@@ -88,6 +88,8 @@ pub(crate) struct Blame {
     pub delay_ns: f64,
     /// The sum of all their waits.
     pub cost_ns: f64,
+    /// The most of that which one chance stall can explain. It delays only one call.
+    pub chance_ns: f64,
 }
 
 /// The figures of some ranks.
@@ -114,6 +116,20 @@ impl RankTotals {
     /// as far as chance can explain it.
     pub(crate) fn work_ns(&self) -> f64 {
         (self.computing_ns() - self.longest_stretch_ns.min(CHANCE_STALL_NS) as f64).max(0.0)
+    }
+}
+
+impl Blame {
+    pub fn add(&mut self, more: &Self) {
+        self.calls += more.calls;
+        self.delay_ns += more.delay_ns;
+        self.cost_ns += more.cost_ns;
+        self.chance_ns = self.chance_ns.max(more.chance_ns);
+    }
+
+    /// The part of the cost that can be held against a rank or a node.
+    pub fn habit_ns(&self) -> f64 {
+        self.cost_ns - self.chance_ns
     }
 }
 
@@ -187,9 +203,11 @@ impl Summary {
     fn blame_latecomers(&mut self, series: &Series) {
         let calls = series.weight();
         for sample in series.samples.iter().filter(|sample| sample.members > 1) {
-            let cost_ns = calls * (sample.total_ns - sample.shortest_ns * u64::from(sample.members)) as f64;
+            let waits_ns = sample.total_ns - sample.shortest_ns * u64::from(sample.members);
+            let cost_ns = calls * waits_ns as f64;
             let delay_ns = cost_ns / f64::from(sample.members - 1);
-            self.add_blame(sample.latecomer as usize, Blame { calls, delay_ns, cost_ns });
+            let chance_ns = waits_ns.min(CHANCE_STALL_NS * u64::from(sample.members - 1)) as f64;
+            self.add_blame(sample.latecomer as usize, Blame { calls, delay_ns, cost_ns, chance_ns });
         }
     }
 
@@ -202,9 +220,6 @@ impl Summary {
     }
 
     fn add_blame(&mut self, rank: usize, more: Blame) {
-        let blame = self.blames.entry(rank).or_default();
-        blame.calls += more.calls;
-        blame.delay_ns += more.delay_ns;
-        blame.cost_ns += more.cost_ns;
+        self.blames.entry(rank).or_default().add(&more);
     }
 }

@@ -107,6 +107,21 @@ fn a_node_whose_ranks_stall_once_each_is_not_blamed() {
     assert!(!text.contains("the others up"), "{text}");
 }
 
+/// It has then worked longer than the others, by a fifth of what they waited.
+#[test]
+fn a_short_hitch_does_not_get_a_rank_blamed_for_its_one_stall() {
+    let mut summary = stalled(|call| (call == 2).then_some(9));
+    summary.ranks[9].elapsed_ns += LATE_NS / 5;
+    let text = text(&summary, &occasion(8));
+    assert!(text.contains("was slow only once") && !text.contains("the others up"), "{text}");
+}
+
+#[test]
+fn a_rank_that_is_late_twice_is_blamed() {
+    let text = text(&stalled(|call| (call % 2 == 1).then_some(9)), &occasion(8));
+    assert!(text.contains("Rank 9 on n2 holds the others up. It came last to 2 collectives"), "{text}");
+}
+
 #[test]
 fn one_stretch_that_is_too_long_for_chance_is_blamed() {
     let mut summary = stalled(|call| (call == 2).then_some(9));

@@ -77,21 +77,22 @@ fn latecomer(figures: &Figures) -> Option<Markup> {
     // A rank that a link or a neighbour has held up comes last too, but has worked no longer than the others.
     let mut guilty = (figures.stragglers.iter())
         .filter(|(totals, blame)| totals.work_ns() - usual_ns >= explained * blame.delay_ns);
-    let mut costs_ns = vec![0.0; figures.occasion.nodes.len()];
-    guilty.clone().for_each(|(totals, blame)| costs_ns[totals.node] += blame.cost_ns);
-    let (worst, blame) = guilty.next()?;
-    if stands_out(figures, blame.cost_ns, figures.ranks.len()) {
+    let mut by_node = vec![Blame::default(); figures.occasion.nodes.len()];
+    guilty.clone().for_each(|(totals, blame)| by_node[totals.node].add(blame));
+    let is_culprit = |blame: &Blame, peers| stands_out(figures, blame.habit_ns(), peers);
+    if let Some((worst, blame)) = guilty.find(|(_, blame)| is_culprit(blame, figures.ranks.len())) {
         return Some(html! {
             b { "Rank " (worst.rank) " on " (figures.node_name(worst)) " holds the others up." }
             " It came last to " (counted(blame.calls, "collective")) ", by " (time(blame.delay_ns / blame.calls))
             " on average, which is " (percent(blame.cost_ns, blamed_ns)) " of the waiting."
         });
     }
-    let (node, &cost_ns) = costs_ns.iter().enumerate().max_by(|a, b| a.1.total_cmp(b.1))?;
-    (figures.nodes.len() > 1 && stands_out(figures, cost_ns, figures.nodes.len())).then(|| {
+    let (node, blame) =
+        by_node.iter().enumerate().max_by(|a, b| a.1.habit_ns().total_cmp(&b.1.habit_ns()))?;
+    (figures.nodes.len() > 1 && is_culprit(blame, figures.nodes.len())).then(|| {
         html! {
             b { "The ranks on " (figures.occasion.nodes[node]) " hold the others up." }
-            " Between them they caused " (percent(cost_ns, blamed_ns)) " of the waiting."
+            " Between them they caused " (percent(blame.cost_ns, blamed_ns)) " of the waiting."
         }
     })
 }
