@@ -531,7 +531,7 @@ These were throwaway programs, with real processes on emulated nodes.
 | Promise | Bug |
 |---|---|
 | P29, P46, P59 | With 240 kB of thread-local data, [ranks died of SIGSEGV](bugs/thread-local-arrays.md) in `MPI_Finalize`, or after a crash on their node. Mended by e11c4cb |
-| P29, P59 | `MPI_Init` [fails](../tests/known/aligned_thread_local_fails_init) if such data is aligned to 512 KiB or more. Before that mend 128 KiB were enough |
+| P29, P59 | `MPI_Init` [failed](bugs/thread-local-arrays.md) if such data was aligned to 512 KiB or more. Before that mend 128 KiB were enough. Mended by 2df3531 |
 
 **That mend, attacked.** It held with 112 kB to 64 MB, with initialized data, in a shared library and with Fortran's `threadprivate`. So did ten runs of the model with 2 MB, eight of them with faults.
 

@@ -11,3 +11,8 @@ Those fall to the ranks that carry a node's traffic. Their median was 93 µs a c
 **Test.** `handing_work_over_does_not_pass_for_computing`, in [the runtime's tests](../../crates/shoal/src/runtime/tests.rs), failed before and passed 30 runs of 30 after.
 
 **Cost.** Two readings of the cycle counter for each chore. A call that has none pays nothing.
+
+**Attacked.** A second reader found no straggler that it hides. A rank that was 5 ms late was named, whether or not it was its node's first, beside a nonblocking sum, a user's operation and a thread that polls. With none late, none was named (measured, 3x2 emulated).
+A chore before a user's operation counts twice, and one after a rank's latest record counts early. Either makes the rank seem earlier by that chore, and neither can take a time below zero.
+
+The report's page has the same bias, since the profiler does not time chores. In five transposes on 16x64, first ranks worked about 0.4 ms and the others 0.07. That is a few percent of what gets a rank named, and was left.

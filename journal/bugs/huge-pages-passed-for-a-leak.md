@@ -10,3 +10,5 @@ It grew by up to 2.4 times its limit of 1.6 MB, and otherwise by a seventh of it
 **Test.** With that setting, the first then grew by at most 0.22 of its limit in 6 runs (measured).
 
 **Cost.** None.
+
+**Read** by somebody who did not write it: both are as strict, and so is `no_second_buffer` of [datatypes.c](../../tests/programs/datatypes.c). The library never asks for huge pages, so where they must be asked for, the call changes nothing.

@@ -44,6 +44,9 @@ The three tests passed 40 times on three cores and 40 on one. Their program gave
 A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
 
+**The tests that this changed** were read by somebody else. Those of the transport only reach their sockets in another way, and are as strict.
+The known issue's test stages a narrower moment and still fails. Its earlier case is now an ordinary test in [closed.rs](../../tests/suite/closed.rs), which demands more.
+
 ## What else was tried
 
 With real processes, and nothing was found.

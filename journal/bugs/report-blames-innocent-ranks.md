@@ -30,7 +30,7 @@ three ranks that still run on one line. It now demands each of the four ranks ex
 
 **Cause.** The stall was taken out of the rank's work, but not out of the waiting that it had caused. Work that explains a tenth of the waiting makes a rank guilty of all of it.
 
-**Fix.** A rank or a node must now stand out without its costliest call, of which up to 2 s are excused. So coming last once, which is all that anybody does in a job of five calls and 1,024 ranks, convicts nobody. No threshold changed.
+**Fix.** A rank or a node must now stand out without its costliest call, of which up to 2 s are excused. So coming last once, as chance has a few of 1,024 ranks do in five calls, convicts nobody. No threshold changed.
 
 **Test.** `a_short_hitch_does_not_get_a_rank_blamed_for_its_one_stall`, in [the report's tests](../../crates/report/src/tests.rs), fails without the fix.
 Real ranks that slept 200 ms and then 30 or 50 were blamed before, and are not now. Those that slept twice for 200 ms, five times for 50, or once for 3 s are still named (measured, 4x2 and 2x1 emulated).

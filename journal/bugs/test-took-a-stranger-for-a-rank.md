@@ -12,3 +12,5 @@ The launcher's tests alone use some 23,000 numbers in about that time (measured)
 The new one still fails if the launcher does not kill what the ranks have left.
 
 **Cost.** None.
+
+**Read** by somebody who did not write it: it is as strict. All 16 processes exist before their numbers are printed, so one without a beginning has ended, and `exec` does not change a beginning. It now also demands that there is no more output.

@@ -20,3 +20,5 @@ The tests are `it_does_so_if_such_an_array_is_aligned_to_a_huge_page` and `it_do
 
 Nothing else was found. With a rank killed, programs had 300 MB of such data, alignments from 8 bytes to 64 MiB, or the data in a plug-in. Aborts, exits and fatal errors saved their output, and so did Fortran with 48 MB of `threadprivate`.
 The vigil, the thread that warns and a Rust program worked too. Under `ulimit -v`, a program with 300 MB ran in 1.4 GB, and in 1 GB had an error that named the limit.
+
+**Those two mends, attacked.** A third reader had both at once: 3 MB that are aligned to 8 MiB, and 9 MB of reserve. Three jobs of 2x2 started, and their survivors outlived a killed rank.
