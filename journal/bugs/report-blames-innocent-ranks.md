@@ -36,3 +36,12 @@ three ranks that still run on one line. It now demands each of the four ranks ex
 Real ranks that slept 200 ms and then 30 or 50 were blamed before, and are not now. Those that slept twice for 200 ms, five times for 50, or once for 3 s are still named (measured, 4x2 and 2x1 emulated).
 
 **Cost.** A rank that is late for n calls counts as late for n - 1. The summaries that ranks pass on have one more number for each latecomer.
+
+## How near the tests of 1,024 ranks come to failing
+
+All this is measured on 16x64 emulated, on 32 busy cores unless it says otherwise. In `shoal status`, no innocent rank came further than 54% of the way to being named, and the rank that is 5 ms late was at least 100 times past it.
+In 88 reports, a few of them from three cores, the busiest rank had at most 6% of the extra work that gets it named. No healthy link had a delay over 10 µs or less than the top rate.
+
+With all 1,024 ranks on one core, `the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank` fails at its first check of the page. That page has 62 ranks, says that the others are missing, and so cannot name the link.
+The [gathering](../../crates/shoal/src/profiler/gather.rs) had given up on them, probably after the 6 s that a neighbour has for its greeting. On three cores the test passed, and on 32 each of its jobs takes about 2 s in all.
+That time was left alone, since a longer one would make `MPI_Finalize` late after a fault.
