@@ -52,3 +52,19 @@ The same commands and turns, against 6873b5f.
 **A step during a transpose is 69% slower inside a node,** and 5% between nodes. The slowest such step took 5.7 to 8.2 ms on 1x24, where it took 0.4 to 0.8, and 6 to 12 ms on 8x3, where it took about 2.
 That is put down to the checksums of the pending transpose, and was not traced.
 The rows of a transpose alone are of the blocking call, which has no checksums.
+
+## Again at 0a61c78
+
+The same commands and turns, against 6873b5f. No later change touches the path of a call.
+
+| | Before | After |
+|---|---|---|
+| 8x3: a step, in us | 94 (80 to 127) | **128 (125 to 130)** |
+| 8x3: a transpose, in ms | 107.3 (107.0 to 107.4) | 107.2 (107.2 to 109.5) |
+| 8x3: a step during a transpose, in us | 250 (232 to 338) | **341 (322 to 374)** |
+| 1x24: a step, in us | 5.7 (4.8 to 6.1) | 5.9 (5.4 to 6.1) |
+| 1x24: a transpose, in ms | 10.1 (9.9 to 14.2) | 10.3 (9.7 to 11.2) |
+| 1x24: a step during a transpose, in us | 47 (35 to 51) | **79 (72 to 294)** |
+
+**Between nodes the median step is 36% slower,** alone and during a transpose. Runs there are of two kinds, by the time for a message that start-up measures. Three old runs were of the quick kind, and of the new ones only the warm-up, at 89 us.
+The two other old runs took 125 and 127 us, and 299 and 338 during a transpose. Five runs cannot tell whether [the checks of sockets](bugs/replaced-descriptors.md) have made the quick kind rarer. Inside a node a step during a transpose is still two thirds slower.

@@ -77,3 +77,9 @@ That is the same with both savings, and the earlier allowance of 228 would cover
 
 **So 200 stalled nodes pass the budget again.** The agents send 167 packets a second, and up to 40 for soundings come on top. It was not measured again on the wire.
 The test of that budget is expected to fail, and `no_relay_brings_them_a_question_that_they_ask_themselves` holds the 167.
+
+**A last mend.** On the wire that code had 204, 207 and 209 packets a second. Jobs of up to 208 nodes now probe all of a collective's links every 1.7 s, where they had 2.5 s at 6873b5f. It was then 191, 195 and 197 (measured, at a load of about 300).
+The test of that budget is an ordinary one again and counts 156, and `so_does_one_among_203` passes. The tests of two faults in a row on 200 nodes pass as they are. Larger jobs would pass the budget anyway, and are unchanged.
+
+It costs up to 0.2 s in finding a cut link among about 120 to 208 nodes. 306 pairs of faults were simulated on 200 agents, at 17 points in the round of probes. If the prober or a bystander is cut off second, the worst went from 9.5 to 9.7 s.
+If the link's other end is, which is a known issue, 10 of 102 are late where 8 were, and the worst went from 10.6 to 10.7 s.

@@ -86,10 +86,8 @@ fn packets_of_200_waiting_nodes() -> u32 {
     most.div_ceil(PROMISED.as_secs()) as u32
 }
 
-/// A known issue: see journal/bugs/news-took-six-hops.md. Once it is mended, expect no panic.
 /// Soundings come on top of the agents' packets. On the wire those of 200 nodes were up to 40 a second.
 #[test]
-#[should_panic(expected = "packets a second")]
 fn so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings() {
     const SOUNDINGS_PER_SECOND: u32 = 40;
     let each_second = packets_of_200_waiting_nodes();
@@ -99,11 +97,11 @@ fn so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings
     );
 }
 
-/// It is 167, and would be 184 with those relays.
+/// It is 156, and those relays would add about 17.
 #[test]
 fn no_relay_brings_them_a_question_that_they_ask_themselves() {
     let each_second = packets_of_200_waiting_nodes();
-    assert!(each_second <= 170, "{each_second} packets a second");
+    assert!(each_second <= 159, "{each_second} packets a second");
 }
 
 /// 200 nodes wait for [`SOUGHT`] in `calls`, and a link is cut just after `prober` has tried it. Returns how soon all have failed.

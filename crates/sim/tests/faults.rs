@@ -184,10 +184,8 @@ fn a_stall_among_407_nodes_keeps_within_its_allowance() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_100_035, 1);
 }
 
-/// The same.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "control packets from")]
 fn so_does_one_among_203() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_400_028, 1);
 }

@@ -150,6 +150,10 @@ pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
 pub const MOST_HURRY: u32 = 10;
 /// The same for a collective. Its error must then cross the job, which takes over a second on full links.
 pub const COLLECTIVE_PROBE_PERIOD: Duration = Duration::from_millis(1500);
+/// A job of up to so many nodes has this period instead, which keeps it within the budget of packets. A larger one would
+/// pass the budget anyway.
+pub const FRUGAL_NODES: usize = 208;
+pub const FRUGAL_PROBE_PERIOD: Duration = Duration::from_millis(1700);
 /// In a job of up to so many nodes, no relay brings a node a question that it asks itself. A larger job would pass the budget anyway.
 pub const THRIFTY_NODES: usize = 256;
 /// Where the period was cut, hundreds may be probing one node. They make so many tries slowly, until it would be a

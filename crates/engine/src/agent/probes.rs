@@ -13,9 +13,9 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    COLLECTIVE_PROBE_PERIOD, FAILING_TRIES, FEW_NODES, HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD,
-    PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT, PROBE_TRIES, QUICK_RETRY, QUIET, Rate, SLOW_TRIES, STALL_PERIOD,
-    SUSPICION, TICK, TIMELY_PROBE_PERIOD,
+    COLLECTIVE_PROBE_PERIOD, FAILING_TRIES, FEW_NODES, FRUGAL_NODES, FRUGAL_PROBE_PERIOD,
+    HURRIED_RETRIES_PER_SECOND, LISTED_LINKS, PROBE_LEAD, PROBE_RATE, PROBE_RETRY, PROBE_TIMEOUT,
+    PROBE_TRIES, QUICK_RETRY, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION, TICK, TIMELY_PROBE_PERIOD,
 };
 use super::packet::{Budget, Pace};
 use crate::control::{Inquiry, Topic, longest_by_node};
@@ -129,10 +129,12 @@ impl Probes {
         self.broken_links.clear();
         let unanswered = self.links.values().filter(|link| link.unanswered.is_some()).count();
         let for_collectives = wanted.partners.union(&wanted.in_collectives).intersection(&all);
+        let is_frugal = context.job.nodes() <= FRUGAL_NODES;
+        let urgent = if is_frugal { FRUGAL_PROBE_PERIOD } else { COLLECTIVE_PROBE_PERIOD };
         let on_each_rail = |node| (0..rails).map(move |rail| Probe { node, rail });
         for probe @ Probe { node, rail } in all.below(context.job.nodes()).flat_map(on_each_rail) {
             let (calm, is_for_collective) = (wanted.pace(context, node), for_collectives.contains(node));
-            let timely = if is_for_collective { COLLECTIVE_PROBE_PERIOD } else { TIMELY_PROBE_PERIOD };
+            let timely = if is_for_collective { urgent } else { TIMELY_PROBE_PERIOD };
             let pace = calm.hurried(timely, rails);
             let first = Link { due: clock + pace.delay, unanswered: None, was_prompt: false };
             let link = self.links.entry(probe).or_insert(first);
