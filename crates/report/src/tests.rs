@@ -122,6 +122,19 @@ fn a_rank_that_is_late_twice_is_blamed() {
     assert!(text.contains("Rank 9 on n2 holds the others up. It came last to 2 collectives"), "{text}");
 }
 
+/// A known issue: three calls of four are not over three quarters of the waiting. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "was slow only once")]
+fn so_is_one_of_two_that_is_a_little_late_for_each_of_four_calls() {
+    let mut summary = merged((0..2).map(|rank| member(rank, (1, 2), 4, |_| Some(1))));
+    for totals in &mut summary.ranks {
+        totals.elapsed_ns += 4 * 8 * LATE_NS;
+        totals.longest_stretch_ns = (8 + totals.rank as u64) * LATE_NS;
+    }
+    let text = text(&summary, &occasion(1));
+    assert!(text.contains("Rank 1 on n0 holds the others up."), "{text}");
+}
+
 #[test]
 fn one_stretch_that_is_too_long_for_chance_is_blamed() {
     let mut summary = stalled(|call| (call == 2).then_some(9));

@@ -338,10 +338,21 @@ fn the_first_rank_of_a_node_finds_damage_behind_a_short_queue() {
 #[test]
 #[ignore = "large"]
 fn all_of_200_distant_nodes_hear_in_time_of_a_cut_just_after_a_probe() {
-    const NODES: usize = 200;
+    distant_nodes_hear_in_time::<200>(Duration::from_millis(600));
+}
+
+/// A known issue: here the news takes three hops. Once it is mended, expect no panic.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "is late")]
+fn so_do_208_that_are_a_little_further_apart() {
+    distant_nodes_hear_in_time::<208>(Duration::from_millis(700));
+}
+
+fn distant_nodes_hear_in_time<const NODES: usize>(latency: Duration) {
     const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
     let ends_after_cut = |at: Duration| {
-        let hardware = Hardware { latency: Duration::from_millis(600), ..Hardware::default() };
+        let hardware = Hardware { latency, ..Hardware::default() };
         let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
         let ends = RefCell::new(vec![None; NODES - 1]);
         let mut simulation = Simulation::new(&setup, async |caller: Caller| {

@@ -282,6 +282,14 @@ fn even_if_that_is_a_little_sooner() {
     assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
 }
 
+/// A known issue: a prober that is cut off is itself late, though all others are in time. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the error is late")]
+fn or_if_the_prober_itself_is_cut_off() {
+    let tenths = time_of_two_faults(12, 40, 0, 0);
+    assert!(tenths < 100, "the error is late: {tenths} tenths of a second");
+}
+
 /// A known issue: among so many unanswered links none is repeated quickly. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the error is late")]
