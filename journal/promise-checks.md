@@ -539,3 +539,44 @@ These were throwaway programs, with real processes on emulated nodes.
 These runs broke none that was not among them. P47 and P60 held here, but stay for their earlier failures. P57 counts among the 34, but is only simulated.
 
 **Again at d9752ae,** with the mend of the stacks and the checks of each socket's identity: the history check held in all 73 scenarios, with 1.4 million calls. The slowest error took 8.4 s, and the slowest agreement 27.2 s. Later changes are not covered.
+
+## The repeat at f897085
+
+This is the library after the last fixes, in default release builds. The runs shared all 32 cores with other work, at a load of 90 to 770. All figures are measured. No run got a wrong answer, lost, doubled or reordered a message, or hung.
+
+| Check | Held | Calls | Slowest error | Slowest agreement |
+|---|---|---|---|---|
+| The history check | 73 of 73 | 1.7 million | 8.0 s | 25.1 s |
+| Seeds of `make audit`, from all 163 families | 1,179 of 1,183 | 8.0 million | 8.7 s | 14.5 s |
+
+Each family had at least its first six seeds, or all that it has. 891 runs had a fault, and 201 were on the kernel's network. The other 346 of the 1,529 seeds were not run, for lack of time. Seeds 2057, 2117, 2137, 2177, 25005 and 25015, which have failed before, held.
+
+**Seed 28002 counts as failed (P14), and is a new known issue.** One of 6 hosts lowered its MTU to 1,400. There was no error and every result was exact, but a transpose took 11.0 s, where a repair may take 10.
+The ranks of the other five hosts left it after 2.5, 3.8, 6.2, 8.5 and about 11 s. Such even steps point to stuck connections that are found and replaced in turn, at about 1.2 s each, and not to the load. The connections themselves were not traced.
+If that is so, more nodes take longer. To compare builds the seed was run three more times here, and three times on an earlier build. All six had stalls of 1 to 2 s, one after another, and stayed within the limit. One call took 6.4 s here, and none over 3.3 s there.
+So the stalls are not new, but six runs cannot say whether they add up more often now. No mend was tried.
+
+**Seeds 19126, 19133 and 19140 failed for the way in which the audit was started.** It ran under `nohup`, and a launcher leaves an ignored SIGHUP ignored. Of their family's six seeds, just these three send SIGHUP to the launcher alone, and the ranks missed it.
+Without `nohup` each was run once, and held.
+
+**`make ten-seconds` failed** in a separate run at this commit. Among 1,000 emulated nodes, the last error for a pause in a transpose came after 10.4 s (P20, P25). A cut in a transpose took 9.9 s, and the other five trials with real processes up to 7.5 s.
+
+**33 of the 60 promises hold, as far as is known.** With each known issue counted, these 27 are broken:
+
+| Promises | Broken by, among others |
+|---|---|
+| P1, P7, P37 | Calls with no communicator that cancel out, and disagreement on a neighbourhood collective |
+| P10 | A descriptor that the program takes over, and an old `MPI_BOTTOM` that passes for data |
+| P14 | Resets or a dead flow that are taken for a broken link, and seed 28002 |
+| P19 to P26, P36 | The late errors |
+| P29, P30, P34, P35 | The false alarms, which also name a healthy rank |
+| P32 | The abort of a rank that is cut off ends its whole side |
+| P38 | The hangs |
+| P42, P46 | The fifth shrink is refused, as is recovery after a stray call |
+| P47 | Agreements that queue |
+| P48 | Among 1,000 nodes, one with [a single link left](bugs/one-link-left.md) can be left out (simulated) |
+| P58 | The budgets of packets and memory |
+| P59 | Hydra's faults, and Fortran libraries that hide their symbols |
+| P60 | `shoal status` is slow among many descriptors, and the report can miss a late rank in a short run |
+
+P48 has joined the last count's 26, for a known issue that the README has gained since. None has left. P57 counts among the 33, but is only simulated, and was not run here.
