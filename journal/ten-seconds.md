@@ -62,3 +62,12 @@ At 5dcdeba the trials with real processes passed for the first time. They were r
 | A halo exchange | 7.5 | 7.2 | 0.1 | 7.2 |
 
 The paused node leaves only 0.1 s, with 31 nodes to a core, so another run may well fail. The six simulated trials passed shortly before cb477f7, the slowest with 7.5 s.
+
+One did, at f897085. It too was run once, with the machine to itself:
+
+| Emulated, 1,000x1 | A cut link | A paused node | A killed node | A cut link that carries no data |
+|---|--:|--:|--:|--:|
+| A transpose | 9.9 | **10.4** | 2.8 | |
+| A halo exchange | 7.5 | 7.2 | 0.1 | 7.4 |
+
+That is a known issue, and no mend was tried. Whether the [checks of sockets](bugs/replaced-descriptors.md), which cost the crowded cores more system calls, have a part in it is not known.
