@@ -168,6 +168,13 @@ fn the_seeds_in_which_a_link_broke_before_a_wildcard_needed_it() {
     all_pass(faults::FIRST_WITH_EXCHANGES + 910_098_524, 1);
 }
 
+/// A known issue: see the same. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "after it was due")]
+fn and_one_in_which_it_hears_of_the_link_late() {
+    all_pass(faults::FIRST_WITH_EXCHANGES + 880_010_179, 1);
+}
+
 /// See journal/simulated-weather.md.
 #[test]
 fn seeds_with_many_nodes_that_once_broke_the_budget() {
