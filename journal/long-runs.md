@@ -126,3 +126,32 @@ On 512x4 the script's first fault, after 3 s, met no transpose. Its times were l
 
 498,000 fresh seeds ran (simulated): 99,600 each from 99000000, 1990000000, 1000990000000, 4000990000000 and 5000990000000 on. **One failed,** for [a bug](bugs/hasty-rounds.md) that has since been mended.
 At 74b0359, which has the same library, the 39 known cases of wrong answers held three times in a row, and the 31 of hangs twice (measured, beside other work).
+
+## At f897085
+
+No later commit changes the library. All is measured, once, with emulated nodes. With the machine to themselves, the four large trials of `make endurance` passed:
+
+| Trial | A pause was an error after | Private memory after the shrink, of 4,096 KiB |
+|---|--:|--:|
+| 1000x4 | 7.9 s | 2,272 |
+| 128x64 | 8.1 s | 1,664 |
+| 513 uneven nodes | 7.8 s | 3,692 |
+| Full nodes on slow links | 7.3 s | 3,120 |
+
+The fleet's three faults on 256x4 held 16 checks of 16, with the last error after 7.2 s. All 6 acceptance cases of bad weather held, and 200 waiting nodes sent 191 packets a second. [One trial on 1,000 nodes was late](ten-seconds.md#on-an-idle-machine).
+
+The rest ran beside CI, the audit and each other, at a load of 130 to 770:
+
+| Check | Held |
+|---|---|
+| The 105 known cases | 105. Four were first started from the wrong folder and could not be staged, and then held |
+| Those of wrong answers, and of hangs | 39 of 39 three times in a row, and 31 of 31 twice |
+| Earlier reproductions | 22 of 22 |
+| Acceptance of faults | 18 of 18 |
+| Acceptance of exact results | **7 of 8.** The sweep on 13x1 was still at work, at about 40 ms a call, when its 120 s ran out |
+| Acceptance of bad weather | **3 of 6.** Among 128x16 healthy nodes were taken for paused, among 200x2 with 10% loss a link was taken for broken, and 200 waiting nodes sent 304 packets a second |
+
+Those false alarms on a starved machine are a known issue.
+
+With small tables, 100,000 fresh seeds passed, and so did seed 1000005024481 (simulated): 20,000 each from 77000000, 1770000000, 1000770000000, 4000770000000 and 5000770000000 on.
+Of the first 200,000 fresh seeds with whole tables, from 88000000 and the like in all seven families, [one had a late error](bugs/wildcard-before-its-message.md).
