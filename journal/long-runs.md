@@ -154,4 +154,10 @@ The rest ran beside CI, the audit and each other, at a load of 130 to 770:
 Those false alarms on a starved machine are a known issue.
 
 With small tables, 100,000 fresh seeds passed, and so did seed 1000005024481 (simulated): 20,000 each from 77000000, 1770000000, 1000770000000, 4000770000000 and 5000770000000 on.
-Of the first 200,000 fresh seeds with whole tables, from 88000000 and the like in all seven families, [one had a late error](bugs/wildcard-before-its-message.md).
+With whole tables there was time for 339,840 fresh seeds, and not 500,000, from 88000000 and the like in all seven families. **Three failed,** as they do at 5dcdeba. None was traced, and each has a test that is expected to fail:
+
+- 5000880010179 had [a late error in a receive from any rank](bugs/wildcard-before-its-message.md).
+- In 2000880000458, in bad weather, a transpose ended after 35.5 s, when its group was revoked.
+- In 3000880000004 one of 397 nodes sent 362 control packets a second, which is over its allowance.
+
+Run again beside less work, the acceptance of exact results held 8 of 8.

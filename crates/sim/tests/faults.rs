@@ -197,6 +197,22 @@ fn so_does_one_among_203() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_400_028, 1);
 }
 
+/// The same known issue.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "control packets from")]
+fn and_one_among_397() {
+    all_pass(3_000_880_000_004, 1);
+}
+
+/// A known issue: see journal/long-runs.md. Once it is mended, expect no panic.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "after it was due")]
+fn a_long_transpose_in_bad_weather_ends_in_time() {
+    all_pass(2_000_880_000_458, 1);
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
