@@ -204,9 +204,10 @@ build/mpich/bin/mpiexec.hydra:
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
 # On a large machine the steps run side by side. But those that hold real processes to a time begin only when all that
-# could fill the cores has ended. mpi4py's tests need nine.
+# could fill the cores has ended. mpi4py's tests need nine. The target folder is made first, since two Cargos race for it.
 test:
 	tests/install.sh
+	@mkdir -p $(TARGET)
 	@$(MAKE) --no-print-directory $$([ $$(nproc) -le 16 ] || echo --jobs --output-sync=line) timed-tests mpi4py-tests
 
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast

@@ -253,6 +253,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
