@@ -31,7 +31,7 @@ With `MPI_Init` the program used 55 KiB of its thread's stack, and so crashed wi
 
 ## A hard limit on the size of files
 
-A node's shared memory then is [one sparse System V segment](../shared-memory.md#a-limit-on-the-size-of-files), which can only be mapped whole. Two things follow, and both are still open.
+A node's shared memory then is one sparse System V segment, which can only be mapped whole. Two things follow, and both are still open.
 
 - Under a `ulimit -v` of 4 GiB as well, two ranks could not use a single copy of their communicator ([test](../../tests/known/two_limits_leave_few_groups)).
 - `mlockall` fills the segment. Under that limit a lone rank had 1,098 MiB resident, and 7 with `MCL_ONFAULT` ([test](../../tests/known/mlockall_fills_shared_memory)). Without the limit the segment has 16 TiB, and that was not run.
