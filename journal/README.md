@@ -91,7 +91,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [real-machines](real-machines.md): speed and faults off the emulator.
 
 ## Bugs
-One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the README's [known issues](../README.md#known-issues).
+One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../docs/known-issues.md).
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""check.py [--small] [NAME...]: runs the tests of the README's known issues, which are all expected to fail.
+"""check.py [--small] [NAME...]: runs the tests of docs/known-issues.md, which are all expected to fail.
 
 Each folder here has a `run PREFIX` that exits with 1 if its bug shows, 0 if the promise holds, and 2 if it could not be staged.
 Many depend on a race or on the number of cores, so no outcome fails this script, but one that begins to pass is reported.
@@ -32,9 +32,9 @@ def run(name):
 
 def main(words):
     known = sorted(script.parent.name for script in HERE.glob("*/run"))
-    readme = (ROOT / "README.md").read_text()
-    if unlisted := [name for name in known if f"tests/known/{name}" not in readme]:
-        sys.exit(f"The README's known issues lack {', '.join(unlisted)}.")
+    listing = (ROOT / "docs/known-issues.md").read_text()
+    if unlisted := [name for name in known if f"tests/known/{name}" not in listing]:
+        sys.exit(f"docs/known-issues.md lacks {', '.join(unlisted)}.")
     named = [word for word in words if word != "--small"]
     if unknown := set(named) - set(known):
         sys.exit(f"There is no test of a known issue called {', '.join(unknown)}.\n\n{__doc__}")
