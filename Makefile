@@ -163,7 +163,7 @@ build/scale-trial: tests/scale/trial.c all
 
 ten-seconds: build/scale-trial
 	python3 tests/scale/ten_seconds.py
-	$(CARGO_TEST) --profile soak --package shoal-sim --test ten_seconds -- --ignored --nocapture --test-threads 3
+	$(CARGO_TEST) --profile soak --package shoal-sim --test sim ten_seconds:: -- --ignored --nocapture --test-threads 3
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

@@ -30,9 +30,9 @@ The others were [removed from the oracle](bugs/lenient-oracle.md) or [from the a
 | Commit | What it excuses | Was the old check wrong? |
 |---|---|---|
 | 41f3235 | A group's majority may get an error from a vote, if ranks that have left it are out of reach and the job has no majority | Yes. It demanded the very rule by which [both sides of a partition went on](bugs/crossed-evictions.md), and one side comes before availability. A group that no fault has touched is still excused nothing |
-| 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [futility.rs](../crates/sim/tests/futility.rs) does |
+| 59d8733 | The fifth shrink on a broken link may fail, for all alike | Yes. A shrink is promised a result or an error, and [only an error ends that loop](bugs/long-outage.md). The oracle does not ask for the 48 s of patience, but [futility.rs](../crates/sim/tests/sim/futility.rs) does |
 | 8cdcb5c | Damage to a paused process's frames counts from its waking | No, though it seemed so. [The old check is back](#the-simulator-as-a-whole) |
-| 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [swaps.rs](../crates/sim/tests/swaps.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
+| 8cdcb5c | A swap is not timed from the loss of one peer while the other is late | In part. That half may be over, which the oracle cannot see. But where it is pending, the error is owed. ed3f704 times it if the error names a peer that has left. [swaps.rs](../crates/sim/tests/sim/swaps.rs) stages the rest: a kill, a pause and a cut of either peer, for pairs and neighbourhoods. All 12 are in time, so no bug is hidden there |
 
 ### A second reading of six later changes
 
@@ -153,20 +153,20 @@ Each promise has its old strength again, or more. What breaks it is a bug, with 
 
 | The exception that has gone | Its test |
 |---|---|
-| A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/mismatches.rs) |
+| A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/sim/mismatches.rs) |
 | Valid calls fail after rejected ones, or "unless all members made as many such calls". Agree and shrink were only never refused "for an earlier error" | [A new one](../tests/known/valid_call_fails_after_an_invalid_one/README.md), and [that of the wrong match](../tests/known/stray_calls_cancel_out/README.md) |
 | An unsupported collective closes its communicator only at the next call | [A new one](../tests/known/unsupported_collective_closes_late/README.md) |
-| Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/retries.rs) |
+| Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/sim/retries.rs) |
 | Crossed calls wait for the deadline if there is another thread | [A new one](../tests/known/crossed_calls_wait_for_the_deadline/README.md) |
 | The fifth shrink on a broken link fails | [A new one](../tests/known/fifth_shrink_is_refused/README.md) |
 | A cut-off rank's abort ends its side | [A new one](../tests/known/cut_off_abort_ends_its_side/README.md) |
 | Some waits outlast a finalized peer | [Of a wait for any](../tests/known/waitany_outlasts_a_finalized_peer/README.md), and [of tests and threads](../tests/known/orphan_waits_for_the_deadline/README.md) |
-| `MPI_Sendrecv` keeps its error after 16 copies | [compounds.rs](../crates/sim/tests/compounds.rs) |
+| `MPI_Sendrecv` keeps its error after 16 copies | [compounds.rs](../crates/sim/tests/sim/compounds.rs) |
 | An exit handler's requests can fail | [Its own](../tests/known/exit_handler_cannot_finish_request/README.md) |
 | Some slow links are taken for broken | [repairs.rs](../crates/transport/src/channel/tests/repairs.rs), [full_links.rs](../crates/transport/src/channel/tests/full_links.rs) |
 | Late errors, such as of damage during a pause | Each has its own line |
 | Hydra and programs that need a wrapper | [Its own](../tests/known/hydra_kills_survivors_of_a_plug_in/README.md) |
-| A late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/reminders.rs), [roll_calls.rs](../crates/sim/tests/roll_calls.rs) |
+| A late leader fails healthy groups, and a member can be hidden | [reminders.rs](../crates/sim/tests/sim/reminders.rs), [roll_calls.rs](../crates/sim/tests/sim/roll_calls.rs) |
 
 ### What stays changed
 

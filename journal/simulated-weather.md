@@ -24,7 +24,7 @@ In an agreement, 24 ranks spread over the group have a flag of their own.
 ## It finds the collapse
 
 Simulated, with the first design's engine, at commit 2583cde. No fault is injected. To repeat:
-`cargo test -p shoal-sim --test weather -- --ignored --nocapture`.
+`cargo test -p shoal-sim --test sim weather:: -- --ignored --nocapture`.
 
 | Run | Outcome | Packets | Datagrams sent, those within nodes included |
 |---|---|---|---|

@@ -24,4 +24,4 @@ The report counts these calls' collectives no longer, and shows no byte count fo
 
 **Attacked.** A second reader ran a legal program whose ranks differ wherever MPI allows: true flags of different values, disjoint and empty groups, arguments that count only at a root or leader,
 other datatypes of the same signature, large users' elements, persistent exchanges started in different orders, ranks with no neighbours that run ahead, and 3,000 runs of exchanges behind a late rank. Nothing was refused.
-The change to `crates/sim/tests/founding.rs` only follows the new arguments, and drops no check.
+The change to `crates/sim/tests/sim/founding.rs` only follows the new arguments, and drops no check.

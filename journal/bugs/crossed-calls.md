@@ -11,7 +11,7 @@ Both calls fail. Each rank also rejects the other's call, so that its other memb
 
 With another thread there is no such proof, since that one may yet make the matching call. Longer cycles, and several ranks with wrong labels that enter seconds apart, may still wait for the deadline.
 
-**Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/reminders.rs`, which failed before the fix.
+**Test.** `a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds` and the two after it in `crates/sim/tests/sim/reminders.rs`, which failed before the fix.
 
 **Cost.** Protocol: a reminder has two more flags, and there is one more cause of errors. A stalled `MPI_Comm_create_group` sends a reminder on each edge every 4 s. Time not measured.
 
@@ -29,7 +29,7 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Fix.** A reminder says how many collectives its sender has started. A receiver that is blocked in a later one which splits the parent, and has no other thread, closes the parent.
 
-**Test.** `a_muster_that_meets_a_split_of_its_parent_fails_both` in `crates/sim/tests/reminders.rs` fails without the fix.
+**Test.** `a_muster_that_meets_a_split_of_its_parent_fails_both` in `crates/sim/tests/sim/reminders.rs` fails without the fix.
 
 **Cost.** Protocol: a reminder has one more number.
 
@@ -39,7 +39,7 @@ Later calls with the odd one's label could [succeed out of step](retry-matched-t
 
 **Fix.** A blocking call tells the engine which request it cannot return without. No collective ends before every member has entered it, so that replaces the test for a split.
 
-**Test.** `a_muster_that_meets_a_duplication_of_its_parent_fails_both` and the one after it in `crates/sim/tests/reminders.rs`. Real ranks have the error after 4.4 s (measured).
+**Test.** `a_muster_that_meets_a_duplication_of_its_parent_fails_both` and the one after it in `crates/sim/tests/sim/reminders.rs`. Real ranks have the error after 4.4 s (measured).
 
 **Cost.** One store each time that a blocking call looks at its request.
 

@@ -15,7 +15,7 @@ Two gaps are left. A thread-local buffer may be destroyed before the library hea
 latest runs before it. The library registers again after 1, 2, 4, 8 ... hand-overs of pending work, so that takes a late handler too.
 
 **Test.** The tests of exits in `tests/suite/parting.rs`. The four in which a handler spoils the buffer failed before the fix.
-`crates/sim/tests/exiting.rs` has a partitioned send that had yet to leave, which the first version of the fix missed.
+`crates/sim/tests/sim/exiting.rs` has a partitioned send that had yet to leave, which the first version of the fix missed.
 
 **Cost.** A branch in each call and each pass; not measured. In a standstill a rank answers nobody, as if it were in a long signal handler.
 A handler that follows an exit with a status other than 0, and makes another call before it waits, may get errors. A signal handler's exit

@@ -9,7 +9,7 @@ while it was late or stalled itself. A call that it has just entered is neither,
 
 **Fix.** The time runs for as long as any member asks about a stalled collective.
 
-**Test.** `a_late_rank_that_enters_the_call_does_not_put_the_error_off`, in `crates/sim/tests/soundings.rs`.
+**Test.** `a_late_rank_that_enters_the_call_does_not_put_the_error_off`, in `crates/sim/tests/sim/soundings.rs`.
 
 **Cost.** An inquiry outlives its call by some seconds. A link that is found broken in that time closes the group too. No packet is added.
 

@@ -60,7 +60,7 @@ The flat route is not chosen beyond 256 ranks. Where `streamed` seemed to have g
 Its peaks pass the budget with and without seals. They are mostly [slabs that arrive out of turn](slabs-out-of-turn.md). The trial on 513 nodes was not repeated.
 
 Nothing else failed, and no wrong success was found:
-- The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.
+- The simulator had never sealed a collective. [Two tests](../../crates/sim/tests/sim/conformance.rs) now run every variant of every algorithm: with seals on some ranks, and with one byte changed under a seal.
 - A random program with a model of each byte made calls of all kinds, with derived types, in place, persistent and between two sides, and with some ranks on a second thread. It ran with each algorithm forced, on four layouts.
 - With every blocking call sealed too, over 200 tests of the suite passed, Fortran's among them.
 - A program may still write to the padding of `MPI_DOUBLE_INT` and `MPI_SHORT_INT`.

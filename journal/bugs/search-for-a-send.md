@@ -8,7 +8,7 @@ No case. A check of the promises found it.
 
 **Fix.** A request's slot notes the receiver and the number of its message. Each of the two now takes 0.4 s (measured).
 
-**Test.** `half_a_million_sends_can_be_cancelled` in [requests.rs](../../tests/suite/requests.rs) and `very_many_exchanges_fail_when_a_neighbour_finalizes` in `crates/sim/tests/compounds.rs` run out of time without the fix.
+**Test.** `half_a_million_sends_can_be_cancelled` in [requests.rs](../../tests/suite/requests.rs) and `very_many_exchanges_fail_when_a_neighbour_finalizes` in `crates/sim/tests/sim/compounds.rs` run out of time without the fix.
 
 **Cost.** 16 bytes for each request. Time not measured.
 

@@ -10,7 +10,7 @@ Once the queue overflowed, the channels' repairs kept it full.
 
 **Fix.** The agent [watches its pings](../../crates/engine/src/agent/load.rs), and the pace falls to a fourteenth while they meet a queue. A node's processes take turns.
 
-**Test.** `soundings_leave_room_on_a_slow_link` in [soundings.rs](../../crates/sim/tests/soundings.rs), which failed before. The 6 nodes of 16 now wait without an error (measured).
+**Test.** `soundings_leave_room_on_a_slow_link` in [soundings.rs](../../crates/sim/tests/sim/soundings.rs), which failed before. The 6 nodes of 16 now wait without an error (measured).
 
 **Cost.** Two more fields in the view, and one in a report. On a link that stays full, a node's n-th process sounds only every 0.8 n seconds, so a link that also loses large packets is found later than before.
 

@@ -3,9 +3,6 @@
 use rayon::prelude::*;
 use shoal_sim::faults::{self, FIRST_WITH_OVERLAPS, Tally};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SEEDS: u64 = 500;
 
 #[test]

@@ -11,9 +11,6 @@ use shoal_sim::fabric::{Damage, Hardware};
 use shoal_sim::faults::{self, Tally};
 use shoal_sim::{Caller, Setup, Simulation};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const SEEDS: u64 = 3000;
 
 #[test]

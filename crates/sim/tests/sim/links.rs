@@ -7,9 +7,6 @@ use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Layout, Node, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const PROMISED: Duration = Duration::from_secs(10);
 const CUT_AT: Duration = Duration::from_millis(500);
 const ENTRY_AT: Duration = Duration::from_secs(1);

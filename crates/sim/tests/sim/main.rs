@@ -1,0 +1,50 @@
+//! The tests that run the engine in the simulator, one module for each subject.
+//!
+//! They are one program, because every program compiles its own copy of the engine's generic code.
+//! `budget.rs` is apart, because it counts allocations with an allocator of its own.
+
+mod absences;
+mod cancelling;
+mod compounds;
+mod conformance;
+mod crowds;
+mod deadlines;
+mod deadlocks;
+mod detours;
+mod draining;
+mod exiting;
+mod extremes;
+mod faults;
+mod forecast;
+mod forgotten;
+mod founding;
+mod futility;
+mod idle_receives;
+mod in_a_row;
+mod links;
+mod loans;
+mod many_stalls;
+mod matching;
+mod messages;
+mod miscarriages;
+mod mismatches;
+mod multitudes;
+mod overlaps;
+mod plans;
+mod planted_bugs;
+mod recoveries;
+mod reminders;
+mod renewals;
+mod retries;
+mod roll_calls;
+mod soundings;
+mod spares;
+mod succession;
+mod swaps;
+mod ten_seconds;
+mod uneven;
+mod weather;
+mod welcomes;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
