@@ -33,31 +33,66 @@ SWEEP = {
     "reduce/8388608": "Sum of 8 MiB to one rank, in fixed order",
 }
 TRIALS = {
-    "main": Trial("The main job, 8 nodes of 3", PEERS, "8x3", ["tidal", 2000, 48, 1], {
-        "overlap mean_us": "Step during a transpose",
-        "overlap max_us": "Longest stall during it",
-        "allreduce mean_us": "Step alone (8-byte allreduce)",
-        "transpose seconds": "Transpose of 48 MiB a rank",
-    }),
-    "crowded": Trial("4 nodes of 64 on shared cores; Shoal under Hydra", YIELDING_PEERS, "4x64", ["tidal", 1000, 0.375, 1], {
-        "transpose seconds": "Transpose of 384 KiB a rank",
-        "allreduce mean_us": "Step alone",
-    }),
-    "sweep": Trial("Other collectives, 8 nodes of 3", PEERS, "8x3", ["sweep", 8 << 20, *SWEEP],
-                   {f"{row} us": label for row, label in SWEEP.items()}),
-    "tiny": Trial("Tiny calls in a loop, nodes of 7, 1, 5, 3 and 8", PEERS, "7,1,5,3,8", [BENCH / "alltoallv.c", "tiny", "tiny_gatherv"], {
-        "tiny us": "Alltoallv",
-        "tiny_gatherv us": "Gatherv",
-    }),
-    "pair": Trial("Two ranks of one node", NEAR_PEERS, "1x2", [BENCH / "pingpong.c"], {
-        "near-4096 stream_us": "Stream of 4 KiB messages",
-        "near-8 latency_us": "Latency of 8 B",
-        "near-8 stream_us": "Stream of 8 B messages",
-    }),
-    "halo": Trial("16 ranks of one node", NEAR_PEERS, "1x16", [BENCH / "halo.c"], {
-        "halo-4096 mean_us": "Halo exchange of 4 KiB",
-        "halo-8 mean_us": "Halo exchange of 8 B",
-    }),
+    "main": Trial(
+        "The main job, 8 nodes of 3",
+        PEERS,
+        "8x3",
+        ["tidal", 2000, 48, 1],
+        {
+            "overlap mean_us": "Step during a transpose",
+            "overlap max_us": "Longest stall during it",
+            "allreduce mean_us": "Step alone (8-byte allreduce)",
+            "transpose seconds": "Transpose of 48 MiB a rank",
+        },
+    ),
+    "crowded": Trial(
+        "4 nodes of 64 on shared cores; Shoal under Hydra",
+        YIELDING_PEERS,
+        "4x64",
+        ["tidal", 1000, 0.375, 1],
+        {
+            "transpose seconds": "Transpose of 384 KiB a rank",
+            "allreduce mean_us": "Step alone",
+        },
+    ),
+    "sweep": Trial(
+        "Other collectives, 8 nodes of 3",
+        PEERS,
+        "8x3",
+        ["sweep", 8 << 20, *SWEEP],
+        {f"{row} us": label for row, label in SWEEP.items()},
+    ),
+    "tiny": Trial(
+        "Tiny calls in a loop, nodes of 7, 1, 5, 3 and 8",
+        PEERS,
+        "7,1,5,3,8",
+        [BENCH / "alltoallv.c", "tiny", "tiny_gatherv"],
+        {
+            "tiny us": "Alltoallv",
+            "tiny_gatherv us": "Gatherv",
+        },
+    ),
+    "pair": Trial(
+        "Two ranks of one node",
+        NEAR_PEERS,
+        "1x2",
+        [BENCH / "pingpong.c"],
+        {
+            "near-4096 stream_us": "Stream of 4 KiB messages",
+            "near-8 latency_us": "Latency of 8 B",
+            "near-8 stream_us": "Stream of 8 B messages",
+        },
+    ),
+    "halo": Trial(
+        "16 ranks of one node",
+        NEAR_PEERS,
+        "1x16",
+        [BENCH / "halo.c"],
+        {
+            "halo-4096 mean_us": "Halo exchange of 4 KiB",
+            "halo-8 mean_us": "Halo exchange of 8 B",
+        },
+    ),
 }
 
 
@@ -77,7 +112,7 @@ def timings_us(library, trial):
 def measure(trial, prefix, runs):
     """For each label, each library's runs in microseconds."""
     libraries = {"shoal": prefix} | {peer: peer for peer in trial.peers}
-    rows = {label: {name: [] for name in libraries} for label in trial.figures.values()}
+    rows: dict[str, dict[str, list[float]]] = {label: {name: [] for name in libraries} for label in trial.figures.values()}
     for run in range(runs):
         for name, library in libraries.items():
             print(f"{trial.title}: {name}, run {run + 1} of {runs}", file=sys.stderr)
@@ -97,7 +132,7 @@ def main():
         parser.error(f"there is no trial {unknown.pop()}")
     record = DOCS / "compare.json"
     figures = json.loads(record.read_text()) if record.exists() else {}
-    for trial in map(TRIALS.get, args.trials):
+    for trial in (TRIALS[name] for name in args.trials):
         figures[trial.title] = measure(trial, args.prefix, args.runs)
         for label, runs_us in figures[trial.title].items():
             print(f"{label:44}{plot.Row(runs_us)}")

@@ -9,7 +9,7 @@ from mpi4py_fft import PFFT, newDistArray
 ROUNDS = 9
 world = MPI.COMM_WORLD
 
-for side in map(int, sys.argv[1:] or [64, 256]):
+for side in map(int, sys.argv[1:] or ["64", "256"]):
     fft = PFFT(world, (side,) * 3, dtype=complex, planner_effort="FFTW_ESTIMATE")
     field, random, times_s = newDistArray(fft, False), np.random.default_rng(world.rank), []
     for _ in range(ROUNDS):

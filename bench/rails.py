@@ -15,7 +15,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(0, str(ROOT / "tests/network"))
-import rig
+import rig  # noqa: E402
 
 # For each network, whether a second interface shares the subnet of the first. None if there is no second.
 NETWORKS = {"one interface": None, "two, on two subnets": False, "two, on one subnet": True}
@@ -41,7 +41,7 @@ def transpose_seconds(args, program, shares_subnet):
         launchers.append(subprocess.Popen(network.named(host, *command), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE))
     output = launchers[0].communicate(timeout=PATIENCE_S)[0].decode()
     assert not any(launcher.wait(PATIENCE_S) for launcher in launchers), f"the job failed: {output}"
-    return float(re.search(r"transpose seconds=(\S+)", output)[1])
+    return float(re.findall(r"transpose seconds=(\S+)", output)[0])
 
 
 def main():
@@ -55,7 +55,7 @@ def main():
     args = parser.parse_args()
     if rig.obstacle():
         sys.exit(rig.obstacle())
-    runs = {name: [] for name in NETWORKS}
+    runs: dict[str, list[float]] = {name: [] for name in NETWORKS}
     with tempfile.TemporaryDirectory() as folder:
         program = Path(folder) / "tidal"
         rig.run(args.prefix / "bin/mpicc", "-O2", ROOT / "bench/testbed/programs/tidal.c", "-o", program)

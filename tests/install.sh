@@ -20,4 +20,5 @@ if ! has apt-get || { [ "$(id -u)" != 0 ] && ! has sudo; }; then
 fi
 echo "Installing what the tests need:$missing"
 as_root apt-get update
+# shellcheck disable=SC2086 # One word for each package.
 as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --no-install-recommends $missing

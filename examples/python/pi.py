@@ -32,7 +32,8 @@ def unless_lost(call, *arguments):
 
 
 def main():
-    comm, areas = MPI.COMM_WORLD, []
+    comm = MPI.COMM_WORLD
+    areas: list[float] = []
     while len(areas) < BATCHES:
         # An error may reach only some ranks, so they vote on each batch.
         area = unless_lost(integrate, comm, len(areas))

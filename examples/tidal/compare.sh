@@ -1,3 +1,4 @@
+# shellcheck shell=sh
 # What the demos share: running forecasts in view, then comparing their digests.
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
@@ -13,6 +14,7 @@ forecast() {
 }
 
 compare_digests() {
+    # shellcheck disable=SC2046 # One word for each digest.
     set -- $(sed -n 's/^digest  *//p' "$scratch/output")
     printf '\nfirst digest   %s\nsecond digest  %s\n' "${1:-none}" "${2:-none}"
     if [ $# -ne 2 ] || [ "$1" != "$2" ]; then

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Runs a forecast in peace and then through the loss of two nodes, and compares the digests.
 # usage: demo-faults.sh SHOAL TIDAL
+# shellcheck disable=SC2086 # The variables that hold options are split at spaces.
 set -eu
 shoal=$1 tidal=$2
 . "$(dirname "$0")/compare.sh"

@@ -1,6 +1,7 @@
 #!/bin/sh
 # Runs the same forecast on two different emulated clusters, and compares the digests.
 # usage: demo.sh SHOAL TIDAL
+# shellcheck disable=SC2086 # The variables that hold options are split at spaces.
 set -eu
 shoal=$1 tidal=$2
 . "$(dirname "$0")/compare.sh"

@@ -1,7 +1,16 @@
 """The families that aim at agents, rebuilds and MPI_Finalize, and at networks that flap, shuffle or leave one way round."""
 
 from network_scenarios import (
-    LATE_MS, WEATHER_MS, hold_agreement_open, hold_shrink_open, in_turn, last_for, lay_out, lightly, pause_for, ranks_of,
+    LATE_MS,
+    WEATHER_MS,
+    hold_agreement_open,
+    hold_shrink_open,
+    in_turn,
+    last_for,
+    lay_out,
+    lightly,
+    pause_for,
+    ranks_of,
 )  # fmt: skip
 
 # As in workload/settings.h.
@@ -193,7 +202,9 @@ def cut_as_the_job_ends(s):
     s.has_report, s.place = True, s.random.choice(["block", "cyclic"])
     s.options += ["--latency", "30ms"]
     node = s.random.choice([0, node, s.random.randrange(s.nodes)])
-    fault = in_turn(s, [f"cut:node={node}", f"cut:link=0-{node or 1}", f"cut:from={node}", f"cut:link={node}-{(node + 1) % s.nodes}"])
+    fault = in_turn(
+        s, [f"cut:node={node}", f"cut:link=0-{node or 1}", f"cut:from={node}", f"cut:link={node}-{(node + 1) % s.nodes}"]
+    )
     s.inject(fault, COMPUTE_MS + s.random.randint(-500, 2500))
     keep_the_ending(s)
 

@@ -9,7 +9,7 @@ import shutil
 import sys
 import time
 from collections import Counter
-from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+from concurrent.futures import FIRST_COMPLETED, Future, ProcessPoolExecutor, wait
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -125,12 +125,13 @@ def weight(seed):
 
 def capacity():
     """How many ranks may run at once. Most of a run is spent asleep, waiting for silence to be noticed."""
-    available_bytes = 1024 * int(re.search(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[1])
+    available_bytes = 1024 * int(re.findall(r"MemAvailable: +(\d+)", Path("/proc/meminfo").read_text())[0])
     return min(RANKS_PER_CORE * max(len(os.sched_getaffinity(0)), 4), available_bytes // RANK_BYTES)
 
 
 def audit_all(seeds, keep):
-    room, running, results = capacity(), {}, []
+    room, results = capacity(), []
+    running: dict[Future, int] = {}
     with ProcessPoolExecutor(max(1, min(len(seeds), room // 5))) as pool:
         # Heaviest first: a heavy run would otherwise wait for the machine to drain.
         for seed in sorted(seeds, key=weight, reverse=True):
@@ -154,13 +155,15 @@ def main():
     arguments = parser.parse_args()
     seeds = sorted(set().union(*arguments.seeds))
     if seeds[-1] >= FIRST_KERNEL_SEED and rig.obstacle():
-        print(f"SKIPPED the {sum(seed >= FIRST_KERNEL_SEED for seed in seeds)} seeds from {FIRST_KERNEL_SEED} on: {rig.obstacle()}")
+        print(
+            f"SKIPPED the {sum(seed >= FIRST_KERNEL_SEED for seed in seeds)} seeds from {FIRST_KERNEL_SEED} on: {rig.obstacle()}"
+        )
         seeds = [seed for seed in seeds if seed < FIRST_KERNEL_SEED]
     if not seeds:
         return 0
     results = audit_all(seeds, arguments.keep)
 
-    counts = Counter()
+    counts: Counter[str] = Counter()
     for result in results:
         counts.update(result.counts)
     print(", ".join(f"{count:d} {name}" for name, count in counts.items()))

@@ -1,4 +1,5 @@
-"""Scripted families with the habits of solvers: waits for many requests at once, sparse exchanges, and turns on a shared machine."""
+"""Scripted families with the habits of solvers: waits for many requests at once, sparse exchanges, and turns
+on a shared machine."""
 
 from mail_scenarios import WORDS, guarded
 from network_scenarios import LATE_MS, in_turn, pause_for
@@ -89,11 +90,20 @@ def suspended_again_and_again(s):
         length_ms = s.random.choice([2500, 4000, 7000])
         for rank in everybody:
             begin_ms = s.random.choice([0, s.random.randint(0, 1000)])
-            pause_for(s, f"rank={rank}", after_ms + begin_ms, length_ms - begin_ms + s.random.choice([0, s.random.randint(0, 1000)]))
+            pause_for(
+                s, f"rank={rank}", after_ms + begin_ms, length_ms - begin_ms + s.random.choice([0, s.random.randint(0, 1000)])
+            )
         after_ms += length_ms + 1000 + s.random.choice([100, 500, 1500])
     for at_ms in range(0, s.at_ms + after_ms + 3000, 200):
         script.until([s.random.choice(everybody)], at_ms)
         script.add(everybody, "allreduce", WORLD, count=1)
 
 
-FAMILIES = [collected_tangle, collected_with_a_fault, workers_leave_early, sparse_exchanges, exchanges_with_a_fault, suspended_again_and_again]
+FAMILIES = [
+    collected_tangle,
+    collected_with_a_fault,
+    workers_leave_early,
+    sparse_exchanges,
+    exchanges_with_a_fault,
+    suspended_again_and_again,
+]

@@ -8,6 +8,7 @@ from collections import defaultdict
 
 import reference
 import wide_reference
+from history import Call
 
 ERROR_LIMIT_S = 10
 RECOVERY_LIMIT_S = 30
@@ -164,7 +165,7 @@ def messages_in_order(history):
 
 
 def first_errors(group):
-    first = {}
+    first: dict[int, Call] = {}
     for call in sorted((call for call in group.calls if call.error), key=lambda call: call.exit_s):
         first.setdefault(call.process, call)
     return list(first.values())
@@ -290,7 +291,8 @@ def culprit_named(history):
 
 def refusal(history):
     for group in history.groups.values():
-        collectives, failed_s = [call for call in group.calls if call.sequence is not None], {}
+        collectives = [call for call in group.calls if call.sequence is not None]
+        failed_s: dict[int, float] = {}
         for call in collectives:
             if call.error:
                 failed_s[call.process] = min(call.exit_s, failed_s.get(call.process, call.exit_s))

@@ -15,7 +15,8 @@ RECIPIENTS = ["launcher", "all", "all, the launcher last"]
 
 
 def in_handlers(s, family):
-    """Each rank exits with 0 somewhere in its script, and plays the rest in a row of handlers. Each begins by spoiling the inputs."""
+    """Each rank exits with 0 somewhere in its script, and plays the rest in a row of handlers.
+    Each begins by spoiling the inputs."""
     family(s)
     for lines in s.script.lines:
         first = next(index for index, line in enumerate(lines) if line.startswith("init")) + 1
@@ -28,11 +29,16 @@ def tangle_in_handlers(s):
 
 
 def mail_in_handlers(s):
-    in_handlers(s, s.random.choice([mail_scenarios.scrambled_mail, mail_scenarios.scrambled_flood, mail_scenarios.scramble_among_stutters]))
+    in_handlers(
+        s,
+        s.random.choice([mail_scenarios.scrambled_mail, mail_scenarios.scrambled_flood, mail_scenarios.scramble_among_stutters]),
+    )
 
 
 def partings_in_handlers(s):
-    in_handlers(s, s.random.choice([scripted_scenarios.freed_requests, scripted_scenarios.last_words, founding_scenarios.late_founders]))
+    in_handlers(
+        s, s.random.choice([scripted_scenarios.freed_requests, scripted_scenarios.last_words, founding_scenarios.late_founders])
+    )
 
 
 def faults_in_handlers(s):
@@ -40,12 +46,16 @@ def faults_in_handlers(s):
 
 
 def slow_handler(s):
-    """A handler computes for longer than an error may take, with data on its way in both directions. It is no fault, and hides none."""
+    """A handler computes for longer than an error may take, with data on its way in both directions.
+    It is no fault, and hides none."""
     script, everybody = begin(s, s.random.choice(["3x1", "2x2", "1x3", "3x2"]))
     slow, victim = s.random.sample(everybody, 2)
     script.steps(everybody, WORLD, 2)
     script.add([rank for rank in everybody if rank != slow], "compute", count=s.random.choice([0, 500]))
-    slots = [(everybody, script.start(everybody, call, WORLD, count=s.random.choice([1, 100000]))) for call in ("alltoall", "allreduce")]
+    slots = [
+        (everybody, script.start(everybody, call, WORLD, count=s.random.choice([1, 100000])))
+        for call in ("alltoall", "allreduce")
+    ]
     for other in (rank for rank in everybody if rank != slow):
         for sender, receiver in [(slow, other), (other, slow)] * 2:
             words = s.random.choice([*MESSAGE_WORDS, 500000])
@@ -71,7 +81,10 @@ def signals_in_turn(s):
     # Two of one number merge if both are pending, so those are always far apart.
     for _ in range(2):
         numbers = s.random.sample(COUNTED, 4)
-        s.signals += [(s.random.choice(waits_ms if index else [1000]), number, s.random.choice(RECIPIENTS)) for index, number in enumerate(numbers)]
+        s.signals += [
+            (s.random.choice(waits_ms if index else [1000]), number, s.random.choice(RECIPIENTS))
+            for index, number in enumerate(numbers)
+        ]
     script.add(everybody, "handle_signals")
     script.steps(everybody, WORLD, 200, apart_ms=20)
     script.add(everybody, "await_visit")
@@ -91,5 +104,6 @@ def crashes_under_hydra(s):
 
 
 FAMILIES = [
-    tangle_in_handlers, mail_in_handlers, partings_in_handlers, faults_in_handlers, slow_handler, signals_in_turn, crashes_under_hydra,
+    tangle_in_handlers, mail_in_handlers, partings_in_handlers, faults_in_handlers, slow_handler,
+    signals_in_turn, crashes_under_hydra,
 ]  # fmt: skip

@@ -170,7 +170,8 @@ def botched_musters(s):
     """Some members give invalid arguments. All go straight on to the next call, which often has the same members and label.
     One that gives no label or no group bars the later calls that fit its other argument, so those must fail too."""
     script, everybody = crowd(s, ["3x2", "6x1", "4x3"])
-    members, flaw, bars = everybody, in_turn(s, [NO_RESULT, NO_LABEL, NO_GROUP]), set()
+    members, flaw = everybody, in_turn(s, [NO_RESULT, NO_LABEL, NO_GROUP])
+    bars: set[tuple] = set()
     for _ in range(14):
         if s.random.random() < 0.4:
             members = sorted(s.random.sample(everybody, s.random.randint(2, s.ranks)))

@@ -16,7 +16,8 @@ APPLIED = re.compile(r"fault (\w+):?(\S*)@\S+ applied at ([\d.]+)")
 class Call(SimpleNamespace):
     """The members of an entry and its exit. `error` stays None if the call never returned."""
 
-    error, text, result, exit_s, sequence = None, "", None, math.inf, None
+    error: int | None = None
+    text, result, exit_s, sequence = "", None, math.inf, None
     pattern, sources, skew = None, None, 0  # Only the wide repertoire's collectives have these.
     cancelled_s = -math.inf
 
@@ -105,7 +106,8 @@ class History:
         self.ending = json.loads((directory / "ending.json").read_text())
         self.output = (directory / "output").read_text(errors="replace")
         self.report = "".join(page.read_text() for page in directory.glob("report.html"))
-        self.processes, self.restarted = {}, []
+        self.processes: dict[int, Process] = {}
+        self.restarted = []
         for process in sorted(filter(None, map(read_process, directory.glob("*.jsonl"))), key=lambda p: p.started_s):
             if self.processes.setdefault(process.number, process) is not process:
                 self.restarted.append(process)
@@ -127,7 +129,8 @@ class History:
         return first
 
     def find_groups(self):
-        groups, first = {}, self.spares_first_groups()
+        groups: dict[object, Group] = {}
+        first = self.spares_first_groups()
         for process in (p for p in self.processes.values() if p.number in first):
             names = {local: first[process.number] + local for local in process.groups}
             if SIDE in names:

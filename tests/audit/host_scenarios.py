@@ -1,4 +1,5 @@
-"""Families on the kernel's network in which a host's own settings change, so that its system calls fail instead of its packets."""
+"""Families on the kernel's network in which a host's own settings change, so that its system calls fail
+instead of its packets."""
 
 import sys
 from pathlib import Path

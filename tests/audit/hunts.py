@@ -57,7 +57,8 @@ def hunt(scenario, launcher, directory):
     """Follows `scenario.hunt`: a list of (a wait in milliseconds, "kill" or "pause" or "resume", a node).
 
     To resume is to wake the one of that node that has been stopped longest."""
-    hunter, stopped = Hunter(scenario, directory), {}
+    hunter = Hunter(scenario, directory)
+    stopped: dict[int, list] = {}
     for wait_ms, kind, node in scenario.hunt:
         time.sleep(wait_ms / 1000)
         victim = stopped[node].pop(0) if kind == "resume" else hunter.holder(node)

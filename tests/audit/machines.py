@@ -70,7 +70,8 @@ def run(scenario, commands, directory, output, limit_s, network=None):
     def launch(command):
         return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output, env=environment)
 
-    deadline_s, launchers, ending = time.monotonic() + limit_s, list(map(launch, commands)), {}
+    deadline_s, launchers = time.monotonic() + limit_s, list(map(launch, commands))
+    ending: dict[str, object] = {}
     if scenario.visit:
         await_start(scenario, directory, deadline_s)
         ending |= getattr(visits, scenario.visit)(scenario, launchers[0], directory)

@@ -17,7 +17,9 @@ def scramble(s, script, everybody, group, calls, words=WORDS, drains=True, favou
             peer, choice = random.choice(everybody), random.random()
             if choice < 0.45:
                 peer = peer if favourite is None or random.random() < 0.2 else favourite
-                sends.append(script.start([rank], "post", group, peer=peer, tag=random.randrange(TAGS), count=random.choice(words)))
+                sends.append(
+                    script.start([rank], "post", group, peer=peer, tag=random.randrange(TAGS), count=random.choice(words))
+                )
             elif choice < 0.7:
                 count = max(words) if random.random() < 0.9 else random.choice(words)
                 tag = random.choice([ANY, *range(TAGS)])

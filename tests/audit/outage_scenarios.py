@@ -1,4 +1,5 @@
-"""Scripted families in which traffic is broken off while every rank lives: by a revocation, or by an outage that ends just as it is noticed."""
+"""Scripted families in which traffic is broken off while every rank lives: by a revocation, or by an outage
+that ends just as it is noticed."""
 
 from mail_scenarios import WORDS, guarded
 from network_scenarios import in_turn, nodes

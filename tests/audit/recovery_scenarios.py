@@ -1,7 +1,6 @@
 """Families in which hundreds of agreements are open at once, or a rebuild must wait for its spares."""
 
 from network_scenarios import LATE_MS, in_turn, lay_out, lightly, pause_for, ranks_of
-from script import WORLD
 from scripted_scenarios import begin
 
 
@@ -11,7 +10,13 @@ def agree_on_all(s, script, groups, is_last=False):
     for rank in script.everybody:
         own = [step for step in steps if rank in step[0]]
         for _, group, name, agreement, shrink in s.random.sample(own, len(own)):
-            script.add([rank], "agree", group, agreement, count=s.random.getrandbits(31) | s.random.getrandbits(31) | s.random.getrandbits(31))
+            script.add(
+                [rank],
+                "agree",
+                group,
+                agreement,
+                count=s.random.getrandbits(31) | s.random.getrandbits(31) | s.random.getrandbits(31),
+            )
             script.add([rank], "begin_shrink", group, shrink, peer=name)
             if s.random.random() < 0.03:
                 script.add([rank], "compute", count=s.random.choice([10, 100]))
@@ -37,7 +42,9 @@ def agreements_meet_a_fault(s):
     script, groups = many_groups(s, [40, 300])
     s.options += s.random.choice([[], ["--latency", "5ms"]])
     node, after_ms = s.pick(s.nodes), s.random.randint(0, 400)
-    kind, target = in_turn(s, [("kill", "node"), ("pause", "node"), ("cut", "node"), ("cut", "to"), ("cut", "from"), ("kill", "rank")])
+    kind, target = in_turn(
+        s, [("kill", "node"), ("pause", "node"), ("cut", "node"), ("cut", "to"), ("cut", "from"), ("kill", "rank")]
+    )
     s.inject(f"{kind}:{target}={ranks_of(s, node)[0] if target == 'rank' else node}", after_ms)
     if kind != "kill":
         s.inject(f"resume:node={node}" if kind == "pause" else "heal", after_ms + s.random.choice([6800, 7500, LATE_MS]))
@@ -56,7 +63,8 @@ def agreements_among_stutters(s):
 
 
 def agreements_at_the_end(s):
-    """Ranks free the parents at once, and finalize as soon as they have their results. One is stopped, cut off or lost meanwhile."""
+    """Ranks free the parents at once, and finalize as soon as they have their results.
+    One is stopped, cut off or lost meanwhile."""
     script, groups = many_groups(s, [40, 300])
     s.options += s.random.choice([[], ["--latency", "5ms"]])
     node, after_ms = s.pick(s.nodes), s.random.randint(0, 300)
@@ -69,7 +77,8 @@ def agreements_at_the_end(s):
 
 
 def spares_behind_a_cut(s):
-    """The spares' node goes deaf, mute or still as they are welcomed, and is back at about the time when the rebuild gives up on it."""
+    """The spares' node goes deaf, mute or still as they are welcomed, and is back at about the time when the
+    rebuild gives up on it."""
     lay_out(s, "5x2")
     s.place, s.settings["spares"] = "block", 6
     lightly(s)

@@ -80,7 +80,7 @@ def combine(op, values):
 @functools.cache
 def lane_table(length):
     """For each lane, which of so many elements hold it, and the running sum of those indices."""
-    indices = [[] for _ in range(LANES)]
+    indices: list[list[int]] = [[] for _ in range(LANES)]
     for index in range(length):
         indices[index if index < LANES else mix(index) % LANES].append(index)
     return [(each, [0, *itertools.accumulate(each)]) for each in indices]

@@ -19,7 +19,7 @@ SENDS, RECEIVES = ("send", "ssend", "post"), ("receive", "drain", "take")
 
 class ScriptHistory(History):
     def find_groups(self):
-        groups = {}
+        groups: dict[object, Group] = {}
         for process in self.processes.values():
             ranks = {}
             for event in process.events["members"]:
@@ -128,7 +128,8 @@ def wildcards_keep_the_order(history):
 def synchronous_sends_wait(history):
     """The nth send with a tag is matched by the nth receive for it, so a synchronous one cannot be complete before that began."""
     for group in (group for group in history.groups.values() if not group.named("take", "drain")):
-        entries_s, places = defaultdict(list), Counter()
+        entries_s = defaultdict(list)
+        places: Counter[tuple] = Counter()
         for call in (call for call in group.named("receive") if call.result != "cancelled"):
             entries_s[call.peer, call.rank, call.tag].append(call.entry_s)
         for call in (call for call in successes(group.named(*SENDS)) if call.result != "cancelled"):

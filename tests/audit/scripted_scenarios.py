@@ -210,8 +210,10 @@ def crowds_of_requests(s):
 
 
 def tangle(s, script, everybody, groups, calls, collects=False):
-    """Legal: all start their calls in one order, and each waits and frees in an order of its own, or `collects` them all at once."""
-    pending, receives = {rank: [] for rank in everybody}, []
+    """Legal: all start their calls in one order, and each waits and frees in an order of its own, or
+    `collects` them all at once."""
+    pending: dict[int, list[int]] = {rank: [] for rank in everybody}
+    receives = []
     for _ in range(calls):
         call = s.random.choice(["send", "send", "send", "ssend", "allreduce", "alltoall", "halo"])
         group, words = s.random.choice(groups), s.random.choice(MESSAGE_WORDS[:-1])

@@ -24,7 +24,9 @@ def stall(s, layout, wait):
     if wait in ("receive", "take", "send"):
         sender, receiver = (waiter, late) if wait == "send" else (late, waiter)
         script.add([sender], "send", WORLD, peer=receiver, count=40000)
-        script.add([receiver], "take" if wait == "take" else "receive", WORLD, peer=ANY if wait == "take" else sender, count=40000)
+        script.add(
+            [receiver], "take" if wait == "take" else "receive", WORLD, peer=ANY if wait == "take" else sender, count=40000
+        )
     elif wait in ("muster", "subset"):
         found(s, script, [waiter, late], wait)
     elif wait == "dup":

@@ -13,7 +13,7 @@ import time
 from pathlib import Path
 
 NOBODY = 65534
-kept = []
+kept: list[socket.socket] = []
 
 
 def slow_to_close():

@@ -4,6 +4,7 @@ import functools
 import operator
 import re
 from collections import defaultdict
+from collections.abc import Callable
 
 from checks import CRASH_LIMIT_S, ERROR_LIMIT_S, NAMED, NODE, REMOVALS, first_errors, successes
 from reference import LANES, WORD, lanes_digest, operand_bits
@@ -14,7 +15,7 @@ STATUS_LIMIT_S = 5
 NAP_S = 12  # As in workload/settings.h.
 # As docs/capacity.md says: the program's, the service thread and the pulse thread.
 THREADS_A_RANK = 3
-INTEGER_OPS = {
+INTEGER_OPS: dict[str, Callable[[int, int], int]] = {
     "sum": operator.add, "product": operator.mul, "min": min, "max": max, "and": operator.and_, "or": operator.or_,
     "xor": operator.xor, "all": lambda a, b: bool(a and b), "any": lambda a, b: bool(a or b),
     "odd": lambda a, b: bool(a) != bool(b),
@@ -76,9 +77,9 @@ def missing_members_fail_agreement(history):
     acknowledged = {(event["group"], process): event for process, event in events(history, "acknowledged")}
     for group in teams(history):
 
-        def has_acknowledged(call, rank):
+        def has_acknowledged(call, rank, group=group):
             event = acknowledged.get((group.name, call.process))
-            return bool(event) and event["round"] <= call.round and not event["live"] >> rank & 1
+            return event is not None and event["round"] <= call.round and not event["live"] >> rank & 1
 
         for calls in rounds(group):
             if len(successes(calls)) == group.size:

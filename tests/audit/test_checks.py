@@ -17,6 +17,8 @@ VICTIM = 4
 
 
 class Doctored(unittest.TestCase):
+    genuine: bytes
+
     @classmethod
     def run_job(cls, faults, layout="3x3", **settings):
         scenario, directory = Scenario(0), BUILD / "audit" / "doctored"

@@ -15,6 +15,11 @@ VICTIM = 3
 
 
 class DoctoredScripts(unittest.TestCase):
+    genuine: bytes
+    pairs: int
+    sparse: int
+    shrunk: int
+
     @classmethod
     def setUpClass(cls):
         scenario, directory = Scenario(18003), BUILD / "audit" / "doctored-script"

@@ -52,7 +52,8 @@ def pester(scenario, launcher, directory):
     ports = {pid: ports_of(pid, listening) for pid in pids}
     agent_ports = {port: ports_of(pid, bound)[0] for pid in pids for port in ports[pid]}
     threads = thread_counts(pids)
-    until_s, calls, answers = time.monotonic() + PESTER_S, [], 0
+    until_s, answers = time.monotonic() + PESTER_S, 0
+    calls: list[socket.socket] = []
     with socket.socket(type=socket.SOCK_DGRAM) as datagrams:
         while time.monotonic() < until_s and len(calls) < 500:
             address = "127.0.0.1", scenario.random.choice(sum(ports.values(), []))
@@ -115,7 +116,16 @@ def send_signals(scenario, launcher, directory):
 
 
 def let_a_stranger_in(scenario, launcher, directory):
-    command = ["ip", "netns", "exec", "host0", sys.executable, Path(__file__).with_name("stranger.py"), scenario.settings["stranger"]]
-    if not subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline():
+    command = [
+        "ip",
+        "netns",
+        "exec",
+        "host0",
+        sys.executable,
+        Path(__file__).with_name("stranger.py"),
+        scenario.settings["stranger"],
+    ]
+    output = subprocess.Popen(command, stdout=subprocess.PIPE).stdout
+    if not (output and output.readline()):
         raise RuntimeError("the stranger did not start")
     return {}

@@ -139,7 +139,7 @@ class Text(unittest.TestCase):
         self.assertTrue(rows)
         for call, algorithm, costs in rows:
             table = shoal("explain", *f"{call} --layout 512x64 --latency 50us --bandwidth 100gbit".split())
-            winner, *figures = re.search(r"predicted_us\n(.*)", table)[1].split()
+            winner, *figures = re.findall(r"predicted_us\n(.*)", table)[0].split()
             self.assertEqual((algorithm, costs), (winner, " | ".join(f"{float(figure):,.0f}" for figure in figures)))
 
     def test_every_algorithm_and_page_is_listed(self):

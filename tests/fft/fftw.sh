@@ -6,6 +6,7 @@ mkdir -p "$2/apt/lists/partial" "$2/apt/sources"
 cd "$2"
 
 # The machine's own Debian mirror, asked for sources. Its lists are kept here, so no privilege is needed.
+# shellcheck disable=SC2016 # The variables are apt's.
 apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) $(COMPONENT)' 'Created-By: Packages' 'Label: Debian' |
     sort -u > apt/sources/debian.list
 apt="apt-get -qq -o Dir::Etc::SourceList=/dev/null -o Dir::Etc::SourceParts=$PWD/apt/sources
@@ -22,7 +23,7 @@ for precision in float long-double double; do
         cd "$precision"
         option=$([ $precision = double ] || echo "--enable-$precision")
         ../source/configure --quiet --prefix="$OLDPWD/fftw" --enable-shared --disable-static --enable-threads \
-            --enable-mpi --disable-fortran --disable-doc $option MPICC="$prefix/bin/mpicc" MPIRUN="$prefix/bin/mpirun"
+            --enable-mpi --disable-fortran --disable-doc ${option:+"$option"} MPICC="$prefix/bin/mpicc" MPIRUN="$prefix/bin/mpirun"
         make --silent --jobs "$(nproc)" install > make.log
     )
 done

@@ -50,25 +50,25 @@ class Member:
     rank: int
     size: int
     joined_s: float
-    going_s: float = None  # When its first checked step ended.
-    transposing_s: float = None  # When it began a transpose that was unfinished at its error.
-    shrink_s: tuple = None  # Its entry and exit.
-    entered: int = None
-    completed: int = None
-    sent: int = None
+    going_s: float | None = None  # When its first checked step ended.
+    transposing_s: float | None = None  # When it began a transpose that was unfinished at its error.
+    shrink_s: tuple | None = None  # Its entry and exit.
+    entered: int | None = None
+    completed: int | None = None
+    sent: int | None = None
     received: int = 0
     members_digest: int = 0
     results_digest: int = 0
     sum_digest: int = 0
-    error: Error = None
-    refused: Error = None
+    error: Error | None = None
+    refused: Error | None = None
     retries: list = field(default_factory=list)  # Of a collective after the error: (failed, seconds).
 
 
 class History:
     def __init__(self, directories, faults):
         self.faults = faults
-        self.groups = defaultdict(dict)  # epoch -> process -> Member
+        self.groups: dict[int, dict[int, Member]] = defaultdict(dict)  # By epoch, then by process.
         self.machine, self.node = {}, {}  # of each process
         self.launches, self.exits = defaultdict(list), defaultdict(list)  # of each machine
         self.readmitted, self.wrong, self.abandoned, self.phases, self.done = [], [], [], [], set()
@@ -145,7 +145,8 @@ class History:
             return list(range(self.size))
         known = {member.rank: process for process, member in group.items()}
         before = [process for process in self.roster(epoch - 1) if process is not None]
-        position, roster, at = {process: i for i, process in enumerate(before)}, [], 0
+        position, at = {process: i for i, process in enumerate(before)}, 0
+        roster: list[int | None] = []
         size = max(member.size for member in group.values())
         for rank in [*sorted(rank for rank in known if rank < size), size]:
             end, gap = position.get(known[rank], at) if rank < size else len(before), rank - len(roster)

@@ -133,8 +133,8 @@ def culprit_named(history):
     for epoch, member, causes in errors(history):
         if not causes or any(member.process in victims for _, victims in causes):
             continue
-        named = [(rosters[epoch].get(int(rank)), node) for rank, node in NAMED.findall(member.error.text)]
-        named = [process if history.node.get(process, node) == node else None for process, node in named]
+        pairs = [(rosters[epoch].get(int(rank)), node) for rank, node in NAMED.findall(member.error.text)]
+        named = [process if history.node.get(process, node) == node else None for process, node in pairs]
         # The accused comes first. Which end of a cut is to blame, nobody can tell.
         guilty = any(victims.intersection(named[:1] if fault.kind in STOPS else named) for fault, victims in causes)
         if not guilty or not member.error.text.startswith("MPI") or member.error.error_class not in FAILURE_CLASSES:

@@ -17,6 +17,8 @@ VICTIM, SURVIVOR = 0, 5
 
 
 class Doctored(unittest.TestCase):
+    faults: list[Fault]
+
     @classmethod
     def setUpClass(cls):
         cls.faults = rehearse("5x2", "loss", ["endure=60,4K,1"], DIRECTORY)
@@ -24,6 +26,8 @@ class Doctored(unittest.TestCase):
     def setUp(self):
         self.history = History([DIRECTORY], list(self.faults))
         self.old, self.new = (self.history.groups[epoch][SURVIVOR] for epoch in (0, 1))
+        assert self.old.error
+        self.error = self.old.error
 
     def assert_broken(self, promise):
         self.assertTrue(list(promise(self.history)))
@@ -62,11 +66,13 @@ class Doctored(unittest.TestCase):
         self.assert_broken(judge.messages_in_order)
 
     def test_a_success_without_the_victim(self):
-        self.old.completed = self.history.groups[0][VICTIM].entered + 1
+        entered = self.history.groups[0][VICTIM].entered
+        assert entered is not None
+        self.old.completed = entered + 1
         self.assert_broken(judge.all_entered)
 
     def test_a_late_error(self):
-        self.old.error.exit_s = max(self.faults[0].in_force_s, self.old.error.entry_s) + 10.01
+        self.error.exit_s = max(self.faults[0].in_force_s, self.error.entry_s) + 10.01
         self.assert_broken(judge.errors_in_time)
 
     def test_no_error(self):
@@ -83,15 +89,15 @@ class Doctored(unittest.TestCase):
         self.assertEqual(judge.NAMED.findall("rank 3 on node host/1, like"), [("3", "host/1")])
 
     def test_an_innocent_rank_named(self):
-        self.old.error.text = "MPI_Allreduce: rank 2 on node node1 did not answer rank 0 on node node0"
+        self.error.text = "MPI_Allreduce: rank 2 on node node1 did not answer rank 0 on node node0"
         self.assert_broken(judge.culprit_named)
 
     def test_the_wrong_node_named(self):
-        self.old.error.text = "MPI_Allreduce: rank 0 on node node1 has died"
+        self.error.text = "MPI_Allreduce: rank 0 on node node1 has died"
         self.assert_broken(judge.culprit_named)
 
     def test_an_error_before_the_fault(self):
-        self.old.error.exit_s = self.faults[0].start_s - 1
+        self.error.exit_s = self.faults[0].start_s - 1
         self.assert_broken(judge.no_false_alarm)
 
     def test_an_error_for_a_short_pause(self):
@@ -128,6 +134,7 @@ class Doctored(unittest.TestCase):
         self.assert_broken(judge.restarts_refused)
 
     def test_a_slow_shrink(self):
+        assert self.old.shrink_s
         self.old.shrink_s = self.old.shrink_s[0], self.old.shrink_s[1] + 31
         self.assert_broken(judge.shrinks_in_time)
 
@@ -177,7 +184,7 @@ class Trial(unittest.TestCase):
     def test_every_phase_is_exact(self):
         phases = ["init", "link=64K", "steps=50", "sum", "transpose=64K", "overlap=64K", "flood", "endure=0"]
         phases += ["overlaps=64K,0", "halos=5", "pencils=64K"]
-        command = [BUILD / "prefix/bin/shoal", "run", "--layout", "3,1,3", "--", BUILD / "fleet-trial"]
+        command: list[Path | str] = [BUILD / "prefix/bin/shoal", "run", "--layout", "3,1,3", "--", BUILD / "fleet-trial"]
         with tempfile.TemporaryDirectory() as directory:
             output = subprocess.check_output([*command, directory, *phases], text=True, timeout=120)
         self.assertEqual(output.count(" exact "), len(phases))

@@ -49,12 +49,14 @@ class AbsentSession(MPI.Session):
         try:
             return super().Init(*arguments)
         except MPI.Exception as error:
-            raise NotImplementedError if error.error_class == MPI.ERR_UNSUPPORTED_OPERATION else error
+            if error.error_class == MPI.ERR_UNSUPPORTED_OPERATION:
+                raise NotImplementedError from error
+            raise
 
 
 def load(modules):
     with unittest.mock.patch.object(MPI, "Session", AbsentSession):
-        return list(flatten(unittest.defaultTestLoader.loadTestsFromNames(f"test_{name}" for name in modules)))
+        return list(flatten(unittest.defaultTestLoader.loadTestsFromNames([f"test_{name}" for name in modules])))
 
 
 class Result(unittest.TestResult):

@@ -124,7 +124,9 @@ def main():
     nodes, victim, broken = options.nodes, options.victim, False
     row = "{:>12} {:>8} {:>8} {:>10} {:>13} {:>10} {:>13} {:>8} {:>7}  {}".format
     print(f"Packets a second in each node's busiest {WINDOW_S} s, on {nodes} nodes. The victim is node {victim}.")
-    print(row("ranks a node", "stalled", "victim", "most sent", "most received", "by victim", "to victim", "allowed", "errors", ""))
+    print(
+        row("ranks a node", "stalled", "victim", "most sent", "most received", "by victim", "to victim", "allowed", "errors", "")
+    )
     with ProcessPoolExecutor(options.jobs) as pool:
         for ranks_each, communicators in itertools.product(options.ranks, options.communicators):
             cases = [(ranks_each, communicators, condition) for condition in options.conditions]

@@ -209,7 +209,8 @@ class Network:
         """From now on so many copies of each packet arrive, each after a delay of its own."""
         numbers = [len(self.hosts), longest_ms, copies, *(int(getattr(socket, f"IPPROTO_{name.upper()}")) for name in protocols)]
         command = [sys.executable, os.path.join(os.path.dirname(__file__), "shuffler.py"), *map(str, numbers)]
-        if not subprocess.Popen(command, stdout=subprocess.PIPE).stdout.readline():
+        output = subprocess.Popen(command, stdout=subprocess.PIPE).stdout
+        if not (output and output.readline()):
             raise RuntimeError("the shuffler did not start")
         if not passes_originals:
             self.drop(*(f"ip protocol {protocol}" for protocol in protocols))

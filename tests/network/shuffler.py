@@ -25,7 +25,8 @@ def tap(host):
 
 
 def main(hosts, longest_ms, copies, *protocols):
-    ports, held = [tap(host) for host in range(hosts)], []
+    ports = [tap(host) for host in range(hosts)]
+    held: list[tuple[float, bytes]] = []
     print(flush=True)
     while True:
         for port in select.select(ports, [], [], max(0, held[0][0] - time.monotonic()) if held else None)[0]:

@@ -150,6 +150,7 @@ class Rig(unittest.TestCase):
             receive = "s = socket.create_server(('', 9)); print(flush=True); print(s.accept()[0].makefile('rb').read().count(0))"
             send = f"socket.create_connection(('{rig.address(1)}', 9)).sendall(bytes(9000))"
             receiver = subprocess.Popen(network.on(1, sys.executable, "-c", f"import socket; {receive}"), stdout=subprocess.PIPE)
+            assert receiver.stdout
             receiver.stdout.readline()
             rig.run(*network.on(0, sys.executable, "-c", f"import socket; {send}"))
             return 9000 - int(receiver.stdout.read())

@@ -91,7 +91,11 @@ class Sockets(JobTest):
             network.drop(f"ip dscp != 46 {RANKS_OWN}")
             assert network.flows(0), "the job has no connection"
             for host in network.hosts:
-                rig.run(*network.on(host, "ss", "--kill", "--tcp", f"sport != {rig.RENDEZVOUS_PORT} and dport != {rig.RENDEZVOUS_PORT}"))
+                rig.run(
+                    *network.on(
+                        host, "ss", "--kill", "--tcp", f"sport != {rig.RENDEZVOUS_PORT} and dport != {rig.RENDEZVOUS_PORT}"
+                    )
+                )
 
         self.run_job(2, 2, "chatter", fault, limit_s=ERROR_S + 5)
         self.assertEqual([event.error for event in self.events("outcome")], [0] * 4)
@@ -128,7 +132,9 @@ class Cuts(JobTest):
     """Host 1 loses its second interface. Its agent has the first, so the node is still heard."""
 
     def assert_only_pairs_on_the_cut_rail_fail(self, shares_subnet, ways, ranks_each):
-        cut = lambda network: network.cut_interface(1, 1, ways)
+        def cut(network):
+            network.cut_interface(1, 1, ways)
+
         self.run_job(2, ranks_each, "pairs", cut, two_rails(shares_subnet), PAIRS_S)
         outcomes = self.events("outcome")
         self.assertEqual(sorted(event.rank for event in outcomes), list(range(2 * ranks_each)), "the others never returned")

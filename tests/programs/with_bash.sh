@@ -5,5 +5,6 @@ folder=$1
 shift
 echo "root:x:0:0::$folder:/bin/sh" > "$folder/passwd"
 echo ": > '$folder/mark'" > "$folder/.bashrc"
+# shellcheck disable=SC2016 # The inner shell expands them.
 exec unshare --map-root-user --mount sh -c \
     'mount --bind "$0/passwd" /etc/passwd && mount --bind /bin/bash /bin/sh && exec "$@"' "$folder" "$@"

@@ -48,7 +48,7 @@ def fault_time(output):
 
 def stage(trial, nodes, fault_after_s, log, output):
     """Runs the job until all survivors have failed, or have had their time."""
-    command = [BUILD / "prefix/bin/shoal", "run", "--layout", f"{nodes}x1", "--bandwidth", "2mbit"]
+    command: list[Path | str] = [BUILD / "prefix/bin/shoal", "run", "--layout", f"{nodes}x1", "--bandwidth", "2mbit"]
     command += ["--fault", f"{trial.fault}@{fault_after_s}s", "--", BUILD / "scale-trial", log, *trial.program]
     # The transpose then has one slab for each pair of nodes, whatever start-up would have measured.
     environment = {**os.environ, "SHOAL_MACHINE": "hop=50us,link=6600mbit"}

@@ -4,6 +4,7 @@
 #
 # The daemons have their own network, process ids, /run and /dev/shm. So they need no root, cannot meet
 # a real Slurm, and are gone when this script ends, however it ends.
+# shellcheck disable=SC2317,SC2329 # The conditions are called through `eventually`.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
 NODES="n0 n1 n2 n3"
@@ -44,6 +45,7 @@ isolate() {
     done
     user="--user --map-current-user --keep-caps"
     [ "$(id -u)" != 0 ] || user=
+    # shellcheck disable=SC2086 # There are several options, or none.
     exec unshare $user --net --uts --pid --mount-proc --fork --kill-child "$0" "$@"
 }
 
@@ -55,6 +57,7 @@ furnish() {
     # Slurm resolves no address on a machine that has only 127.0.0.1.
     ip address add 10.0.0.1/32 dev lo
     # The tests may themselves be running in a real Slurm's job.
+    # shellcheck disable=SC2046 # One word for each variable.
     unset $(env | grep -oE '^(SLURMD?|SBATCH|SRUN|SINFO)_\w+')
     export SLURM_CONF=/run/slurm/slurm.conf TMPDIR=/run/tmp
     mkdir -p /run/slurm/state $TMPDIR
@@ -95,4 +98,4 @@ case $1 in
     *) "$@" || status=$? ;;
 esac
 eventually no_strays || fail "the job left behind: $(strays)"
-exit $status
+exit "$status"

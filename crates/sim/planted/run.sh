@@ -10,6 +10,7 @@ FIRST_WITH_OVERLAPS=4000000000000
 here=$(cd "$(dirname "$0")" && pwd)
 root=$here/../../..
 scratch=$root/build/planted
+# shellcheck disable=SC2046 # One word for each patch.
 [ $# -gt 0 ] || set -- $(basename -s .patch "$here"/*.patch)
 
 rm -rf "$scratch/tree"
@@ -34,7 +35,7 @@ races() {
 }
 
 build
-soak unpatched && races unpatched || { echo "It fails with no bug planted: see build/planted/unpatched.log"; exit 1; }
+{ soak unpatched && races unpatched; } || { echo "It fails with no bug planted: see build/planted/unpatched.log"; exit 1; }
 
 status=0
 for bug; do

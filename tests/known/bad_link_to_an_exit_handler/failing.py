@@ -2,6 +2,7 @@
 
 import sys
 from pathlib import Path
+from unittest import mock
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "audit"))
 
@@ -15,8 +16,7 @@ def add_with_a_failing_exit(script, processes, call, *others, **named):
     return add(script, processes, call, *others, **(named | {"count": 1} if call == "quit" else named))
 
 
-Script.add = add_with_a_failing_exit
-
 if __name__ == "__main__":
     sys.argv[1:] = ["29031"]
-    sys.exit(audit.main())
+    with mock.patch.object(Script, "add", add_with_a_failing_exit):
+        sys.exit(audit.main())
