@@ -45,7 +45,8 @@ RELEASE := $(TARGET)/release
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
 
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
-pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lmpi_abi/' crates/mpi/shoal.pc.in
+# These flags come after the user's -L, so they name the library as no other MPI does.
+pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/' crates/mpi/shoal.pc.in
 
 FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
 
@@ -56,7 +57,7 @@ FORTRAN_OBJECT := build/fortran/mpi.o
 endif
 
 define install_tree
-	@mkdir -p "$(1)/bin" "$(1)/lib/pkgconfig" "$(1)/include"
+	@mkdir -p "$(1)/bin" "$(1)/lib/pkgconfig" "$(1)/lib/shoal" "$(1)/include"
 	@$(call put,$(RELEASE)/shoal,"$(1)/bin/shoal")
 	@$(call put,crates/mpi/wrapper,"$(1)/bin/mpicc")
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
@@ -68,8 +69,8 @@ define install_tree
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
 	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ) > "$(1)/lib/pkgconfig/$$name.pc"; done
-	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi_abi.so"
-	@ln -sf libmpi_abi.so.1 "$(1)/lib/libmpi.so"
+	@for name in mpi_abi mpi shoal_mpi; do ln -sf libmpi_abi.so.1 "$(1)/lib/lib$$name.so"; done
+	@for name in libmpi.so libmpi_abi.so libmpi_abi.so.1 libmpi_fortran.so $(FORTRAN_LIBRARY); do ln -sf ../$$name "$(1)/lib/shoal/$$name"; done
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
@@ -98,7 +99,7 @@ build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c
 
 build/fortran/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
 	$(CC) -shared -o $@ $(FORTRAN_OBJECT) -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug \
-		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--no-undefined \
+		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--disable-new-dtags,--no-undefined \
 		-L$(RELEASE) -lmpi_abi -pthread -ldl -lm
 
 install: fortran

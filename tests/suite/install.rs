@@ -70,6 +70,28 @@ fn pkg_config_gives_flags_that_work() {
 }
 
 #[test]
+fn another_mpi_with_the_same_file_name_is_neither_linked_nor_loaded() {
+    let tree = Moved::to("moved");
+    tree.shell(
+        "mkdir other; echo 'int MPI_Init(void) { return 1; }' > other.c
+         cc -shared -fPIC other.c -Wl,-soname,libmpi_abi.so.1 -o other/libmpi_abi.so.1
+         ln -s libmpi_abi.so.1 other/libmpi_abi.so",
+    );
+    let pkg_config = "PKG_CONFIG_PATH=$PREFIX/lib/pkgconfig pkg-config --cflags --libs";
+    for build in [
+        "mpicc $PROJECT/count.c -L other -Wl,-rpath,$PWD/other",
+        "mpicxx $PROJECT/count.c -L other -Wl,-rpath,$PWD/other",
+        "mpifort $PROJECT/count.f90 -L other -Wl,-rpath,$PWD/other",
+        &format!("cc $PROJECT/count.c -L other $({pkg_config} mpi-c)"),
+        &format!("gfortran $PROJECT/count.f90 -L other $({pkg_config} mpi-fort)"),
+    ] {
+        let printed =
+            tree.shell(&format!("{build} -o count; LD_LIBRARY_PATH=$PWD/other mpiexec -n 2 ./count"));
+        assert_eq!(printed.matches("2 ranks under Shoal").count(), 2, "{build}");
+    }
+}
+
+#[test]
 fn cmake_finds_it_for_c_and_fortran() {
     let tree = Moved::to("moved");
     tree.shell("cmake \"$PROJECT\"; cmake --build .; ctest --output-on-failure");
