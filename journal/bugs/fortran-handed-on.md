@@ -47,12 +47,12 @@ For the rest a null is in place only if the library is among the callers, which 
 The cost: `MPI_Init` reads the tables of symbols, and took 6.5 to 9.2 ms instead of 4.9 on one rank. An allreduce in place from a stripped library took 0.85 µs instead of 0.53 there (measured, three runs each).
 And a library whose pointer was not set in time gets an error if the compiler has turned its call into a jump.
 
-[What is left](../../tests/known/unallocated_buffer_is_taken_in_place/README.md) is that library's own unallocated array. With `-O2 -flto -s`, gfortran 12 makes the same bytes of it as of the valid library that passes `MPI_IN_PLACE`, so no fix can tell them apart.
+What is left is that library's own unallocated array. With `-O2 -flto -s`, gfortran 12 makes the same bytes of it as of the valid library that passes `MPI_IN_PLACE`, so no fix can tell them apart.
 Refusing every null was tried. It failed the valid libraries of three tests, among them a plug-in that had only hidden its symbols. It was not kept: those have a right answer, and Fortran forbids the other program.
 
 **An old `MPI_BOTTOM`** is now seen in every form of alltoallw, in calls of `mpi_f08`, and from a library that calls no MPI. For that the sign is sharper: the offset of the data must lead out of the library's variables, and be itself an address that is mapped.
 A real buffer's offset hardly ever is, which also ends nearly all refusals of unused buffers. `the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi` crashed before.
-The cost is a second look for the library of each buffer in those calls; not measured. In [the two ways that are left](../../tests/known/old_bottom_passes_for_data/README.md), the library has the same bytes as one that passes a zero of its own as data.
+The cost is a second look for the library of each buffer in those calls; not measured. In the two ways that are left, the library has the same bytes as one that passes a zero of its own as data.
 
 **Attacked,** with nine sets of flags, five kinds of call and three orders of loading and starting, against the build before.
 - A library that is optimised at link time in several parts has its pointer as a constant. Setting that crashed. It did so before at the first look at the library, and now came in every Fortran `MPI_Init`.
@@ -63,3 +63,7 @@ The cost is a second look for the library of each buffer in those calls; not mea
 
 **Constant pointers, attacked.** A hidden library was built in 63 ways with `-flto`, over two linkers, three levels and three partitionings. The 45 with symbols gave right results for `MPI_IN_PLACE` and `MPI_BOTTOM`, and could ignore statuses.
 The 18 stripped ones were refused for `MPI_STATUSES_IGNORE`, with the remedy. None crashed.
+
+**The guesses are gone.** Three of them each let one program succeed with wrong data so that another, with the same bytes, could run: that a null is in place if a hidden library is
+among the callers, that a library which calls no MPI has no `MPI_IN_PLACE`, and that an offset inside the library's variables is no address. "No fix is possible" was wrong, since both programs can be refused,
+and the remedy is one flag at the link. So a null is never in place, and the walk of the stack is deleted. Five tests that demanded results from such libraries now demand the refusal.

@@ -174,16 +174,35 @@ fn run_plugin(source: &str, flags: &str) -> Run {
 
 const HIDDEN: &str = "-Wl,--version-script=tests/fortran/plugin.map";
 
+const LINK_IT: &str = "link it with mpifort or -lmpi_fortran";
+
+#[track_caller]
+fn assert_refused(run: &Run, cause: &str) {
+    assert!(!run.status.success() && run.stderr.contains(cause), "{run}");
+}
+
 #[test]
 fn a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi() {
-    for flags in [HIDDEN, &format!("{HIDDEN} -O2 -flto -fuse-ld=gold"), "-Wl,-Bsymbolic -s", "-s"] {
-        run_unlinked(flags).assert_passed();
+    run_unlinked("-s").assert_passed();
+}
+
+/// It is loaded after `MPI_Init`, so its `MPI_IN_PLACE` is null, as an array is that was never allocated.
+#[test]
+fn a_plug_in_that_keeps_its_mpi_in_place_to_itself_is_refused() {
+    let optimised = format!("{HIDDEN} -O2 -flto -fuse-ld=gold");
+    for flags in [HIDDEN, &optimised, "-Wl,-Bsymbolic -s", &format!("{HIDDEN} -s")] {
+        assert_refused(&run_unlinked(flags), LINK_IT);
     }
 }
 
 #[test]
-fn so_it_is_if_its_symbols_are_stripped_too() {
-    run_unlinked(&format!("{HIDDEN} -s")).assert_passed();
+fn a_hidden_librarys_unallocated_buffer_does_not_pass_for_mpi_in_place() {
+    for flags in ["-O0", "-s", "-O2 -flto -s"] {
+        assert_refused(
+            &run_plugin("tests/fortran/forgets.f90", &format!("{HIDDEN} {flags}")),
+            "never allocated",
+        );
+    }
 }
 
 #[test]
@@ -237,11 +256,9 @@ fn no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls
         assert!(run.stdout == "an error\n", "{run}");
     }
     assert!(bottom.stdout == "7 8\n", "{bottom}");
-    assert!(own.stdout == "0 2\n", "{own}");
-    assert!(!statuses.status.success(), "{statuses}");
-    for run in [&in_place[0], &statuses] {
-        assert!(run.stderr.contains("link it with mpifort or -lmpi_fortran"), "{run}");
-    }
+    assert!(in_place[0].stderr.contains(LINK_IT), "{}", in_place[0]);
+    assert_refused(&own, "a hidden MPI_IN_PLACE; link it with");
+    assert_refused(&statuses, LINK_IT);
 }
 
 #[test]
@@ -253,48 +270,49 @@ fn with_its_symbols_such_a_library_gets_the_right_results() {
     }
 }
 
+fn run_with_hidden_sum(name: &str, flags: &str) -> Run {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("libsum.so");
+    build_unlinked("tests/fortran/hidden_sum.f90", &format!("{HIDDEN} {flags}"), &path);
+    let arguments = format!("tests/fortran/unallocated.f90 {}", path.display());
+    Program::fortran(name, &arguments).job("").layout("1x2").run()
+}
+
 #[test]
 fn a_hidden_library_does_not_make_the_programs_unallocated_buffer_pass_for_mpi_in_place() {
-    for (index, flags) in ["-O0", "-s", "-O2 -flto"].into_iter().enumerate() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("libsum.so");
-        build_unlinked("tests/fortran/hidden_sum.f90", &format!("{HIDDEN} {flags}"), &path);
-        let arguments = format!("tests/fortran/unallocated.f90 {}", path.display());
-        let run = Program::fortran(&format!("unallocated{index}"), &arguments).job("").layout("1x2").run();
-        assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
-    }
+    let run = run_with_hidden_sum("unallocated0", "-O0");
+    assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
+    assert_refused(&run_with_hidden_sum("unallocated1", "-s"), LINK_IT);
+    assert_refused(&run_with_hidden_sum("unallocated2", "-O2 -flto"), LINK_IT);
 }
 
 /// A large library is optimised in parts, as this one is told to be. The pointer that they share is then a constant.
 #[test]
 fn a_pointer_to_mpi_in_place_that_cannot_be_written_is_left_alone() {
-    let folder = tempfile::tempdir().unwrap();
-    let path = folder.path().join("libsum.so");
-    build_unlinked("tests/fortran/hidden_sum.f90", &format!("{HIDDEN} -O2 -flto -flto-partition=max"), &path);
-    let arguments = format!("tests/fortran/unallocated.f90 {}", path.display());
-    let run = Program::fortran("constant_pointer", &arguments).job("").layout("1x2").run();
-    assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
+    assert_refused(&run_with_hidden_sum("constant_pointer", "-O2 -flto -flto-partition=max"), LINK_IT);
 }
 
+/// In a program that is not position-independent, an address is so small that it could be an offset among the library's variables.
 #[test]
 fn the_mpi_bottom_of_an_earlier_mpif_h_passes_for_no_buffer_even_from_a_stripped_library_that_calls_no_mpi() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("libhands_on.so");
     build_unlinked(
         "tests/fortran/hands_on_outdated.f90",
-        "-s -Wl,--version-script=tests/fortran/hands_on.map",
+        "-s -Wl,--version-script=tests/fortran/hands_on.map,--sort-common=ascending",
         &path,
     );
-    let program = Program::fortran(
-        "handed_on_outdated",
-        &format!("tests/fortran/handed_on_outdated.f90 {}", path.display()),
-    );
-    for case in ["allgather", "alltoallw", "f08", "neighbours"] {
-        let run = program.job(case).layout("1x1").run();
-        assert!(!run.status.success() && run.stderr.contains("a hidden MPI_BOTTOM; link it with"), "{run}");
+    for placing in ["-pie", "-no-pie"] {
+        let program = Program::fortran(
+            &format!("handed_on_outdated{placing}"),
+            &format!("{placing} tests/fortran/handed_on_outdated.f90 {}", path.display()),
+        );
+        for case in ["allgather", "alltoallw", "f08", "neighbours"] {
+            assert_refused(&program.job(case).layout("1x1").run(), "a hidden MPI_BOTTOM; link it with");
+        }
+        let run = program.job("own").layout("1x1").run();
+        assert!(run.stdout == "3\n", "{run}");
     }
-    let run = program.job("own").layout("1x1").run();
-    assert!(run.stdout == "3\n", "{run}");
 }
 
 /// The checker's heap has a fixed address, where an executable that is placed at random may come to lie.

@@ -66,7 +66,7 @@ impl Body {
     fn of(table: &Table, procedure: &Procedure) -> Self {
         let mut body = Self::default();
         if ["Init", "Init_thread"].contains(&procedure.name()) {
-            body.before += "unlinked::examine_all(true);";
+            body.before += "unlinked::examine_all();";
         }
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
@@ -145,7 +145,7 @@ impl Body {
         let first_of = |names: [&str; 2]| names.into_iter().find_map(|name| procedure.parameter(name));
         let has_data = first_of([count, "count"]).map_or("false".to_owned(), is_positive);
         let datatype = first_of([datatype, "datatype"]).expect("a buffer has a type").name;
-        format!("sentinel::or_in_place({address}, {has_data}, read({datatype}), {root}, read(comm))")
+        format!("sentinel::explain_null({address}, {has_data}, read({datatype}), {root}, read(comm))")
     }
 
     /// Sees to sections that are not contiguous. A lone buffer may get a datatype instead of a copy.

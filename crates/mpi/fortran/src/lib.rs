@@ -51,6 +51,17 @@ unsafe fn report(ierror: Ref, code: c_int) {
     }
 }
 
+/// Ends the job for a call that cannot be made safely. The cause is in how the program was written or built, so no handler could help.
+#[cold]
+fn refuse(cause: &str) -> ! {
+    // In one piece, since every rank may be saying the same.
+    let line = format!("shoal: {cause}\n");
+    eprint!("{line}");
+    // SAFETY: it takes no pointer.
+    unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
+    std::process::abort()
+}
+
 /// An array that C is about to see or has just seen. A negative length is C's to refuse.
 unsafe fn array<'a, T>(first: *const T, length: impl TryInto<usize>) -> &'a [T] {
     match length.try_into() {

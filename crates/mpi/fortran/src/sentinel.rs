@@ -29,7 +29,7 @@ const BUFFER_AUTOMATIC: Ref = without_provenance_mut(2);
 const UNWEIGHTED: *mut c_int = without_provenance_mut(10);
 const WEIGHTS_EMPTY: *mut c_int = without_provenance_mut(11);
 
-pub const LIBRARY: &CStr = c"libmpi_fortran.so.1";
+const LIBRARY: &CStr = c"libmpi_fortran.so.1";
 
 /// Where a common block may be.
 struct Block {
@@ -80,12 +80,6 @@ pub fn note(name: &[u8], address: usize) -> bool {
         }
     }
     true
-}
-
-/// Whether this is a pointer to `MPI_IN_PLACE` that was not set as this library was loaded.
-pub fn is_private_in_place(name: &[u8], address: usize) -> bool {
-    name == mpi_pointer_in_place_.name.to_bytes()
-        && !mpi_pointer_in_place_.is_at(without_provenance_mut(address))
 }
 
 pub fn names() -> impl Iterator<Item = &'static CStr> {
@@ -208,18 +202,15 @@ fn known_buffer(address: Ref) -> Ref {
     }
 }
 
-/// For the buffer of a collective that may be in place. A null one is taken to be so only if the call has come through a library
-/// with a pointer of its own, which it may have read before that could be set. With a derived `datatype` it may be `MPI_BOTTOM`.
+/// Passes on the buffer of a collective that may be in place. C refuses a null one, and this says what may have caused it.
+/// With a derived `datatype` it may be `MPI_BOTTOM`.
 #[inline]
-pub fn or_in_place(buffer: Ref, has_data: bool, datatype: c_int, root: Option<c_int>, comm: c_int) -> Ref {
-    if !buffer.is_null() || handle::is_derived(datatype) || !handle::allows_in_place(comm, root) {
-        return buffer;
-    }
-    if unlinked::may_be_in_place() {
-        return IN_PLACE;
-    }
-    if has_data {
-        unlinked::advise("a null buffer may be the MPI_IN_PLACE of a library that has hidden its symbols");
+pub fn explain_null(buffer: Ref, has_data: bool, datatype: c_int, root: Option<c_int>, comm: c_int) -> Ref {
+    if buffer.is_null() && has_data && !handle::is_derived(datatype) && handle::allows_in_place(comm, root) {
+        eprintln!(
+            "shoal: a null buffer was never allocated, or is the MPI_IN_PLACE of a library that has hidden its symbols; {}",
+            unlinked::REMEDY
+        );
     }
     buffer
 }

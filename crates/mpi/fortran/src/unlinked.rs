@@ -1,7 +1,7 @@
 //! Finding the common blocks of a library that was linked without `-lmpi_fortran`, and so does not report them.
 //!
 //! If it hides its symbols or binds them to itself, its blocks are just zeroes among its static variables. So each library is
-//! examined when an argument first lies in it, and all are at `MPI_Init` and when a buffer is null. Its table of symbols gives the addresses.
+//! examined when an argument first lies in it, and all are at `MPI_Init`. Its table of symbols gives the addresses.
 //! If that has been stripped, a zeroed array of statuses or weights, or a send buffer, may be a sentinel, and passing one ends the job.
 
 use std::ffi::{CStr, CString, OsStr, c_int, c_void};
@@ -10,14 +10,12 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::{Acquire, Release};
 use std::{mem, ptr, slice};
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym, RTLD_LAZY, RTLD_NOLOAD};
 
 use crate::list::List;
-use crate::{Ref, c, sentinel};
+use crate::{Ref, refuse, sentinel};
 
 const DT_STRTAB: usize = 5;
 const DT_STRSZ: usize = 10;
@@ -28,6 +26,8 @@ const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
 /// The start of a file, which has its headers and its build's identifier.
 const HEAD_BYTES: usize = 1024;
 
+pub const REMEDY: &str = "link it with mpifort or -lmpi_fortran";
+
 static EXAMINED: List<Examined> = List::new();
 
 pub struct Examined {
@@ -35,19 +35,6 @@ pub struct Examined {
     name: CString,
     /// Its zeroed variables, if there may be unknown blocks among them.
     doubtful: Range<usize>,
-    /// Only asked if it hides its blocks.
-    calls_mpi: bool,
-    /// Whether its `MPI_IN_PLACE` is null, or it may have read that before it was set.
-    may_pass_null: bool,
-}
-
-/// What the search of one object has found.
-#[derive(Default)]
-struct Search {
-    doubtful: Range<usize>,
-    /// Only asked if it hides its blocks.
-    calls_mpi: bool,
-    has_set_in_place: bool,
 }
 
 /// The executable or a shared library, while it stays loaded.
@@ -61,24 +48,21 @@ struct Object<'a> {
 /// Notes the sentinels of the object that has this address. Returns that object if one that is not known may be there.
 #[inline]
 pub fn examine(address: Ref) -> Option<&'static Examined> {
-    examined(address, false).filter(|object| object.doubtful.contains(&address.addr()))
+    examined(address).filter(|object| object.doubtful.contains(&address.addr()))
 }
 
-/// The object that has this address. It `is_early` if no call of MPI can be under way.
+/// The object that has this address.
 #[inline]
-fn examined(address: Ref, is_early: bool) -> Option<&'static Examined> {
+fn examined(address: Ref) -> Option<&'static Examined> {
     let (base, name) = owner_of(address)?;
     let is_it = |it: &Examined| it.base == base && *it.name == *name;
-    Some(EXAMINED.find(is_it).unwrap_or_else(|| add(address, base, name, is_early)))
+    Some(EXAMINED.find(is_it).unwrap_or_else(|| add(address, base, name)))
 }
 
 #[cold]
-fn add(address: Ref, base: usize, name: &CStr, is_early: bool) -> &'static Examined {
-    let Search { doubtful, calls_mpi, has_set_in_place } =
-        Object::at(address).map(|it| it.search()).unwrap_or_default();
-    // Optimising at link time may have left nothing of a pointer but its null.
-    let may_pass_null = if has_set_in_place { !is_early } else { calls_mpi };
-    EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi, may_pass_null })
+fn add(address: Ref, base: usize, name: &CStr) -> &'static Examined {
+    let doubtful = Object::at(address).and_then(|it| it.search()).unwrap_or_default();
+    EXAMINED.add(Examined { base, name: name.into(), doubtful })
 }
 
 /// Ends the job if this array may be a sentinel that is not known.
@@ -90,21 +74,19 @@ pub fn refuse_if_doubtful(address: Ref) {
 }
 
 /// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, in which it was no pointer. Nothing shows which
-/// one a stripped library has included. One that calls no MPI is trusted, since it may never have heard of it.
+/// one a stripped library has included.
 #[inline]
 pub fn refuse_old_in_place(address: Ref, is_allowed: impl FnOnce() -> bool) {
-    if let Some(object) = examine(address).filter(|object| object.calls_mpi && is_allowed()) {
+    if let Some(object) = examine(address).filter(|_| is_allowed()) {
         object.refuse_zero(address, "MPI_IN_PLACE");
     }
 }
 
-/// The same for its `MPI_BOTTOM`, which shows in any library: the offset of the data leads out of the library's variables,
-/// and is itself an address.
+/// The same for its `MPI_BOTTOM`, which this may be if the offset of the data is itself an address.
 #[inline]
 pub fn refuse_old_bottom(address: Ref, first_offset: impl FnOnce() -> Option<isize>) {
     let Some(object) = examine(address) else { return };
-    let room = object.doubtful.end - address.addr();
-    if first_offset().is_some_and(|offset| offset >= room as isize && is_mapped(offset as usize)) {
+    if first_offset().is_some_and(|offset| offset > 0 && is_mapped(offset as usize)) {
         object.refuse_zero(address, "MPI_BOTTOM");
     }
 }
@@ -124,72 +106,25 @@ impl Examined {
         // SAFETY: they are among the object's variables. Nothing writes to a sentinel.
         if unsafe { slice::from_raw_parts(doubtful.cast::<u8>(), bytes) }.iter().all(|&byte| byte == 0) {
             let name = if self.name.is_empty() { "the program".into() } else { self.name.to_string_lossy() };
-            advise(&format!("a static variable of {name} cannot be told from a hidden {sentinel}"));
-            // SAFETY: it takes no pointer.
-            unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };
+            refuse(&format!("a static variable of {name} cannot be told from a hidden {sentinel}; {REMEDY}"));
         }
     }
 }
 
-pub fn advise(trouble: &str) {
-    eprintln!("shoal: {trouble}; link it with mpifort or -lmpi_fortran");
-}
-
-/// Whether this call has come from or through a library whose `MPI_IN_PLACE` may be null.
+/// Sets every pointer that can be found.
 #[cold]
-pub fn may_be_in_place() -> bool {
-    unsafe extern "C" {
-        fn _Unwind_Backtrace(visit: unsafe extern "C" fn(Ref, *mut bool) -> c_int, found: *mut bool)
-        -> c_int;
-        fn _Unwind_GetIP(frame: Ref) -> Ref;
-    }
-    /// Any answer but 0 ends the walk.
-    unsafe extern "C" fn visit(frame: Ref, found: *mut bool) -> c_int {
-        // SAFETY: the unwinder passes a frame, and the pointer that it was given below.
-        unsafe {
-            *found = examined(_Unwind_GetIP(frame), false).is_some_and(|object| object.may_pass_null);
-            (*found).into()
-        }
-    }
-    examine_all(false);
-    let mut found = false;
-    if EXAMINED.find(|object| object.may_pass_null).is_some() {
-        // SAFETY: `found` outlives the call.
-        unsafe { _Unwind_Backtrace(visit, &raw mut found) };
-    }
-    found
-}
-
-/// Sets every pointer that can be found. It `is_early` if no call of MPI can be under way.
-#[cold]
-pub fn examine_all(is_early: bool) {
-    /// How many objects had ever been loaded when all were last examined.
-    static LOADS: AtomicU64 = AtomicU64::new(0);
-    unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
+pub fn examine_all() {
+    unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, starts: *mut c_void) -> c_int {
         // SAFETY: the loader passes a description, and the pointer that it was given below.
-        let (info, (loads, starts)) = unsafe { (&*info, &mut *found.cast::<(u64, Vec<usize>)>()) };
-        *loads = info.dlpi_adds;
-        if *loads == LOADS.load(Acquire) {
-            return 1;
-        }
-        // SAFETY: as above.
-        starts.extend(unsafe { Object::of(info) }.segments(libc::PT_LOAD).next().map(|(_, span)| span.start));
+        let (object, starts) = unsafe { (Object::of(&*info), &mut *starts.cast::<Vec<usize>>()) };
+        starts.extend(object.segments(libc::PT_LOAD).next().map(|(_, span)| span.start));
         0
     }
-    let mut found: (u64, Vec<usize>) = (0, Vec::new());
-    // SAFETY: `found` outlives the call.
-    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut found).cast()) };
-    for start in found.1 {
-        examined(ptr::without_provenance_mut(start), is_early);
-    }
-    LOADS.store(found.0, Release);
-}
-
-impl Search {
-    /// False if no block has this name.
-    fn note(&mut self, name: &[u8], address: usize) -> bool {
-        self.has_set_in_place |= sentinel::is_private_in_place(name, address);
-        sentinel::note(name, address)
+    let mut starts: Vec<usize> = Vec::new();
+    // SAFETY: `starts` outlives the call.
+    unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut starts).cast()) };
+    for start in starts {
+        examined(ptr::without_provenance_mut(start));
     }
 }
 
@@ -241,34 +176,32 @@ impl<'a> Object<'a> {
         search.1
     }
 
-    /// Notes the blocks that it can find.
-    fn search(&self) -> Search {
-        let mut search = Search::default();
+    /// Notes the blocks that it can find. Returns its zeroed variables, if others may be among them.
+    fn search(&self) -> Option<Range<usize>> {
         if sentinel::has_reported_blocks(|address| self.has(address)) {
-            return search;
+            return None;
         }
         // The linker stores a name only once if it is the end of another.
         if self.dynamic_names().any(|name| name.to_bytes().ends_with(ANY_BINDINGS)) {
             for name in sentinel::names() {
                 if let Some(address) = symbol_in(self.name, name).filter(|&address| self.has(address)) {
-                    search.note(name.to_bytes(), address);
+                    sentinel::note(name.to_bytes(), address);
                 }
             }
-            return search;
+            return None;
         }
         // It has hidden its blocks.
-        search.calls_mpi = self.calls_mpi();
-        if self.note_local_blocks(&mut search) != Some(true) {
-            let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
-            let zeroed = zeroed.map(|(header, span)| span.start + header.p_filesz as usize..span.end);
-            search.doubtful = zeroed.reduce(|all, next| all.start..next.end).unwrap_or(0..0);
+        if self.note_local_blocks() == Some(true) {
+            return None;
         }
-        search
+        let zeroed = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_memsz > header.p_filesz);
+        let zeroed = zeroed.map(|(header, span)| span.start + header.p_filesz as usize..span.end);
+        zeroed.reduce(|all, next| all.start..next.end)
     }
 
     /// Whether the file's full table of symbols has any, or would have, since it has other local variables.
     /// `None` if there is no table, or the file has been replaced.
-    fn note_local_blocks(&self, search: &mut Search) -> Option<bool> {
+    fn note_local_blocks(&self) -> Option<bool> {
         let path = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
         let file = File::open(OsStr::from_bytes(path.to_bytes())).ok()?;
         let read = |offset: u64, bytes: u64| {
@@ -297,14 +230,10 @@ impl<'a> Object<'a> {
             let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
             let address = self.base.wrapping_add(symbol.st_value as usize);
             // It may also have made a constant of a pointer, which then stays null.
-            has_any |= self.can_write(address) && search.note(name, address);
+            has_any |= self.can_write(address) && sentinel::note(name, address);
             has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
-    }
-
-    fn calls_mpi(&self) -> bool {
-        self.dynamic_names().any(is_mpi_procedure)
     }
 
     /// Those of the symbols that it imports or exports.
@@ -340,12 +269,6 @@ impl<'a> Object<'a> {
             (header, start..start + header.p_memsz as usize)
         })
     }
-}
-
-/// Whether it is one of this library's, or ends in one.
-fn is_mpi_procedure(name: &CStr) -> bool {
-    let start = name.to_bytes().windows(4).rposition(|part| part == b"mpi_");
-    start.is_some_and(|start| symbol_in(sentinel::LIBRARY, &name[start..]).is_some())
 }
 
 /// The address of a symbol in a library that is loaded, or in one that it needs.
