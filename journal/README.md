@@ -233,7 +233,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
-- [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
+- [The call after one without a communicator stood in for it](bugs/stray-collectives.md), so [such a call now ends the job](invalid-handles.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)

@@ -154,8 +154,8 @@ Each promise has its old strength again, or more. What breaks it is a bug, with 
 | The exception that has gone | Its test |
 |---|---|
 | A rank can succeed in a neighbourhood collective on which ranks disagree | [mismatches.rs](../crates/sim/tests/sim/mismatches.rs) |
-| Valid calls fail after rejected ones, or "unless all members made as many such calls". Agree and shrink were only never refused "for an earlier error" | [A new one](../tests/known/valid_call_fails_after_an_invalid_one/README.md), and [that of the wrong match](../tests/known/stray_calls_cancel_out/README.md) |
-| An unsupported collective closes its communicator only at the next call | [A new one](../tests/known/unsupported_collective_closes_late/README.md) |
+| Valid calls fail after rejected ones, or "unless all members made as many such calls". Agree and shrink were only never refused "for an earlier error" | [A new one](../tests/known/valid_call_fails_after_an_invalid_one/README.md), and that of the wrong match, [since mended](invalid-handles.md) |
+| An unsupported collective closes its communicator only at the next call | A new one, [since mended](invalid-handles.md) |
 | Valid calls fail after crossed ones | [retries.rs](../crates/sim/tests/sim/retries.rs) |
 | Crossed calls wait for the deadline if there is another thread | [A new one](../tests/known/crossed_calls_wait_for_the_deadline/README.md) |
 | The fifth shrink on a broken link fails | [A new one](../tests/known/fifth_shrink_is_refused/README.md) |

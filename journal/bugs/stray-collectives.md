@@ -1,5 +1,7 @@
 # The call after one without a communicator stood in for it
 
+The counting that this entry describes is gone. [Such a call now ends the job](../invalid-handles.md).
+
 **How it showed.** With two real processes that had asked for error codes. Rank 0 gave `MPI_COMM_NULL` to a sum and ignored the error. Its next sum was added to rank 1's first, and both had success.
 The same went for a fence without a window, a start without a request, and `MPI_Comm_create_group` without a parent.
 
@@ -22,7 +24,7 @@ After a start with no request, so does that of each persistent collective that e
 After `MPI_Comm_create_group` without a parent, the next ones with that rank are [crossed](crossed-calls.md). They fail after about 4.5 s (measured), or at the deadline if a member has another thread.
 Protocol: one more signature, and that tag. Calls' numbers in errors include the gap.
 
-**Still open.** [Every member makes as many strays](../../tests/known/stray_calls_cancel_out/README.md), but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
+**Still open.** Every member makes as many strays, but they were meant for different communicators. That cannot be told from ranks that all try a null handle, which test suites do.
 
 **The stricter rule was tried, and failed.** In a prototype, wrappers revoked the world after any sum or duplication without a communicator. The known issue's program then had its error.
 But two modules of mpi4py's tests, `exceptions` and `p2p_obj`, went from 131 passes to 46 failures on two ranks (measured), since all ranks try to duplicate a null handle and go on.

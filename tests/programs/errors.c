@@ -27,7 +27,7 @@ static void local_arguments(void) {
     EXPECT(MPI_ERR_TYPE, MPI_Send(in, 1, MPI_DATATYPE_NULL, 0, 0, WORLD));
     EXPECT(MPI_ERR_BUFFER, MPI_Send(NULL, 1, MPI_INT, 0, 0, WORLD));
     EXPECT(MPI_ERR_COMM, MPI_Send(in, 1, MPI_INT, 0, 0, MPI_COMM_NULL));
-    EXPECT(MPI_ERR_COMM, MPI_Barrier(MPI_COMM_NULL));
+    if (size == 1) EXPECT(MPI_ERR_COMM, MPI_Barrier(MPI_COMM_NULL));
     EXPECT(MPI_ERR_COMM, MPI_Comm_free(&world));
     EXPECT(MPI_ERR_ARG, MPI_Comm_rank(WORLD, NULL));
     EXPECT(MPI_SUCCESS, MPI_Barrier(WORLD));

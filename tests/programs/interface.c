@@ -10,9 +10,9 @@ static void stale_handles(void) {
     MPI_Comm stale = comm;
     MPI_Comm_free(&comm);
     MPI_Comm_dup(WORLD, &successor);
-    EXPECT(MPI_ERR_COMM, MPI_Barrier(stale));
+    EXPECT(MPI_ERR_COMM, MPI_Send(NULL, 0, MPI_INT, 0, 0, stale));
     EXPECT(MPI_ERR_COMM, MPI_Comm_free(&stale));
-    EXPECT(MPI_ERR_COMM, MPI_Barrier((MPI_Comm)&comm));
+    EXPECT(MPI_ERR_COMM, MPI_Send(NULL, 0, MPI_INT, 0, 0, (MPI_Comm)&comm));
     EXPECT(MPI_SUCCESS, MPI_Barrier(MPI_Comm_fromint(MPI_Comm_toint(successor))));
 
     MPI_Request request;

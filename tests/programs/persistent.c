@@ -129,7 +129,7 @@ static void mismatch_closes_the_family(void) {
 
 /* Rank 0 fails to start a round, and goes on to the next. That must not stand in for the one that the others are in. */
 static void failed_start(void) {
-    enum { IS_ACTIVE, BEHIND_NO_REQUEST, BEHIND_A_FAILED_SEND, WAYS };
+    enum { IS_ACTIVE, BEHIND_A_PLAIN_REQUEST, BEHIND_A_FAILED_SEND, WAYS };
     MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
     for (int way = 0; way < WAYS; way++) {
         MPI_Comm comm = forgiving_comm();
@@ -143,10 +143,14 @@ static void failed_start(void) {
         }
         if (rank == 0) {
             MPI_Request both[] = {MPI_REQUEST_NULL, requests[0]};
+            if (way == BEHIND_A_PLAIN_REQUEST)
+                MPI_Irecv(NULL, 0, MPI_LONG, 0, 0, MPI_COMM_SELF, &both[0]);
             if (way == BEHIND_A_FAILED_SEND) /* No buffer is attached. */
                 MPI_Bsend_init(inputs, 1, MPI_LONG, 0, 0, MPI_COMM_SELF, &both[0]);
             CHECK((way == IS_ACTIVE ? MPI_Start(requests) : MPI_Startall(2, both)) != MPI_SUCCESS, "way %d", way);
-            if (way == BEHIND_A_FAILED_SEND)
+            if (way == BEHIND_A_PLAIN_REQUEST)
+                MPI_Cancel(&both[0]);
+            if (way != IS_ACTIVE)
                 MPI_Request_free(&both[0]);
         }
         MPI_Wait(requests, MPI_STATUS_IGNORE);

@@ -110,7 +110,9 @@ static void other_calls_go_on(void) {
     expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 0);
     from_group(all, MPI_INFO_NULL, NULL);
     expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 1);
-    MPI_Intercomm_create(MPI_COMM_NULL, 0, WORLD, 0, 1, &made);
+    MPI_Comm joint;
+    MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 2, &joint);
+    CHECK(MPI_Intercomm_create(joint, 0, WORLD, 0, 1, &made) != MPI_SUCCESS, "an intercommunicator passed for a side");
     expect_group(MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 0, &made), 2, 2);
 }
 
@@ -224,7 +226,7 @@ static void while_it_computes(void) {
 }
 
 enum { LARGE = 100000 };
-enum { SMALL_SUM, LARGE_SUM, SUMS_AT_ONCE, HALO, BARRIER, DUPLICATE, PERSISTENT, START, MUSTER, FENCE, KINDS };
+enum { SMALL_SUM, LARGE_SUM, SUMS_AT_ONCE, HALO, BARRIER, DUPLICATE, PERSISTENT, START, MUSTER, FENCE, AGREE, IAGREE, SHRINKING, REBUILDING };
 
 static int own[LARGE], got[LARGE];
 /* A persistent sum on the chain. */
@@ -278,153 +280,55 @@ static int play(int kind, int round, MPI_Comm comm, MPI_Win window) {
         return MPI_Comm_dup(comm, &made);
     case PERSISTENT:
         return MPI_Barrier_init(comm, MPI_INFO_NULL, &requests[0]);
-    default:
+    case FENCE:
         return MPI_Win_fence(0, window);
+    case AGREE:
+        return MPIX_Comm_agree(comm, own);
+    case IAGREE:
+        error = MPIX_Comm_iagree(comm, own, &requests[0]);
+        return error | MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+    case SHRINKING:
+        return MPIX_Comm_shrink(comm, &made);
+    default:
+        return MPIX_Comm_rebuild(comm, &made);
     }
     CHECK(error != MPI_SUCCESS || got[0] == expected, "round %d of kind %d gave %d", round, kind, got[0]);
     return error;
 }
 
-/* Rank 1 gives its first round no handle and goes on, or its first two while rank 0 does so with one. */
+/* The last rank gives no handle to the kind of call in the argument. Only a rank that is alone may go on. */
 static void one_names_no_communicator(void) {
-    return_errors();
-    for (int slips = 1; slips <= 2; slips++)
-        for (int kind = 0; kind < KINDS; kind++) {
-            MPI_Win window;
-            MPI_Comm chain = make_chain(&window);
-            MPI_Barrier(WORLD);
-            int skipped = rank == 1 ? slips : rank == 0 ? slips - 1 : 0, error = MPI_SUCCESS;
-            for (int round = 1; round <= 3; round++) {
-                error = round <= skipped ? play(kind, round, MPI_COMM_NULL, MPI_WIN_NULL) : play(kind, round, chain, window);
-                bool needs_rank_1 = kind == FENCE ? rank < 2 : kind != HALO;
-                CHECK(error != MPI_SUCCESS || !needs_rank_1, "round %d of kind %d succeeded", round, kind);
-            }
-            CHECK(MPI_Barrier(chain) != MPI_SUCCESS || kind == FENCE, "kind %d left it open", kind);
-            /* These are of another kind than any slip. */
-            int flag = 1;
-            CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS, "kind %d closed the world", kind);
-            MPI_Request_free(&standing);
-            MPI_Win_free(&window);
-            MPI_Comm_free(&chain);
-        }
-}
-
-static void all_name_no_communicator(void) {
-    return_errors();
-    for (int kind = 0; kind < KINDS; kind++) {
-        MPI_Win window;
-        MPI_Comm chain = make_chain(&window);
-        for (int round = 1; round <= 6; round++)
-            if (round % 3 == 1)
-                CHECK(play(kind, round, MPI_COMM_NULL, MPI_WIN_NULL) != MPI_SUCCESS, "kind %d took no handle", kind);
-            else
-                CHECK(play(kind, round, chain, window) == MPI_SUCCESS, "round %d of kind %d failed", round, kind);
-    }
-    /* The comparison does not make a nonblocking call wait. */
-    MPI_Request request;
-    MPI_Barrier(MPI_COMM_NULL);
-    if (rank == 1) MPI_Recv(NULL, 0, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
-    MPI_Ibarrier(WORLD, &request);
-    if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
-    CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS, "the barrier failed");
-}
-
-/* A split has left rank 1 out of a call, which it makes all the same. */
-static void one_is_left_without_a_communicator(void) {
-    MPI_Comm part, later;
-    int flag = 1;
-    return_errors();
-    MPI_Comm_split(WORLD, rank == 1 ? MPI_UNDEFINED : 0, 0, &part);
-    CHECK((MPI_Bcast(&flag, 1, MPI_INT, 0, part) == MPI_SUCCESS) == (rank != 1), "the part's broadcast");
-    CHECK(MPI_Comm_dup(WORLD, &later) == MPI_SUCCESS, "a call of another kind failed");
-    CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS, "the call after that failed");
-    CHECK(MPI_Bcast(&flag, 1, MPI_INT, 0, later) == MPI_SUCCESS, "a later communicator was closed");
-}
-
-static int agreement(int kind, MPI_Comm comm) {
-    int flags = 1;
-    MPI_Request request = MPI_REQUEST_NULL;
-    int error = kind == 0   ? MPIX_Comm_agree(comm, &flags)
-                : kind == 1 ? MPIX_Comm_iagree(comm, &flags, &request)
-                : kind == 2 ? MPIX_Comm_shrink(comm, &made)
-                            : MPIX_Comm_rebuild(comm, &made);
-    return error | MPI_Wait(&request, MPI_STATUS_IGNORE);
-}
-
-static void stray_agreements(void) {
-    return_errors();
-    for (int kind = 0; kind < 4; kind++) {
-        MPI_Comm comm, later;
-        MPI_Comm_dup(WORLD, &comm);
-        agreement(kind, MPI_COMM_NULL);
-        CHECK(agreement(kind, comm) == MPI_SUCCESS, "kind %d failed, though all had slipped", kind);
-        if (rank == 1)
-            agreement(kind, MPI_COMM_NULL);
-        /* Rank 1 stays a round ahead. */
-        for (int round = 1; round <= 2; round++)
-            CHECK(class_of(agreement(kind, comm)) == MPI_ERR_NOT_SAME, "round %d of kind %d", round, kind);
-        CHECK(MPI_Comm_dup(comm, &later) == MPI_SUCCESS, "kind %d closed it", kind);
-        CHECK(agreement(kind, later) == MPI_SUCCESS, "kind %d failed on a later communicator", kind);
-    }
-}
-
-/* Rank 1's slip costs the documented loop one leg, and the new communicator starts afresh. */
-static void recovery_after_a_stray_agreement(void) {
-    return_errors();
-    for (int kind = 2; kind < 4; kind++) {
-        MPI_Comm comm;
-        MPI_Comm_dup(WORLD, &comm);
-        if (rank == 1)
-            agreement(0, MPI_COMM_NULL);
-        CHECK(class_of(agreement(0, comm)) == MPI_ERR_NOT_SAME, "the agreement before kind %d", kind);
-        CHECK(agreement(kind, comm) == MPI_SUCCESS, "kind %d failed", kind);
-        CHECK(agreement(0, made) == MPI_SUCCESS, "the agreement after kind %d failed", kind);
-        CHECK(class_of(agreement(0, comm)) == MPI_ERR_NOT_SAME, "kind %d let the old one agree", kind);
-    }
-}
-
-/* Rank 1's slip was meant for the world. Its first shrink meets the agreement, so each later one meets the one before. */
-static void shrinks_apart_after_a_stray_agreement(void) {
-    return_errors();
-    CHECK(agreement(0, rank == 1 ? MPI_COMM_NULL : WORLD) != MPI_SUCCESS, "the agreement succeeded");
-    for (int round = 1; round <= (rank == 1 ? 3 : 2); round++)
-        CHECK(class_of(agreement(2, WORLD)) == MPI_ERR_NOT_SAME, "shrink %d", round);
-}
-
-/* The program is two agreements and three shrinks. All slip in the first call, rank 1 in the second too, and the others in
- * two shrinks. So their third shrink meets its second, when they have missed as many shrinks as it has missed calls. */
-static void shrinks_apart_after_strays_of_both_kinds(void) {
-    return_errors();
-    agreement(0, MPI_COMM_NULL);
-    agreement(0, rank == 1 ? MPI_COMM_NULL : WORLD);
-    agreement(2, rank == 1 ? WORLD : MPI_COMM_NULL);
-    if (rank != 1)
-        agreement(2, MPI_COMM_NULL);
-    CHECK(class_of(agreement(2, WORLD)) == MPI_ERR_NOT_SAME, "a shrink stood in for another");
-}
-
-/* All slip while a duplicate is being made, and rank 0 then names it too early. That call must carry the count too. */
-static void early_after_a_stray_agreement(void) {
-    MPI_Comm comm;
-    MPI_Request request;
-    int flag = 1;
-    return_errors();
-    MPI_Comm_idup(WORLD, &comm, &request);
-    agreement(0, MPI_COMM_NULL);
-    if (rank != 0)
-        MPI_Wait(&request, MPI_STATUS_IGNORE);
-    int error = MPIX_Comm_agree(comm, &flag);
-    CHECK(rank == 0 ? class_of(error) == MPI_ERR_COMM : error == MPI_SUCCESS && flag == 0, "class %d", class_of(error));
-    MPI_Wait(&request, MPI_STATUS_IGNORE);
-    CHECK(agreement(0, comm) == MPI_SUCCESS, "the next agreement failed");
-}
-
-static void try_unsupported(int kind, MPI_Comm comm) {
     MPI_Win window;
-    MPI_File file;
-    int error = kind % 2 ? MPI_File_open(comm, "tide", MPI_MODE_RDONLY, MPI_INFO_NULL, &file)
+    return_errors();
+    MPI_Comm chain = make_chain(&window);
+    if (rank == size - 1) {
+        CHECK(play(argument, 1, MPI_COMM_NULL, MPI_WIN_NULL) != MPI_SUCCESS, "the call took no handle");
+        CHECK(size == 1, "the call returned");
+    }
+    CHECK(play(argument, 2, chain, window) == MPI_SUCCESS || size > 1, "the next call failed");
+    if (size > 1)
+        pause();
+}
+
+static void ignore_error(MPI_Comm *comm, int *code, ...) {
+    (void)comm, (void)code;
+}
+
+static void all_name_a_freed_communicator(void) {
+    MPI_Errhandler ignoring;
+    MPI_Comm_create_errhandler(ignore_error, &ignoring);
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, ignoring);
+    MPI_Comm_dup(WORLD, &made);
+    MPI_Comm freed = made;
+    MPI_Comm_free(&made);
+    MPI_Barrier(freed);
+}
+
+static int try_unsupported(int kind, MPI_Comm comm) {
+    MPI_Win window;
+    int error = kind % 2 ? MPI_Comm_accept("tide", MPI_INFO_NULL, 0, comm, &made)
                          : MPI_Win_create(own, sizeof own, 1, MPI_INFO_NULL, comm, &window);
-    CHECK(class_of(error) == MPI_ERR_UNSUPPORTED_OPERATION, "class %d", class_of(error));
+    return class_of(error);
 }
 
 static void unsupported(void) {
@@ -432,13 +336,13 @@ static void unsupported(void) {
     for (int kind = SMALL_SUM; kind <= PERSISTENT; kind++) {
         MPI_Win window;
         MPI_Comm chain = make_chain(&window);
-        try_unsupported(kind, chain);
+        CHECK(try_unsupported(kind, chain) == MPI_ERR_UNSUPPORTED_OPERATION, "kind %d", kind);
         if (rank == 1)
-            try_unsupported(kind, MPI_COMM_SELF);
+            CHECK(try_unsupported(kind, MPI_COMM_SELF) == MPI_ERR_UNSUPPORTED_OPERATION, "kind %d alone", kind);
         CHECK(play(kind, 1, chain, window) == MPI_SUCCESS, "kind %d failed, though all had tried", kind);
         MPI_Barrier(WORLD);
         if (rank == 1)
-            try_unsupported(kind, chain);
+            CHECK(try_unsupported(kind, chain) != MPI_SUCCESS, "kind %d was matched", kind);
         int error = play(kind, rank == 1 ? 3 : 2, chain, window);
         CHECK(error != MPI_SUCCESS || kind == HALO, "kind %d succeeded", kind);
         CHECK(MPI_Barrier(chain) != MPI_SUCCESS, "kind %d left it open", kind);
@@ -448,43 +352,54 @@ static void unsupported(void) {
 
 static void start_without_a_list(void) {
     return_errors();
-    for (int kind = 0; kind < 3; kind++) {
-        MPI_Win window;
-        MPI_Comm chain = make_chain(&window);
-        for (int round = 1; round <= 2; round++) {
-            if (round == 1 || rank == 1)
-                CHECK(kind == 0 ? MPI_Startall(-1, &standing) : kind == 1 ? MPI_Startall(1, NULL) : MPI_Start(NULL), "no error");
-            int error = play(START, round, chain, window);
-            CHECK((error == MPI_SUCCESS) == (round == 1), "round %d of kind %d", round, kind);
-            MPI_Barrier(WORLD);
-        }
-    }
+    MPI_Request behind_null[] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    MPI_Barrier_init(WORLD, MPI_INFO_NULL, &behind_null[1]);
+    if (argument == 0) MPI_Startall(-1, &behind_null[1]);
+    if (argument == 1) MPI_Startall(1, NULL);
+    if (argument == 2) MPI_Start(NULL);
+    if (argument == 3) MPI_Startall(2, behind_null);
 }
 
-/* The head of the chain needs nobody, so it may free it or finalize while the comparison waits for the others. */
-static void leaving_early(void) {
-    MPI_Win window;
+/* Rank 1 makes no further call on the communicator until the others have had their error. */
+static void unsupported_on_one_rank(void) {
+    MPI_Comm comm;
     return_errors();
-    MPI_Comm chain = make_chain(&window);
-    MPI_Request_free(&standing);
-    try_unsupported(0, chain);
-    if (rank == size - 1)
-        sleep(2);
-    CHECK(play(HALO, 1, chain, window) == MPI_SUCCESS, "the halo failed");
-    if (argument)
-        MPI_Comm_free(&chain);
+    MPI_Comm_dup(WORLD, &comm);
+    double start = MPI_Wtime();
+    expect_error(rank == 1 ? try_unsupported(0, comm) : MPI_Barrier(comm), "the call");
+    CHECK(MPI_Wtime() - start <= 10, "the errors took %.1f s", MPI_Wtime() - start);
+}
+
+/* Looks at no code, so it goes on to use a file, a window, a session or children that it never got. */
+static void unsupported_and_unchecked(void) {
+    MPI_File file = MPI_FILE_NULL;
+    MPI_Win window = MPI_WIN_NULL;
+    MPI_Session session = MPI_SESSION_NULL;
+    MPI_Group group;
+    return_errors();
+    if (argument == 0) {
+        MPI_File_open(WORLD, "/dev/null", MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+        MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "tidal", MPI_INFO_NULL);
+    } else if (argument == 1) {
+        MPI_Win_create(got, sizeof got, 1, MPI_INFO_NULL, WORLD, &window);
+        MPI_Win_lock_all(0, window);
+        MPI_Put(own, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
+    } else if (argument == 2) {
+        MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session);
+        MPI_Group_from_session_pset(session, "mpi://WORLD", &group);
+    } else {
+        MPI_Comm_spawn("ebb", MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, WORLD, &made, MPI_ERRCODES_IGNORE);
+        MPI_Bcast(got, 1, MPI_INT, 0, made);
+    }
 }
 
 int main(int argc, char **argv) {
     static const Case CASES[] = {
         CASE(without_a_parent),         CASE(between_leaders),         CASE(agreements),
         CASE(retried_without_a_parent), CASE(retried_between_leaders), CASE(other_calls_go_on),
-        CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_no_communicator),
-        CASE(one_is_left_without_a_communicator), CASE(while_it_is_uncollected),
-        CASE(stray_agreements),         CASE(unsupported),             CASE(start_without_a_list),
-        CASE(leaving_early),            CASE(early_after_a_stray_agreement),
-        CASE(recovery_after_a_stray_agreement), CASE(shrinks_apart_after_a_stray_agreement),
-        CASE(while_it_computes),        CASE(shrinks_apart_after_strays_of_both_kinds),
+        CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_a_freed_communicator),
+        CASE(while_it_is_uncollected),  CASE(unsupported),             CASE(start_without_a_list),
+        CASE(while_it_computes),        CASE(unsupported_on_one_rank), CASE(unsupported_and_unchecked),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -73,40 +73,33 @@ fn they_do_so_in_ten_seconds_while_that_rank_computes() {
     Program::test("rejections").job("while_it_computes").layout("2x2").run().assert_passed();
 }
 
-#[test]
-fn the_call_after_one_that_named_no_communicator_does_not_stand_in_for_it() {
-    for layout in ["1x4", "2x2"] {
-        Program::test("rejections").job("one_names_no_communicator").layout(layout).run().assert_passed();
-    }
+/// How many kinds of call `play` in `rejections.c` makes: collectives, a start, a fence, agree, shrink and rebuild.
+const KINDS_OF_CALL: usize = 14;
+
+#[track_caller]
+fn assert_ended_for_its_handle(run: &Run) {
+    let says_why =
+        run.stderr.contains("ends the job under any error handler, since other ranks may be waiting");
+    assert!(!run.status.success() && says_why && run.stdout.is_empty(), "{run}");
 }
 
 #[test]
-fn ranks_go_on_after_a_call_that_named_no_communicator_if_all_made_it_or_the_next_is_of_another_kind() {
-    for case in ["all_name_no_communicator", "one_is_left_without_a_communicator"] {
-        Program::test("rejections").job(case).layout("2x2").run().assert_passed();
-    }
-}
-
-#[test]
-fn an_agreement_after_one_that_named_no_communicator_succeeds_only_if_all_made_that() {
-    Program::test("rejections").job("stray_agreements").layout("2x2").run().assert_passed();
-}
-
-#[test]
-fn one_ranks_agreement_that_named_no_communicator_bars_no_recovery() {
-    Program::test("rejections").job("recovery_after_a_stray_agreement").layout("2x2").run().assert_passed();
-}
-
-#[test]
-fn nor_does_it_let_a_shrink_stand_in_for_an_earlier_one() {
+fn a_collective_with_an_invalid_handle_ends_a_job_of_several_ranks_under_any_handler() {
     let program = Program::test("rejections");
-    program.job("shrinks_apart_after_a_stray_agreement").layout("2x2").run().assert_passed();
-    program.job("shrinks_apart_after_strays_of_both_kinds").layout("2x2").run().assert_passed();
+    for kind in 0..KINDS_OF_CALL {
+        assert_ended_for_its_handle(
+            &program.job(&format!("one_names_no_communicator {kind}")).layout("2x2").run(),
+        );
+    }
+    assert_ended_for_its_handle(&program.job("all_name_a_freed_communicator").layout("1x2").run());
 }
 
 #[test]
-fn an_agreement_that_comes_too_early_after_such_a_slip_by_all_still_takes_part() {
-    Program::test("rejections").job("early_after_a_stray_agreement").layout("2x2").run().assert_passed();
+fn a_job_of_one_rank_goes_on_after_a_collective_with_an_invalid_handle() {
+    let program = Program::test("rejections");
+    for kind in 0..KINDS_OF_CALL {
+        program.job(&format!("one_names_no_communicator {kind}")).layout("1x1").run().assert_passed();
+    }
 }
 
 #[test]
@@ -115,16 +108,28 @@ fn the_call_after_an_unsupported_collective_succeeds_only_if_all_made_that() {
 }
 
 #[test]
-fn the_start_after_one_with_no_list_of_requests_does_not_stand_in_for_it() {
-    Program::test("rejections").job("start_without_a_list").layout("2x2").run().assert_passed();
+fn a_start_with_no_valid_list_of_requests_ends_a_job_of_several_ranks() {
+    let program = Program::test("rejections");
+    for flaw in 0..4 {
+        assert_ended_for_its_handle(
+            &program.job(&format!("start_without_a_list {flaw}")).layout("2x2").run(),
+        );
+    }
 }
 
 #[test]
-fn a_rank_may_leave_before_the_others_have_come_to_compare_their_slips() {
-    for layout in ["1x4", "2x2", "4x1"] {
-        for case in ["leaving_early 0", "leaving_early 1"] {
-            Program::test("rejections").job(case).layout(layout).run().assert_passed();
-        }
+fn one_ranks_unsupported_collective_is_an_error_in_time_for_those_in_another_call() {
+    Program::test("rejections").job("unsupported_on_one_rank").layout("2x2").run().assert_passed();
+}
+
+#[test]
+fn a_program_that_overlooks_an_unsupported_call_does_not_end_with_status_0() {
+    let program = Program::test("rejections");
+    for (kind, call) in
+        ["MPI_File_", "MPI_Put", "MPI_Group_from_session_pset", "MPI_Bcast"].iter().enumerate()
+    {
+        let run = program.job(&format!("unsupported_and_unchecked {kind}")).layout("2x1").run();
+        assert!(!run.status.success() && run.stderr.contains(call) && run.stdout.is_empty(), "{run}");
     }
 }
 

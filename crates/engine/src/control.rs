@@ -180,10 +180,6 @@ pub(crate) enum Purpose {
     Rebuild,
     /// The rank has not called it by the deadline. This matches no call, so the agreement fails.
     Overdue,
-    /// The first three, after so many [that named no group](crate::Engine::set_stray_agreements). Another count is another call.
-    AgreeAfter(u32),
-    ShrinkAfter(u32),
-    RebuildAfter(u32),
 }
 
 /// What a rank brings to an agreement.

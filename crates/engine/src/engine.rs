@@ -15,14 +15,14 @@ use crate::founding::{Prospect, Sequel};
 use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
-use crate::limits::{BEAT, DISTINCT_STRAYS, MANY_REQUESTS, NUMBERS_PER_STRAY, POLLED_STALLS};
+use crate::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
 use crate::mailbox::Pattern;
 use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
 use crate::working::Working;
 use crate::{
     Buffer, Claim, Envelope, Error, Fabric, GroupId, Invocation, Job, Members, Missed, Notice, Outcome,
-    Process, Purpose, Request, SendMode, Signature, Sources, StrayAgreements, Tag, Upcall,
+    Process, Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
 };
 
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
@@ -41,7 +41,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) miscarriages: VecDeque<Miscarriage>,
     pub(crate) new_groups: NewGroups,
     /// The calls that were [missed](crate::missed) on groups that are being made, in order, each with the request that makes its group.
-    pub(crate) early_calls: Vec<(Request, Missed, StrayAgreements)>,
+    pub(crate) early_calls: Vec<(Request, Missed)>,
     /// How many it has coined, for groups that have no parent to be named after.
     pub(crate) names: u64,
     /// How many partitioned receives it has made.
@@ -216,17 +216,6 @@ impl<F: Fabric> Engine<F> {
         self.with_group(group, |group, host| {
             group.close(host, group.roster.blame(group.roster.rank, Cause::InvalidArgument))
         });
-    }
-
-    /// Starts a barrier, for nobody to collect, that only members with as many `strays` match. Those are calls that named
-    /// no group, and may have been meant for this one.
-    pub fn compare_strays(&mut self, group: GroupId, strays: u64) {
-        let barrier = self.collective_as(group, Purpose::Strays.with(strays), Invocation::barrier());
-        self.detach(barrier);
-        // An exchange, or a call on the other lane, does not wait for the barrier. With such a number it matches
-        // nothing of a member that differs.
-        let gap = strays.min(DISTINCT_STRAYS) * NUMBERS_PER_STRAY;
-        self.with_group(group, |group, _| group.collectives.calls += gap);
     }
 
     /// Closes a group because a call that makes others has shown that `culprit`'s arguments do not fit `witness`'s.

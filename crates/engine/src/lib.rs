@@ -47,7 +47,7 @@ pub use founding::Expected;
 pub use host::{Job, Notice};
 pub use mailbox::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use members::{GroupId, Members};
-pub use missed::{Missed, StrayAgreements};
+pub use missed::Missed;
 pub use observation::Observation;
 pub use pages::Pages;
 pub use parting::{Exposure, Traffic};

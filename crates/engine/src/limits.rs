@@ -254,12 +254,6 @@ pub const PACKED_LOAN_BYTES: usize = 4 << 20;
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
 pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = table(1024, 2);
 
-/// How many numbers a group's collectives skip for each call that named no group. A member would have to start so many
-/// behind a mismatched one, before that is found, to reach the same number. It is round, since errors show the numbers.
-pub(crate) const NUMBERS_PER_STRAY: u64 = 100_000;
-/// Further such calls skip no more, so that the gap fits the 28 bits of a number that an exchange's tag has.
-pub(crate) const DISTINCT_STRAYS: u64 = 2000;
-
 /// How many rejected calls that make a group a process remembers. It bars calls like an older one, and has as many bars.
 pub(crate) const REJECTIONS: usize = table(1024, 2);
 /// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.

@@ -16,15 +16,6 @@ pub enum Missed {
     Rebuild,
 }
 
-/// How many calls that named no group may have been meant for one group's agreements.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct StrayAgreements {
-    /// Agreements, shrinks and rebuilds.
-    pub all: u32,
-    /// The shrinks and rebuilds among them.
-    pub recoveries: u32,
-}
-
 impl<F: Fabric> Engine<F> {
     /// Stands in for a call on `group`, and closes that. Agreements are never refused, so this member takes part in those,
     /// but closes any group that comes of them.
@@ -44,27 +35,23 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
-    /// `strays` is what [`set_stray_agreements`](Self::set_stray_agreements) would be told.
-    pub fn miss_early(&mut self, making: Request, call: Missed, strays: StrayAgreements) {
-        if call != Missed::Collective || !self.early_calls.contains(&(making, call, strays)) {
-            self.early_calls.push((making, call, strays));
+    pub fn miss_early(&mut self, making: Request, call: Missed) {
+        if call != Missed::Collective || !self.early_calls.contains(&(making, call)) {
+            self.early_calls.push((making, call));
         }
         self.catch_up_unasked();
     }
 
     /// Stands in for the early calls that are left of `group`, which `making` has created, in their order.
     pub fn catch_up(&mut self, making: Request, group: GroupId) {
-        for (_, call, strays) in
-            self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>()
-        {
-            self.set_stray_agreements(group, strays);
+        for (_, call) in self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>() {
             self.miss(group, call);
         }
     }
 
     /// The same for all the groups that are yet to be taken.
     pub(crate) fn catch_up_unasked(&mut self) {
-        for (making, ..) in self.early_calls.clone() {
+        for (making, _) in self.early_calls.clone() {
             if let Some(&Ok(Outcome::Created(group))) = self.host.requests.peek(making)
                 && self.groups.get(&group).is_some_and(|group| group.tenure == Tenure::InUse)
             {

@@ -36,7 +36,7 @@ const NAMES: &[&str] = &[
     "MPI_Win_allocate_shared",
     "MPI_Comm_disconnect",
     "set_algorithm",
-    "check after an unsupported collective or an invalid handle",
+    "unsupported collective",
 ];
 const DUPLICATION: u64 = 6;
 const EXCHANGE: u64 = 17;
@@ -67,8 +67,8 @@ pub enum Purpose {
     Window,
     Disconnect,
     SetAlgorithm,
-    /// No call, but what comes before [the next after one that named no group](crate::Engine::compare_strays).
-    Strays,
+    /// Any collective that the library does not implement.
+    Unsupported,
 }
 
 impl Purpose {

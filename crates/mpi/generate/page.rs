@@ -40,8 +40,8 @@ pub fn page(table: &Table) -> String {
             .to_owned(),
         format!(
             "The standard ABI has {} functions. Shoal exports them all, and implements {}. Each of the other {} raises\n\
-             `MPI_ERR_UNSUPPORTED_OPERATION`, with its name, through the error handler. Errors on files are returned unless the\n\
-             program asks otherwise, so the first such call also prints a line. The tools interface only returns the code.\n\
+             `MPI_ERR_UNSUPPORTED_OPERATION`, with its name, through the error handler. In [some cases](unsupported.md#calls) it ends\n\
+             the job instead. The tools interface only returns the code.\n\
              It also exports `exit`, `__libc_start_main` and `__cxa_thread_atexit_impl`, so as to stop using the buffers of pending requests before any exit handler runs. They call the C library's.",
             standard.len(),
             present.len(),

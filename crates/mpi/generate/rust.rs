@@ -65,10 +65,7 @@ fn body(call: &Call) -> String {
     let signature = &call.signature;
     let work = match &call.function {
         Some(function) => dispatch(call, function),
-        None if signature.parameters.iter().any(|each| each.name == "comm") => {
-            "guard::unsupported_on(comm)".to_owned()
-        }
-        None => "guard::unsupported()".to_owned(),
+        None => refusal(signature),
     };
     if signature.result.is_some() {
         return work;
@@ -86,6 +83,22 @@ fn body(call: &Call) -> String {
         return format!("guard::call_or_reject({entry}, {}, || {work}, || {reject})", owner(signature));
     }
     format!("guard::call({entry}, {}, || {work})", owner(signature))
+}
+
+/// The work of a call that is not supported.
+fn refusal(signature: &Signature) -> String {
+    let is_object = |Parameter { kind, .. }: &&Parameter| {
+        kind.direction == Direction::In && matches!(&*kind.base, "Comm" | "File" | "Session" | "Win")
+    };
+    match signature.parameters.iter().find(is_object).map(|each| (each.name, &*each.kind.base)) {
+        Some((name, "Comm")) => format!("guard::unsupported_on({name})"),
+        Some((_, "Session")) => "guard::unsupported_for_object(false)".to_owned(),
+        Some((name, base)) => format!(
+            "guard::unsupported_for_object({name} != {}_NULL && crate::errhandler::Handled::slot({name}).is_ok())",
+            base.to_uppercase()
+        ),
+        None => "guard::unsupported()".to_owned(),
+    }
 }
 
 /// The one place where a collective on an intercommunicator parts from the others.

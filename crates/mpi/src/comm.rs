@@ -4,11 +4,10 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::{Deref, Range};
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
-use shoal::raw::{self, Action, Missed, Purpose, StrayAgreements};
+use shoal::raw::{self, Action, Missed, Purpose};
 
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
@@ -18,7 +17,6 @@ use crate::error::{Result, fail};
 use crate::guard::lock;
 use crate::handle::Table;
 use crate::request::{Mode, Sequel};
-use crate::stray::{self, Watch};
 use crate::topology::Shape;
 use crate::{attribute, environment, group, info, job};
 
@@ -31,15 +29,6 @@ pub struct Communicator {
     raw: OnceLock<raw::Comm>,
     /// That call's request. Locked while `raw` is set.
     making: Mutex<Option<raw::Request>>,
-    pub strays: Watch,
-    /// Never settled, since members differ in which of those calls they make.
-    pub stray_musters: Watch,
-    /// Never settled, since a mismatch does not stop the next agreement.
-    stray_agreements: Watch,
-    /// The same for shrinks and rebuilds.
-    stray_recoveries: Watch,
-    /// How many collectives that Shoal does not implement have named it since the last that it does.
-    pub unsupported_calls: AtomicU64,
     pub shape: Option<Arc<Shape>>,
     /// For buffered sends.
     pub berth: Berth,
@@ -106,30 +95,12 @@ impl Communicator {
         Self {
             raw,
             making: Mutex::default(),
-            strays: stray::COLLECTIVES.watch(),
-            stray_musters: stray::MUSTERS.watch(),
-            stray_agreements: stray::AGREEMENTS.watch(),
-            stray_recoveries: stray::RECOVERIES.watch(),
-            unsupported_calls: AtomicU64::new(0),
             handle: OnceLock::new(),
             errhandler: Slot::new(handler),
             annotations: Annotations::default(),
             shape: None,
             berth: Berth::default(),
         }
-    }
-
-    /// Comes before each agreement, shrink or rebuild.
-    pub fn declare_stray_agreements(&self) {
-        if let strays @ StrayAgreements { all: 1.., .. } = self.count_stray_agreements() {
-            self.set_stray_agreements(strays);
-        }
-    }
-
-    fn count_stray_agreements(&self) -> StrayAgreements {
-        let [agreements, recoveries] = [&self.stray_agreements, &self.stray_recoveries]
-            .map(|watch| watch.count().try_into().unwrap_or(u32::MAX));
-        StrayAgreements { all: agreements.saturating_add(recoveries), recoveries }
     }
 
     /// What the program knows it by, or did before freeing it.
@@ -231,18 +202,14 @@ pub fn finish_creating(child: Comm, raw: raw::Comm) -> Result {
 }
 
 /// Uses up the place of `call` among a communicator's calls: at once, or else as soon as the communicator is made.
-/// It fails if the handle names none.
-pub fn miss(comm: Comm, call: Missed) -> Result {
-    let comm = get_even_unfinished(comm)?;
+pub fn miss(comm: &Communicator, call: Missed) {
     let making = lock(&comm.making);
     if let Some(raw) = comm.raw.get() {
         drop(making);
-        comm.declare_stray_agreements();
         raw.miss(call);
     } else if let (Some(making), Ok(job)) = (*making, job::get()) {
-        job.miss_early(making, call, comm.count_stray_agreements());
+        job.miss_early(making, call);
     }
-    Ok(())
 }
 
 pub fn comm_rank(comm: Comm, rank: &Cell<c_int>) -> Result {

@@ -9,8 +9,8 @@ use shoal::raw::window::Access;
 
 use crate::abi::*;
 use crate::error::{Result, fail};
+use crate::guard;
 use crate::guard::lock;
-use crate::stray;
 use crate::window::{self, Window};
 
 /// For each target, the call by which this process has locked it or is about to.
@@ -43,8 +43,7 @@ impl Epochs {
 }
 
 pub fn win_fence(assertions: c_int, window: Win) -> Result {
-    let window = window::get(window).inspect_err(|_| _ = stray::FENCES.add())?;
-    window.strays.settle(window.raw.comm());
+    let window = window::get(window).map_err(guard::out_of_step)?;
     let may_enter = check(assertions, MODE_NOSTORE | MODE_NOPUT | MODE_NOPRECEDE | MODE_NOSUCCEED);
     // The others would wait for this rank.
     may_enter.inspect_err(|_| window.raw.comm().reject())?;

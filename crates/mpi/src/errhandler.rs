@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::{Mutex, Once};
+use std::sync::Mutex;
 
 use shoal_os::unwinding::Uncancellable;
 
@@ -54,17 +54,22 @@ fn recount(errhandler: Errhandler, change: impl FnOnce(&mut Holders) -> Result) 
 }
 
 /// The library's hold on a handler.
-pub struct Handler(Errhandler);
+pub struct Handler {
+    errhandler: Errhandler,
+    /// Whether it is the one that files start with, which returns errors to a program that has not asked for them.
+    is_file_default: bool,
+}
 
 impl Handler {
-    pub const FATAL: Self = Self(ERRORS_ARE_FATAL);
+    pub const FATAL: Self = Self { errhandler: ERRORS_ARE_FATAL, is_file_default: false };
+    pub const FILE_DEFAULT: Self = Self { errhandler: ERRORS_RETURN, is_file_default: true };
 
     /// Checks that `errhandler` is one for objects of the kind `H`.
     pub fn hold<H: Handle>(errhandler: Errhandler) -> Result<Self> {
         if let Some(other) = custom(errhandler)?.filter(|custom| custom.kind != H::KIND) {
             fail!(ERR_ERRHANDLER, "the handler is for an MPI_{}, and not an MPI_{}", other.kind, H::KIND);
         }
-        let handler = Self(errhandler).counted();
+        let handler = Self { errhandler, is_file_default: false }.counted();
         if !handler.is_fatal() {
             shoal::runtime::ending::set_errors_fatal(false);
         }
@@ -77,12 +82,12 @@ impl Handler {
     }
 
     fn custom(&self) -> Option<&Custom> {
-        custom(self.0).ok().flatten()
+        custom(self.errhandler).ok().flatten()
     }
 
     /// `MPI_ERRORS_ABORT` ends as much as `MPI_Abort` does, which is the whole job.
     fn is_fatal(&self) -> bool {
-        matches!(self.0, ERRORS_ARE_FATAL | ERRORS_ABORT)
+        matches!(self.errhandler, ERRORS_ARE_FATAL | ERRORS_ABORT)
     }
 }
 
@@ -92,7 +97,7 @@ impl Drop for Handler {
             holders.library -= 1;
             Ok(())
         };
-        assert!(recount(self.0, release).is_ok(), "a held handler has a handle");
+        assert!(recount(self.errhandler, release).is_ok(), "a held handler has a handle");
     }
 }
 
@@ -105,7 +110,7 @@ impl Slot {
     }
 
     pub fn get(&self) -> Handler {
-        Handler(lock(&self.0).0).counted()
+        Handler { ..*lock(&self.0) }.counted()
     }
 }
 
@@ -116,7 +121,7 @@ pub trait Handled: Handle + 'static {
 /// No file can be opened, so there is only the handler that one would start with.
 impl Handled for File {
     fn slot<'call>(self) -> Result<&'call Slot> {
-        static DEFAULT: Slot = Slot::new(Handler(ERRORS_RETURN));
+        static DEFAULT: Slot = Slot::new(Handler::FILE_DEFAULT);
         if self == FILE_NULL { Ok(&DEFAULT) } else { Err(invalid(ERR_FILE, self, false)) }
     }
 }
@@ -167,13 +172,11 @@ impl Listener {
     }
 
     pub fn end_if_fatal(&self, error: &Error) {
-        if self.handler.is_fatal() {
+        // A valid program that looks at no code would otherwise lose its output, and end with status 0.
+        let may_go_unseen = self.handler.is_file_default
+            && matches!(error.class(), ERR_UNSUPPORTED_OPERATION | ERR_UNSUPPORTED_DATAREP);
+        if self.handler.is_fatal() || error.is_fatal() || may_go_unseen {
             ending::end(error, ending::status_for(error));
-        }
-        // Errors on files are returned unasked, so a program that never looks would lose its output in silence.
-        if self.object_bits == FILE_NULL.bits() && error.class() == ERR_UNSUPPORTED_OPERATION {
-            static WARNING: Once = Once::new();
-            WARNING.call_once(|| job::report(error.text()));
         }
     }
 
@@ -213,7 +216,7 @@ pub fn set_errhandler<H: Handled>(object: H, errhandler: Errhandler) -> Result {
 pub fn get_errhandler(object: impl Handled, errhandler: &Cell<Errhandler>) -> Result {
     let handler = object.slot()?.get();
     handler.custom().inspect(|custom| lock(&custom.holders).program += 1);
-    errhandler.set(handler.0);
+    errhandler.set(handler.errhandler);
     Ok(())
 }
 

@@ -41,12 +41,16 @@ struct Details {
     failure: Option<shoal::Failure>,
     /// The communicators of the persistent collectives that the call has failed to start.
     unstarted: Vec<Arc<Communicator>>,
+    /// Whether it ends the job under any error handler.
+    is_fatal: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
     /// This call's arguments. No other rank knows of it.
     Caller,
+    /// Shoal does not implement the call. No other rank is left waiting in it.
+    Unsupported,
     /// Something that the engine found, or that a callback did.
     Failure,
     /// The others have gone on without this rank, or may have. It must not end their job.
@@ -69,8 +73,15 @@ impl Error {
                 comm: None,
                 failure: None,
                 unstarted: Vec::new(),
+                is_fatal: false,
             }))
         })
+    }
+
+    pub fn of_unsupported_call() -> Self {
+        let mut error = Self::new(ERR_UNSUPPORTED_OPERATION, "Shoal does not implement this call");
+        error.0.cause = Cause::Unsupported;
+        error
     }
 
     pub fn of_interruption() -> Self {
@@ -95,6 +106,19 @@ impl Error {
     pub fn in_call(mut self, name: &str) -> Self {
         self.0.text = avoiding_heap(|| format!("{name}: {}", self.0.text));
         self
+    }
+
+    /// Has it end the job under any error handler. The text gains the `reason`.
+    pub fn made_fatal(mut self, reason: &str) -> Self {
+        self.0.text = avoiding_heap(|| {
+            format!("{}; this ends the job under any error handler, since {reason}", self.0.text)
+        });
+        self.0.is_fatal = true;
+        self
+    }
+
+    pub fn is_fatal(&self) -> bool {
+        self.0.is_fatal
     }
 
     pub fn on(mut self, comm: Arc<Communicator>) -> Self {

@@ -13,7 +13,6 @@ use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::errhandler::Handler;
 use crate::error::{Result, fail};
-use crate::limits::DISTINCT_STRAY_MUSTERS;
 use crate::message::checked_tag;
 use crate::{group, info, job};
 
@@ -66,8 +65,6 @@ pub fn comm_create_group(comm: Comm, group: Group, tag: c_int, part: &Cell<Comm>
     deliver(parent, part, || {
         let (members, tag) = (group::get(group)?, checked_tag(tag)?);
         let rank = place_among(members, parent.members(), parent.side())?;
-        // Members that differ in their strays are in different calls.
-        let tag = tag | parent.stray_musters.count().min(DISTINCT_STRAY_MUSTERS) << c_int::BITS;
         Ok(rank.map(|_| parent.muster(members.clone(), tag)).transpose()?)
     })
 }

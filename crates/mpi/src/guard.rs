@@ -4,14 +4,14 @@ use std::ffi::c_int;
 use std::panic;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal::raw::Missed;
+use shoal::raw::{Missed, Purpose};
 
 use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
 use crate::errhandler::{Listener, Owner};
-use crate::error::{Cause, Error, Result, fail};
-use crate::{comm, job, stray};
+use crate::error::{Cause, Error, Result};
+use crate::{comm, job};
 
 /// A call's name, and its flags from `abi.table`.
 pub struct Entry {
@@ -25,6 +25,16 @@ pub struct Entry {
 impl Entry {
     pub const PLAIN: Self =
         Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
+
+    /// What the other members are in if this rank leaves the call early. `None` unless they make it together.
+    fn as_missed(&self) -> Option<Missed> {
+        match self.name {
+            "MPIX_Comm_agree" | "MPIX_Comm_iagree" => Some(Missed::Agreement),
+            "MPIX_Comm_shrink" | "MPIX_Comm_ishrink" => Some(Missed::Shrink),
+            "MPIX_Comm_rebuild" => Some(Missed::Rebuild),
+            _ => self.collective.then_some(Missed::Collective),
+        }
+    }
 }
 
 /// Runs a call, and returns its error code.
@@ -42,21 +52,43 @@ pub fn call_or_reject(
     reject: impl Fn(),
 ) -> c_int {
     let uncancellable = if entry.cancellable { None } else { job::put_off_cancellation() };
-    if let (true, Owner::Comm(comm)) = (entry.collective, owner) {
-        stray::settle(comm, entry.name);
-    }
     let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
     result.map_or_else(|error| raise(entry, owner, error, &reject, uncancellable), |()| SUCCESS)
 }
 
 pub fn unsupported() -> Result {
-    fail!(ERR_UNSUPPORTED_OPERATION, "Shoal does not implement this call")
+    Err(Error::of_unsupported_call())
 }
 
-/// The same for a call that the members of `comm` make together.
+/// The same for a call that the members of `comm` make together. They meet first, so that the call keeps its place among
+/// the collectives. Ranks that all try it can go on without it, and one in another call closes `comm`.
 pub fn unsupported_on(comm: Comm) -> Result {
-    stray::note_unsupported(comm);
+    job::get()?;
+    let named = comm::get_even_unfinished(comm).map_err(out_of_step)?;
+    let finished = comm::get(comm);
+    if finished.is_err() {
+        comm::miss(named, Missed::Collective);
+    }
+    finished?.meet(Purpose::Unsupported.signature())?;
     unsupported()
+}
+
+/// The same for a call on a window, a file or a session. Unless that `exists`, the program has overlooked the error of
+/// the call that was to make it, and would overlook this one too.
+pub fn unsupported_for_object(exists: bool) -> Result {
+    let error = Error::of_unsupported_call();
+    Err(if exists { error } else { error.made_fatal("the program uses a handle that no call has given it") })
+}
+
+/// For the error of a collective or a start whose handle is invalid. Nothing says which ranks wait in the call that was
+/// meant, and this rank's next call could be matched with it. So the job ends, unless it has no other rank.
+#[cold]
+pub fn out_of_step(error: Error) -> Error {
+    if job::get().and_then(|_| comm::get(COMM_WORLD)).is_ok_and(|world| world.size() > 1) {
+        error.made_fatal("other ranks may be waiting in the call that was meant")
+    } else {
+        error
+    }
 }
 
 #[cold]
@@ -71,6 +103,7 @@ fn raise(
         return error.class();
     }
     let mut uncancellable = uncancellable.or_else(job::put_off_cancellation);
+    let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
@@ -78,11 +111,6 @@ fn raise(
     if error.cause() == Cause::Caller && job::get().is_ok() {
         reject();
         release_the_others(entry, owner);
-        // Such a start has not come to look at any request.
-        if matches!(entry.name, "MPI_Start" | "MPI_Startall") && matches!(error.class(), ERR_COUNT | ERR_ARG)
-        {
-            stray::STARTS.add();
-        }
     }
     for comm in error.unstarted() {
         comm.reject();
@@ -92,22 +120,25 @@ fn raise(
     code
 }
 
+/// Whether the call is a collective with no valid communicator, or a start with no valid list of requests.
+fn lacks_handle(entry: &Entry, owner: Owner, error: &Error) -> bool {
+    if error.cause() != Cause::Caller {
+        return false;
+    }
+    if matches!(entry.name, "MPI_Start" | "MPI_Startall") {
+        return matches!(error.class(), ERR_COUNT | ERR_ARG) && error.comm().is_none();
+    }
+    entry.as_missed().is_some()
+        && matches!(owner, Owner::Comm(comm) if comm::get_even_unfinished(comm).is_err())
+}
+
 /// Sees to it that nobody waits for this rank in a call that it has left for an invalid argument. Closing the
 /// communicator does that, but for the calls that are never refused.
 fn release_the_others(entry: &Entry, owner: Owner) {
-    let Owner::Comm(comm) = owner else { return };
-    let missed = match entry.name {
-        "MPIX_Comm_agree" | "MPIX_Comm_iagree" => Missed::Agreement,
-        "MPIX_Comm_shrink" | "MPIX_Comm_ishrink" => Missed::Shrink,
-        "MPIX_Comm_rebuild" => Missed::Rebuild,
-        _ if entry.collective => Missed::Collective,
-        _ => return,
-    };
-    match comm::miss(comm, missed) {
-        Ok(()) => {}
-        Err(_) if entry.collective => stray::note(entry.name),
-        Err(_) if missed == Missed::Agreement => _ = stray::AGREEMENTS.add(),
-        Err(_) => _ = stray::RECOVERIES.add(),
+    if let (Owner::Comm(comm), Some(missed)) = (owner, entry.as_missed())
+        && let Ok(comm) = comm::get_even_unfinished(comm)
+    {
+        comm::miss(comm, missed);
     }
 }
 

@@ -65,7 +65,6 @@ mod request;
 #[expect(dead_code, reason = "the Fortran bindings use the rest")]
 mod section_address;
 mod status;
-mod stray;
 mod topology;
 mod uneven;
 mod window;

@@ -44,6 +44,3 @@ pub const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// The same after a silence or a broken link. Finding those can take 9.8 of the 10 s that are promised, and the other
 /// requests have had that time too.
 pub const WAIT_AFTER_SLOW_FAILURE: Duration = Duration::from_millis(200);
-
-/// How many calls of `MPI_Comm_create_group` without a communicator the tag of a later one has room to count.
-pub const DISTINCT_STRAY_MUSTERS: u64 = 1 << 24;

@@ -9,13 +9,12 @@ use crate::abi::*;
 use crate::comm::Communicator;
 use crate::error::Result;
 use crate::request::{self, Kind, Mode, Recipe, Sequel};
-use crate::stray::{self, Watch};
 
 /// What a persistent request does at every start.
 pub enum Standing {
     Message(Box<dyn Recipe>),
     /// It runs in an annex of its communicator, so that ranks may start theirs in any order.
-    Collective(Box<dyn Recipe>, raw::Comm, Watch),
+    Collective(Box<dyn Recipe>, raw::Comm),
     PartitionedSend(Arc<PartitionedSend>),
     PartitionedReceive {
         action: Action,
@@ -30,10 +29,7 @@ impl Standing {
     pub fn start(&self, comm: &Communicator) -> Result<raw::Request> {
         Ok(match self {
             Self::Message(make) => comm.start(make(comm)?),
-            Self::Collective(make, annex, strays) => {
-                strays.settle(annex);
-                annex.start(make(comm)?)
-            }
+            Self::Collective(make, annex) => annex.start(make(comm)?),
             Self::PartitionedSend(send) => send.start(comm),
             Self::PartitionedReceive { action, .. } => comm.start(action.clone()),
         })
@@ -67,8 +63,7 @@ impl Mode for PersistentCollective<'_> {
     }
 
     fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, sequel: Sequel) -> Result {
-        Standing::Collective(Box::new(make), comm.annex()?, stray::STARTS.watch())
-            .register(comm, sequel, self.0)
+        Standing::Collective(Box::new(make), comm.annex()?).register(comm, sequel, self.0)
     }
 }
 

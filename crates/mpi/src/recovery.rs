@@ -23,20 +23,17 @@ pub fn comm_is_revoked(comm: Comm, flag: &Cell<c_int>) -> Result {
 
 pub fn comm_shrink(comm: Comm, survivors: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = comm::get(comm)?;
-    parent.declare_stray_agreements();
     comm::create(parent, Action::Shrink, parent.child(OnceLock::new()), survivors, mode)
 }
 
 pub fn comm_rebuild(comm: Comm, rebuilt: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = comm::get_intra(comm)?;
-    parent.declare_stray_agreements();
     comm::create(parent, Action::Rebuild, parent.child(OnceLock::new()), rebuilt, mode)
 }
 
 pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {
     let action = Action::Agree { flags: flags.get() as u32 };
     let comm = comm::get(comm)?;
-    comm.declare_stray_agreements();
     mode.perform(comm, action, Sequel::Agree(flags.as_ptr().into()))
 }
 

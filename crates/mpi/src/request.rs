@@ -17,7 +17,7 @@ use crate::generalized::Generalized;
 use crate::handle::{Table, UNTABLED};
 use crate::persistent::Standing;
 use crate::status::StatusOut;
-use crate::{job, stray};
+use crate::{guard, job};
 
 /// How a call carries out its action. An implementation takes this last, and so serves every form of its
 /// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
@@ -288,10 +288,11 @@ fn give_up(error: Error, unstarted: &[Cell<Request>]) -> Error {
         }
         _ => None,
     };
-    let comm = |request: &Cell<Request>| {
-        inspect(request.get(), comm_of_collective).inspect_err(|_| _ = stray::STARTS.add()).ok()?
-    };
-    error.leaving_unstarted(unstarted.iter().filter_map(comm))
+    let comms: Result<Vec<_>> = unstarted.iter().map(|it| inspect(it.get(), comm_of_collective)).collect();
+    match comms {
+        Ok(comms) => error.leaving_unstarted(comms.into_iter().flatten()),
+        Err(invalid) => guard::out_of_step(invalid),
+    }
 }
 
 pub fn cancel(request: &Cell<Request>) -> Result {

@@ -14,7 +14,6 @@ use crate::epoch::Epochs;
 use crate::errhandler::{Handled, Handler, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
-use crate::stray::{self, Watch};
 use crate::{attribute, comm, environment, group, info};
 
 const APART_HINT: &str = "alloc_shared_noncontig";
@@ -23,7 +22,6 @@ const APART_HINT: &str = "alloc_shared_noncontig";
 pub struct Window {
     pub raw: window::Window,
     pub epochs: Epochs,
-    pub strays: Watch,
     is_apart: bool,
     /// These two are here for the attributes that point at them.
     bytes: Aint,
@@ -112,7 +110,6 @@ pub fn win_allocate_shared(
     )?;
     let window = Window {
         epochs: Epochs::new(raw.comm().size()),
-        strays: stray::FENCES.watch(),
         raw,
         is_apart,
         bytes,

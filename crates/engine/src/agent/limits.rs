@@ -261,6 +261,3 @@ pub struct Rate {
     pub per_second: u32,
     pub burst: u32,
 }
-
-/// How many different calls the tally of an agreement lists. That is all, unless members differ in their strays.
-pub(crate) const TALLIED_PURPOSES: usize = 4;

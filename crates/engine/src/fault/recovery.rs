@@ -20,7 +20,7 @@ use crate::host::Fate;
 use crate::limits::LATE_WARNING;
 use crate::miscarriage::Origin;
 use crate::range_set::RangeSet;
-use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request, StrayAgreements};
+use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request};
 
 /// A group's agreements, which run one after another.
 #[derive(Default)]
@@ -41,10 +41,6 @@ pub(crate) struct Agreements {
     missed: u64,
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
     latecomers: Vec<Call>,
-    /// How many that named no group may have been meant for this one.
-    strays: StrayAgreements,
-    /// Whether a shrink or a rebuild has failed here for meeting another call, or none. The members may then be shrinks apart.
-    has_lost_step: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +48,6 @@ struct Call {
     request: Request,
     purpose: Purpose,
     flags: u32,
-    strays: StrayAgreements,
     made_at: Duration,
 }
 
@@ -88,29 +83,10 @@ impl Agreements {
 impl Purpose {
     fn name(self) -> &'static str {
         match self {
-            Self::Agree | Self::AgreeAfter(_) => "agree",
-            Self::Shrink | Self::ShrinkAfter(_) => "shrink",
-            Self::Rebuild | Self::RebuildAfter(_) => "rebuild",
+            Self::Agree => "agree",
+            Self::Shrink => "shrink",
+            Self::Rebuild => "rebuild",
             Self::Overdue => "an agreement",
-        }
-    }
-
-    /// What the members compare.
-    fn after(self, strays: u32) -> Self {
-        match (self, strays) {
-            (Self::Agree, 1..) => Self::AgreeAfter(strays),
-            (Self::Shrink, 1..) => Self::ShrinkAfter(strays),
-            (Self::Rebuild, 1..) => Self::RebuildAfter(strays),
-            _ => self,
-        }
-    }
-
-    fn describe(self) -> String {
-        match self {
-            Self::AgreeAfter(strays) | Self::ShrinkAfter(strays) | Self::RebuildAfter(strays) => {
-                format!("{} after {strays} with an invalid handle", self.name())
-            }
-            _ => self.name().to_owned(),
         }
     }
 
@@ -177,17 +153,9 @@ impl<F: Fabric> Engine<F> {
         self.start_agreement(group, Purpose::Rebuild, 0)
     }
 
-    /// Says how many agreements this process has refused for naming no group, since it began to make this one. Members that
-    /// differ may be rounds apart, so their agreements from now on fail. Strays of `agree` alone let them shrink or rebuild,
-    /// for as long as each of those has met the others' of the same turn.
-    pub fn set_stray_agreements(&mut self, group: GroupId, strays: StrayAgreements) {
-        self.with_group(group, |group, _| group.agreements.strays = strays);
-    }
-
     fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
         let request = self.host.requests.open(id, false);
-        let strays = self.groups[&id].agreements.strays;
-        self.queue_agreement(id, Call { request, purpose, flags, strays, made_at: self.host.clock });
+        self.queue_agreement(id, Call { request, purpose, flags, made_at: self.host.clock });
         request
     }
 
@@ -198,7 +166,6 @@ impl<F: Fabric> Engine<F> {
         }
         if purpose != Purpose::Overdue && agreements.missed > 0 {
             agreements.missed -= 1;
-            agreements.has_lost_step |= purpose.makes_group();
             let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
             return self.host.requests.complete(request, Err(error));
         }
@@ -281,11 +248,8 @@ impl<F: Fabric> Engine<F> {
         if *is_put_off {
             return;
         }
-        let Agreements { calls, number, excluded, has_lost_step, .. } = &group.agreements;
-        let Some(&Call { purpose, flags: own_flags, strays, .. }) = calls.front() else { return };
-        // All or none: one member's count of some strays must not pass for another's count of all.
-        let is_in_step = purpose.makes_group() && !has_lost_step && strays.recoveries == 0;
-        let strays = if is_in_step { 0 } else { strays.all };
+        let Agreements { calls, number, excluded, .. } = &group.agreements;
+        let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let members = &group.roster.members;
         let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_group() {
@@ -302,7 +266,7 @@ impl<F: Fabric> Engine<F> {
         host.report.entries.push(Entry {
             key,
             participants,
-            purpose: purpose.after(strays),
+            purpose,
             flags,
             acknowledged: group.acknowledged,
         });
@@ -336,7 +300,6 @@ impl<F: Fabric> Engine<F> {
             let call = agreements.calls.pop_front().expect("an entry stands for a call");
             // If all were overdue, whoever had called it has failed. Then no program has missed it.
             agreements.missed += u64::from(call.purpose == Purpose::Overdue && decision.mismatch.is_some());
-            agreements.has_lost_step |= call.purpose.makes_group() && decision.mismatch.is_some();
             call
         });
         match self.outcome(key, purpose, decision) {
@@ -374,7 +337,7 @@ impl<F: Fabric> Engine<F> {
                 format!(
                     "rank {} called {}",
                     ranks(&RangeSet::of(position)).next().unwrap_or_default(),
-                    purpose.describe()
+                    purpose.name()
                 )
             });
             return Err(Error::new(ErrorKind::Mismatch, purpose.name(), &format!("{a}, but {b}")));

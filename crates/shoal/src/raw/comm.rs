@@ -219,18 +219,6 @@ impl Comm {
         self.runtime.with(|engine| engine.reject(self.group));
     }
 
-    /// Closes the communicator unless all ranks call this here, with the same count of collectives that named none.
-    /// It does not wait, but no later collective succeeds with a rank that differs.
-    pub fn compare_strays(&self, strays: u64) {
-        self.runtime.with(|engine| engine.compare_strays(self.group, strays));
-    }
-
-    /// Has later agreements, shrinks and rebuilds fail, unless all ranks have given the same count of those that named
-    /// no communicator. Stray agreements alone still let them recover.
-    pub fn set_stray_agreements(&self, strays: super::StrayAgreements) {
-        self.runtime.with(|engine| engine.set_stray_agreements(self.group, strays));
-    }
-
     /// Closes the communicator on every rank.
     pub fn revoke(&self) {
         self.runtime.with(|engine| engine.revoke(self.group));

@@ -7,7 +7,7 @@ use shoal_engine::{GroupId, Outcome, Process, Samples};
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
-use super::{Comm, Missed, Request, Result, StrayAgreements};
+use super::{Comm, Missed, Request, Result};
 use crate::inquest::{self, Complaint};
 use crate::profiler::Profiler;
 use crate::recorder::Deed;
@@ -231,9 +231,9 @@ impl Job {
     }
 
     /// Like [`Comm::miss`], for the communicator that `making` is to create. That must [catch up](Comm::catch_up).
-    pub fn miss_early(&self, making: Request, call: Missed, strays: StrayAgreements) {
+    pub fn miss_early(&self, making: Request, call: Missed) {
         if let Request(Some(making)) = making {
-            self.runtime.with(|engine| engine.miss_early(making, call, strays));
+            self.runtime.with(|engine| engine.miss_early(making, call));
         }
     }
 

@@ -20,7 +20,7 @@ pub mod window;
 
 pub use shoal_engine::{
     Claim, Crossing, Form, Members, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
-    StrayAgreements, Tag, UserFunction,
+    Tag, UserFunction,
 };
 pub use shoal_plan::{Call, Collective, Counts, Flow};
 

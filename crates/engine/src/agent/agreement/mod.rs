@@ -24,7 +24,7 @@ use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
 use super::limits::{
     DECISION_LIFE, LEAST_QUORUM_PATIENCE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE,
-    STALL_PERIOD, TALLIED_PURPOSES, TICK,
+    STALL_PERIOD, TICK,
 };
 use super::{Author, Context, JobMap};
 use crate::GroupId;
@@ -469,9 +469,7 @@ impl Tally {
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         for &(position, purpose) in &other.purposes {
-            if self.purposes.len() < TALLIED_PURPOSES
-                && self.purposes.iter().all(|&(_, known)| known != purpose)
-            {
+            if self.purposes.iter().all(|&(_, known)| known != purpose) {
                 self.purposes.push((position, purpose));
             }
         }

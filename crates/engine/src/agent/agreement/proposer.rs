@@ -290,7 +290,7 @@ impl Proposer {
         }
         let departed = tally.departed.without(&failed);
         let spares = match tally.purposes[..] {
-            [(_, Purpose::Rebuild | Purpose::RebuildAfter(_))] => {
+            [(_, Purpose::Rebuild)] => {
                 let wanted = excluded.saturating_add(failed.len() + departed.len());
                 self.recruiter.secure(context, transmitter, key, wanted)?
             }
