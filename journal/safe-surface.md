@@ -23,6 +23,21 @@ and does no more. Copies are libc's `memmove`. But the reduction kernels, packin
 that boundary, and in Rust's own model a race inside them is still undefined, as is one between a `word` and a `futex` that
 overlap. The language has no atomic `memcpy` yet. The typed API hands out no region, so its users cannot get there.
 
+## The way into `shoal::raw`
+But `raw::Job::join` was public and safe. With it a program could make a window, and have two threads, or a pending call and a thread, use its region at once.
+
+| Option | Verdict |
+|---|---|
+| Mark `raw`'s calls `unsafe` | The typed API calls them, so it spreads `unsafe` to `shoal` |
+| A Cargo feature, or `doc(hidden)` | Safe code can still race |
+| Make every access atomic | Not tried. The compiler does not vectorise atomics, and the checksum's library takes slices |
+| **Ask for a token that only `unsafe` can make** | Kept. `mpi` makes one, in `MPI_Init`. It costs nothing at run time |
+
+The runtime, the fabric and the network hand out regions too, so `shoal` no longer lets others start them. Doc tests in `raw/mod.rs` hold each of these shut.
+
+**What is left.** A program that depends on the internal crates `shoal-os` or `shoal-transport` itself can still make a region and race on it.
+Rust has no friend crates, so whatever `shoal` may do without `unsafe`, such a program may too.
+
 ## A scope that fails
 It cancelled its receives and waited for the rest. Two ranks that both left by `?` waited for each other's receives for ever.
 

@@ -60,7 +60,8 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     guard::end_on_panic();
     // Before there is a service thread, which would make it slow.
     request::favour_this_thread();
-    let (job, world, alone) = raw::Job::join()?;
+    // SAFETY: MPI forbids a program to race with its pending calls, and has it order its uses of a window.
+    let (job, world, alone) = raw::Job::join_unchecked(unsafe { shoal_os::RaceFreedom::assume() })?;
     comm::predefine(world, alone);
     shoal_os::exit::exit_with_last_thread();
     shoal::runtime::ending::set_errors_fatal(true);

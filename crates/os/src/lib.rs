@@ -29,6 +29,7 @@ pub mod unwinding;
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
 pub use mapping::drop_with_pages;
+pub use racy::RaceFreedom;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
 pub use scatter::{Shape, ShapeBuilder};

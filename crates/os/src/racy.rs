@@ -7,6 +7,19 @@
 
 use std::ffi::c_void;
 
+/// A caller's word that it orders its uses of [`Region`](crate::Region)s. Code that may not say `unsafe` asks for this
+/// before it takes or hands out any.
+pub struct RaceFreedom(());
+
+impl RaceFreedom {
+    /// # Safety
+    /// No thread may write a region's bytes while another reads or writes them. Work that is pending on a region counts
+    /// as another thread's.
+    pub unsafe fn assume() -> Self {
+        Self(())
+    }
+}
+
 /// The same function pointer, of which the compiler knows nothing.
 #[inline(always)]
 pub(crate) fn opaque<F: Copy>(routine: F) -> F {

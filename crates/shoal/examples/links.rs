@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 
 use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, Switchboard};
-use shoal::net::{Endpoint, Network};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Lifetime, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
+use shoal_transport::net::{Endpoint, Network};
 
 const ROUND_TRIPS: usize = 20_000;
 const STREAM_BYTES: usize = 64 << 20;

@@ -23,7 +23,7 @@
 //! Start it with `shoal run`, or any launcher that speaks PMI-1. Begin reading at [`Communicator`].
 
 mod error;
-pub mod fabric;
+mod fabric;
 pub mod gauge;
 mod inquest;
 mod letters;
@@ -39,12 +39,18 @@ mod typed;
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
-pub use shoal_transport::{control, directory, emulation, net};
+pub use shoal_transport::{control, directory, emulation};
 
 pub use crate::error::{Error, Result};
 pub use crate::typed::{
     Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, init,
 };
+
+/// The sockets on which processes listen, for the launcher and its tools.
+pub mod net {
+    pub(crate) use shoal_transport::net::Network;
+    pub use shoal_transport::net::{Endpoint, SocketOptions, accept_queues, listeners};
+}
 
 /// A message's tag, below 2³¹.
 pub type Tag = u32;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_engine::{GroupId, Outcome, Process, Samples};
+use shoal_os::RaceFreedom;
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
@@ -29,7 +30,12 @@ impl Job {
     /// of this process alone.
     ///
     /// A spare sleeps here until a rebuild recruits it. If none does, it exits with status 0.
-    pub fn join() -> crate::Result<(Self, Comm, Comm)> {
+    pub fn join_unchecked(_: RaceFreedom) -> crate::Result<(Self, Comm, Comm)> {
+        Self::join()
+    }
+
+    /// The same for the typed API, whose borrows rule out races.
+    pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
         let settings =
             Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;

@@ -3,6 +3,29 @@
 //! Whatever takes time is an [`Action`]: plain data, on [`Region`](shoal_os::Region)s. [`Comm::run`] carries
 //! one out and [`Comm::start`] begins one, so no call is written twice. Arguments are not checked here: a rank
 //! that does not exist, or a region shorter than its call says, is a panic.
+//!
+//! A region has no borrow to keep a program off it while an action is pending. So this layer takes `unsafe` to enter:
+//! ```no_run
+//! // SAFETY: this program uses no region.
+//! let joined = shoal::raw::Job::join_unchecked(unsafe { shoal_os::RaceFreedom::assume() });
+//! ```
+//! Safe code cannot give that word, or join without it:
+//! ```compile_fail,E0133
+//! let joined = shoal::raw::Job::join_unchecked(shoal_os::RaceFreedom::assume());
+//! ```
+//! ```compile_fail,E0624
+//! let joined = shoal::raw::Job::join();
+//! ```
+//! Nor can it start any of the layers below:
+//! ```compile_fail,E0624
+//! let start = shoal::runtime::Runtime::start;
+//! ```
+//! ```compile_fail,E0603
+//! use shoal::fabric::RealFabric;
+//! ```
+//! ```compile_fail,E0603
+//! use shoal::net::Network;
+//! ```
 
 mod action;
 mod buffered;

@@ -64,7 +64,7 @@ pub struct Runtime {
 
 impl Runtime {
     /// Starts the engine, the service thread and the pulse thread.
-    pub fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
+    pub(crate) fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
         let job = job(&joined, settings);
         let Joined {
             me,
