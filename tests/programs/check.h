@@ -101,15 +101,18 @@ static inline int class_of(int error) {
     return error_class;
 }
 
-/* Where the kernel gives huge pages unasked, one more byte of heap can make 2 MiB resident. */
-static inline void use_small_pages(void) { prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0); }
-
-static inline long resident_bytes(void) {
-    long pages = 0;
-    FILE *statm = fopen("/proc/self/statm", "r");
-    CHECK(statm && fscanf(statm, "%*d %ld", &pages) == 1, "cannot read /proc/self/statm");
-    fclose(statm);
-    return pages * sysconf(_SC_PAGESIZE);
+/* A figure of /proc/self/status. Resident memory includes the shared pages that the process has touched. */
+static inline long status_kib(const char *label) {
+    FILE *status = fopen("/proc/self/status", "r");
+    CHECK(status, "cannot open /proc/self/status");
+    char line[256];
+    long kib = -1;
+    while (fgets(line, sizeof line, status))
+        if (strncmp(line, label, strlen(label)) == 0)
+            kib = atol(line + strlen(label));
+    fclose(status);
+    CHECK(kib > 0, "no %s", label);
+    return kib;
 }
 
 typedef struct {

@@ -1,5 +1,6 @@
 /* Duplicating, splitting and freeing. */
 #include "trial.h"
+#include "held.h"
 
 #include <dirent.h>
 
@@ -109,12 +110,11 @@ static void make_use_and_free(int rounds) {
  */
 static void churn(void) {
     enum { ROUNDS = 2000, SLACK_BYTES = 2 * ROUNDS * 512 };
-    use_small_pages();
     make_use_and_free(ROUNDS / 2);
-    long bytes = resident_bytes();
+    long bytes = held_bytes();
     int descriptors = open_descriptors();
     make_use_and_free(ROUNDS);
-    CHECK(resident_bytes() - bytes < SLACK_BYTES, "grew by %ld bytes", resident_bytes() - bytes);
+    CHECK(held_bytes() - bytes < SLACK_BYTES, "grew by %ld bytes", held_bytes() - bytes);
     CHECK(open_descriptors() <= descriptors, "from %d descriptors to %d", descriptors, open_descriptors());
 }
 

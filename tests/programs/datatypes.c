@@ -1,5 +1,6 @@
 /* Derived datatypes. Each call is made twice, on plain arrays and on scattered ones, and must do the same. */
 #include "check.h"
+#include "held.h"
 
 #include <stddef.h>
 #include <sys/resource.h>
@@ -164,17 +165,10 @@ static void every_call(void) {
         }
 }
 
-static long peak_bytes(void) {
-    struct rusage usage;
-    getrusage(RUSAGE_SELF, &usage);
-    return usage.ru_maxrss * 1024;
-}
-
 /* Plain arrays go first, so that the library's fixed pools are counted already. Calls take turns in those, so it
  * takes two rounds. */
 static void no_second_buffer(void) {
     enum { COUNT = 6 << 20 };
-    use_small_pages();
     double *memory[2] = {(double *)guarded(2L * COUNT * sizeof(double)), (double *)guarded(2L * COUNT * sizeof(double))};
     long before = 0;
     for (int round = 0; round < 3; round++) {

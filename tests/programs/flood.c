@@ -3,20 +3,6 @@
 
 enum { LONGEST_BYTES = 8192, SHIFTS = 1024, BROADCAST_BYTES = 16384 };
 
-/* A figure of /proc/self/status. Resident memory includes the shared pages that the process has touched. */
-static long status_kib(const char *label) {
-    FILE *status = fopen("/proc/self/status", "r");
-    CHECK(status, "cannot open /proc/self/status");
-    char line[256];
-    long kib = -1;
-    while (fgets(line, sizeof line, status))
-        if (strncmp(line, label, strlen(label)) == 0)
-            kib = atol(line + strlen(label));
-    fclose(status);
-    CHECK(kib > 0, "no %s", label);
-    return kib;
-}
-
 static void report_growth(long before_kib) {
     fprintf(stderr, "grew by %ld KiB\n", status_kib("VmHWM:") - before_kib);
 }

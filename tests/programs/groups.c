@@ -1,5 +1,6 @@
 /* Groups, and the communicators that are made from them. */
 #include "check.h"
+#include "held.h"
 #include <pthread.h>
 
 static MPI_Group world_group(void) {
@@ -169,11 +170,10 @@ static void make_and_free(int rounds) {
 /* A leak of 16 bytes a communicator shows. */
 static void churn(void) {
     enum { COMMUNICATORS = 100000 };
-    use_small_pages();
     make_and_free(1000);
-    long bytes = resident_bytes();
+    long bytes = held_bytes();
     make_and_free(COMMUNICATORS / 5);
-    CHECK(resident_bytes() - bytes < 16 * COMMUNICATORS, "grew by %ld bytes", resident_bytes() - bytes);
+    CHECK(held_bytes() - bytes < 16 * COMMUNICATORS, "grew by %ld bytes", held_bytes() - bytes);
 }
 
 int main(int argc, char **argv) {

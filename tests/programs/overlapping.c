@@ -1,7 +1,6 @@
 /* Calls that are given one buffer for both ends, which MPI forbids. Each is held against the same call with two. */
 #include "check.h"
-
-#include <sys/resource.h>
+#include "held.h"
 
 enum { ALLTOALL, ALLTOALLV, GAPPED_ALLTOALLV, SHIFTED_SUM, ALLGATHERV, GATHER, GATHERV, SCATTER, HALO, CROSSING, SHIFT, KINDS };
 enum { MOST_RANKS = 16 };
@@ -131,12 +130,6 @@ static void displaced(void) {
             free(output);
             free(both);
         }
-}
-
-static long peak_bytes(void) {
-    struct rusage usage;
-    getrusage(RUSAGE_SELF, &usage);
-    return usage.ru_maxrss << 10;
 }
 
 /* This is valid: some fields of each record are sent, and others received. It must not cost a copy. */

@@ -26,7 +26,7 @@ static void endless_loop(void) {
 /* The culprit is `argument` milliseconds late for every step. */
 static void late(void) {
     for (long steps = 0;; steps++) {
-        if (rank == CULPRIT && argument > 0)
+        if (rank == CULPRIT % size && argument > 0)
             usleep(1000 * argument);
         step(WORLD);
         if (steps == WARM_STEPS)
@@ -106,6 +106,16 @@ static void transpose(void) {
     free(blocks);
 }
 
+/* Rank 1 is late with a halo, for which rank 2 waits. */
+static void pass_late_halo(void) {
+    if (rank == 1)
+        usleep(100 * 1000);
+    if (rank == 1 || rank == 2)
+        MPI_Sendrecv(NULL, 0, MPI_BYTE, 3 - rank, 0, NULL, 0, MPI_BYTE, 3 - rank, 0, WORLD, MPI_STATUS_IGNORE);
+    step(WORLD);
+}
+
+static void late_halos(void) { repeat(pass_late_halo); }
 static void only_steps(void) { repeat(agree_on_step); }
 static void only_sums(void) { repeat(sum_field); }
 static void only_halos(void) { repeat(exchange_halos); }
@@ -131,6 +141,6 @@ static void bereaved(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
                           CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved),
-                          CASE(deadlocked)};
+                          CASE(deadlocked), CASE(late_halos)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -26,6 +26,7 @@ mod objects;
 mod partial;
 mod parting;
 mod reductions;
+mod replay;
 mod report;
 mod requests;
 mod saving;

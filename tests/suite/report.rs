@@ -1,9 +1,19 @@
 //! `--report` and `--trace`. The arithmetic has exact tests in `shoal-report`; here the figures come from real ranks.
+//!
+//! A busy machine can make any rank a true straggler. So a live page is held against the trace of its own run, and that
+//! no innocent rank is blamed is tested on the traces in tests/recordings.
 
 use std::fs;
+use std::process::Command;
 
 use serde_json::Value;
-use shoal_tests::{Job, Program, Run};
+use shoal_tests::{Job, Program, Run, repository};
+
+use crate::output;
+use crate::replay::Timings;
+
+/// Every sentence that blames a rank or a node has these words.
+const BLAME: &str = "the others up";
 
 fn late(arguments: &str) -> Job {
     Program::test("late").job(arguments)
@@ -16,6 +26,27 @@ fn written(run: impl FnOnce(&str) -> Run) -> (Run, String) {
     let run = run(path.to_str().unwrap());
     let contents = fs::read_to_string(path).unwrap_or_else(|error| panic!("{error}: {run}"));
     (run, contents)
+}
+
+/// Runs a job that must pass, and returns its report and the timings in its trace.
+fn profiled(job: Job) -> (String, Timings) {
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    let (run, page) =
+        written(|path| job.options(&format!("--report {path} --trace {}", trace.path().display())).run());
+    run.assert_passed();
+    (page, Timings::from_trace(&fs::read_to_string(trace.path()).unwrap()))
+}
+
+#[track_caller]
+fn assert_no_blame_without_cause(page: &str, timings: &Timings, slow_node: Option<usize>) {
+    let has_cause = timings.page(slow_node).contains(BLAME);
+    assert!(has_cause || !page.contains(BLAME), "{}", text(page));
+}
+
+/// The text of the report on a trace in tests/recordings.
+fn replayed(name: &str, slow_node: Option<usize>) -> String {
+    let path = repository().join(format!("tests/recordings/{name}.json.gz"));
+    text(&Timings::from_trace(&output(Command::new("zcat").arg(path))).page(slow_node))
 }
 
 /// What a reader sees, with a bar after each cell of a table.
@@ -37,16 +68,24 @@ fn milliseconds(text: &str, label: &str) -> f64 {
 #[test]
 fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
     let job = late("one_late_rank 4").layout("2x3").env("SHOAL_ALGORITHM", "tree");
-    let (run, page) = written(|path| job.options(&format!("--report {path}")).run());
-    run.assert_passed();
+    let (page, timings) = profiled(job);
     let text = text(&page);
     assert!(
         text.contains("6 ranks on 2 nodes") && text.contains("Rank 4 on node1 holds the others up"),
         "{text}"
     );
-    // It sleeps for 50 ms, or on a busy machine somewhat longer, before each of 20 calls. Five of six ranks wait.
-    assert!((40.0..100.0).contains(&milliseconds(&text, " collectives, by ")), "{text}");
-    assert!((666.0..1666.0).contains(&milliseconds(&text, "allreduce of 8 B|20|")), "{text}");
+    // Rank 4 sleeps for at least 50 ms before each of 20 calls, and the other five of six ranks wait.
+    let waits_ms = timings.waits_ms("allreduce");
+    let came_last: Vec<_> = waits_ms.iter().filter(|waits_ms| waits_ms[4] == 0.0).collect();
+    let late_ms = came_last.iter().copied().flatten().sum::<f64>() / (5 * came_last.len()) as f64;
+    let waiting_ms = waits_ms.iter().flatten().sum::<f64>() / 6.0;
+    for (label, traced_ms, least_ms) in
+        [(" collectives, by ", late_ms, 40.0), ("allreduce of 8 B|20|", waiting_ms, 666.0)]
+    {
+        // The page rounds to three figures.
+        let is_equal = (milliseconds(&text, label) / traced_ms - 1.0).abs() < 0.006;
+        assert!(is_equal && traced_ms >= least_ms, "the trace has {traced_ms} ms for `{label}` in {text}");
+    }
     for row in ["nonblocking barrier|1|", "node0|1 MiB|", "allreduce of 8 B|tree"] {
         assert!(text.contains(row), "no `{row}` in {text}");
     }
@@ -64,22 +103,40 @@ fn the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank() {
         ("only_transposes", "latency=2ms", "delays a message by 2"),
     ] {
         let job = Program::test("troubles").job(&format!("{program} 5")).layout("16x64");
-        let (run, page) =
-            written(|path| job.options(&format!("--fault slow:node=9:{fault}@0s --report {path}")).run());
-        run.assert_passed();
+        let (page, timings) = profiled(job.options(&format!("--fault slow:node=9:{fault}@0s")));
         let text = text(&page);
         assert!(text.contains(&format!("The link of node9 is slow. It {words}")), "{text}");
-        assert!(text.matches("(slow)").count() == 1 && !text.contains("the others up"), "{text}");
+        assert!(text.matches("(slow)").count() == 1, "{text}");
+        assert_no_blame_without_cause(&page, &timings, Some(9));
     }
 }
 
 #[test]
 fn the_page_does_not_blame_a_rank_that_stalled_once() {
-    for fault in ["", "--fault slow:node=3:latency=2ms@0s"] {
+    for (fault, slow_node) in [("", None), ("--fault slow:node=3:latency=2ms@0s", Some(3))] {
         let job = late("one_stall 2").layout("4x2");
-        let (run, page) = written(|path| job.options(&format!("{fault} --report {path}")).run());
-        run.assert_passed();
-        assert!(!text(&page).contains("the others up"), "{}", text(&page));
+        let (page, timings) = profiled(job.options(fault));
+        assert_no_blame_without_cause(&page, &timings, slow_node);
+    }
+}
+
+#[test]
+fn no_rank_is_blamed_for_a_recorded_stall() {
+    let [plain, slow] = [replayed("stall", None), replayed("stall-long", Some(3))];
+    assert!(plain.contains("Rank 2 came last") && plain.contains("was slow only once"), "{plain}");
+    assert!(!plain.contains(BLAME) && !slow.contains(BLAME), "{plain}\n{slow}");
+}
+
+#[test]
+fn no_rank_is_blamed_for_a_recorded_link_that_is_narrow_or_long() {
+    for program in ["only_steps", "only_sums", "only_halos", "only_transposes"] {
+        for link in ["narrow", "long"] {
+            let text = replayed(&format!("{program}-{link}"), Some(9));
+            assert!(
+                text.contains("The link of node9 is slow") && !text.contains(BLAME),
+                "{program}, {link}: {text}"
+            );
+        }
     }
 }
 

@@ -1,4 +1,7 @@
 //! `shoal status` names the culprit in a job of 1,024 ranks, given one try.
+//!
+//! A busy machine can make any rank a true straggler. So that no innocent rank is named is tested on recorded samples,
+//! in crates/cli/src/status/recorded.rs.
 
 use std::process::Command;
 
@@ -20,12 +23,13 @@ fn status(job: &Running) -> Command {
 
 /// The screen, which is one, has a verdict with all the words of the first list, and somewhere those of the second.
 #[track_caller]
-fn shows(job: &Running, verdict: &[&str], rest: &[&str]) {
+fn shows(job: &Running, verdict: &[&str], rest: &[&str]) -> String {
     let screen = output(&mut status(job));
     println!("{screen}");
     assert!(screen.lines().count() <= 24);
     assert!(verdict.iter().all(|words| screen.lines().next().unwrap().contains(words)), "{verdict:?}");
     assert!(rest.iter().all(|words| screen.contains(words)), "{rest:?}");
+    screen
 }
 
 fn json(job: &Running) -> Value {
@@ -52,8 +56,19 @@ fn a_rank_that_is_5_ms_late_every_step_is_named() {
 }
 
 #[test]
-fn a_healthy_job_has_no_culprit() {
-    shows(&job("halos 64").start("troubled"), &["RUNNING: no"], &["ranks 0-1023: at allreduce", "link"]);
+fn waiting_in_a_call_for_a_late_rank_does_not_count_as_lateness() {
+    let status = json(&Program::test("troubles").job("late_halos").layout("3x2").start("troubled"));
+    let stragglers = status["stragglers"].as_array().unwrap().iter();
+    // Rank 1 sleeps for 0.1 s in each step, and all others wait that long.
+    let late = stragglers.filter(|straggler| straggler["late_s"].as_f64().unwrap() > 0.05);
+    assert_eq!(late.map(|straggler| straggler["rank"].clone()).collect::<Vec<_>>(), [1], "{status}");
+}
+
+/// Any other finding would take precedence over these two verdicts.
+#[test]
+fn a_healthy_job_has_no_stall_and_no_slow_link() {
+    let screen = shows(&job("halos 64").start("troubled"), &[], &["ranks 0-1023: at allreduce", "link"]);
+    assert!(screen.starts_with("RUNNING: no") || screen.starts_with("STRAGGLER"));
 }
 
 #[test]
@@ -63,14 +78,14 @@ fn a_node_with_a_slow_link_is_named() {
 }
 
 #[test]
-fn a_link_that_is_narrow_or_long_is_named_whatever_the_program_sends_and_no_rank_is() {
+fn a_link_that_is_narrow_or_long_is_named_whatever_the_program_sends() {
     for program in ["only_steps", "only_sums", "only_halos", "only_transposes"] {
         for (fault, words) in [("rate=20mbit", "carries "), ("latency=2ms", "delays a message by 2")] {
             let job = job(program).options(&format!("--fault slow:node=9:{fault}@0s")).start("troubled");
             let status = json(&job);
             let verdict = status["verdict"].as_str().unwrap();
             assert!(verdict.starts_with(&format!("SLOW LINK: node9 (ranks 576-639) {words}")), "{status}");
-            assert!(!verdict.contains("links are slow") && status["stragglers"][0].is_null(), "{status}");
+            assert!(!verdict.contains("links are slow"), "{status}");
         }
     }
 }

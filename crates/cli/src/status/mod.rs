@@ -6,6 +6,8 @@ mod find;
 mod groups;
 mod limits;
 mod nodes;
+#[cfg(test)]
+mod recorded;
 mod sample;
 mod screen;
 mod stragglers;
