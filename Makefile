@@ -10,7 +10,7 @@
 # make test                 formatting, lints and all tests; first installs any Debian package that they miss
 # make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
 # make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds those that take tens of gigabytes
-# make compare              time Shoal and its peers, as root, and draw docs/compare.svg; TRIALS='main halo' picks some
+# make compare              time Shoal and its peers, as root, and draw build/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
 # make rails                time a transpose on one shaped interface a node and on two, as root
 # make recorder-cost        what the flight recorder adds to each kind of call, on a quiet machine

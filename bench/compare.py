@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times Shoal and its peers in turn on the testbed, then writes docs/compare.json and draws docs/compare.svg."""
+"""Times Shoal and its peers in turn on the testbed, then writes build/compare.json and draws build/compare.svg."""
 
 import argparse
 import json
@@ -12,7 +12,7 @@ from typing import NamedTuple
 import plot
 
 BENCH = Path(__file__).resolve().parent
-DOCS = BENCH.parent / "docs"
+BUILD = BENCH.parent / "build"
 
 PEERS = "mpich", "mpich-ucx", "openmpi", "openmpi-flat", "intel"
 NEAR_PEERS = "mpich", "openmpi", "intel"  # The other settings make no difference to messages inside a node.
@@ -130,7 +130,7 @@ def main():
     args = parser.parse_args()
     if unknown := set(args.trials) - set(TRIALS):
         parser.error(f"there is no trial {unknown.pop()}")
-    record = DOCS / "compare.json"
+    record = BUILD / "compare.json"
     figures = json.loads(record.read_text()) if record.exists() else {}
     for trial in (TRIALS[name] for name in args.trials):
         figures[trial.title] = measure(trial, args.prefix, args.runs)
@@ -138,7 +138,7 @@ def main():
             print(f"{label:44}{plot.Row(runs_us)}")
     figures = {trial.title: figures[trial.title] for trial in TRIALS.values() if trial.title in figures}
     record.write_text(re.sub(r"\[[^]]*]", lambda runs: json.dumps(json.loads(runs[0])), json.dumps(figures, indent=1)) + "\n")
-    (DOCS / "compare.svg").write_text(plot.draw(figures))
+    (BUILD / "compare.svg").write_text(plot.draw(figures))
 
 
 if __name__ == "__main__":

@@ -51,3 +51,25 @@ earlier figures for the same things, as speed-ups over the best peer:
 
 So one run can turn a loss into a win, and the reverse. `make compare` takes three. The 8 KiB sum on 8x3 lost at 0.71, which we
 had not recorded before, and have not explained.
+
+## A README for newcomers
+**Problem.** Known issues took 3,854 of the README's 4,665 words, and installing began at line 145. Its figures were of four old commits.
+
+The issues moved to [a page of their own](../docs/known-issues.md), sorted by cause, and a test holds the README under 900 words.
+
+**The plot left the README.** [It](compare.svg) and [its runs](compare.json) are of 00ac03d, before [the mends](cost-of-the-mends.md). It also flattered Shoal twice: its first row
+compared steps during a transpose, in which the peers all but stop, and the peers ran unbound, without CUBIC being selected. [The benchmarks](../bench/README.md) now give 0.1.0 against tuned peers, for fixed work.
+`make compare` cannot make that table yet, and writes to `build/`.
+
+Figures that left the pages, because they were not taken again:
+
+| Figure | Commit |
+|---|---|
+| [The simulated main job](forecast.md): 252 us alone, 569 us during a transpose of 312 ms | 34ec6f8, 160578e |
+| [Three runs at full size, and three faults](real-machines.md#with-the-second) | bc290a1 |
+| Shared memory of 7 to 60 MiB a node | 046920e |
+| 72 to 143 KiB of address space for an idle communicator | 617afbf |
+| A receiver of 8,191 senders held 1.8 MiB. In the engine alone, 32,767 added 1.4 MiB | b1ceed1 |
+| A small job ran with `ulimit -v` at 256 MiB, and not at 200 | be9624f |
+
+The simulated peaks of control packets stay in [the design](../docs/design/failures.md#200-packets-a-second). They were taken at 352bfea, aa11689, cb9e2ca and 5997248.

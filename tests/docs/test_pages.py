@@ -107,6 +107,9 @@ class Commands(unittest.TestCase):
 
 
 class Text(unittest.TestCase):
+    def test_the_readme_has_under_900_words(self) -> None:
+        self.assertLess(len((ROOT / "README.md").read_text().split()), 900, "move the details to a page in docs/")
+
     def test_commands_that_are_left_out_are_still_shown_and_still_covered(self):
         shown = [command.line for page in PAGES for command in pages.commands(page)]
         for line, (file, name) in COVERED_ELSEWHERE.items():
