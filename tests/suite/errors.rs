@@ -32,6 +32,16 @@ fn abort_ends_every_rank_and_its_code_is_the_jobs_status() {
 }
 
 #[test]
+fn an_abort_is_never_a_success() {
+    for code in [0, 256, -512] {
+        let job = Program::test("errors").job(&format!("abort_with_code {code}")).layout("2x1");
+        for run in [job.run(), job.run_under_hydra(2), job.run_alone()] {
+            assert_eq!(run.status.code(), Some(1), "{run}");
+        }
+    }
+}
+
+#[test]
 fn a_broken_link_fails_a_collective_while_ranks_at_both_its_ends_stay_away() {
     let job = Program::test("patience").job("a_link_breaks_before_late_ranks 3").layout("4x2");
     job.options("--latency 50us --fault cut:link=1-2@2s").run().assert_passed();

@@ -130,8 +130,7 @@ pub fn get_processor_name(name: Text, length: &Cell<c_int>) -> Result {
 
 pub fn abort(_: Comm, code: c_int) -> Result {
     let error = Error::new(ERR_OTHER, format_args!("MPI_Abort was called with code {code}"));
-    // An exit status keeps only eight bits, and a failure must not turn into a success.
-    ending::end(&error, if code != 0 && code as u8 == 0 { 1 } else { code })
+    ending::end(&error, shoal::runtime::ending::abort_status(code))
 }
 
 /// Prints a line in one write, so that ranks do not interleave.

@@ -164,15 +164,9 @@ pub fn run_apart(name: &CStr, script: &CStr, input: BorrowedFd, output: Borrowed
     Ok(())
 }
 
-/// The session of this process. None if its leader is outside this namespace, as in a container, or is the kernel.
-///
-/// Linux then gives 0, which `rustix` takes for impossible. The same goes for [`group_of`].
-pub fn own_session() -> Option<Pid> {
-    // SAFETY: the call takes no pointer.
-    Pid::from_raw(unsafe { libc::getsid(0) }.max(0))
-}
-
 /// A process's group. None if the process has gone, or the group has no number in this namespace.
+///
+/// Linux gives 0 for such a group, as in a container, which `rustix` takes for impossible.
 pub fn group_of(process: Pid) -> Option<Pid> {
     // SAFETY: the call takes no pointer.
     Pid::from_raw(unsafe { libc::getpgid(process.as_raw_pid()) }.max(0))

@@ -40,9 +40,17 @@ fn a_slow_reader_does_not_use_up_that_time() {
 }
 
 #[test]
-fn a_daemon_is_killed_and_fails_nothing() {
+fn so_does_a_daemon() {
+    let outcome =
+        bash(r#""$0" run sh -c 'setsid sh -c "sleep 1; echo saved >&9" > /dev/null 2>&1 & sleep 0.3' 9>&1"#);
+    assert_eq!((outcome.status, outcome.output.as_str()), (0, "saved\n"));
+}
+
+#[test]
+fn a_daemon_that_has_to_be_killed_fails_the_job() {
     let outcome = run(&mut shell("", "setsid sleep 1000 > /dev/null 2>&1 & echo $!"));
-    assert_eq!((outcome.status, state(outcome.output.trim()), outcome.errors.as_str()), (0, None, ""));
+    outcome.assert_one_line(1, "left running for 15s, such as `sleep`");
+    assert_eq!(state(outcome.output.trim()), None);
 }
 
 #[test]
@@ -75,9 +83,12 @@ fn ctrl_z_does_not_use_up_a_filters_time() {
 }
 
 #[test]
-fn filters_are_told_from_daemons_in_a_container_where_the_session_has_no_number() {
-    let script = "(sleep 1; echo result >&9) > /dev/null 2>&1 & setsid sleep 1000 > /dev/null 2>&1 &";
+fn filters_and_daemons_are_waited_for_in_a_container_where_the_session_has_no_number() {
+    let script = "(sleep 1; echo result >&9) > /dev/null 2>&1 & setsid sh -c \"sleep 2; echo saved >&9\" > /dev/null 2>&1 &";
     let container = "unshare --map-root-user --pid --fork --mount-proc";
     let outcome = bash(&format!(r#"{container} "$0" run sh -c '{script}' 9>&1"#));
-    assert_eq!((outcome.status, outcome.output.as_str(), outcome.errors.as_str()), (0, "result\n", ""));
+    assert_eq!(
+        (outcome.status, outcome.output.as_str(), outcome.errors.as_str()),
+        (0, "result\nsaved\n", "")
+    );
 }

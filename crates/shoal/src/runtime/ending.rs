@@ -104,6 +104,11 @@ pub(crate) fn note_foreign_launcher() {
     HAS_FOREIGN_LAUNCHER.store(true, Relaxed);
 }
 
+/// The exit status for an abort's code. A status keeps only eight bits, and an aborted job is never a success.
+pub fn abort_status(code: i32) -> i32 {
+    if code as u8 == 0 { 1 } else { code }
+}
+
 /// Says whether any error ends the job, so that it could not outlive this process.
 pub fn set_errors_fatal(are_fatal: bool) {
     ARE_ERRORS_FATAL.store(are_fatal, Relaxed);

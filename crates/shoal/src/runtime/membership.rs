@@ -106,7 +106,7 @@ impl Runtime {
     /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
     pub fn abort(&self, code: i32) -> ! {
         // Held to the end, so that no other thread gets an error from the ranks that go first.
-        self.abort_with(&mut self.lock.enter(), code)
+        self.abort_with(&mut self.lock.enter(), ending::abort_status(code))
     }
 
     pub(super) fn abort_with(&self, state: &mut State, code: i32) -> ! {

@@ -18,7 +18,7 @@ use rustix::event::{Timespec, epoll};
 use rustix::fd::OwnedFd;
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
-use shoal_os::launch::{group_of, own_session};
+use shoal_os::launch::group_of;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::Server;
 use signal_hook::consts::{SIGCHLD, SIGSTOP};
@@ -292,7 +292,7 @@ impl Keeper {
     }
 
     /// Whether the keeper has been told to finish, and need not or may not wait any longer for what its ranks have left
-    /// running. A daemon, which has a session of its own and none of their output, is not waited for.
+    /// running. That includes daemons, since one may be archiving the result.
     fn is_done_lingering(&mut self) -> bool {
         let is_held_up = self.is_supervisor_behind() || self.is_suspended;
         let Some(Lingering { pace, clock, waited }) = &mut self.lingering else { return false };
@@ -305,19 +305,12 @@ impl Keeper {
             return true;
         }
         self.poll_within(TICK);
-        let family = family::descendants();
-        let is_output_open =
-            self.wards.iter().flat_map(|ward| &ward.lines).any(|lines| lines.file().is_some());
-        let session = own_session();
-        let leftover = family.iter().find(|member| is_output_open || member.session == session);
-        // Its holder may be hidden, as another user's processes can be.
-        let name = leftover.map(|it| it.name.clone()).or(is_output_open.then(|| "?".into()));
-        match (name, pace) {
-            // One that is born and loses its parent during the look may be missed, so see again.
-            (None, _) => !family.is_empty() || waited >= HASTY_LINGER,
-            (Some(_), Pace::Hasty) => waited >= HASTY_LINGER,
-            (Some(_), Pace::Patient) if waited < LINGER => false,
-            (Some(name), Pace::Patient) => {
+        match pace {
+            Pace::Hasty => waited >= HASTY_LINGER,
+            Pace::Patient if waited < LINGER => false,
+            Pace::Patient => {
+                // It may be hidden, as another user's processes can be.
+                let name = family::descendants().into_iter().next().map_or("?".into(), |it| it.name);
                 self.report(Report::Leftover(name));
                 true
             }
