@@ -6,6 +6,7 @@ On the kernel's network each machine is a host of the rig, and faults come from 
 import os
 import subprocess
 import time
+import uuid
 
 import visits
 
@@ -19,9 +20,10 @@ def commands(scenario, shoal, workload, directory):
     secret.write_bytes(os.urandom(32))
     # A loopback address of this process's own, so that runs side by side do not meet.
     host = ".".join(map(str, (127, *(os.getpid() + (1 << 16)).to_bytes(3, "big"))))
+    name = uuid.uuid4().hex
     for index, layout in enumerate(scenario.machines):
         command = scenario.command(shoal, workload, str(directory), layout)
-        command[2:2] = ["--machines", str(len(scenario.machines)), "--machine", str(index)]
+        command[2:2] = ["--machines", str(len(scenario.machines)), "--machine", str(index), "--job", name]
         command[2:2] = ["--rendezvous", f"{host}:{PORT}", "--secret-file", str(secret), "--rendezvous-deadline", "30s"]
         yield command
 

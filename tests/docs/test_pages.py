@@ -74,7 +74,8 @@ class Commands(unittest.TestCase):
         """Only the path and the files last from one command to the next."""
         script = f'{line}\nprintf %s "$PATH" > ~/.path'
         path = self.home / ".path"
-        env = os.environ | {"HOME": str(self.home), "INDEX": "0"} | ({"PATH": path.read_text()} if path.exists() else {})
+        env = os.environ | {"HOME": str(self.home), "INDEX": "0", "JOB": f"tide-{time.time_ns()}"}
+        env |= {"PATH": path.read_text()} if path.exists() else {}
         shell = ["timeout", str(PATIENCE_S), "bash", "-e", "-o", "pipefail", "-c", script]
         run = subprocess.run(shell, cwd=self.home, env=env, stdin=subprocess.DEVNULL, capture_output=True, text=True)
         self.assertEqual(run.returncode, 0, f"{line}\n{run.stdout}{run.stderr}")

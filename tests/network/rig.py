@@ -99,7 +99,7 @@ class Network:
     def __init__(self, count):
         assert os.getpid() == 1, "a network may be built only inside isolated()"
         self.hosts, self.unplugged, self.throttled = range(count), set(), set()
-        self.secret = "/run/secret"
+        self.secret, self.job_name = "/run/secret", os.urandom(8).hex()
         with open(os.open(self.secret, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as secret:
             secret.write(os.urandom(32))
         lines = ["link add name switch type bridge", "link set switch up"]
@@ -171,7 +171,7 @@ class Network:
 
     def machine_options(self, host):
         """Those of `shoal run` for one machine of a job on all the hosts."""
-        options = ["--machines", len(self.hosts), "--machine", host, "--secret-file", self.secret]
+        options = ["--machines", len(self.hosts), "--machine", host, "--job", self.job_name, "--secret-file", self.secret]
         if len(self.rails) > 1:
             options += ["--address", ",".join(f"eth{rail}" for rail in range(len(self.rails)))]
         return [*map(str, options), "--rendezvous", f"{address(0)}:{RENDEZVOUS_PORT}", "--rendezvous-deadline", "60s"]

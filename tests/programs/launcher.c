@@ -40,6 +40,28 @@ static void pauses_after_a_crash(void) {
     CHECK(MPI_Barrier(rest) == MPI_SUCCESS, "the pause was an error");
 }
 
+/* Rank `argument` crashes, and the others try to replace it. If they cannot, they say why and shrink. */
+static void one_is_replaced(void) {
+    int is_replacement, length;
+    MPIX_Is_replacement(&is_replacement);
+    if (is_replacement)
+        return;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    if (rank == argument)
+        raise(SIGKILL);
+    MPI_Comm rest;
+    char text[MPI_MAX_ERROR_STRING];
+    int code = MPIX_Comm_rebuild(WORLD, &rest);
+    if (code == MPI_SUCCESS)
+        return;
+    MPI_Error_string(code, text, &length);
+    fprintf(stderr, "%s\n", text);
+    CHECK(MPIX_Comm_shrink(WORLD, &rest) == MPI_SUCCESS, "the shrink failed");
+    MPI_Comm_rank(rest, &rank);
+    MPI_Comm_size(rest, &size);
+}
+
 static void pause_long(void) {
     pause_for(10);
     puts("the result");
@@ -190,6 +212,6 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
                           CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
                           CASE(aborts),               CASE(half_crash),              CASE(exits_at_once),
-                          CASE(one_outlasts_the_others)};
+                          CASE(one_outlasts_the_others), CASE(one_is_replaced)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

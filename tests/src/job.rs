@@ -114,8 +114,10 @@ impl Job {
         let [_, a, b, c] = (RandomState::new().hash_one(()) as u32).to_le_bytes();
         let rendezvous = format!("127.{}.{b}.{}:7000", a.max(1), c.clamp(1, 254));
         let _turn = self.turn(machines * self.ranks());
-        let shared =
-            format!("--machines {machines} --rendezvous {rendezvous} --secret-file {}", secret.display());
+        let shared = format!(
+            "--machines {machines} --job job-{a}-{b}-{c} --rendezvous {rendezvous} --secret-file {}",
+            secret.display()
+        );
         thread::scope(|scope| {
             let launch = |machine| {
                 let job = self.clone().options(&format!("{shared} --machine {machine}"));

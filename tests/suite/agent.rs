@@ -45,8 +45,9 @@ fn the_launcher_of_another_machine_confirms_them_before_it_leaves() {
     let rendezvous = TcpListener::bind("127.0.14.1:0").unwrap().local_addr().unwrap();
     let machine = |index, layout| {
         let secret = secret.display();
-        let options =
-            format!("--machines 2 --machine {index} --rendezvous {rendezvous} --secret-file {secret}");
+        let options = format!(
+            "--machines 2 --machine {index} --job at-{rendezvous} --rendezvous {rendezvous} --secret-file {secret}"
+        );
         idle(job("most_crash_and_leave_children 1", layout).options(&options)).run()
     };
     thread::scope(|scope| {

@@ -13,6 +13,7 @@ mod errors;
 mod examples;
 mod exiting;
 mod fortran;
+mod identities;
 mod inquest;
 mod install;
 mod interface;

@@ -121,7 +121,7 @@ pub fn warn(text: impl Display) {
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
     let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines, .. } = setup;
-    let depart = |machines| Departure::new(machines, cluster.place, spares as usize, &programs);
+    let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.
     let settings = Settings::from_env()?;

@@ -33,6 +33,8 @@ pub struct Job {
     pub rails: usize,
     /// How many of the last processes are spares, and not in the world.
     pub spares: usize,
+    /// The processes that run another program than the last spare. They can neither be replaced nor replace anybody.
+    pub other_programs: Vec<Range<Process>>,
     /// The same on every process.
     pub machine: Machine,
     /// An algorithm to use wherever it applies. The same on every process.

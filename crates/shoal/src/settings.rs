@@ -21,8 +21,6 @@ pub struct Settings {
     pub addresses: Vec<Address>,
     /// `SHOAL_ALGORITHM`
     pub algorithm: Option<String>,
-    /// `SHOAL_COMMAND`
-    pub command: Option<u64>,
     /// `SHOAL_DEADLINE`
     pub deadline: Duration,
     /// `SHOAL_EMULATION`
@@ -100,13 +98,6 @@ pub const SETTINGS: &[Setting] = &[
         default: "cc",
         about: "The compiler that `mpicc` runs.",
         apply: |_, _| Some(()),
-    },
-    Setting {
-        name: "SHOAL_COMMAND",
-        takes: "a number",
-        default: "one launcher has started every process",
-        about: "Set by `shoal run --machines`, to a hash of its command, so that start-up can tell two jobs apart.",
-        apply: |settings, text| text.parse().ok().map(|hash| settings.command = Some(hash)),
     },
     Setting {
         name: "SHOAL_CONGESTION",
@@ -249,7 +240,6 @@ impl Default for Settings {
         Self {
             addresses: Vec::new(),
             algorithm: None,
-            command: None,
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
             handover: None,

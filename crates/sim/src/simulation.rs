@@ -72,6 +72,7 @@ impl Setup {
             timeouts: true,
             deadline: Duration::from_secs(3600),
             message_deadline: self.message_deadline,
+            other_programs: Vec::new(),
             describe_operator: |code| format!("operator {code}"),
         }
     }

@@ -130,6 +130,7 @@ impl Cluster {
                 timeouts: true,
                 deadline: Duration::from_secs(20),
                 message_deadline: None,
+                other_programs: Vec::new(),
                 describe_operator: |code| code.to_string(),
             };
             Engine::new(Port { me, world: world.clone(), events: Default::default(), report: None }, job)

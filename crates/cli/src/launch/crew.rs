@@ -105,7 +105,6 @@ fn keeper_command(
     if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {
         command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
     }
-    command.env("SHOAL_COMMAND", listening.map_or(String::new(), |listening| listening.command.to_string()));
     command.env("SHOAL_SPARES", job.spares.to_string());
     // Python buffers by itself, out of the library's reach.
     command.env("PYTHONUNBUFFERED", env::var_os("PYTHONUNBUFFERED").unwrap_or("1".into()));

@@ -7,6 +7,7 @@ use std::io;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use shoal::runtime::ending::abort_status;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
@@ -196,7 +197,6 @@ impl<'job> Supervisor<'job> {
             0 => self.loss.unwrap_or(0),
             status => status,
         };
-        self.tree.take_leave(status == 0);
         self.tree.part();
         status
     }
@@ -235,9 +235,8 @@ impl<'job> Supervisor<'job> {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Report(report) => self.handle_report(report),
-            // What other machines say no longer matters to ranks that have ended, but for who may call again.
-            Event::Heard(Heard { note, .. })
-                if self.pace.is_some() && !matches!(note, Some(Note::Left(_) | Note::Closing)) => {}
+            // What other machines say no longer matters to ranks that have ended.
+            Event::Heard(_) if self.pace.is_some() => {}
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
@@ -312,8 +311,6 @@ impl<'job> Supervisor<'job> {
             Note::Done => self.count_finished(),
             Note::Absent(reason) => self.note_absence(reason),
             Note::Failed(status) => self.note_cause(status),
-            Note::Closing => self.tree.close_doors(),
-            Note::Left(machine) => self.tree.note_leaver(machine),
             // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
             Note::End(..) if self.has_started => {
                 self.note_absence(format!("{} has left", self.tree.name(link)))
@@ -348,8 +345,7 @@ impl<'job> Supervisor<'job> {
     }
 
     fn abort(&mut self, rank: Rank, code: i32) {
-        // A status has eight bits, and a failure must not turn into success for that.
-        let status = self.first_cause.unwrap_or((code as u8).max(u8::from(code != 0)));
+        let status = self.first_cause.unwrap_or(abort_status(code) as u8);
         self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
     }
 

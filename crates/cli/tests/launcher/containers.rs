@@ -38,7 +38,7 @@ fn a_launcher_that_is_the_first_process_can_be_ended_at_the_rendezvous() {
     let folder = format!("{}/first-process-{}", env!("CARGO_TARGET_TMPDIR"), fastrand::u64(..));
     fs::create_dir_all(&folder).unwrap();
     let script = r#"umask 077; head -c 32 /dev/urandom > secret; read pid rest < /proc/self/stat; echo $pid
-        exec "$0" run --machines 2 --machine 1 --rendezvous 127.0.0.1:1 --rendezvous-deadline 20s --secret-file secret true"#;
+        exec "$0" run --machines 2 --machine 1 --job "$(date +%s%N)" --rendezvous 127.0.0.1:1 --rendezvous-deadline 20s --secret-file secret true"#;
     let mut command = Command::new("unshare");
     // Without a `/proc` of its own, the script reads the number that it has outside.
     let mut launcher =

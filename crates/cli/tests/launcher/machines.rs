@@ -50,10 +50,20 @@ impl Job {
         fs::set_permissions(file, Permissions::from_mode(mode)).unwrap();
     }
 
+    /// As in a new container, which remembers no launch. So a job needs its own name only if it overlaps another.
     fn start(&self, machine: usize, options: &str, script: &str) -> Launcher {
+        let container = format!("container-{}", fastrand::u64(..));
+        fs::create_dir(self.folder.join(&container)).unwrap();
+        fs::copy(self.folder.join("secret"), self.folder.join(&container).join("secret")).unwrap();
+        self.start_in(&container, machine, options, script)
+    }
+
+    /// With the secret of a folder, where the machine remembers its launches.
+    fn start_in(&self, disk: &str, machine: usize, options: &str, script: &str) -> Launcher {
         let Self { machines, rendezvous, folder, .. } = self;
+        let name = if options.contains("--job") { "" } else { "--job tide" };
         let options = format!(
-            "--machines {machines} --machine {machine} --rendezvous {rendezvous} --secret-file secret {options}"
+            "--machines {machines} --machine {machine} --rendezvous {rendezvous} --secret-file {disk}/secret {name} {options}"
         );
         Launcher::start(members(&options, script).current_dir(folder).env("GATE", "gate"))
     }
@@ -68,10 +78,10 @@ impl Job {
         launchers
     }
 
-    /// How many launches are on record as having joined no job.
+    /// How many launches are on record beside the job's own secret.
     fn marks(&self) -> usize {
-        let files = fs::read_dir(&self.folder).unwrap().flatten();
-        files.filter(|file| file.file_name().to_string_lossy().starts_with("shoal-unjoined")).count()
+        let marks = self.folder.join(format!("shoal-jobs-{}", rustix::process::geteuid().as_raw()));
+        fs::read_dir(marks).map_or(0, Iterator::count)
     }
 
     /// Lets lingering ranks end, and checks that nothing else has ended them.
@@ -160,9 +170,9 @@ fn one_job_follows_another_at_the_same_rendezvous() {
     let slow_first = r#""$@" > /dev/null && if [ $PMI_RANK = 0 ]; then sleep 8; fi"#;
     let (first, second) = (job.start(0, "", slow_first), job.start(1, "", slow_first));
     assert_eq!(second.finish().status, 0);
-    let early = job.start(1, "", JOIN);
+    let early = job.start(1, "--job next", JOIN);
     assert_eq!(first.finish().status, 0);
-    assert_eq!(node_names(&together(vec![job.start(0, "", JOIN), early])), named([0, 1]));
+    assert_eq!(node_names(&together(vec![job.start(0, "--job next", JOIN), early])), named([0, 1]));
 }
 
 /// The machine whose rank has failed comes to its next job while the other is still at the first.
@@ -173,18 +183,18 @@ fn a_machine_that_is_early_for_the_next_job_waits_for_it() {
         let script = format!(r#"[ $PMI_RANK = {early} ] && {{ "$@" > /dev/null; exit 3; }}; {LINGER}"#);
         let mut launchers = job.start_all("", &script);
         assert_eq!(launchers.remove(early).finish().status, 3);
-        let next = job.start(early, "--rendezvous-deadline 2m", JOIN);
+        let next = job.start(early, "--job next --rendezvous-deadline 2m", JOIN);
         // Longer than a refusal takes to be final.
         std::thread::sleep(Duration::from_secs(7));
         fs::write(job.folder.join("gate"), "").unwrap();
         finish(launchers);
-        let late = job.start(1 - early, "--rendezvous-deadline 1m", JOIN);
+        let late = job.start(1 - early, "--job next --rendezvous-deadline 1m", JOIN);
         assert_eq!(node_names(&together(vec![next, late])), named([0, 1]));
     };
     std::thread::scope(|scope| [0, 1].map(|early| drop(scope.spawn(move || try_with(early)))));
 }
 
-/// Its launcher has ended by itself, so it has not been restarted. If it were refused, it would be a job ahead from then on.
+/// If it were refused, it would be a job ahead from then on.
 #[test]
 fn a_machine_that_is_early_for_the_same_command_again_waits_for_it() {
     let try_with = |machines: usize, early: &[usize]| {
@@ -193,7 +203,7 @@ fn a_machine_that_is_early_for_the_same_command_again_waits_for_it() {
             until [ -e "$GATE" ]; do [ -e "fail$PMI_RANK" ] && exit 3; sleep 0.05; done"#;
         let mut launchers: Vec<_> = job.start_all("", script).into_iter().map(Some).collect();
         launchers.iter_mut().flatten().for_each(|launcher| assert_eq!(launcher.read_lines(1), ["started"]));
-        let start = |machine| job.start(machine, "--rendezvous-deadline 2m", script);
+        let start = |machine| job.start(machine, "--job next --rendezvous-deadline 2m", script);
         let mut next = Vec::new();
         for &machine in early {
             fs::write(job.folder.join(format!("fail{machine}")), "").unwrap();
@@ -215,73 +225,53 @@ fn a_machine_that_is_early_for_the_same_command_again_waits_for_it() {
 
 /// Whatever kept machine 1 out of the second job, its script's third must not join machine 0's second.
 #[test]
-fn a_machine_that_may_be_a_job_ahead_joins_only_a_job_with_a_name() {
+fn a_machine_that_may_be_a_job_ahead_joins_only_a_job_with_a_new_name() {
+    fn start(job: &Job, machine: usize, options: &str) -> Launcher {
+        job.start_in(".", machine, options, LINGER)
+    }
     let try_with = |miss: fn(&Job)| {
         let job = Job::new(2);
         miss(&job);
-        fs::write(job.folder.join("gate"), "").unwrap();
-        for outcome in finish(job.start_all("", LINGER)) {
-            outcome.assert_one_line(2, "an earlier launch on machine 1 joined no job");
-            assert_eq!(outcome.output, "");
-        }
-        // A job with a name shows that the machines are in step again.
-        for options in ["--job tide", "", ""] {
-            job.open_gate(job.start_all(options, LINGER));
-        }
-        assert_eq!(job.marks(), 0);
+        let again = start(&job, 1, "--rendezvous-deadline 1s").finish();
+        again.assert_one_line(2, "machine 1 was launched with --job tide before");
+        job.open_gate([0, 1].map(|machine| start(&job, machine, "--job next")).into());
     };
+    let finished: fn(&Job) = |job| job.open_gate([0, 1].map(|machine| start(job, machine, "")).into());
     let refused: fn(&Job) = |job| {
         let mut launchers = job.start_lingering();
         launchers[1].signal(Signal::KILL);
         launchers.remove(1).finish();
-        job.start(1, "--rendezvous-deadline 2s", LINGER).finish().assert_one_line(2, "machine 0");
+        start(job, 1, "--rendezvous-deadline 2s").finish().assert_one_line(2, "machine 0");
         job.open_gate(launchers);
     };
-    let timed_out: fn(&Job) = |job| {
-        for _ in 0..2 {
-            job.start(1, "--rendezvous-deadline 1ms", LINGER).finish().assert_one_line(2, "did not answer");
-        }
-        assert_eq!(job.marks(), 1);
-    };
+    let timed_out: fn(&Job) =
+        |job| start(job, 1, "--rendezvous-deadline 1ms").finish().assert_one_line(2, "did not answer");
     let killed: fn(&Job) = |job| {
-        let waiting = job.start(1, "", LINGER);
+        let waiting = start(job, 1, "");
         eventually("it has set out", || job.marks() == 1);
         waiting.signal(Signal::KILL);
         waiting.finish();
     };
     let failed: fn(&Job) =
-        |job| job.start(1, "--ports 9000-9000", LINGER).finish().assert_one_line(2, "widen --ports");
+        |job| start(job, 1, "--ports 9000-9000").finish().assert_one_line(2, "widen --ports");
     std::thread::scope(|scope| {
-        [refused, timed_out, killed, failed].map(|miss| drop(scope.spawn(move || try_with(miss))))
+        [finished, refused, timed_out, killed, failed].map(|miss| drop(scope.spawn(move || try_with(miss))))
     });
 }
 
-/// The ranks cannot tell the jobs apart, since `env` leaves no trace in their arguments.
 #[test]
-fn a_machine_that_gave_up_another_command_joins_only_machines_with_its_present_one() {
-    let script = |step: u32| format!(r#"exec env STEP={step} "$@" 2>&1"#);
-    let give_up = |job: &Job| job.start(1, "--rendezvous-deadline 1ms", &script(1)).finish();
-    let job = Job::new(2);
-    give_up(&job);
-    assert_eq!(together(job.start_all("", &script(2))).status, 0);
-    give_up(&job);
-    for outcome in finish(vec![job.start(0, "", &script(1)), job.start(1, "", &script(2))]) {
-        outcome.assert_one_line(2, "an earlier launch on machine 1 joined no job");
+fn a_job_on_machines_needs_a_name() {
+    let options = "--machines 2 --machine 0 --rendezvous 127.0.0.1:7000 --secret-file none";
+    for name in ["", "--job="] {
+        run(&mut shell(&format!("{options} {name}"), "true")).assert_one_line(2, "--job");
     }
 }
 
 #[test]
-fn machines_that_run_different_commands_are_one_job_only_under_one_name() {
-    let run = |options: &str| {
-        let job = Job::new(2);
-        together(vec![
-            job.start(0, options, JOIN),
-            job.start(1, options, r#"exec "$@" --test-threads=1 2>&1"#),
-        ])
-    };
-    let unnamed = run("");
-    assert!(unnamed.status != 0 && unnamed.output.contains("the same --job"), "{unnamed:?}");
-    assert_eq!(run("--job tide").status, 0);
+fn machines_that_run_different_commands_are_one_job_under_one_name() {
+    let job = Job::new(2);
+    let launchers = vec![job.start(0, "", JOIN), job.start(1, "", r#"exec "$@" --test-threads=1 2>&1"#)];
+    assert_eq!(together(launchers).status, 0);
 }
 
 #[test]

@@ -356,6 +356,9 @@ impl<F: Fabric> Engine<F> {
         }
         let mut spares = host.processes(&decision.spares);
         spares.sort_unstable();
+        if purpose == Purpose::Rebuild {
+            check_programs(&host.job, members, &missing, &spares)?;
+        }
         let members =
             successor(members, &missing, (purpose == Purpose::Rebuild).then_some(&spares), &host.job.nodes)
                 .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
@@ -378,6 +381,28 @@ impl<F: Fabric> Engine<F> {
         }
         self.admit_latecomers(id);
     }
+}
+
+/// Fails unless the `spares` run the program that the `missing` ranks ran.
+fn check_programs(
+    job: &crate::Job,
+    members: &Members,
+    missing: &[Rank],
+    spares: &[Process],
+) -> Result<(), Error> {
+    let is_other = |process| job.other_programs.iter().any(|run| run.contains(&process));
+    let reason = if let Some(rank) = missing.iter().find(|&&rank| is_other(members.process(rank))) {
+        format!(
+            "rank {rank} ran another program or had other arguments than the spares, so none can take its place"
+        )
+    } else if let Some(spare) = spares.iter().find(|&&spare| is_other(spare)) {
+        format!(
+            "process {spare} runs another program or has other arguments than the last spare; give all spares the same"
+        )
+    } else {
+        return Ok(());
+    };
+    Err(Error::new(ErrorKind::TooFewSpares, Purpose::Rebuild.name(), &reason))
 }
 
 /// The members without the `missing` ranks, which ascend, or with `spares` in their places.

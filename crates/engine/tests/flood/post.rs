@@ -41,6 +41,7 @@ pub fn job(me: Process, nodes: Series) -> Job {
         timeouts: true,
         deadline: Duration::MAX,
         message_deadline: None,
+        other_programs: Vec::new(),
         describe_operator: |_| String::new(),
     }
 }

@@ -334,6 +334,7 @@ fn job(joined: &Joined, settings: &Settings) -> Job {
         node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
         rails: directory.rails(),
         spares: joined.spares,
+        other_programs: joined.other_programs.clone(),
         machine: settings.machine.over(Machine::default()),
         algorithm: settings.algorithm.clone(),
         timeouts: settings.timeouts,

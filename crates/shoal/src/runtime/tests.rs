@@ -48,6 +48,7 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
             endpoint: endpoints[me].take().unwrap(),
             segment: segments[usize::from(nodes[me])].try_clone().unwrap(),
             spares: 0,
+            other_programs: Vec::new(),
             crowding: 1,
             switchboard: None,
             pmi: None,

@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -17,8 +18,8 @@ use shoal_os::descriptor::Checked;
 use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};
-use super::cores;
 use super::records::{Record, Resident, encode};
+use super::{cores, program};
 use crate::directory::{Directory, Listing, Node, SECRET_BYTES, Secret};
 use crate::fabric::file_size_limit;
 
@@ -30,6 +31,7 @@ pub struct Census {
     pub directory: Directory,
     pub crowding: usize,
     pub may_fetch: bool,
+    pub other_programs: Vec<Range<Process>>,
 }
 
 /// The job, as its owner sees it.
@@ -47,6 +49,7 @@ struct Summary {
     nodes: Vec<Node>,
     crowding: usize,
     may_fetch: bool,
+    other_programs: Vec<Range<Process>>,
     host: Process,
     owners_key: [u8; SECRET_BYTES],
 }
@@ -71,6 +74,7 @@ pub fn write(
     bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
+        other_programs: program::unlike_last(&records),
         nodes,
         host,
         owners_key: *secret.owners_key().expose(),
@@ -87,9 +91,9 @@ pub fn write(
 
 /// Reads the file of a job of `size` processes. It stays open as long as the directory lasts.
 pub fn read(file: File, size: usize) -> Result<Census, StartupError> {
-    let Summary { nodes, crowding, may_fetch, .. } = summary(&file, size)?;
+    let Summary { nodes, crowding, may_fetch, other_programs, .. } = summary(&file, size)?;
     let memory = Region::map(&file, 0, size * Directory::PROCESS_BYTES)?.guarded(Checked::new(file));
-    Ok(Census { directory: Directory::over(nodes, memory), crowding, may_fetch })
+    Ok(Census { directory: Directory::over(nodes, memory), crowding, may_fetch, other_programs })
 }
 
 impl Survey {

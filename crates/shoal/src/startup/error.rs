@@ -31,11 +31,6 @@ pub enum StartupError {
         "{name} is `{first}` on rank 0, but `{own}` on rank {rank} on node {node}; give every process the same"
     )]
     OtherTerms { name: &'static str, first: String, own: String, rank: usize, node: String },
-    #[error(
-        "rank 0 runs `{first}`, but rank {rank} on node {node} runs `{own}`; if their machines are at one job, give \
-         each the same --job"
-    )]
-    OtherJob { first: String, own: String, rank: usize, node: String },
     #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
     NoInterface(String),
     #[error("SHOAL_ADDRESS names {0} twice")]

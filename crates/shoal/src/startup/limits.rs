@@ -10,7 +10,7 @@ pub const KNOCK_PATIENCE: Duration = Duration::from_millis(500);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
 /// Room for a hello and its seal.
-pub const HELLO_BYTES: usize = 64;
+pub const HELLO_BYTES: usize = 96;
 
 /// What a host passes to each guest: the census, the node's memory and its control files.
 pub const PASSED_FILES: usize = 2 + shoal_transport::control::ControlFiles::COUNT;
@@ -46,5 +46,5 @@ pub const SPEAKER_PATIENCE: Duration = Duration::from_secs(8);
 /// How often a witness looks whether the process that it waits for has finalized. It hears of a crash at once.
 pub const WITNESS_INTERVAL: Duration = Duration::from_secs(1);
 
-/// How much of a command an error quotes. With the other terms it must fit in one value of the launcher's store.
-pub const COMMAND_BYTES: usize = 100;
+/// How much of its executable a process reads at once, to hash it.
+pub const EXECUTABLE_CHUNK_BYTES: u64 = 64 << 10;

@@ -177,7 +177,7 @@ mod tests {
 
     use super::*;
 
-    const ME: Resident = Resident { process: 3, port: 4, pid: 5, sample: None };
+    const ME: Resident = Resident { process: 3, port: 4, pid: 5, sample: None, program: None };
 
     fn new_host(secret: &Secret, label: &str) -> Host {
         match attend(secret, label, ME, Instant::now() + Duration::from_secs(60)).unwrap() {

@@ -24,6 +24,7 @@ pub(crate) mod holder;
 mod launcher;
 mod limits;
 mod meeting;
+mod program;
 mod records;
 mod sample;
 mod terms;
@@ -32,6 +33,7 @@ pub mod witness;
 
 use std::fs::File;
 use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Instant;
@@ -74,6 +76,8 @@ pub struct Joined {
     pub control: ControlFiles,
     /// How many of the last processes are spares.
     pub spares: usize,
+    /// The processes that run another program than the last spare.
+    pub other_programs: Vec<Range<Process>>,
     /// How many working processes share a core, where they are densest.
     pub crowding: usize,
     /// Whether every process may read the memory of the others on its node.
@@ -106,8 +110,14 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
-    let myself =
-        Resident { process: me, port: endpoints[0].address().port(), pid: std::process::id(), sample };
+    let program = pmi.as_mut().filter(|_| spares > 0).map(program::fingerprint).transpose()?;
+    let myself = Resident {
+        process: me,
+        port: endpoints[0].address().port(),
+        pid: std::process::id(),
+        sample,
+        program,
+    };
     let mut record = Record {
         name: label.clone().unwrap_or_else(host_name),
         interfaces: interfaces.clone(),
@@ -134,7 +144,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
             (secret, (census, new_segment()?, control))
         }
     };
-    let Census { directory, crowding, may_fetch } = census::read(census, size)?;
+    let Census { directory, crowding, may_fetch, other_programs } = census::read(census, size)?;
     let directory = Arc::new(directory);
     check_interfaces(&directory, me, &interfaces)?;
     let endpoint = endpoints.swap_remove(directory.rail(me));
@@ -146,6 +156,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         segment,
         control,
         spares,
+        other_programs,
         crowding,
         may_fetch,
         switchboard,

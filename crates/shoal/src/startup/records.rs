@@ -29,6 +29,9 @@ pub struct Resident {
     pub pid: u32,
     /// Offered if it is willing to lend its buffers.
     pub sample: Option<Sample>,
+    /// Its [fingerprint](super::program::fingerprint), in a job with spares. To stay short, a record leaves out one that is
+    /// the same as the previous resident's.
+    pub program: Option<u64>,
 }
 
 /// A node, as its host describes it.
@@ -50,6 +53,20 @@ impl Record {
         self.residents.extend(guests);
         self.residents.sort_by_key(|resident| resident.process);
         self.residents.dedup();
+        let mut previous = None;
+        for Resident { program, .. } in &mut self.residents {
+            if std::mem::replace(&mut previous, *program) == *program {
+                *program = None;
+            }
+        }
+    }
+
+    /// Each resident, with its program's fingerprint.
+    pub fn programs(&self) -> impl Iterator<Item = (Process, Option<u64>)> {
+        self.residents.iter().scan(None, |program, resident| {
+            *program = resident.program.or(*program);
+            Some((resident.process, *program))
+        })
     }
 
     /// Settles `may_fetch`. The samples are used up, since other nodes have no use for them.

@@ -3,14 +3,12 @@
 //!
 //! The terms are plain text, so that any two builds can tell that they differ.
 
-use std::path::Path;
-use std::{env, process, thread};
+use std::{process, thread};
 
-use shoal_engine::hash;
 use shoal_pmi::Client;
 
 use super::StartupError;
-use super::limits::{COMMAND_BYTES, SPEAKER_PATIENCE};
+use super::limits::SPEAKER_PATIENCE;
 use crate::settings::Settings;
 
 /// The version, and a hash of the sources that `build.rs` makes.
@@ -31,48 +29,17 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
     ]
 }
 
-/// Which job a process belongs to: a hash of its launcher's command, a hash of its own, and the start of its own.
-///
-/// Machines that are each given their command may be at different jobs of a script. Their launchers' commands may also differ
-/// in a wrapper, and one command may start several programs. So processes are of one job if either hash is the same.
-fn identity(settings: &Settings) -> [String; 3] {
-    let mut words: Vec<_> = env::args_os().collect();
-    if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
-        words[0] = name.to_owned();
-    }
-    let text = words.join(" ".as_ref()).to_string_lossy().replace(char::is_control, " ");
-    let start =
-        text.char_indices().take_while(|&(offset, _)| offset < COMMAND_BYTES).map(|(_, it)| it).collect();
-    [format!("{:?}", settings.command), hash(words).to_string(), start]
-}
-
-/// This process's terms and identity, a line for each.
+/// This process's terms, a line for each.
 pub fn text(settings: &Settings) -> String {
-    terms(settings)
-        .into_iter()
-        .map(|(_, value)| value)
-        .chain(identity(settings))
-        .map(|line| line + "\n")
-        .collect()
+    terms(settings).into_iter().map(|(_, value)| value + "\n").collect()
 }
 
 /// How this process differs from rank 0, whose terms are `text`.
 fn difference(text: &str, settings: &Settings, rank: usize, node: &str) -> Option<StartupError> {
     let mut lines = text.lines();
-    let mut next = || lines.next().unwrap_or("unknown").to_owned();
-    for (name, own) in terms(settings) {
-        let first = next();
-        if own != first {
-            return Some(StartupError::OtherTerms { name, first, own, rank, node: node.into() });
-        }
-    }
-    let ([launcher, process, own], [first_launcher, first_process, first]) =
-        (identity(settings), [(); 3].map(|()| next()));
-    (launcher != first_launcher && process != first_process).then(|| StartupError::OtherJob {
-        first,
-        own,
-        rank,
-        node: node.into(),
+    terms(settings).into_iter().find_map(|(name, own)| {
+        let first = lines.next().unwrap_or("unknown").to_owned();
+        (own != first).then(|| StartupError::OtherTerms { name, first, own, rank, node: node.into() })
     })
 }
 

@@ -17,6 +17,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::NonEmptyStringValueParser;
 use shoal::directory::Interface;
 use shoal::settings::{self, Address};
 
@@ -28,7 +29,7 @@ use crate::units;
 
 /// The options that make this machine one of several.
 #[derive(Debug, clap::Args)]
-#[group(id = "several", requires_all = ["machines", "machine", "rendezvous", "secret_file"])]
+#[group(id = "several", requires_all = ["machines", "machine", "rendezvous", "secret_file", "job"])]
 #[command(next_help_heading = "Several machines (run the same command on each, with its own --machine)")]
 pub struct Machines {
     /// How many machines the job has. -n and --layout then say what this one holds
@@ -47,9 +48,9 @@ pub struct Machines {
     #[arg(long, required = false, value_name = "FILE")]
     secret_file: PathBuf,
 
-    /// Tells this job from others at the same rendezvous; needed to try again after a launch that joined no job [default: its command does]
-    #[arg(long, value_name = "NAME")]
-    job: Option<String>,
+    /// The job's name: the same on each machine, and new for each launch, a retry included
+    #[arg(long, required = false, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    job: String,
 
     /// Where this machine listens; its ranks take several in turn [default: the address by which it reaches the rendezvous]
     #[arg(long, value_name = "IP|INTERFACE,...", value_parser = addresses)]
@@ -67,10 +68,8 @@ pub struct Machines {
 /// One value of an option, which Clap would take for several if it saw the `Vec`.
 type Addresses = Vec<Address>;
 
-/// Where this machine's processes listen, and for which job.
+/// Where this machine's processes listen.
 pub struct Listening {
-    /// As in its entry of the roll.
-    pub command: u64,
     pub interfaces: Vec<Interface>,
     pub ports: Option<RangeInclusive<u16>>,
 }

@@ -10,7 +10,6 @@ use shoal::recorder::in_ranges;
 use shoal_plan::Layout;
 use shoal_pmi::STORE_PREFIX;
 
-use super::marks::Unjoined;
 use crate::launch::Site;
 use crate::shape::{Placement, Shape};
 
@@ -21,16 +20,13 @@ pub struct Terms {
     pub place: Placement,
     pub spares: usize,
     /// A hash of `--job`.
-    pub name: Option<u64>,
+    pub name: u64,
 }
 
 /// A machine, as it introduces itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub host: String,
-    /// A hash of `--job`, or else of the programs and their arguments.
-    pub command: u64,
-    pub unjoined: Unjoined,
     /// The processes on each of its nodes.
     pub sizes: Vec<usize>,
     /// Where its children call, if it has any and is not machine 0.
@@ -86,29 +82,6 @@ impl Roll {
         };
         numbered.into_iter().map(name).collect()
     }
-}
-
-/// Fails if some machine may have got ahead of the others in a script.
-///
-/// Such a machine has given up the launch that the hindmost is at. If all have one command now, it has given up that very one.
-pub fn check_in_step(entries: &[&Entry]) -> Result<()> {
-    let with = |unjoined| (0..entries.len()).filter(move |&machine| entries[machine].unjoined == unjoined);
-    let forgetful: Vec<_> = with(Unjoined::Unknown).collect();
-    ensure!(
-        forgetful.is_empty(),
-        "{} can write neither beside the secret file nor in TMPDIR, so jobs cannot be told apart; give every machine the same --job NAME",
-        name_machines(&forgetful)
-    );
-    let do_commands_differ = entries.iter().any(|entry| entry.command != entries[0].command);
-    let mut doubtful: Vec<_> =
-        with(Unjoined::Same).chain(with(Unjoined::Others).filter(|_| do_commands_differ)).collect();
-    doubtful.sort_unstable();
-    ensure!(
-        doubtful.is_empty(),
-        "an earlier launch on {} joined no job, so the machines may now be at different jobs; if they are not, give all the same --job NAME",
-        name_machines(&doubtful)
-    );
-    Ok(())
 }
 
 impl fmt::Display for Terms {

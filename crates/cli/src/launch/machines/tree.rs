@@ -7,7 +7,6 @@ use std::io;
 use std::net::Shutdown;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use serde::{Deserialize, Serialize};
@@ -34,10 +33,6 @@ pub enum Note {
     Absent(String),
     /// Flooded: a rank has failed with this status. That ends nothing, but is the job's status if it then aborts.
     Failed(u8),
-    /// Flooded: all of some machine's ranks have succeeded, so the job is about to end. Or machine 0 is ending by itself.
-    Closing,
-    /// Up: this machine's launcher is ending by itself, with a failure.
-    Left(usize),
     /// Flooded: the job is over, with this status, and this reason unless a program has given its own.
     End(u8, Option<String>),
 }
@@ -124,26 +119,6 @@ impl Tree {
     /// A flood ends because each supervisor passes on only the first note of its kind.
     pub fn flood(&self, note: &Note) {
         send(&self.links, note);
-    }
-
-    /// Stops turning away machines that call, since they now belong to the next job.
-    pub fn close_doors(&self) {
-        if self.guest.as_ref().is_some_and(|guest| !guest.closing.swap(true, Relaxed)) {
-            self.flood(&Note::Closing);
-        }
-    }
-
-    /// Says that this machine's next call will be for its next job.
-    pub fn take_leave(&self, has_succeeded: bool) {
-        match &self.guest {
-            Some(guest) if !has_succeeded && !self.is_root() => self.note_leaver(guest.me),
-            _ => self.close_doors(),
-        }
-    }
-
-    pub fn note_leaver(&self, machine: usize) {
-        self.guest.iter().for_each(|guest| guest.leavers.add(machine));
-        self.send_up(&Note::Left(machine));
     }
 
     /// Notes that a link has ended while the job goes on.

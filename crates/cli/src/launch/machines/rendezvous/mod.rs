@@ -10,7 +10,6 @@ mod preside;
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpStream, ToSocketAddrs};
 use std::ops::RangeInclusive;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -22,15 +21,14 @@ use shoal::net::listeners;
 use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
-use super::door::{self, Call, Closing, Door, Entrance, Leavers};
-use super::marks::{Marks, Unjoined};
+use super::door::{self, Call, Door, Entrance};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
-use super::{Listening, Machines};
+use super::{Listening, Machines, marks};
 use crate::launch::limits::{
     CALL_PATIENCE, FIRST_CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION,
 };
-use crate::launch::{Program, Site, capacity, signals};
+use crate::launch::{Site, capacity, signals};
 use crate::shape::{Placement, Shape};
 
 /// This machine's place among the others, once all have come.
@@ -45,12 +43,8 @@ pub struct Meeting {
 #[derive(Clone)]
 pub(super) struct Guest {
     pub me: usize,
-    pub closing: Closing,
-    pub leavers: Leavers,
     terms: Terms,
     entry: Entry,
-    /// Machine 0's, once the roll is known.
-    first_command: u64,
     secret: Secret,
     rendezvous: String,
     /// Empty unless they were given.
@@ -73,14 +67,11 @@ pub struct Departure {
     options: Machines,
     secret: Secret,
     terms: Terms,
-    command: u64,
-    marks: Marks,
-    unjoined: Unjoined,
 }
 
 impl Departure {
     /// To be called before anything else can fail.
-    pub fn new(options: Machines, place: Placement, spares: usize, programs: &[Program]) -> Result<Self> {
+    pub fn new(options: Machines, place: Placement, spares: usize) -> Result<Self> {
         signals::obey_until_relayed()?;
         let (me, machines) = (options.machine as usize, options.machines as usize);
         ensure!(
@@ -90,36 +81,31 @@ impl Departure {
         );
         let secret = channel::read_secret(&options.secret_file)
             .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
-        let name = options.job.as_ref().map(fingerprint);
-        let command =
-            name.unwrap_or(fingerprint(programs.iter().map(|program| &program.words).collect::<Vec<_>>()));
-        let terms = Terms { machines, place, spares, name };
-        let seat = fingerprint((&secret.seal("marks", &[])[..], &options.rendezvous, me));
-        let mut marks = Marks::new(&options.secret_file, seat);
-        let is_sure = name.is_some() || machines == 1;
-        let unjoined = if is_sure { Unjoined::None } else { marks.add(fingerprint((command, terms))) };
-        Ok(Self { options, secret, terms, command, marks, unjoined })
+        let terms = Terms { machines, place, spares, name: fingerprint(&options.job) };
+        let launch = fingerprint((&secret.seal("marks", &[])[..], &options.rendezvous, me, &options.job));
+        ensure!(
+            marks::add(&options.secret_file, launch),
+            "machine {me} was launched with --job {} before, and cannot join that job again; for a new job or a retry, give all machines a new name",
+            options.job
+        );
+        Ok(Self { options, secret, terms })
     }
 }
 
 /// Waits for all machines. This one holds `shape`.
 pub fn meet(departure: Departure, settings: &Settings, shape: Shape) -> Result<(Site, Meeting)> {
-    let marks = departure.marks.clone();
-    let mut guest = Guest::new(departure, settings, shape)?;
+    let guest = Guest::new(departure, settings, shape)?;
     let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
-    guest.first_command = roll.entries[0].command;
     let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
-    // Not sooner: a child that has not attached may still be calling, and would come to the next job with this one.
-    marks.clear();
     let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
     let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
-    let listening = Listening { command: guest.entry.command, interfaces, ports: guest.ports.clone() };
+    let listening = Listening { interfaces, ports: guest.ports.clone() };
     Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
 }
 
 impl Guest {
     fn new(departure: Departure, settings: &Settings, shape: Shape) -> Result<Self> {
-        let Departure { options, secret, terms, command, unjoined, .. } = departure;
+        let Departure { options, secret, terms } = departure;
         let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + shape.0.len() + 1);
         ensure!(
             ports.as_ref().is_none_or(|ports| ports.len() >= needed),
@@ -130,11 +116,8 @@ impl Guest {
             if given.is_empty() { Vec::new() } else { shoal::startup::choose_interfaces(&given)? };
         Ok(Self {
             me: options.machine as usize,
-            first_command: command,
-            closing: Closing::default(),
-            leavers: Leavers::default(),
             terms,
-            entry: Entry { host: shoal::startup::host_name(), command, unjoined, sizes: shape.0, door: None },
+            entry: Entry { host: shoal::startup::host_name(), sizes: shape.0, door: None },
             secret,
             rendezvous: options.rendezvous,
             interfaces,
@@ -147,7 +130,6 @@ impl Guest {
     fn await_children(&self, door: Door, roll: &Roll) -> Result<Vec<Neighbour>> {
         let deadline = Instant::now() + LINK_PATIENCE;
         let mut missing: Vec<_> = tree::children(self.me, self.terms.machines).collect();
-        let commands: Vec<_> = roll.entries.iter().map(|entry| entry.command).collect();
         let mut children = Vec::new();
         while !missing.is_empty() {
             let call = door.next_call(deadline);
@@ -160,19 +142,18 @@ impl Guest {
                     let _ = channel.sending.send(roll);
                     children.push(Neighbour { name: roll.describe(machine), channel });
                 }
-                other => door::refuse_latecomer(other, &commands, &self.leavers),
+                other => door::refuse_latecomer(other, self.terms.name),
             }
         }
-        door.refuse_the_rest(commands, self.leavers.clone())?;
+        door.refuse_the_rest(self.terms.name)?;
         Ok(children)
     }
 
     /// For as long as the job runs, tells any new machine 0 so. It would otherwise wait for its whole deadline.
     pub fn haunt_rendezvous(&self) {
-        while !self.closing.load(Relaxed) {
+        loop {
             if let Ok(mut channel) = self.call(&self.rendezvous) {
-                let _ =
-                    channel.sending.send(&Call::Running { machine: self.me, command: self.first_command });
+                let _ = channel.sending.send(&Call::Running { machine: self.me, name: self.terms.name });
             }
             pause();
         }
@@ -184,7 +165,7 @@ impl Guest {
             capacity::allow_files(files)?,
             "meeting {expected} machines needs {files} open files; raise `ulimit -Hn`"
         );
-        Ok(Door::open(listener, expected, self.secret.clone(), self.closing.clone())?)
+        Ok(Door::open(listener, expected, self.secret.clone())?)
     }
 
     /// A plain call that gets nowhere at once may be lost in a stranger's flood, so a signed one follows. If that fails

@@ -10,7 +10,7 @@ use super::{Enrolled, Guest, pause};
 use crate::launch::limits::SUCCESSION;
 use crate::launch::machines::channel::Channel;
 use crate::launch::machines::door::{Answer, Call, Door, Entrance};
-use crate::launch::machines::roll::{Entry, Roll, Terms, check_in_step, name_machines};
+use crate::launch::machines::roll::{Entry, Roll, Terms, name_machines};
 use crate::launch::machines::tree;
 
 /// A machine that waits at the rendezvous.
@@ -79,8 +79,7 @@ impl Guest {
                 seats.iter_mut().for_each(|seat| drop(seat.take_if(|seat| !seat.channel.is_open())));
                 let missing: Vec<_> = (1..seats.len()).filter(|&machine| seats[machine].is_none()).collect();
                 if missing.is_empty() {
-                    let others = seats.iter().flatten().map(|seat| &seat.entry);
-                    return check_in_step(&[&self.entry].into_iter().chain(others).collect::<Vec<_>>());
+                    return Ok(());
                 }
                 ensure!(
                     !is_late,
@@ -93,7 +92,7 @@ impl Guest {
                     let _ = channel.sending.send(&Answer::OtherJob);
                 }
                 // This is the next job, and the caller will come to it when it has finished the last.
-                Some((Call::Running { command, .. }, _)) if command != self.entry.command => {}
+                Some((Call::Running { name, .. }, _)) if name != self.terms.name => {}
                 Some((Call::Enrol { machine, terms, entry, patience }, mut channel)) => {
                     match self.objection(seats, machine, terms) {
                         Some(why) => drop(channel.sending.send(&Answer::Refused(why))),
