@@ -73,3 +73,6 @@ Figures that left the pages, because they were not taken again:
 | A small job ran with `ulimit -v` at 256 MiB, and not at 200 | be9624f |
 
 The simulated peaks of control packets stay in [the design](../docs/design/failures.md#200-packets-a-second). They were taken at 352bfea, aa11689, cb9e2ca and 5997248.
+
+**The README named too old a Rust.** Its commands were tried in a minimal Debian 12 root with only `make`, `gcc`, `libc6-dev`, Rust and a local copy of the crates.
+Rust 1.89 refuses the Fortran crate's constants that refer to mutable statics. With 1.90 the installation, the examples and `make demo` worked. Nothing in CI builds with the oldest version.
