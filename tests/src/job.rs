@@ -8,11 +8,10 @@ use std::process::{Command, ExitStatus, Stdio};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::thread::{CpuSet, sched_getaffinity};
 use tempfile::NamedTempFile;
 use wait_timeout::ChildExt;
 
-use crate::turn::Turn;
+use crate::turn::{Turn, allowed_cores};
 use crate::{Program, Running, built, new_secret, repository};
 
 /// Only there to end a hang: many times what the slowest job needs on two cores.
@@ -78,9 +77,7 @@ impl Job {
 
     /// Confines the job to the first `count` of the cores that the test may use, which no other job then gets.
     pub fn cores(mut self, count: usize) -> Self {
-        let allowed = sched_getaffinity(None).expect("a thread may know its cores");
-        let cores = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).take(count);
-        let cores: Vec<_> = cores.map(|core| core.to_string()).collect();
+        let cores: Vec<_> = allowed_cores().take(count).collect();
         self.wrappers.extend(words(&format!("taskset --cpu-list {}", cores.join(","))));
         Self { manner: Manner::Alone, ..self }
     }

@@ -19,6 +19,7 @@ use tempfile::{NamedTempFile, TempDir};
 pub use job::{Job, Run};
 pub use program::Program;
 pub use running::Running;
+pub use turn::Turn;
 
 /// The root of the source tree.
 pub fn repository() -> &'static Path {

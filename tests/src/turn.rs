@@ -1,42 +1,69 @@
 //! Tests run in parallel, but their jobs take turns, since a fault test holds the library to a time.
 //!
-//! There is a *seat* for each core, which is a file to lock. A job takes one for each of its processes, or all that
-//! there are. So jobs run side by side only while no process need share a core, and a crowded job runs alone.
+//! Each core has a lock file. A job locks one for each of its processes, or all that there are. So jobs run side by
+//! side only while no process need share a core, and a crowded job runs alone. The files belong to the machine: every
+//! checkout and every user locks the same ones.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use crate::built;
+use rustix::thread::{CpuSet, sched_getaffinity};
 
+/// Not under `TMPDIR`, which may differ between users.
+const LOCKS: &str = "/tmp/shoal-test-cores";
 const RETRY: Duration = Duration::from_millis(25);
 
-/// The seats are free again when this is dropped, or the process ends.
+/// Some of the machine's cores. They are free again when this is dropped, or the process ends.
 #[derive(Default)]
-pub(crate) struct Turn {
-    _seats: Vec<File>,
+pub struct Turn {
+    _locks: Vec<File>,
 }
 
 impl Turn {
     /// A small job may overtake a large one, which fills the machine better than a queue would.
     pub fn wait(processes: usize) -> Self {
-        let directory = built("", "make").join("seats");
-        fs::create_dir_all(&directory).expect("build/ is writable");
-        let open = |name: &str| File::create(directory.join(name)).expect("build/ is writable");
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let wanted = processes.min(cores);
-        let door = open("door");
+        // A container's quota may be less than the cores that it can see.
+        let quota = thread::available_parallelism().map_or(1, usize::from);
+        let cores: Vec<_> = allowed_cores().take(quota).collect();
+        let wanted = processes.min(cores.len());
+        let door = lock_file("door");
         loop {
-            // One at a time, or two jobs could each keep the other from its last seats.
+            // One at a time, or two jobs could each keep the other from its last cores.
             door.lock().expect("files can be locked");
-            let free = (0..cores).map(|seat| open(&seat.to_string())).filter(|seat| seat.try_lock().is_ok());
-            let seats: Vec<_> = free.take(wanted).collect();
-            let seated = (seats.len() == wanted).then_some(seats);
+            let free = cores.iter().map(|core| lock_file(core)).filter(|file| file.try_lock().is_ok());
+            let locks: Vec<_> = free.take(wanted).collect();
+            let enough = (locks.len() == wanted).then_some(locks);
             door.unlock().expect("it is locked");
-            match seated {
-                Some(seats) => return Self { _seats: seats },
+            match enough {
+                Some(locks) => return Self { _locks: locks },
                 None => thread::sleep(RETRY),
             }
         }
     }
+}
+
+/// The numbers of the cores that this thread may run on.
+pub(crate) fn allowed_cores() -> impl Iterator<Item = String> {
+    let allowed = sched_getaffinity(None).expect("a thread may know its cores");
+    (0..CpuSet::MAX_CPU).filter(move |&core| allowed.is_set(core)).map(|core| core.to_string())
+}
+
+/// Whoever comes first creates the file. Others only read it, which is enough to lock it.
+fn lock_file(name: &str) -> File {
+    let path = Path::new(LOCKS).join(name);
+    let create = |_| {
+        if fs::create_dir(LOCKS).is_ok() {
+            fs::set_permissions(LOCKS, Permissions::from_mode(0o1777))?;
+        }
+        if let Ok(file) = File::create_new(&path) {
+            file.set_permissions(Permissions::from_mode(0o444))?;
+        }
+        File::open(&path)
+    };
+    File::open(&path)
+        .or_else(create)
+        .unwrap_or_else(|error| panic!("cannot open {}: {error}", path.display()))
 }
