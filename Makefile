@@ -7,7 +7,9 @@
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
-# make test                 formatting, lints and all tests; first installs any Debian package that they miss
+# make test                 the quick tests; first installs any Debian package that they miss (docs/testing.md)
+# make long-tests           the other tests that CI runs, some of them as root
+# make lint                 rustfmt, clippy, ruff, mypy and shellcheck
 # make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
 # make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds those that take tens of gigabytes
 # make compare              time Shoal and its peers, as root, and draw build/compare.svg; TRIALS='main halo' picks some
@@ -75,7 +77,8 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget test simulated-tests timed-test-programs timed-tests soak planted proofs forecast endurance fuzz lint clean
+.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget soak planted proofs forecast endurance fuzz lint clean
+.PHONY: test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -183,9 +186,8 @@ $(MPI4PY)/built: | all
 	MPI4PY_BUILD_MPICC=$(abspath $(STAGE))/bin/mpicc CFLAGS=-O0 $(PIP) install --no-build-isolation $(MPI4PY)
 	@touch $@
 
-mpi4py-tests: all mpi4py
-	printf '%s\n' 1,3,1 2,1 1x1 | xargs --max-procs $$(( ($$(nproc) + 4) / 5 )) --replace \
-		$(STAGE)/bin/shoal run --layout {} -- build/python/bin/python tests/mpi4py/run.py $(MPI4PY) $(MODULES)
+mpi4py-tests: all mpi4py nextest
+	$(RUN_TESTS) --test suite scripts::mpi4py
 
 build/fft/built: | all mpi4py
 	tests/fft/fftw.sh $(abspath $(STAGE)) build/fft
@@ -204,35 +206,50 @@ build/mpich/bin/mpiexec.hydra:
 	python3 -m venv build/mpich
 	build/mpich/bin/pip install --quiet --disable-pip-version-check mpich==5.0.2
 
-# On a large machine the steps run side by side. But those that hold real processes to a time begin only when all that
-# could fill the cores has ended. mpi4py's tests need nine. The target folder is made first, since two Cargos race for it.
-test:
-	tests/install.sh
-	@mkdir -p $(TARGET)
-	@$(MAKE) --no-print-directory $$([ $$(nproc) -le 16 ] || echo --jobs --output-sync=line) timed-tests mpi4py-tests
+# Nextest runs every test. It is not optimised, which would take longer than it could ever save.
+NEXTEST_VERSION := 0.9.128
+NEXTEST := build/nextest-$(NEXTEST_VERSION)/bin/cargo-nextest
+nextest: $(NEXTEST)
+$(NEXTEST):
+	CARGO_PROFILE_DEV_DEBUG=0 $(CARGO) install --quiet --locked --debug --no-default-features \
+		--root $(@:/bin/cargo-nextest=) cargo-nextest@$(NEXTEST_VERSION)
 
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast
+RUN_TESTS := $(NEXTEST) nextest run --locked --workspace
 
-# In a directory of its own, since Cargo lets only one build at a time use each.
-simulated-tests:
-	$(CARGO_TEST) --package shoal-sim --target-dir $(TARGET)/sim
+# Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
+SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-plan)
+LONG := binary(endurance) \
+	| binary(sim) & test(/^(conformance|faults|links|overlaps|plans|retries)::/) \
+	| binary(suite) & test(/^(scripts|slurm)::/)
 
-timed-test-programs:
-	$(CARGO_TEST) --workspace --exclude shoal-sim --no-run
+# `make test long-tests` runs both sets in one pass, so that the short tests fill the gaps between the long ones.
+WITH_LONG := $(filter long-tests,$(MAKECMDGOALS))
+CHOSEN := $(if $(filter test,$(MAKECMDGOALS)),not ($(LONG)),none()) $(if $(WITH_LONG),| $(LONG))
+LONG_TEST_PROGRAMS := mpi4py $(addprefix build/,audit-workload audit-player fleet-trial network-trials scale-trial)
+CORES := $(shell nproc)
 
-timed-tests: lint all hydra mpi4py build/audit-workload build/audit-player build/fleet-trial build/network-trials build/scale-trial timed-test-programs simulated-tests
-	$(CARGO_TEST) --workspace --exclude shoal-sim
-	python3 tests/docs/test_pages.py
-	python3 tests/audit/test_checks.py
-	python3 tests/audit/test_script_checks.py
-	python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007
-	python3 tests/network/test_faults.py
-	python3 tests/network/test_interfaces.py
-	python3 tests/network/test_crowds.py
-	python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 4 --jobs 4 transpose-cut transpose-pause halo-kill halo-cut
-	python3 tests/fleet/test_judge.py
-	python3 tests/fleet/rehearse.py 5x2 partition
-	python3 tests/known/check.py --small
+test long-tests: chosen-tests
+
+# A make of its own, which sees the compilers that have just been installed. On a large machine its steps run side by side.
+# The timed tests begin when all that could fill the cores has ended. They mostly wait, so there are three for each core.
+# The target folder is made first, since two Cargos race for it.
+chosen-tests:
+	tests/install.sh test $(WITH_LONG) $(MEANWHILE)
+	@mkdir -p $(TARGET)
+	@$(MAKE) --no-print-directory $$([ $(CORES) -le 16 ] || echo --jobs --output-sync=line) CHOSEN='$(CHOSEN)' \
+		$(MEANWHILE) all hydra $(if $(WITH_LONG),$(LONG_TEST_PROGRAMS)) doc-tests simulated-tests
+	@$(RUN_TESTS) --test-threads $$((3 * $(CORES))) --filterset '($(CHOSEN)) & not ($(SIMULATED))'
+
+# These steps are nice, so that they do not slow the release build beside them, which can use only a few cores.
+test-programs:
+	nice $(CARGO_TEST) --workspace --no-run
+
+doc-tests: test-programs
+	nice $(CARGO_TEST) --workspace --doc
+
+simulated-tests: nextest test-programs
+	@nice $(RUN_TESTS) --filterset '($(CHOSEN)) & ($(SIMULATED))'
 
 known-issues: all hydra build/audit-workload build/audit-player
 	python3 tests/known/check.py $(ISSUES)
@@ -271,11 +288,20 @@ fuzz:
 planted:
 	@CARGO=$(CARGO) crates/sim/planted/run.sh $(BUGS)
 
+build/linters/installed: tests/lint/requirements.txt
+	python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<
+	@touch $@
+
+# Clippy has a directory of its own, since Cargo lets only one build at a time use each.
 lint:
+	tests/install.sh lint
+	@$(MAKE) --silent --no-print-directory build/linters/installed
+	tests/lint/run.sh
 	@$(CARGO) fmt --version > /dev/null 2>&1 || rustup component add rustfmt
 	@$(CARGO) clippy --version > /dev/null 2>&1 || rustup component add clippy
 	$(CARGO) fmt --all --check
-	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
+	nice $(CARGO) clippy --workspace --all-targets --locked --target-dir $(TARGET)/lint -- -D warnings
 
 clean:
 	$(CARGO) clean

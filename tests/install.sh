@@ -1,14 +1,27 @@
 #!/bin/sh
-# Installs what the tests need from Debian's packages, unless it is there. Nothing needs configuring.
+# install.sh [TARGET...]: installs the Debian packages that these targets of the Makefile need, unless they are there.
+# The default is all of them. Nothing needs configuring.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
 has() { command -v "$1" > /dev/null; }
 as_root() { if [ "$(id -u)" = 0 ]; then "$@"; else sudo "$@"; fi; }
 
 missing=
-for need in slurmctld:slurmctld slurmd:slurmd srun:slurm-client ip:iproute2 nft:nftables hostname:hostname ps:procps mount:mount \
-    gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl; do
-    has "${need%:*}" || missing="$missing ${need#*:}"
+# need COMMAND:PACKAGE...
+need() {
+    for each; do
+        has "${each%:*}" || missing="$missing ${each#*:}"
+    done
+}
+
+[ $# -gt 0 ] || set -- test long-tests lint
+for target; do
+    case $target in
+        test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl ;;
+        long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
+        lint) need shellcheck:shellcheck ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests and lint" >&2; exit 2 ;;
+    esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||
     missing="$missing python3-venv python3-dev"

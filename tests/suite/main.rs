@@ -31,6 +31,7 @@ mod replay;
 mod report;
 mod requests;
 mod saving;
+mod scripts;
 mod seals;
 mod sites;
 mod slurm;

@@ -1,0 +1,92 @@
+//! The suites that are written in Python, so that one scheduler runs them beside all the rest.
+//! Each can also be run by hand, with the command that is given here.
+
+use std::process::Command;
+
+use shoal_tests::{Turn, repository};
+
+/// Runs a command in the repository's root. Its processes mostly sleep, so it takes only the cores that they keep busy.
+#[track_caller]
+fn passes(cores: usize, command: &str) {
+    let _turn = Turn::wait(cores);
+    let status = Command::new("sh").args(["-c", command]).current_dir(repository()).status().unwrap();
+    assert!(status.success(), "`{command}` ended with {status}");
+}
+
+#[test]
+fn the_text_of_the_docs_agrees_with_the_code() {
+    passes(1, "python3 tests/docs/test_pages.py Text");
+}
+
+#[test]
+fn the_commands_of_the_docs_work() {
+    passes(4, "python3 tests/docs/test_pages.py Commands");
+}
+
+#[test]
+fn the_audit_objects_to_doctored_records() {
+    passes(10, "python3 tests/audit/test_checks.py");
+}
+
+#[test]
+fn the_audit_objects_to_doctored_records_of_scripts() {
+    passes(5, "python3 tests/audit/test_script_checks.py");
+}
+
+#[test]
+fn the_promises_hold_in_a_sample_of_the_audit() {
+    passes(16, "python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007");
+}
+
+#[test]
+fn faults_of_the_kernels_network_are_reported_in_time() {
+    passes(2, "python3 tests/network/test_faults.py");
+}
+
+#[test]
+fn several_interfaces_share_the_traffic_and_fail_apart() {
+    passes(2, "python3 tests/network/test_interfaces.py");
+}
+
+#[test]
+fn full_queues_are_no_fault() {
+    passes(2, "python3 tests/network/test_crowds.py");
+}
+
+#[test]
+fn transposes_and_halos_fail_within_ten_seconds() {
+    let trials = "transpose-cut transpose-pause halo-kill halo-cut";
+    passes(4, &format!("python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 4 --jobs 4 {trials}"));
+}
+
+#[test]
+fn the_fleets_judge_objects_to_doctored_records() {
+    passes(11, "python3 tests/fleet/test_judge.py");
+}
+
+#[test]
+fn the_fleets_trial_survives_a_partition() {
+    passes(11, "python3 tests/fleet/rehearse.py 5x2 partition");
+}
+
+/// They hold nothing to a time, and take minutes, for which no crowded job could start if they took cores.
+#[track_caller]
+fn mpi4py_passes_on(layout: &str) {
+    let tests = "build/python/bin/python tests/mpi4py/run.py build/python/mpi4py-*/ $MODULES";
+    passes(0, &format!("build/prefix/bin/shoal run --layout {layout} -- {tests}"));
+}
+
+#[test]
+fn mpi4py_passes_its_own_tests_on_one_rank() {
+    mpi4py_passes_on("1x1");
+}
+
+#[test]
+fn mpi4py_passes_its_own_tests_on_three_ranks() {
+    mpi4py_passes_on("2,1");
+}
+
+#[test]
+fn mpi4py_passes_its_own_tests_on_five_ranks() {
+    mpi4py_passes_on("1,3,1");
+}
