@@ -215,17 +215,23 @@ $(NEXTEST):
 		--root $(@:/bin/cargo-nextest=) cargo-nextest@$(NEXTEST_VERSION)
 
 CARGO_TEST := $(CARGO) test --locked --no-fail-fast
-RUN_TESTS := $(NEXTEST) nextest run --locked --workspace
 
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
 SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-plan)
-LONG := binary(endurance) \
-	| binary(sim) & test(/^(conformance|faults|links|overlaps|plans|retries)::/) \
-	| binary(suite) & test(/^(scripts|slurm)::/)
+LONG_SIMULATIONS := absences|conformance|crowds|extremes|faults|links|miscarriages|multitudes|overlaps|plans|renewals|retries|roll_calls|soundings|spares
+LONG_AGENT_TESTS := budget|delays|finalizing|losses|paused|reach|routes|second_reader|suspensions
+QUICK_JOBS := collectives|communicators|datatypes|errors|examples|fortran|install|interface|messages|objects|reductions|tidal|topologies|uneven|windows
+LONG := binary(endurance) | binary(launcher) | binary(flood) \
+	| binary(sim) & test(/^($(LONG_SIMULATIONS))::/) \
+	| package(shoal-engine) & test(/::tests::($(LONG_AGENT_TESTS))::/) \
+	| binary(suite) & not test(/^($(QUICK_JOBS))::/) \
+	| binary(suite) & test(/gibibyte|mebibyte|hundred_thousand|strided_buffer|scattered_buffers|run_ahead|with_one_copy/)
 
 # `make test long-tests` runs both sets in one pass, so that the short tests fill the gaps between the long ones.
 WITH_LONG := $(filter long-tests,$(MAKECMDGOALS))
 CHOSEN := $(if $(filter test,$(MAKECMDGOALS)),not ($(LONG)),none()) $(if $(WITH_LONG),| $(LONG))
+TEST_PROFILE := $(if $(WITH_LONG),test,quick)
+RUN_TESTS := $(NEXTEST) nextest run --locked --workspace --cargo-profile $(TEST_PROFILE)
 LONG_TEST_PROGRAMS := mpi4py $(addprefix build/,audit-workload audit-player fleet-trial network-trials scale-trial)
 CORES := $(shell nproc)
 
@@ -237,16 +243,17 @@ test long-tests: chosen-tests
 chosen-tests:
 	tests/install.sh test $(WITH_LONG) $(MEANWHILE)
 	@mkdir -p $(TARGET)
-	@$(MAKE) --no-print-directory $$([ $(CORES) -le 16 ] || echo --jobs --output-sync=line) CHOSEN='$(CHOSEN)' \
+	@$(MAKE) --no-print-directory $$([ $(CORES) -le 16 ] || echo --jobs --output-sync=line) \
+		CHOSEN='$(CHOSEN)' TEST_PROFILE=$(TEST_PROFILE) \
 		$(MEANWHILE) all hydra $(if $(WITH_LONG),$(LONG_TEST_PROGRAMS)) doc-tests simulated-tests
 	@$(RUN_TESTS) --test-threads $$((3 * $(CORES))) --filterset '($(CHOSEN)) & not ($(SIMULATED))'
 
 # These steps are nice, so that they do not slow the release build beside them, which can use only a few cores.
 test-programs:
-	nice $(CARGO_TEST) --workspace --no-run
+	nice $(CARGO_TEST) --workspace --profile $(TEST_PROFILE) --no-run
 
 doc-tests: test-programs
-	nice $(CARGO_TEST) --workspace --doc
+	nice $(CARGO_TEST) --workspace --profile $(TEST_PROFILE) --doc
 
 simulated-tests: nextest test-programs
 	@nice $(RUN_TESTS) --filterset '($(CHOSEN)) & ($(SIMULATED))'
