@@ -245,7 +245,7 @@ chosen-tests:
 	@mkdir -p $(TARGET)
 	@$(MAKE) --no-print-directory $$([ $(CORES) -le 16 ] || echo --jobs --output-sync=line) \
 		CHOSEN='$(CHOSEN)' TEST_PROFILE=$(TEST_PROFILE) \
-		$(MEANWHILE) all hydra $(if $(WITH_LONG),$(LONG_TEST_PROGRAMS)) doc-tests simulated-tests
+		$(MEANWHILE) nextest hydra all $(if $(WITH_LONG),$(LONG_TEST_PROGRAMS)) doc-tests simulated-tests
 	@$(RUN_TESTS) --test-threads $$((3 * $(CORES))) --filterset '($(CHOSEN)) & not ($(SIMULATED))'
 
 # These steps are nice, so that they do not slow the release build beside them, which can use only a few cores.

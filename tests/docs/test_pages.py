@@ -153,6 +153,11 @@ class Text(unittest.TestCase):
                 if path.name not in ("mod.rs", listing):
                     self.assertIn(path.name, links, f"docs/{listing} leaves it out")
 
+    def test_every_case_of_a_known_issue_is_listed(self) -> None:
+        listing = (ROOT / "docs/known-issues.md").read_text()
+        cases = [f"tests/known/{script.parent.name}" for script in ROOT.glob("tests/known/*/run")]
+        self.assertEqual([case for case in cases if case not in listing], [])
+
     def test_every_relative_link_resolves(self):
         folders = "bench", "docs", "examples", "journal", "tests"
         for page in [*ROOT.glob("*.md"), *(page for folder in folders for page in (ROOT / folder).rglob("*.md"))]:

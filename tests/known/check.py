@@ -32,9 +32,6 @@ def run(name):
 
 def main(words):
     known = sorted(script.parent.name for script in HERE.glob("*/run"))
-    listing = (ROOT / "docs/known-issues.md").read_text()
-    if unlisted := [name for name in known if f"tests/known/{name}" not in listing]:
-        sys.exit(f"docs/known-issues.md lacks {', '.join(unlisted)}.")
     named = [word for word in words if word != "--small"]
     if unknown := set(named) - set(known):
         sys.exit(f"There is no test of a known issue called {', '.join(unknown)}.\n\n{__doc__}")
