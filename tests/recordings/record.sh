@@ -7,7 +7,7 @@ here=$PWD/tests/recordings bin=build/prefix/bin scratch=$(mktemp -d)
 trap 'kill $(jobs -p) 2> /dev/null || true; rm -r "$scratch"' EXIT
 
 # 32 ranks to a core make the noise that must not pass for a straggler.
-crowded=(taskset --cpu-list 0-11 $bin/shoal run --layout 16x24)
+crowded=(taskset --cpu-list 0-11 "$bin/shoal" run --layout 16x24)
 
 # trace NAME COMMAND...
 trace() {
@@ -33,7 +33,7 @@ sample late "${crowded[@]}" "$scratch/troubles" late 5
 sample halos "${crowded[@]}" "$scratch/troubles" halos 64
 for program in only_steps only_sums only_halos only_transposes; do
     for link in narrow:rate=20mbit long:latency=2ms; do
-        job=("${crowded[@]}" --fault "slow:node=9:${link#*:}@0s" "$scratch/troubles" $program)
+        job=("${crowded[@]}" --fault "slow:node=9:${link#*:}@0s" "$scratch/troubles" "$program")
         trace "$program-${link%%:*}" "${job[@]}" 5
         sample "$program-${link%%:*}" "${job[@]}"
     done
