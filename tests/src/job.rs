@@ -186,10 +186,10 @@ impl Job {
         counts.map(|pair| in_layout(&pair[1])).sum()
     }
 
-    /// The launcher has a seat too.
+    /// The launcher gets no core of its own, since it sleeps while the ranks run.
     fn turn(&self, ranks: usize) -> Turn {
         match self.manner {
-            Manner::Sharing => Turn::wait(ranks + 1),
+            Manner::Sharing => Turn::wait(ranks.max(1)),
             Manner::Alone => Turn::wait(usize::MAX),
             Manner::OutOfTurn => Turn::default(),
         }
