@@ -55,6 +55,9 @@ FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod
+# mpifort picks these for a program that is compiled with such a flag. Only their constants differ.
+PROMOTIONS := default-real-8 real-4-real-8
+PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
 endif
 
@@ -67,6 +70,9 @@ define install_tree
 	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
+	@mkdir -p "$(1)/include/shoal/nonblocking" "$(1)/include/shoal/buffers" $(PROMOTIONS:%="$(1)/include/shoal/%")
+	@for name in nonblocking buffers; do $(call put,build/fortran/$$name.h,"$(1)/include/shoal/$$name/mpif.h"); done
+	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
 	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
@@ -95,6 +101,8 @@ fortran: release
 	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
 
 build/fortran/mpi.o: build/fortran/mpi.f90
+	for name in $(PROMOTIONS); do mkdir -p $(@D)/$$name && cp $< $(@D)/$$name && \
+		$(GFORTRAN) -fsyntax-only -f$$name -ffree-line-length-none -J$(@D)/$$name $(@D)/$$name/$(<F) || exit; done
 	$(GFORTRAN) -O2 -fPIC -ffree-line-length-none -J$(@D) -c $< -o $@
 
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c

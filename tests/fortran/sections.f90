@@ -71,6 +71,7 @@ contains
     end do
   end subroutine
 
+  ! components.F90 has the nonblocking calls, which are refused.
   subroutine components
     type cell
       integer :: label
@@ -80,12 +81,10 @@ contains
     real(8), pointer, asynchronous :: depths(:)
     cells = cell(rank, rank)
     depths => cells%depth
-    call MPI_Ibcast(depths, 4, MPI_DOUBLE_PRECISION, ranks - 1, world, requests(1))
-    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call MPI_Bcast(depths, 4, MPI_DOUBLE_PRECISION, ranks - 1, world)
     call check(all(cells%depth == ranks - 1 .and. cells%label == rank), 'a pointer to a component')
     cells%depth = rank
-    call MPI_Ibcast(cells(2:)%depth, 3, MPI_DOUBLE_PRECISION, 0, world, requests(1))
-    call MPI_Wait(requests(1), MPI_STATUS_IGNORE)
+    call MPI_Bcast(cells(2:)%depth, 3, MPI_DOUBLE_PRECISION, 0, world)
     call check(all(cells%depth == [rank, 0, 0, 0] .and. cells%label == rank), 'a component of each element')
   end subroutine
 

@@ -46,6 +46,90 @@ fn every_binding_works_with_default_reals_of_8_bytes() {
     }
 }
 
+/// A name for each binding, and the flags that pick it in `binding.inc`.
+const BINDINGS: [(&str, &str); 3] =
+    [("header", "-UBINDING"), ("mpi", "-DBINDING=mpi"), ("f08", "-DBINDING=mpi_f08 -DTYPED")];
+const UNKNOWN_SIZE: &str = "cannot tell which size MPI_REAL";
+const OTHER_SIZE: &str = "but its datatype has numbers of";
+
+#[test]
+fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
+    for (name, binding) in BINDINGS {
+        let program = program(&format!("components-{name}"), binding, "components.F90");
+        assert_eq!(program.job("").layout("2,1").run().assert_passed(), 3);
+        for (case, cause) in [
+            ("copy", "a temporary copy"),
+            ("pointer", "a temporary copy"),
+            ("section", "a temporary copy"),
+            ("address", "a temporary copy"),
+            ("dummy", "a part of each element"),
+            ("c_ptr", "type(c_ptr)"),
+            ("attach", "a section with gaps"),
+        ] {
+            assert_refused(&program.job(case).layout("1x1").run(), cause);
+        }
+    }
+}
+
+#[test]
+fn mpi_real_takes_the_size_of_its_buffer_when_mpifort_widens_reals() {
+    let widenings = ["-fdefault-real-8", "-fdefault-real-8 -fdefault-double-8", "-freal-4-real-8"];
+    for (name, binding) in BINDINGS {
+        for (index, flags) in widenings.into_iter().enumerate() {
+            let program =
+                program(&format!("kinds-{name}{index}"), &format!("{binding} {flags}"), "kinds.F90");
+            let run = |case| program.job(case).layout("1x2").run();
+            run("default").assert_passed();
+            run("sized").assert_passed();
+            assert_refused(&run("derived"), UNKNOWN_SIZE);
+            if flags == "-fdefault-real-8" {
+                assert_refused(&run("double"), OTHER_SIZE);
+                assert_refused(&run("integer"), OTHER_SIZE);
+            }
+        }
+    }
+}
+
+/// With the flags of a bare `-show`, which are what CMake uses.
+#[test]
+fn a_widened_mpi_real_is_refused_when_mpifort_does_not_see_the_flag() {
+    let folder = tempfile::tempdir().unwrap();
+    for (name, binding) in BINDINGS {
+        let script =
+            format!(r#"eval "$("$0" -show | sed 's/ / "$@" /') {binding} -fdefault-real-8 -o {name}""#);
+        let sources = ["check.f90", "kinds.F90"].map(|file| repository().join("tests/fortran").join(file));
+        let mut shell = Command::new("sh");
+        shell.current_dir(&folder).args(["-ec", &script]).arg(built("prefix/bin/mpifort", "make"));
+        crate::output(shell.args(sources));
+        let run = |case| Program::at(folder.path().join(name)).job(case).layout("1x2").run();
+        run("sized").assert_passed();
+        for case in ["default", "derived"] {
+            assert_refused(&run(case), if name == "header" { UNKNOWN_SIZE } else { OTHER_SIZE });
+        }
+    }
+}
+
+#[test]
+fn mpif_h_does_not_compile_with_kinds_that_its_procedures_cannot_take() {
+    let header = std::fs::read_to_string(built("prefix/include/mpif.h", "make")).unwrap();
+    for (flag, cause) in [
+        ("-fdefault-integer-8", "MPI_NEEDS_4_BYTE_INTEGERS"),
+        ("-finteger-4-integer-8", "MPI_NEEDS_4_BYTE_INTEGERS"),
+        ("-freal-8-real-4", "MPI_NEEDS_REAL_8"),
+        ("-freal-8-real-16", "MPI_NEEDS_REAL_8"),
+    ] {
+        let mut gfortran = Command::new("gfortran");
+        gfortran.current_dir(repository()).args([flag, "-fsyntax-only", "tests/fortran/free.f90", "-I"]);
+        let output = gfortran.arg(built("prefix/include", "make")).output().unwrap();
+        let line = header.lines().position(|line| line.contains(cause)).unwrap() + 1;
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && errors.starts_with(&format!("mpif.h:{line}:")),
+            "{flag}: {errors}"
+        );
+    }
+}
+
 #[test]
 fn the_bindings_mix_across_a_shared_library_and_a_c_profiler_sees_each_call_once() {
     let library = Program::fortran("libsums.so", "-shared -fPIC tests/fortran/library.f90");

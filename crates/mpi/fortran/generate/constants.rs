@@ -1,18 +1,15 @@
-//! Writes the constants, and `mpif.h`, which is little else.
-//!
-//! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
+//! Writes the constants. Those of `mpif.h` must each fit in 66 columns.
 
 use crate::procedure::Binding;
 use crate::table::{Constant, Table, prefixed};
 
-const LAST_COLUMN: usize = 72;
+/// Added to the handle of a datatype whose Fortran type a compiler's flag has widened. See `src/kinds.rs`.
+pub const PROMOTED: i32 = 0x100;
 
-/// Kinds are numbers, since `-fdefault-real-8` would widen `DOUBLE PRECISION`.
-const MPIF_FUNCTIONS: [&str; 4] = [
-    "real(kind=8), external :: MPI_WTIME, MPI_WTICK",
-    "real(kind=8), external :: PMPI_WTIME, PMPI_WTICK",
-    "integer(kind=8), external :: MPI_AINT_ADD, MPI_AINT_DIFF",
-    "integer(kind=8), external :: PMPI_AINT_ADD, PMPI_AINT_DIFF",
+/// A constant that is 0 or `PROMOTED`, the literal whose kind decides that, and the datatypes that it is added to.
+const PROMOTIONS: [(&str, &str, &[&str]); 2] = [
+    ("MPI_SHOAL_REAL", "1.", &["REAL", "2REAL", "COMPLEX"]),
+    ("MPI_SHOAL_REAL4", "1._4", &["REAL4", "COMPLEX8"]),
 ];
 
 const FORTRAN_INTEGERS: [(&str, i32); 8] = [
@@ -48,14 +45,6 @@ const SENTINELS: [(&str, &str, &str); 8] = [
     ("character", "ARGVS_NULL", "(1,1)"),
 ];
 
-pub fn mpif_h(table: &Table) -> String {
-    let statements =
-        [common(table, false), particular(table, Binding::Mpi), MPIF_FUNCTIONS.map(String::from).into()];
-    let lines: String = statements.concat().iter().map(|statement| format!("      {statement}\n")).collect();
-    assert!(lines.lines().all(|line| line.len() <= LAST_COLUMN), "a line of mpif.h is too long");
-    format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/abi.table.\n{lines}")
-}
-
 /// What is the same in every binding.
 pub fn common(table: &Table, is_module: bool) -> Vec<String> {
     let is_fortran = |each: &&Constant| !each.name.starts_with("T_") && !each.name.starts_with("F_");
@@ -65,6 +54,9 @@ pub fn common(table: &Table, is_module: bool) -> Vec<String> {
     });
     let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
     lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
+    for (name, literal, _) in PROMOTIONS {
+        lines.push(format!("integer, parameter :: {name} = {PROMOTED}*min(1,kind({literal})-4)"));
+    }
     for (kind, name, shape) in SENTINELS {
         // Whoever uses a common block may get a private copy. A module's variable has only its one definition, and
         // a private pointer is null, which no data is.
@@ -84,12 +76,19 @@ pub fn particular(table: &Table, binding: Binding) -> Vec<String> {
     let is_f08 = binding == Binding::F08;
     let mut lines = Vec::new();
     for handle in table.handles.iter().filter(|handle| !handle.name.starts_with("T_")) {
-        lines.extend(handle.predefined.iter().map(|Constant { name, value }| match binding {
-            Binding::Mpi => integer((name, number(value))),
-            Binding::F08 => {
-                format!("type(MPI_{0}), parameter :: MPI_{name} = MPI_{0}({1})", handle.name, number(value))
+        for Constant { name, value } in &handle.predefined {
+            let mut value = number(value).to_string();
+            if let Some((promotion, ..)) = PROMOTIONS.iter().find(|(.., datatypes)| datatypes.contains(name))
+            {
+                value += &format!(" + {promotion}");
             }
-        }));
+            lines.push(match binding {
+                Binding::Mpi => format!("integer, parameter :: {} = {value}", prefixed(name)),
+                Binding::F08 => {
+                    format!("type(MPI_{0}), parameter :: MPI_{name} = MPI_{0}({value})", handle.name)
+                }
+            });
+        }
     }
     for name in ["SUBARRAYS_SUPPORTED", "ASYNC_PROTECTS_NONBLOCKING"] {
         lines.push(format!("logical, parameter :: MPI_{name} = .{is_f08}."));

@@ -1,18 +1,20 @@
 //! Writes the procedures that Fortran calls. Each converts its arguments and calls one function of the C ABI:
 //! `mpi_send_` calls `MPI_Send` and `pmpi_send_` calls `PMPI_Send`, so a profiler in C sees a call once.
 
+use crate::constants::PROMOTED;
 use crate::procedure::{Binding, Procedure, is_handle, own_function, procedures};
 use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
 /// The C ABI, as this crate sees it.
 pub fn c_declarations(table: &Table) -> String {
-    let mut lines = Vec::new();
+    let mut lines = vec![format!("pub const PROMOTED: Handle = {PROMOTED};")];
     for Constant { name, value } in &table.integers {
         lines.push(format!("pub const {name}: c_int = {value};"));
     }
     let predefined = table.handles.iter().flat_map(|handle| &handle.predefined);
-    for Constant { name, value } in predefined.filter(|each| !each.name.starts_with(char::is_numeric)) {
-        lines.push(format!("pub const {name}: Handle = {value};"));
+    for Constant { name, value } in predefined {
+        let lead = if name.starts_with(char::is_numeric) { "_" } else { "" };
+        lines.push(format!("pub const {lead}{name}: Handle = {value};"));
     }
     for procedure in [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding)) {
         let is_new = procedure.binding == Binding::Mpi || procedure.name().ends_with("_c");
@@ -26,7 +28,9 @@ pub fn c_declarations(table: &Table) -> String {
 
 pub fn entry_points(table: &Table) -> String {
     let all = [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding));
-    all.map(|procedure| entry_point(table, &procedure)).collect()
+    let twins = procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors);
+    let twins = twins.map(|procedure| Procedure { has_interface: false, ..procedure });
+    all.chain(twins).map(|procedure| entry_point(table, &procedure)).collect()
 }
 
 fn entry_point(table: &Table, procedure: &Procedure) -> String {
@@ -34,7 +38,6 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
         procedure.arguments().map(|each| format!("{}: Ref", each.name)).collect();
     parameters.extend(procedure.has_ierror().then(|| "ierror: Ref".to_owned()));
     let strings = procedure.arguments().filter(|each| each.kind.base == "string");
-    let strings = strings.filter(|_| !procedure.takes_descriptors());
     parameters.extend(strings.map(|each| format!("{}_length: usize", each.name)));
     let result = procedure.signature().result.as_ref().map_or("()".to_owned(), |kind| c_type(table, kind));
     let (parameters, body) = (parameters.join(", "), Body::of(table, procedure));
@@ -70,11 +73,11 @@ impl Body {
         }
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
-            body.before +=
-                &format!("let mut sections = Sections::new({});", procedure.parameter("request").is_some());
+            body.before += &format!("let mut sections = Sections::new({});", procedure.is_nonblocking());
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
+        body.fit_datatypes(procedure);
         if stages {
             body.stage(procedure);
         }
@@ -127,14 +130,23 @@ impl Body {
         // A descriptor starts with the address.
         let first = if procedure.takes_descriptors() { format!("read({name})") } else { (*name).to_owned() };
         let checked = check_for_bottom(procedure, name, &first);
-        if procedure.takes_descriptors() && checked != first {
+        if procedure.takes_descriptors() {
+            self.before += &format!("section::check({name}, {});", procedure.keeps_addresses());
+        }
+        if checked != first {
             self.checks += &format!("{checked};");
         }
+        if procedure.in_place_buffer() == Some(name) {
+            self.checks += &format!(
+                "unlinked::refuse_old_in_place({first}, || handle::allows_in_place(read(comm), {root}));"
+            );
+        }
+        if *name == "buffer" && procedure.name().contains("attach") {
+            self.checks += &format!("unlinked::refuse_if_doubtful({first}, \"MPI_BUFFER_AUTOMATIC\");");
+        }
         let address = match procedure.takes_descriptors() {
-            false if procedure.in_place_buffer() == Some(name) => {
-                format!("sentinel::optional_buffer({checked}, {root}, read(comm))")
-            }
-            false => format!("sentinel::buffer({checked})"),
+            false => format!("sentinel::buffer({name})"),
+            true if procedure.parameter("size").is_some() => format!("section::contiguous({name})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
             true => format!("sections.stage({name}, {})", kind.direction != Direction::In),
         };
@@ -148,6 +160,23 @@ impl Body {
         format!("sentinel::explain_null({address}, {has_data}, read({datatype}), {root}, read(comm))")
     }
 
+    /// Holds each datatype against the buffers that it describes. See `src/kinds.rs`.
+    fn fit_datatypes(&mut self, procedure: &Procedure) {
+        let is_input = |it: &&Parameter| it.kind.base == "Datatype" && it.kind.direction == Direction::In;
+        for Parameter { name, .. } in procedure.arguments().filter(is_input) {
+            if procedure.takes_descriptors() {
+                self.checks += &fit(procedure, name);
+            }
+            self.checks += &format!("kinds::refuse_promoted(&{name}_c);");
+            if procedure.parameter("newtype").is_some() {
+                self.after += &format!("if code == 0 {{ kinds::derive(newtype_c[0], &{name}_c); }}");
+            }
+        }
+        if procedure.name() == "Type_free" {
+            self.checks += "kinds::forget(datatype_c[0]);";
+        }
+    }
+
     /// Sees to sections that are not contiguous. A lone buffer may get a datatype instead of a copy.
     fn stage(&mut self, procedure: &Procedure) {
         let parameters = &procedure.signature().parameters;
@@ -157,7 +186,7 @@ impl Body {
         if let Some(at) = parameters.windows(3).position(is_message) {
             let [count, datatype] = [1, 2].map(|offset| self.arguments[at + offset].clone());
             let (name, is_written) = (parameters[at].name, parameters[at].kind.direction != Direction::In);
-            self.before +=
+            self.checks +=
                 &format!("let data = sections.describe({name}, {is_written}, {count}, {datatype});");
             self.arguments.splice(at..at + 3, ["data.0", "data.1", "data.2"].map(String::from));
         }
@@ -194,11 +223,6 @@ impl Body {
     }
 
     fn string(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
-        if procedure.takes_descriptors() {
-            self.before += &format!(
-                "let ({name}, {name}_length) = (section::first({name}), section::element_bytes({name}));"
-            );
-        }
         if kind.direction == Direction::In {
             let strips_leading = procedure.name().starts_with("Info_");
             self.before +=
@@ -233,14 +257,43 @@ impl Body {
     }
 }
 
+/// The statements that fit one datatype, or an array of them, to its buffers.
+fn fit(procedure: &Procedure, datatype: &str) -> String {
+    if let Some(side) = datatype.strip_suffix("types") {
+        let counts = procedure.parameter(&format!("{side}counts")).expect("each datatype has a count");
+        let width = if counts.kind.base == "Count" { "i64" } else { "c_int" };
+        return format!(
+            "for (peer, each) in {datatype}_c.iter_mut().enumerate() {{ \
+             kinds::fit(each, &[{side}buf], &|_| *{side}counts.cast::<{width}>().add(peer) > 0); }}"
+        );
+    }
+    let buffers = procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype));
+    let (names, are_used): (Vec<_>, Vec<_>) =
+        buffers.map(|it| (it.name, is_used(procedure, it.name))).unzip();
+    if names.is_empty() {
+        return String::new();
+    }
+    let fit = format!(
+        "kinds::fit(&mut {datatype}_c[0], &[{}], &|index| [{}][index]);",
+        names.join(", "),
+        are_used.join(", ")
+    );
+    match procedure.parameter("op") {
+        // The program's own operation would be given a datatype that is not equal to its `MPI_REAL`.
+        Some(_) => {
+            format!("if op_c[0] >= handle::FIRST_MADE {{ kinds::refuse_promoted(&{datatype}_c); }} {fit}")
+        }
+        None => fit,
+    }
+}
+
 fn array_length(procedure: &Procedure, name: &str, shape: Shape) -> String {
     let is_neighbourly = procedure.name().to_lowercase().contains("neighbor");
     let length = match (name, shape) {
         ("sendtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).1".to_owned(),
         ("recvtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).0".to_owned(),
         ("sendtypes", _) => {
-            let sendbuf =
-                if procedure.binding == Binding::F08 { "section::first" } else { "sentinel::buffer" };
+            let sendbuf = if procedure.takes_descriptors() { "section::first" } else { "sentinel::buffer" };
             return format!(
                 "if {sendbuf}(sendbuf) == sentinel::IN_PLACE {{ 0 }} else {{ handle::peers(read(comm)) }}"
             );

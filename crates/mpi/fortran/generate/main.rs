@@ -2,6 +2,7 @@
 
 mod constants;
 mod glue;
+mod header;
 mod module;
 mod procedure;
 #[allow(dead_code, reason = "shared with the C ABI's generator")]
@@ -18,7 +19,9 @@ fn main() -> io::Result<()> {
     let sections = &own[own.find("\n[").expect("the table has a section")..];
     let table = table::Table::parse([include_str!("../../abi.table"), sections].concat().leak());
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
-    fs::write(out.join("mpif.h"), constants::mpif_h(&table))?;
+    fs::write(out.join("mpif.h"), header::mpif_h(&table, |_| false))?;
+    fs::write(out.join("nonblocking.h"), header::mpif_h(&table, |procedure| procedure.keeps_addresses()))?;
+    fs::write(out.join("buffers.h"), header::mpif_h(&table, |_| true))?;
     fs::write(out.join("mpi.f90"), module::modules(&table))?;
     fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
     fs::write(out.join("entry.rs"), glue::entry_points(&table))

@@ -1,5 +1,5 @@
 //! Writes the modules `mpi` and `mpi_f08`, and `mpi_shoal_common`, which has what they share.
-//! Its name must be one that no program gives to a module of its own.
+//! `mpi_shoal_buffers` has the procedures that `mpi` renames. No program gives such names to modules of its own.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,10 @@ const COMMON: &str = include_str!("common.f90");
 pub fn modules(table: &Table) -> String {
     let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/abi.table.".to_owned()];
     lines.extend(common_module(table));
-    for (name, binding) in [("mpi", Binding::Mpi), ("mpi_f08", Binding::F08)] {
-        lines.push(format!("module {name}\nuse mpi_shoal_common\nimplicit none"));
+    let (buffers, renames) = buffers_module(table);
+    lines.push(buffers);
+    for (name, binding, renames) in [("mpi", Binding::Mpi, &*renames), ("mpi_f08", Binding::F08, "")] {
+        lines.push(format!("module {name}\nuse mpi_shoal_common\n{renames}implicit none"));
         if binding == Binding::F08 {
             let callbacks = table.callbacks.iter().filter(|callback| is_f08_callback(&callback.name));
             lines.extend(callbacks.map(|callback| abstract_interface(table, callback)));
@@ -53,11 +55,31 @@ fn common_module(table: &Table) -> Vec<String> {
     [lines, functions, vec!["end module\n".to_owned()]].concat()
 }
 
+/// The module, and the statements that give its procedures their plain names. A generic interface would do that too, but
+/// would then refuse an element for an array, as in `MPI_Recv(..., statuses(1, i), ierror)`.
+fn buffers_module(table: &Table) -> (String, String) {
+    let (mut bodies, mut renames) = (String::new(), String::new());
+    for procedure in procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors) {
+        for profiling in ["", "P"] {
+            let specific = format!("{profiling}{}", procedure.specific_name());
+            bodies += &body(table, &procedure, &specific);
+            renames += &format!(
+                "use mpi_shoal_buffers, only: {profiling}{} => {specific}\n",
+                prefixed(procedure.name())
+            );
+        }
+    }
+    let head = "module mpi_shoal_buffers\nuse mpi_shoal_common\nimplicit none";
+    (format!("{head}\ninterface\n{bodies}end interface\nend module\n"), renames)
+}
+
 fn interfaces(table: &Table, binding: Binding, profiling: &str) -> Vec<String> {
     // For each generic name, its specific procedures: their arguments' types, and their interface bodies.
     let mut generics: BTreeMap<String, Vec<(Vec<String>, String)>> = BTreeMap::new();
     let mut plain = Vec::new();
-    for procedure in procedures(table, binding) {
+    for procedure in
+        procedures(table, binding).filter(|it| binding == Binding::F08 || !it.takes_descriptors())
+    {
         let name = format!("{profiling}{}", procedure.specific_name());
         let types: Vec<String> = procedure.arguments().map(|each| type_of(table, &procedure, each)).collect();
         let text = body(table, &procedure, &name);
@@ -103,8 +125,7 @@ fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
         Some(kind) => (format!("{} function", number_type(kind)), "function"),
         None => ("subroutine".to_owned(), "subroutine"),
     };
-    let label = procedure.takes_descriptors().then(|| format!(" bind(c, name='{}_')", name.to_lowercase()));
-    interface_body(&format!("{head} {name}({}){}", names.join(", "), label.unwrap_or_default()), &lines, unit)
+    interface_body(&format!("{head} {name}({})", names.join(", ")), &lines, unit)
 }
 
 fn interface_body(head: &str, declarations: &[String], unit: &str) -> String {
@@ -132,11 +153,11 @@ fn declaration(table: &Table, procedure: &Procedure, parameter: &Parameter) -> S
 }
 
 /// `TARGET` keeps the compiler from assuming that the address is forgotten when the call returns.
-fn choice_buffer(procedure: &Procedure, name: &str, kind: &Kind) -> String {
-    if procedure.binding == Binding::Mpi {
+pub fn choice_buffer(procedure: &Procedure, name: &str, kind: &Kind) -> String {
+    if !procedure.takes_descriptors() {
         return format!("!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}\n    {CHOICE}, target :: {name}(*)");
     }
-    let is_read = kind.direction == Direction::In && name != "location";
+    let is_read = kind.direction == Direction::In && procedure.parameter("location").is_none();
     let intent = if is_read { ", intent(in)" } else { "" };
     let asynchronous = if procedure.has("Request") { ", asynchronous" } else { "" };
     format!("{CHOICE}, target{intent}{asynchronous} :: {name}(..)")
@@ -150,7 +171,6 @@ fn type_of(table: &Table, procedure: &Procedure, Parameter { name, kind }: &Para
     match &*kind.base {
         "buffer" if procedure.is_about_booleans() => "logical",
         "buffer" => CHOICE,
-        "string" if procedure.takes_descriptors() => CHOICE,
         "pointer" if is_f08 && matches!(*name, "baseptr" | "buffer_addr") => "type(c_ptr)",
         "pointer" if *name == "buffer_addr" => CHOICE,
         "pointer" if procedure.has_narrow_attributes() => "integer",
@@ -191,7 +211,7 @@ fn dimensions(binding: Binding, kind: &Kind) -> &'static str {
 /// A callback's interface. The standard gives these no intents, and a user's procedure must match exactly.
 fn abstract_interface(table: &Table, callback: &Signature) -> String {
     let call = Call { signature: callback.clone(), function: None, flags: Vec::new() };
-    let procedure = Procedure { call: &call, binding: Binding::F08 };
+    let procedure = Procedure { call: &call, binding: Binding::F08, has_interface: true };
     let mut names: Vec<&str> = callback.parameters.iter().map(|each| each.name).collect();
     let declare = |each: &Parameter| match &*each.kind.base {
         "buffer" => format!("type(c_ptr), value :: {}", each.name),

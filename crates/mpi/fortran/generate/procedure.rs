@@ -2,7 +2,7 @@
 
 use crate::table::{Call, Kind, Parameter, Shape, Signature, Table, prefixed};
 
-/// `mpif.h` calls the same procedures as `use mpi`.
+/// `mpif.h` has the same handles and arguments as `use mpi`.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Binding {
     Mpi,
@@ -18,10 +18,16 @@ const NOT_IN_F08: [&str; 2] = ["Attr_delete", "Keyval_free"];
 pub struct Procedure<'a> {
     pub call: &'a Call,
     pub binding: Binding,
+    /// False for the twin that a program calls if it sees no interface. That gets only the addresses of buffers.
+    pub has_interface: bool,
 }
 
 pub fn procedures(table: &Table, binding: Binding) -> impl Iterator<Item = Procedure<'_>> {
-    table.calls.iter().map(move |call| Procedure { call, binding }).filter(Procedure::exists)
+    table
+        .calls
+        .iter()
+        .map(move |call| Procedure { call, binding, has_interface: true })
+        .filter(Procedure::exists)
 }
 
 /// The handle types that Fortran has: all but those of the tools interface.
@@ -59,8 +65,10 @@ impl Procedure<'_> {
     }
 
     /// The name of the specific procedure, which the standard sets so that profilers can wrap it.
+    /// Its `_fts` is cut to `_ts`, for the longest line of `mpif.h` to fit.
     pub fn specific_name(&self) -> String {
         let suffix = match self.binding {
+            Binding::Mpi if self.takes_descriptors() => "_ts",
             Binding::Mpi => "",
             Binding::F08 if self.takes_descriptors() => "_f08ts",
             Binding::F08 => "_f08",
@@ -68,10 +76,23 @@ impl Procedure<'_> {
         prefixed(self.name()) + suffix
     }
 
-    /// Whether its buffers, and any strings, come with C descriptors. With gfortran's own, a section such as
-    /// `cells%depth` would arrive as a temporary copy.
+    /// Whether its buffers come with gfortran's descriptors. `src/section.rs` says why they are not C's.
     pub fn takes_descriptors(&self) -> bool {
-        self.binding == Binding::F08 && self.has("buffer") && !self.is_about_booleans()
+        self.has_interface && self.has("buffer") && !self.is_about_booleans()
+    }
+
+    pub fn buffers(&self) -> impl Iterator<Item = &Parameter> {
+        self.arguments().filter(|parameter| parameter.kind.base == "buffer")
+    }
+
+    /// Whether it goes on moving data after it has returned.
+    pub fn is_nonblocking(&self) -> bool {
+        self.parameter("request").is_some() || self.name().contains("_begin")
+    }
+
+    /// Whether the address of a buffer is used after the call, so that a copy would not do.
+    pub fn keeps_addresses(&self) -> bool {
+        self.is_nonblocking() || self.has("Win") || !(self.has("Datatype") || self.has("Status"))
     }
 
     /// C takes their values as bytes of any size, and Fortran as default logicals.

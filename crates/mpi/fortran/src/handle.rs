@@ -13,8 +13,11 @@ pub fn widen(handle: c_int) -> Handle {
 /// The handles that the ABI sets aside for predefined datatypes.
 pub const PREDEFINED_TYPES: std::ops::Range<Handle> = c::DATATYPE_NULL + 1..0x300;
 
+/// The ABI reserves the handles below this, of every kind.
+pub const FIRST_MADE: Handle = 0x400;
+
 pub fn is_derived(datatype: c_int) -> bool {
-    widen(datatype) >= PREDEFINED_TYPES.end
+    widen(datatype) >= FIRST_MADE
 }
 
 /// How many bytes after the start of a buffer its first data lie.

@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use crate::{Ref, c, read, report, section, write};
+use crate::{Ref, c, read, report, write};
 
 type Status = [c_int; c::F_STATUS_SIZE as usize];
 
@@ -19,7 +19,9 @@ macro_rules! procedures {
 procedures!(mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
     // SAFETY: the caller's contract.
     unsafe {
-        write(size, section::element_bytes(variable) as c_int);
+        // So a C descriptor starts. Unlike gfortran's own, it has the right length for every string.
+        let [_address, element_bytes] = read::<[usize; 2]>(variable);
+        write(size, element_bytes as c_int);
         report(ierror, c::SUCCESS);
     }
 });

@@ -14,6 +14,7 @@ mod attribute;
 mod callback;
 mod handle;
 mod intrinsic;
+mod kinds;
 mod list;
 mod removed;
 mod section;

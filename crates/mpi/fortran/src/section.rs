@@ -1,39 +1,128 @@
-//! Array sections, as `mpi_f08` passes every buffer: by a `CFI_cdesc_t`, in gfortran's layout.
+//! Buffers as gfortran passes them through an interface: by its own descriptor of an array or scalar.
 //!
 //! A call treats a section as if its elements lay end to end.
+//!
+//! gfortran computes a wrong address for `p(2:3)` after `p => cells%depth`. In a C descriptor that looks like any strided section.
+//! With its own, gfortran either passes a right copy or shows that the elements are components, so the doubtful cases can be refused.
 
 use std::ffi::c_int;
 
 use crate::handle::Handle;
-use crate::{Ref, array, c, sentinel};
+use crate::kinds::Number;
+use crate::{Ref, array, c, refuse, sentinel};
+
+const INTEGER: u8 = 1;
+const LOGICAL: u8 = 2;
+const REAL: u8 = 3;
+const COMPLEX: u8 = 4;
+/// `type(c_ptr)`, `type(c_funptr)` or `class(*)`.
+const OPAQUE: u8 = 10;
 
 #[repr(C)]
 struct Descriptor {
     first: Ref,
+    _offset: isize,
     element_bytes: usize,
     _version: c_int,
     rank: i8,
-    _attribute_and_type: [u8; 3],
+    type_code: u8,
+    _attribute: i16,
+    /// The unit of the strides. For a pointer to a component, it is the size of the whole element. Some arrays have 0.
+    span_bytes: usize,
     dimensions: [Dimension; 0],
 }
 
 #[repr(C)]
 struct Dimension {
-    _lower: isize,
+    stride: isize,
+    lower: isize,
     /// -1 for the last of an array of assumed size.
-    extent: isize,
-    stride_bytes: isize,
+    upper: isize,
+}
+
+impl Dimension {
+    fn extent(&self) -> isize {
+        // The bounds of an array that was never allocated are any numbers.
+        self.upper.wrapping_sub(self.lower).wrapping_add(1)
+    }
+}
+
+unsafe fn parts<'a>(descriptor: Ref) -> (&'a Descriptor, &'a [Dimension]) {
+    let descriptor = descriptor.cast::<Descriptor>();
+    // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank.
+    unsafe { (&*descriptor, array((&raw const (*descriptor).dimensions).cast(), (*descriptor).rank)) }
+}
+
+/// Ends the job if the address may not be that of the program's data, now or for as long as the call `keeps_address`.
+pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
+    // SAFETY: the caller's contract. A C descriptor has its attribute and type in the high bytes of this word.
+    if unsafe { (*descriptor.cast::<Descriptor>()).element_bytes } >> 40 != 0 {
+        refuse("this program was compiled with the mpi_f08 of Shoal 0.1.0; compile it again");
+    }
+    // SAFETY: the caller's contract.
+    let (head, dimensions) = unsafe { parts(descriptor) };
+    if dimensions.is_empty() && head.type_code == OPAQUE {
+        refuse(
+            "gfortran may give a wrong address for a scalar buffer of type(c_ptr) or class(*); \
+             pass an array of one, or use select type",
+        );
+    }
+    if dimensions.is_empty() || head.first.is_null() || dimensions.iter().any(|each| each.extent() < 1) {
+        return;
+    }
+    if head.span_bytes > head.element_bytes() && head.element_bytes > 0 {
+        refuse(
+            "gfortran may give a wrong address for a buffer that points to a part of each element, \
+             as after p => cells%depth; copy it to an array of its own, or use select type if it is polymorphic",
+        );
+    }
+    // The program's own arrays are passed with bounds from 1, and the compiler's copies with bounds from 0.
+    if keeps_address && dimensions.iter().all(|each| each.lower == 0) {
+        refuse(
+            "gfortran has passed a temporary copy of a buffer, as it does for cells%depth, to a call that keeps \
+             its address; copy it to an array of its own, or use a blocking call",
+        );
+    }
+}
+
+impl Descriptor {
+    fn element_bytes(&self) -> usize {
+        if self.type_code == OPAQUE { self.span_bytes } else { self.element_bytes }
+    }
 }
 
 /// The address of the first element, or what C has for the sentinel there.
 pub unsafe fn first(descriptor: Ref) -> Ref {
     // SAFETY: the caller's contract.
-    sentinel::buffer(unsafe { (*descriptor.cast::<Descriptor>()).first })
+    sentinel::buffer(unsafe { parts(descriptor) }.0.first)
 }
 
-pub unsafe fn element_bytes(descriptor: Ref) -> usize {
+/// The same for memory that is handed over as so many bytes.
+pub unsafe fn contiguous(descriptor: Ref) -> Ref {
     // SAFETY: the caller's contract.
-    unsafe { (*descriptor.cast::<Descriptor>()).element_bytes }
+    unsafe {
+        if Section::with_gaps(descriptor).is_some() {
+            refuse("a section with gaps cannot be attached as a buffer or a window");
+        }
+        first(descriptor)
+    }
+}
+
+/// What the elements are, unless they are characters or of a derived type.
+pub unsafe fn number(descriptor: Ref) -> Option<Number> {
+    // SAFETY: the caller's contract.
+    let (head, _) = unsafe { parts(descriptor) };
+    match head.type_code {
+        INTEGER | LOGICAL => Some(Number::Integer(head.element_bytes)),
+        REAL => Some(Number::Real(head.element_bytes)),
+        COMPLEX => Some(Number::Real(head.element_bytes / 2)),
+        _ => None,
+    }
+}
+
+pub unsafe fn has_assumed_size(descriptor: Ref) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.1.last().is_some_and(|last| last.upper == -1)
 }
 
 /// A section with gaps: runs of bytes, repeated along each axis, the first fastest.
@@ -52,20 +141,16 @@ struct Axis {
 impl Section {
     /// None if it is contiguous, as are scalars, empty sections and arrays of assumed size.
     pub unsafe fn with_gaps(descriptor: Ref) -> Option<Self> {
-        let descriptor = descriptor.cast::<Descriptor>();
-        // SAFETY: the caller's contract; a descriptor ends in as many dimensions as its rank.
-        let (head, dimensions) = unsafe {
-            (
-                &*descriptor,
-                array((&raw const (*descriptor).dimensions).cast::<Dimension>(), (*descriptor).rank),
-            )
-        };
-        if head.first.is_null() || head.element_bytes == 0 || dimensions.iter().any(|each| each.extent < 1) {
+        // SAFETY: the caller's contract.
+        let (head, dimensions) = unsafe { parts(descriptor) };
+        let element_bytes = head.element_bytes();
+        if head.first.is_null() || element_bytes == 0 || dimensions.iter().any(|each| each.extent() < 1) {
             return None;
         }
-        let mut section = Self { first: head.first.cast(), run_bytes: head.element_bytes, axes: Vec::new() };
-        for dimension in dimensions.iter().filter(|each| each.extent > 1) {
-            let axis = Axis { count: dimension.extent as usize, stride_bytes: dimension.stride_bytes };
+        let mut section = Self { first: head.first.cast(), run_bytes: element_bytes, axes: Vec::new() };
+        for dimension in dimensions.iter().filter(|each| each.extent() > 1) {
+            let stride_bytes = dimension.stride * element_bytes as isize;
+            let axis = Axis { count: dimension.extent() as usize, stride_bytes };
             match section.axes.last_mut() {
                 None if axis.stride_bytes == section.run_bytes as isize => section.run_bytes *= axis.count,
                 Some(last) if axis.stride_bytes == last.count as isize * last.stride_bytes => {

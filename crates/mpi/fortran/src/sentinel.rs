@@ -153,7 +153,12 @@ common_blocks! {
 
 pub fn buffer(address: Ref) -> Ref {
     unlinked::examine(address);
-    known_buffer(address)
+    match address {
+        _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
+        _ if mpi_fortran_bottom_.is_at(address) => null_mut(),
+        _ if mpi_fortran_buffer_automatic_.is_at(address) => BUFFER_AUTOMATIC,
+        _ => address,
+    }
 }
 
 /// Passes on the address of a buffer, unless it may be an `MPI_BOTTOM` that is not known. Its data would then be far from it.
@@ -187,21 +192,6 @@ pub unsafe fn with_types<Count: Copy + Into<i64>, Place: Copy + Into<i64>>(
     address
 }
 
-/// One for which a collective allows `MPI_IN_PLACE`, at least on its root.
-pub fn optional_buffer(address: Ref, root: Option<c_int>, comm: c_int) -> Ref {
-    unlinked::refuse_old_in_place(address, || handle::allows_in_place(comm, root));
-    known_buffer(address)
-}
-
-fn known_buffer(address: Ref) -> Ref {
-    match address {
-        _ if mpi_fortran_in_place_.is_at(address) => IN_PLACE,
-        _ if mpi_fortran_bottom_.is_at(address) => null_mut(),
-        _ if mpi_fortran_buffer_automatic_.is_at(address) => BUFFER_AUTOMATIC,
-        _ => address,
-    }
-}
-
 /// Passes on the buffer of a collective that may be in place. C refuses a null one, and this says what may have caused it.
 /// With a derived `datatype` it may be `MPI_BOTTOM`.
 #[inline]
@@ -217,7 +207,7 @@ pub fn explain_null(buffer: Ref, has_data: bool, datatype: c_int, root: Option<c
 
 /// An array of statuses, which would reach beyond a sentinel that was taken for one.
 pub fn statuses(address: Ref) -> *mut c_int {
-    unlinked::refuse_if_doubtful(address);
+    unlinked::refuse_if_doubtful(address, "MPI_STATUSES_IGNORE");
     status(address)
 }
 
@@ -234,7 +224,7 @@ pub fn status(address: Ref) -> *mut c_int {
 }
 
 pub fn weights(address: Ref) -> *mut c_int {
-    unlinked::refuse_if_doubtful(address);
+    unlinked::refuse_if_doubtful(address, "MPI_UNWEIGHTED");
     match address {
         _ if mpi_fortran_unweighted_.is_at(address) => UNWEIGHTED,
         _ if mpi_fortran_weights_empty_.is_at(address) => WEIGHTS_EMPTY,

@@ -67,9 +67,9 @@ fn add(address: Ref, base: usize, name: &CStr) -> &'static Examined {
 
 /// Ends the job if this array may be a sentinel that is not known.
 #[inline]
-pub fn refuse_if_doubtful(address: Ref) {
+pub fn refuse_if_doubtful(address: Ref, sentinel: &str) {
     if let Some(object) = examine(address) {
-        object.refuse_zero(address, "MPI_STATUSES_IGNORE or MPI_UNWEIGHTED");
+        object.refuse_zero(address, sentinel);
     }
 }
 

@@ -1,0 +1,63 @@
+//! Writes `mpif.h`, in three forms. The plain one has no interfaces, and suits any compiler and any `-std`.
+//! `mpifort` picks one with interfaces if it can, so that buffers come with descriptors.
+//!
+//! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
+
+use crate::constants::{common, particular};
+use crate::module::choice_buffer;
+use crate::procedure::{Binding, Procedure, procedures};
+use crate::table::{Table, prefixed};
+
+const LAST_COLUMN: usize = 72;
+
+/// Kinds are numbers, since `-fdefault-real-8` would widen `DOUBLE PRECISION`.
+const MPIF_FUNCTIONS: [&str; 4] = [
+    "real(kind=8), external :: MPI_WTIME, MPI_WTICK",
+    "real(kind=8), external :: PMPI_WTIME, PMPI_WTICK",
+    "integer(kind=8), external :: MPI_AINT_ADD, MPI_AINT_DIFF",
+    "integer(kind=8), external :: PMPI_AINT_ADD, PMPI_AINT_DIFF",
+];
+
+/// Under `-fdefault-integer-8`, `-freal-8-real-4` and the like, these have no valid kind, and the compiler's error points at them.
+const REQUIREMENTS: [&str; 2] = [
+    "integer(8-kind(1)), parameter :: MPI_NEEDS_4_BYTE_INTEGERS = 0",
+    "integer(4-9*abs(kind(1._8)-8)), parameter :: MPI_NEEDS_REAL_8 = 0",
+];
+
+pub fn mpif_h(table: &Table, has_interface: fn(&Procedure) -> bool) -> String {
+    let mut statements = Vec::from(REQUIREMENTS.map(String::from));
+    statements.extend(common(table, false));
+    statements.extend(particular(table, Binding::Mpi));
+    statements.extend(MPIF_FUNCTIONS.map(String::from));
+    for procedure in procedures(table, Binding::Mpi).filter(|it| it.takes_descriptors() && has_interface(it))
+    {
+        statements.extend(interface(&procedure));
+    }
+    let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
+    let lines: String = statements.iter().map(indent).collect();
+    assert_eq!(lines.lines().find(|line| line.len() > LAST_COLUMN), None, "a line of mpif.h is too long");
+    format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/abi.table.\n{lines}")
+}
+
+/// It leaves the arguments unchecked, as they are without it. Each is named by one letter, to fit the line.
+fn interface(procedure: &Procedure) -> Vec<String> {
+    let letters: Vec<String> = ('a'..).take(procedure.arguments().count() + 1).map(String::from).collect();
+    let mut lines = vec![
+        format!("interface {}", prefixed(procedure.name())),
+        format!("subroutine {}({})", procedure.specific_name(), letters.join(",")),
+    ];
+    let ierror = letters.last().expect("there is a letter for ierror");
+    let mut unchecked = vec![ierror.as_str()];
+    for (argument, letter) in procedure.arguments().zip(&letters) {
+        match &*argument.kind.base {
+            "buffer" => lines.push(choice_buffer(procedure, letter, &argument.kind)),
+            "string" => lines.push(format!("character(len=*) :: {letter}")),
+            _ => unchecked.push(letter),
+        }
+    }
+    let unchecked = unchecked.join(",");
+    lines.push(format!("!GCC$ ATTRIBUTES NO_ARG_CHECK :: {unchecked}"));
+    lines.push(format!("integer, dimension(*), target :: {unchecked}"));
+    lines.extend(["end subroutine", "end interface"].map(String::from));
+    lines
+}

@@ -1,0 +1,48 @@
+! For flags that widen the default kinds. The argument names a way to describe a buffer.
+program kinds
+#include "binding.inc"
+  HANDLE(MPI_Comm), parameter :: world = MPI_COMM_WORLD
+  HANDLE(MPI_Datatype) :: pair
+  real :: steps(2)
+  real(4) :: narrow(2)
+  complex :: wave
+  double precision :: wide(2)
+  integer(8) :: counts(2) = 1
+  character(20) :: what
+  integer :: error, rank, ranks
+
+  call MPI_Init(error)
+  call MPI_Comm_rank(world, rank, error)
+  call MPI_Comm_size(world, ranks, error)
+  steps = [0.1, 0.2] * (rank + 1)
+  narrow = [1, 2] * (rank + 1)
+  wide = narrow
+  call get_command_argument(1, what)
+  select case (what)
+  case ('default')
+    call MPI_Allreduce(MPI_IN_PLACE, steps, 2, MPI_REAL, MPI_MIN, world, error)
+    call check(all(steps == [0.1, 0.2]), 'default reals')
+    steps = [-0.1 * rank, 1.0 * rank]
+    call MPI_Allreduce(MPI_IN_PLACE, steps, 1, MPI_2REAL, MPI_MINLOC, world, error)
+    call check(steps(2) == ranks - 1, 'pairs')
+    call MPI_Allreduce((1, 2), wave, 1, MPI_COMPLEX, MPI_SUM, world, error)
+    call check(wave == ranks * (1, 2), 'complex numbers')
+    call MPI_Allreduce(MPI_IN_PLACE, narrow, 2, MPI_REAL, MPI_MIN, world, error)
+    call check(all(narrow == [1, 2]), 'reals of kind 4')
+    narrow = narrow + rank
+    call MPI_Bcast(narrow, 2, MPI_REAL4, 0, world, error)
+    call check(all(narrow == [1, 2]), 'MPI_REAL4')
+  case ('sized')
+    call MPI_Allreduce(MPI_IN_PLACE, steps, 2, MPI_DOUBLE_PRECISION, MPI_MIN, world, error)
+    call check(all(steps == [0.1, 0.2]), 'as ocean models do')
+  case ('derived')
+    call MPI_Type_contiguous(2, MPI_REAL, pair, error)
+    call MPI_Type_commit(pair, error)
+    call MPI_Bcast(steps, 1, pair, 0, world, error)
+  case ('double')
+    call MPI_Bcast(wide, 2, MPI_DOUBLE_PRECISION, 0, world, error)
+  case ('integer')
+    call MPI_Bcast(counts, 2, MPI_INTEGER, 0, world, error)
+  end select
+  call finish
+end program
