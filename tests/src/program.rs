@@ -56,6 +56,7 @@ impl Program {
         lock.lock().expect("files can be locked");
         let source = repository().join(arguments.rsplit(' ').next().expect("there is a source"));
         let mut inputs = files_in(source.parent().unwrap());
+        inputs.push(built("prefix/bin/mpifort", "make"));
         inputs.push(built("prefix/include/mpi.mod", "make"));
         inputs.push(built("prefix/include/mpi_f08.mod", "make"));
         inputs.push(built("prefix/lib/mpi_fortran_blocks.o", "make"));
