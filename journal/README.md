@@ -53,6 +53,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [interface](interface.md): the C ABI is generated from one table.
 - [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
+- [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.

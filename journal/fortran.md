@@ -35,7 +35,7 @@ busy machine. An earlier run, before other changes to the library, had 1.1 and 0
 
 **A wrong guess.** The first version took gfortran's own descriptors, to spare the conversion to `CFI_cdesc_t`. But for
 such a procedure gfortran 12 copies `cells%depth`, and even a pointer to it, into a temporary, whatever `ASYNCHRONOUS`
-and `TARGET` say. A nonblocking broadcast then wrote to freed memory. For a `BIND(C)` procedure it passes the section.
+and `TARGET` say. A nonblocking broadcast then wrote to freed memory. For a `BIND(C)` procedure it passes the section. But C descriptors hide a worse fault, so [the bindings went back](fortran-buffers.md).
 
 ## Aborting
 

@@ -1,0 +1,47 @@
+# Fortran buffers come with gfortran's own descriptors
+
+**The problem.** Three programs got wrong data with success: `p(2:3)` after `p => cells%depth` in `mpi_f08`, `MPI_Irecv` into `u(1, :)` with `use mpi`,
+and `MPI_REAL` under `-fdefault-real-8`.
+
+## How to declare a buffer
+
+We passed each kind of argument to each kind of dummy, and printed what arrived. With gfortran 12.2:
+
+| Argument | `bind(c)`, `type(*) b(..)` | `type(*) b(..)` | `class(*) b(..)` | `b(*)` |
+|---|---|---|---|---|
+| `u(2, :)` | right | right | right | a copy |
+| `cells%salt` | right | a copy | **wrong** | a copy |
+| `p(2:3)`, with `p` set in this procedure | **wrong** | a copy | **wrong** | a copy |
+| `p`, a dummy or a component | right | right | right | **wrong** |
+| `p(2:3)` of such a `p` | **wrong** | **wrong** | **wrong** | **wrong** |
+
+gfortran 16.2 is the same but for `class(*)`, so a probe at build time would gain nothing.
+
+- A C descriptor of the wrong `p(2:3)` has the same fields as a right one of `cells(1:2)%salt`. Only refusing every section with gaps would be safe.
+- `b(*)` for blocking calls was the first plan. It would have made the fourth row wrong.
+- gfortran's own descriptor shows both dangers. A copy has bounds from 0, where the program's arrays have bounds from 1. A pointer to a component has a span larger than its element.
+
+So all bindings use that one. The price: a nonblocking call on `cells%depth`, and the fourth row, were right in `mpi_f08` and are now refused. A scalar `c_ptr` arrives as its value
+and not its address, so it is refused too. A function's pointer result with bounds from 0 is taken for a copy. In `use mpi` the procedures are renamed and not generic, to keep sequence association.
+
+No dummy that we tried gets the right address for `names(2:3)` of an array of deferred length, with or without an interface.
+
+## `MPI_REAL`
+
+Letting it follow `kind(1.0)` would break a model that uses it for `real(4)` under `-fdefault-real-8`, as the first release's manual allowed. So it becomes a handle that a buffer's descriptor resolves.
+Adding `-fdefault-double-8` in the wrapper was rejected: it changes the program's arithmetic.
+
+`mpif.h` cannot always have interfaces, since they are Fortran 2018 and assume gfortran. So `mpifort` picks the form, and gives blocking calls interfaces only when reals are widened.
+
+## Measured
+
+On a busy machine, with `use mpi` on one rank, two runs of the best of 7:
+
+| | Before | After |
+|---|---|---|
+| Allreduce of 8 bytes | 0.19 to 0.25 us | 0.20 to 0.26 us |
+| Sendrecv of 8 strided doubles | 0.19 to 0.27 us | 0.43 to 0.45 us |
+| Sendrecv of 16,384 strided doubles | 138 to 142 us | 155 to 165 us |
+| Compiling 200 routines that include `mpif.h`, once | 1.3 s | 4.8 s |
+
+Of 137 source files of MPICH's Fortran tests, each built as a program and run on two ranks, the same 122 pass before and after.
