@@ -12,6 +12,7 @@ mod endings;
 mod errors;
 mod examples;
 mod exiting;
+mod files;
 mod fortran;
 mod identities;
 mod inquest;

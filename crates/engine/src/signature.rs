@@ -34,6 +34,7 @@ const NAMES: &[&str] = &[
     "MPI_Dist_graph_create",
     "MPI_Dist_graph_create_adjacent",
     "MPI_Win_allocate_shared",
+    "MPI_File_open",
     "MPI_Comm_disconnect",
     "set_algorithm",
     "unsupported collective",
@@ -65,6 +66,7 @@ pub enum Purpose {
     DistributedGraph,
     AdjacentGraph,
     Window,
+    File,
     Disconnect,
     SetAlgorithm,
     /// Any collective that the library does not implement.

@@ -145,11 +145,11 @@ fn owner(signature: &Signature) -> String {
         let is_given = |each: &&Parameter| each.kind.base == base && each.kind.direction != Direction::Out;
         signature.parameters.iter().find(is_given)
     };
-    if signature.name.starts_with("File_") && signature.name != "File_create_errhandler" {
-        return "Owner::File".to_owned();
+    if matches!(&*signature.name, "File_open" | "File_delete" | "Register_datarep" | "Register_datarep_c") {
+        return "Owner::File(FILE_NULL)".to_owned();
     }
     let handler = || given("Errhandler").filter(|each| !each.kind.is_indirect());
-    match given("Comm").or(given("Win")).or_else(handler) {
+    match given("Comm").or(given("Win")).or(given("File")).or_else(handler) {
         Some(Parameter { name, kind }) if kind.is_indirect() => {
             let (base, null) = (&kind.base, kind.base.to_uppercase());
             format!("Owner::{base}(unsafe {{ argument::nullable({name}) }}.map_or({null}_NULL, Cell::get))")

@@ -13,8 +13,8 @@ use crate::abi::*;
 use crate::comm::Communicator;
 use crate::error::{self, Error, Result, fail};
 use crate::guard::lock;
-use crate::handle::{Handle, Table, invalid};
-use crate::{ending, job};
+use crate::handle::{Handle, Table};
+use crate::{ending, io, job};
 
 /// A handler that the program has made. Its handle lasts while the program or an object holds it.
 struct Custom {
@@ -118,11 +118,11 @@ pub trait Handled: Handle + 'static {
     fn slot<'call>(self) -> Result<&'call Slot>;
 }
 
-/// No file can be opened, so there is only the handler that one would start with.
+/// `MPI_FILE_NULL` has the handler that files start with, which also hears of calls that have no file.
 impl Handled for File {
     fn slot<'call>(self) -> Result<&'call Slot> {
         static DEFAULT: Slot = Slot::new(Handler::FILE_DEFAULT);
-        if self == FILE_NULL { Ok(&DEFAULT) } else { Err(invalid(ERR_FILE, self, false)) }
+        if self == FILE_NULL { Ok(&DEFAULT) } else { Ok(&io::get(self)?.errhandler) }
     }
 }
 
@@ -131,7 +131,7 @@ impl Handled for File {
 pub enum Owner {
     Comm(Comm),
     Win(Win),
-    File,
+    File(File),
     /// The call is given the handler of what it is to make.
     Errhandler(Errhandler),
 }
@@ -144,11 +144,14 @@ pub struct Listener {
 
 impl Listener {
     pub fn to(error: &Error, owner: Owner) -> Self {
+        if let Some(file) = error.file() {
+            return Self { handler: file.errhandler.get(), object_bits: file.handle.bits() };
+        }
         let own = match (error.comm(), owner) {
             (Some(comm), _) => Ok(Self::of_communicator(comm)),
             (None, Owner::Comm(comm)) => Self::of(comm),
             (None, Owner::Win(window)) => Self::of(window),
-            (None, Owner::File) => Self::of(FILE_NULL),
+            (None, Owner::File(file)) => Self::of(file).or_else(|_| Self::of(FILE_NULL)),
             (None, Owner::Errhandler(errhandler)) => Handler::hold::<Comm>(errhandler)
                 .map(|handler| Self { handler, object_bits: COMM_NULL.bits() }),
         };

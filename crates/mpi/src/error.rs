@@ -15,6 +15,7 @@ use crate::abi::*;
 use crate::added;
 use crate::comm::Communicator;
 use crate::guard::lock;
+use crate::io::OpenFile;
 use crate::limits::{ERROR_CLASS_BITS, ERROR_TEXTS};
 
 pub type Result<T = ()> = std::result::Result<T, Error>;
@@ -38,6 +39,8 @@ struct Details {
     exact_code: Option<c_int>,
     /// Whose handler applies, if the call's arguments do not say.
     comm: Option<Arc<Communicator>>,
+    /// The same for a file, whose handler comes first.
+    file: Option<Arc<OpenFile>>,
     failure: Option<shoal::Failure>,
     /// The communicators of the persistent collectives that the call has failed to start.
     unstarted: Vec<Arc<Communicator>>,
@@ -71,6 +74,7 @@ impl Error {
                 text: text.to_string(),
                 exact_code: None,
                 comm: None,
+                file: None,
                 failure: None,
                 unstarted: Vec::new(),
                 is_fatal: false,
@@ -119,6 +123,15 @@ impl Error {
 
     pub fn is_fatal(&self) -> bool {
         self.0.is_fatal
+    }
+
+    pub fn on_file(mut self, file: Arc<OpenFile>) -> Self {
+        self.0.file = Some(file);
+        self
+    }
+
+    pub fn file(&self) -> Option<&OpenFile> {
+        self.0.file.as_deref()
     }
 
     pub fn on(mut self, comm: Arc<Communicator>) -> Self {

@@ -11,6 +11,7 @@
 //! - Collectives: `collective`, `partial`, `uneven`, `neighbour` and `inter`, with `block` for their buffers.
 //! - Ways to run either: `request`, `persistent`, `generalized`, `completion`.
 //! - Communicators: `comm`, `group`, `founding`, `recovery`, and `topology` with `cartesian` and `graph`.
+//! - Files: `io`, above [`shoal_io`].
 //! - Other objects: `datatype`, `op`, `info`, `window` with `epoch`, and `annotation` with `attribute`.
 //!
 //! # The caller's contract
@@ -50,6 +51,7 @@ mod guard;
 mod handle;
 mod info;
 mod inter;
+mod io;
 mod job;
 mod limits;
 mod matched;

@@ -15,6 +15,7 @@ use crate::comm::{self, Communicator};
 use crate::error::{Error, Result, fail};
 use crate::generalized::Generalized;
 use crate::handle::{Table, UNTABLED};
+use crate::io::access::FileRequest;
 use crate::persistent::Standing;
 use crate::status::StatusOut;
 use crate::{guard, job};
@@ -139,6 +140,7 @@ pub enum Kind {
     Once,
     Persistent(Box<Standing>),
     Generalized(Arc<Generalized>),
+    File(Box<FileRequest>),
 }
 
 static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
@@ -160,6 +162,7 @@ impl Pending {
     fn report(&self, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
         let followed = match (&self.kind, result) {
             (Kind::Generalized(generalized), _) => generalized.query(status),
+            (Kind::File(access), Ok(_)) => access.report(status),
             (_, Ok(outcome)) => self.sequel.follow(&self.comm, outcome, status),
             (_, Err(error)) => Err(Error::from(error.clone())),
         };

@@ -32,6 +32,6 @@ pub use mapping::drop_with_pages;
 pub use racy::RaceFreedom;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
-pub use scatter::{Shape, ShapeBuilder};
+pub use scatter::{Runs, Shape, ShapeBuilder};
 pub use scope::{Scope, scope};
 pub use token::{Peer, Token};

@@ -62,6 +62,23 @@ impl Region {
         byte_count(unsafe { libc::recv(socket.as_fd().as_raw_fd(), start.cast(), bytes, 0) })
     }
 
+    /// One `pwrite` of a dense region's bytes from `offset` on. Returns how many were written.
+    pub fn write_to_file(&self, file: impl AsFd, file_offset: u64, offset: usize) -> io::Result<usize> {
+        let (file, bytes) = (file.as_fd().as_raw_fd(), self.len() - offset);
+        // SAFETY: `source` checks the range.
+        let written =
+            unsafe { libc::pwrite(file, self.source(offset, bytes).cast(), bytes, file_offset as i64) };
+        usize::try_from(written).map_err(|_| io::Error::last_os_error())
+    }
+
+    /// One `pread` into a dense region from `offset` on. Returns how many bytes were read.
+    pub fn read_from_file(&self, file: impl AsFd, file_offset: u64, offset: usize) -> io::Result<usize> {
+        let (file, bytes) = (file.as_fd().as_raw_fd(), self.len() - offset);
+        // SAFETY: `target` checks the range, and that it may be written.
+        let read = unsafe { libc::pread(file, self.target(offset, bytes).cast(), bytes, file_offset as i64) };
+        usize::try_from(read).map_err(|_| io::Error::last_os_error())
+    }
+
     /// Copies a range to the end of a queue.
     pub fn append_to(&self, offset: usize, bytes: usize, queue: &mut VecDeque<u8>) {
         unsafe fn extend(queue: &mut VecDeque<u8>, start: *const u8, bytes: usize) {

@@ -90,11 +90,14 @@ impl<F: Fabric> Engine<F> {
         self.ousted == Some(Cause::LeftOut)
     }
 
+    /// If this process is ousted, the error of a call on `id`.
+    pub fn check_own_membership(&self, id: GroupId, call: &str) -> Result<(), Error> {
+        self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
+    }
+
     /// If it is ousted or a member has failed, the error of a call on `id` that would succeed without anybody's help.
     pub fn check_members(&self, id: GroupId, call: &str) -> Result<(), Error> {
-        if let Some(cause) = self.ousted {
-            return Err(self.own_fault(id, cause, call));
-        }
+        self.check_own_membership(id, call)?;
         let group = &self.groups[&id];
         let Some(&rank) = group.failed.first() else { return Ok(()) };
         let is_dead = self.host.failed.get(&group.roster.members.process(rank)) == Some(&Fate::Dead);

@@ -162,6 +162,20 @@ impl Drop for Held {
     }
 }
 
+/// A committed datatype that outlasts its handle, and can be given to the program again.
+pub struct Saved(Arc<Definition>);
+
+impl Saved {
+    pub fn new(datatype: Datatype) -> Result<Self> {
+        get(datatype).and(definition(datatype)).cloned().map(Self)
+    }
+
+    /// The program must free it, unless it is predefined.
+    pub fn new_handle(&self) -> Result<Datatype> {
+        add(self.0.clone(), true)
+    }
+}
+
 impl Type {
     /// The packed data of `count` elements at `address`.
     #[inline(always)]

@@ -17,7 +17,8 @@ use std::sync::Mutex;
 
 use shape::Part;
 pub use shape::{Shape, ShapeBuilder};
-use walk::{Local, Runs, walk};
+pub use walk::Runs;
+use walk::{Local, walk};
 use zerocopy::FromBytes;
 
 use crate::limits::{LONG_RUN_BYTES, SAMPLED_RUNS, STAGED_BYTES};

@@ -1,5 +1,6 @@
 //! Where the bytes of a scattered region lie.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use zerocopy::FromBytes;
@@ -80,6 +81,21 @@ impl Shape {
         // SAFETY: this shape is alive.
         walk(&mut unsafe { Local::new(visit) }, (0, &self.repeated(0, 1, 0)), 0, self.bytes(), 0);
         list
+    }
+
+    /// Shows `visit` the runs that hold a range of the bytes of an endless row of these, `stride` apart from `origin` on.
+    pub fn walk_tiled(&self, origin: isize, stride: isize, bytes: Range<usize>, mut visit: impl FnMut(Runs)) {
+        if bytes.is_empty() {
+            return;
+        }
+        let row = self.repeated(origin, bytes.end.div_ceil(self.bytes()), stride);
+        let visit = |runs| {
+            visit(runs);
+            Some(())
+        };
+        // SAFETY: this shape is alive.
+        let mut walker = unsafe { Local::new(visit) };
+        walk(&mut walker, (0, &row), bytes.start, bytes.len(), 0).expect("a shape holds all its bytes");
     }
 
     pub(super) fn list(&self) -> List {

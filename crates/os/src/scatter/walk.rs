@@ -10,7 +10,8 @@ use crate::limits::SHAPE_DEPTH;
 
 /// `count` runs of `bytes` each, `stride` apart. Neither number is zero. They are ordered by address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Runs {
+#[expect(missing_docs, reason = "the line above names the fields")]
+pub struct Runs {
     pub address: usize,
     pub bytes: usize,
     pub count: usize,
@@ -18,8 +19,13 @@ pub(super) struct Runs {
 }
 
 impl Runs {
+    /// Where each run starts.
+    pub fn addresses(self) -> impl Iterator<Item = usize> {
+        (0..self.count as isize).map(move |index| self.address.wrapping_add_signed(index * self.stride))
+    }
+
     #[inline]
-    pub fn one(address: usize, bytes: usize) -> Self {
+    pub(super) fn one(address: usize, bytes: usize) -> Self {
         Self { address, bytes, count: 1, stride: 0 }
     }
 }

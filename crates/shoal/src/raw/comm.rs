@@ -229,6 +229,22 @@ impl Comm {
         self.runtime.poll(|engine| engine.is_revoked(self.group))
     }
 
+    /// Fails if the job may have gone on without this process. It comes before an effect that others cannot ignore, such as
+    /// a write to a file. `call` names that in the error.
+    pub fn check_own_membership(&self, call: &str) -> Result<()> {
+        let mut turn = self.runtime.turn();
+        let result =
+            turn.check_membership(self.group).and_then(|()| turn.check_own_membership(self.group, call));
+        turn.end();
+        result
+    }
+
+    /// The same, but it also fails once any other member is known to have failed.
+    pub fn check_members(&self, call: &str) -> Result<()> {
+        self.check_own_membership(call)?;
+        self.runtime.with(|engine| engine.check_members(self.group, call))
+    }
+
     /// The ranks known here to have failed, in the order of their discovery.
     pub fn failed(&self) -> Vec<Rank> {
         self.runtime.with(|engine| engine.failed(self.group))

@@ -62,6 +62,13 @@ impl Signature {
         self.prefix(values, |tally| tally.values).map(|tally| tally.bytes)
     }
 
+    /// The native size of the whole values in the first `external_bytes` of an endless repetition of this in external32.
+    pub fn bytes_within_external(&self, external_bytes: usize) -> usize {
+        let whole =
+            (0..=external_bytes).rev().find_map(|bytes| self.prefix(bytes, |tally| tally.external_bytes));
+        whole.map_or(0, |tally| tally.bytes)
+    }
+
     /// Shows `visit` each stretch of like values in `count` of this, in order.
     pub(super) fn each(&self, count: usize, visit: &mut impl FnMut(Scalar, usize)) {
         // No recursion, since signatures may nest deeper than the stack has frames.

@@ -1,0 +1,145 @@
+//! Reading and writing: where, with whom, and on which thread. Each way gives the bytes of the buffer that it has moved.
+
+use std::sync::Arc;
+
+use super::File;
+use crate::access::{Access, Buffer, Direction};
+use crate::consensus::Consensus;
+use crate::error::{Error, Result, fail};
+use crate::{collective, independent, lock};
+
+const CALL: &str = "reading or writing a file";
+
+/// Where in the view an access starts.
+#[derive(Clone, Copy, Debug)]
+pub enum Position {
+    /// After this many etypes.
+    At(u64),
+    /// At this rank's pointer.
+    Individual,
+    /// At the shared pointer.
+    Shared,
+}
+
+impl File {
+    /// Checks an access, and moves the pointer that it uses past all that it asks for.
+    pub fn prepare(&self, position: Position, buffer: Buffer) -> Result<Access> {
+        let etypes = self.measure(&buffer)?;
+        let mut state = lock(&self.state);
+        let start = match position {
+            Position::At(start) => self.check_seekable().map(|()| start),
+            Position::Individual => self.check_seekable().map(|()| state.pointer),
+            Position::Shared => self.sidecar.advance(&self.comm, &mut state.shared, etypes),
+        }?;
+        let access = Access::new(state.view.clone(), start, buffer)?;
+        if let Position::Individual = position {
+            state.pointer += etypes;
+        }
+        Ok(access)
+    }
+
+    /// Carries out an access by this rank alone.
+    pub fn transfer(&self, access: Access) -> Result<usize> {
+        let end = self.transfer_directly(&access, &|| self.check_own_membership())?;
+        Ok(access.finish(end))
+    }
+
+    /// Collective. Carries out an access of each rank.
+    pub fn transfer_all(&self, access: Access) -> Result<usize> {
+        self.collective.drain();
+        self.transfer_together(access)
+    }
+
+    /// Collective. The ranks' buffers follow each other from the shared pointer on.
+    pub fn transfer_ordered(&self, buffer: Buffer) -> Result<usize> {
+        let consensus = self.begin(("ordered", buffer.direction));
+        let etypes = consensus.check(self.measure(&buffer))?;
+        let start = self.find_shared_pointer(&consensus)?.saturating_add(consensus.sum_below(etypes)?);
+        let access = consensus.check(Access::new(self.view(), start, buffer))?;
+        let end = self.ask(self.comm.size() - 1, &consensus, || Ok(start + etypes))?;
+        lock(&self.state).shared.set(end);
+        self.transfer_together(access)
+    }
+
+    /// Begins a [`transfer`](Self::transfer). Another thread calls `done`, once it has let go of the buffer.
+    pub fn start(
+        self: &Arc<Self>,
+        access: Access,
+        done: impl FnOnce(Result<usize>) + Send + 'static,
+    ) -> Result {
+        let file = self.clone();
+        self.started(self.independent.push(move || done(file.transfer(access))))
+    }
+
+    /// The same for [`transfer_all`](Self::transfer_all).
+    pub fn start_all(
+        self: &Arc<Self>,
+        access: Access,
+        done: impl FnOnce(Result<usize>) + Send + 'static,
+    ) -> Result {
+        let file = self.clone();
+        let task = move || done(file.transfer_together(access));
+        let started = self.started(self.collective.push(task));
+        if let Err(error) = &started {
+            self.decline(error.clone());
+        }
+        started
+    }
+
+    fn started(&self, pushed: std::io::Result<()>) -> Result {
+        pushed.map_err(|cause| Error::of_system(&cause, "start a thread for", self.path()))
+    }
+
+    fn transfer_together(&self, access: Access) -> Result<usize> {
+        let consensus = Consensus::new(&self.comm, ("transfer", access.direction()));
+        let may_go_on = || Ok(self.comm.check_members(CALL)?);
+        let aggregated = match self.tuning() {
+            tuning if tuning.aggregates && self.comm.size() > 1 && !self.takes_turns() => {
+                collective::transfer(&consensus, &self.disk, tuning, &access, &may_go_on)?
+            }
+            _ => consensus.check(Ok(None))?,
+        };
+        let end =
+            aggregated.map_or_else(|| consensus.check(self.transfer_directly(&access, &may_go_on)), Ok)?;
+        Ok(access.finish(end))
+    }
+
+    fn transfer_directly(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> Result<u64> {
+        let needs_lock = self.takes_turns() && !access.positions.is_empty();
+        let _locked = needs_lock.then(|| self.sidecar.lock(&self.comm)).transpose()?;
+        independent::transfer(&self.disk, access, access.positions.clone(), may_go_on)
+    }
+
+    fn takes_turns(&self) -> bool {
+        self.mode.write && self.is_atomic()
+    }
+
+    /// The etypes in a buffer, if the file's mode allows its direction.
+    fn measure(&self, buffer: &Buffer) -> Result<u64> {
+        match buffer.direction {
+            Direction::Write => self.check_writable()?,
+            Direction::Read if self.mode.read => {}
+            Direction::Read => fail!(Access, "{} is open only for writing", self.path().display()),
+        }
+        buffer.etypes(&self.view())
+    }
+
+    pub(super) fn check_writable(&self) -> Result {
+        if !self.mode.write {
+            fail!(ReadOnly, "{} is open only for reading", self.path().display());
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_seekable(&self) -> Result {
+        if self.mode.sequential {
+            fail!(UnsupportedOperation, "{} is open only for sequential access", self.path().display());
+        }
+        Ok(())
+    }
+
+    /// Fails if the job may have gone on without this rank. Another rank's failure does not stop it from saving its data.
+    pub(super) fn check_own_membership(&self) -> Result {
+        Ok(self.comm.check_own_membership(CALL)?)
+    }
+}

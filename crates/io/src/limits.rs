@@ -1,0 +1,32 @@
+//! The sizes that bound memory and choose between ways to reach the disk.
+
+/// How much of the file an aggregator holds at a time, unless the hint `cb_buffer_size` says otherwise.
+pub const BLOCK_BYTES: u64 = 4 << 20;
+
+/// The most that a hint can make a block or a stripe. Offsets in a block must fit 32 bits.
+pub const MAX_BLOCK_BYTES: u64 = 1 << 30;
+
+/// A leader or an aggregator holds at most this many blocks' worth of other ranks' data and lists of runs.
+pub const STAGED_BLOCKS: u64 = 16;
+
+/// No aggregator is given less than a block divided by this, so a small collective call involves few of them.
+pub const DOMAINS_PER_BLOCK: u64 = 4;
+
+/// If every rank's runs are this long on average, aggregating would only add copies.
+pub const LONG_RUN_BYTES: u64 = 1 << 20;
+
+/// How much an independent access moves at a time. It bounds the copy of a scattered buffer.
+pub const CHUNK_BYTES: usize = 4 << 20;
+
+/// An independent read takes in holes of up to this size, which cost about as much as another system call.
+pub const SIEVED_HOLE_BYTES: u64 = 8 << 10;
+
+/// The most runs that one such read serves.
+pub const SIEVED_RUNS: usize = 1 << 16;
+
+/// The first and the longest pause between two tries for a lock on a file.
+pub const LOCK_PAUSES: [std::time::Duration; 2] =
+    [std::time::Duration::from_micros(20), std::time::Duration::from_millis(10)];
+
+/// The stack of a file's thread. It is as large as a program's, since any thread in a call may run a user's operation.
+pub const STACK_BYTES: usize = 8 << 20;

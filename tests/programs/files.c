@@ -1,0 +1,322 @@
+/* Files: their life, their pointers and their modes, and what happens when a disk or a rank fails. */
+#include "check.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <signal.h>
+#include <sys/resource.h>
+
+#define EXPECT(expected, call)                                     \
+    do {                                                           \
+        int class_ = class_of(call);                               \
+        CHECK(class_ == (expected), "class %d: " #call, class_);   \
+    } while (0)
+#define OK(call) EXPECT(MPI_SUCCESS, call)
+#define IGNORE MPI_STATUS_IGNORE
+
+enum { NEW = MPI_MODE_CREATE | MPI_MODE_RDWR, COUNT = 1 << 18 };
+
+static int numbers[COUNT];
+
+static MPI_File open_file(const char *name, int mode) {
+    MPI_File file;
+    OK(MPI_File_open(WORLD, name, mode, MPI_INFO_NULL, &file));
+    return file;
+}
+
+/* This rank sees `run` ints in every `period`, from the int `first` on. */
+static void view_runs(MPI_File file, int first, int run, int period) {
+    MPI_Datatype ints, spaced;
+    MPI_Type_contiguous(run, MPI_INT, &ints);
+    MPI_Type_create_resized(ints, 0, period * sizeof(int), &spaced), MPI_Type_commit(&spaced);
+    OK(MPI_File_set_view(file, first * sizeof(int), MPI_INT, spaced, "native", MPI_INFO_NULL));
+    MPI_Type_free(&ints), MPI_Type_free(&spaced);
+}
+
+static void interleave(MPI_File file) { view_runs(file, rank, 1, size); }
+
+static long long ask(int (*query)(MPI_File, MPI_Offset *), MPI_File file) {
+    MPI_Offset answer;
+    OK(query(file, &answer));
+    return answer;
+}
+
+static int count_of(const MPI_Status *status, MPI_Datatype type) {
+    int count;
+    MPI_Get_count(status, type, &count);
+    return count;
+}
+
+static void expect_text(int error, int expected, const char *cause, const char *name) {
+    char text[MPI_MAX_ERROR_STRING];
+    MPI_Error_string(error, text, &(int){0});
+    CHECK(class_of(error) == expected && strstr(text, cause) && strstr(text, name), "%s", text);
+}
+
+static void life(void) {
+    MPI_File file = open_file("ufs:tide", NEW | MPI_MODE_EXCL), other;
+    EXPECT(MPI_ERR_FILE_EXISTS, MPI_File_open(WORLD, "tide", NEW | MPI_MODE_EXCL, MPI_INFO_NULL, &other));
+    OK(MPI_File_preallocate(file, 5000));
+    OK(MPI_File_preallocate(file, 10));
+    CHECK(ask(MPI_File_get_size, file) == 5000, "preallocated");
+    OK(MPI_File_set_size(file, 40 * size + 4));
+    interleave(file);
+    OK(MPI_File_seek(file, -2, MPI_SEEK_END));
+    OK(MPI_File_seek(file, 1, MPI_SEEK_CUR));
+    CHECK(ask(MPI_File_get_position, file) == 9 + (rank == 0), "the end of the view");
+
+    MPI_Offset offset;
+    MPI_Datatype etype, filetype;
+    MPI_Aint extent;
+    char representation[MPI_MAX_DATAREP_STRING];
+    OK(MPI_File_get_byte_offset(file, 3, &offset));
+    CHECK(offset == 4 * (3 * size + rank), "byte %ld", (long)offset);
+    OK(MPI_File_get_view(file, &offset, &etype, &filetype, representation));
+    OK(MPI_File_get_type_extent(file, filetype, &extent));
+    CHECK(offset == 4 * rank && etype == MPI_INT && extent == 4 * size && !strcmp(representation, "native"), "the view");
+    MPI_Type_free(&filetype);
+    OK(MPI_File_sync(file));
+    OK(MPI_File_close(&file));
+
+    file = open_file("tide", MPI_MODE_WRONLY | MPI_MODE_APPEND | MPI_MODE_DELETE_ON_CLOSE);
+    CHECK(ask(MPI_File_get_position, file) == 40 * size + 4, "appending");
+    CHECK(ask(MPI_File_get_position_shared, file) == 40 * size + 4, "appending");
+    OK(MPI_File_close(&file));
+    EXPECT(MPI_ERR_NO_SUCH_FILE, MPI_File_delete("tide", MPI_INFO_NULL));
+    CHECK(scandir(".", &(struct dirent **){0}, NULL, NULL) == 2, "something is left in the folder");
+}
+
+static int heard_class;
+static MPI_File heard_file;
+
+static void hear(MPI_File *file, int *error, ...) { heard_file = *file, heard_class = class_of(*error); }
+
+/* Only the last rank makes most of these. */
+static void mistakes(void) {
+    bool errs = rank == size - 1;
+    MPI_File file = open_file("ebb", NEW), other;
+    OK(MPI_File_close(&file));
+    file = open_file("tide", NEW);
+    EXPECT(MPI_ERR_AMODE, MPI_File_open(WORLD, "tide", errs ? 0 : NEW, MPI_INFO_NULL, &other));
+    EXPECT(MPI_ERR_NOT_SAME, MPI_File_open(WORLD, "tide", errs ? MPI_MODE_RDONLY : NEW, MPI_INFO_NULL, &other));
+    EXPECT(MPI_ERR_NOT_SAME, MPI_File_open(WORLD, errs ? "ebb" : "tide", NEW, MPI_INFO_NULL, &other));
+    EXPECT(MPI_ERR_NO_SUCH_FILE, MPI_File_open(WORLD, errs ? "none" : "tide", NEW, MPI_INFO_NULL, &other));
+    EXPECT(MPI_ERR_BAD_FILE, MPI_File_open(WORLD, ".", MPI_MODE_RDONLY, MPI_INFO_NULL, &other));
+    EXPECT(MPI_ERR_TYPE, MPI_File_set_view(file, 0, MPI_INT, errs ? MPI_SHORT : MPI_INT, "native", MPI_INFO_NULL));
+    EXPECT(MPI_ERR_ARG, MPI_File_write_at_all(file, errs ? -1 : 0, numbers, 1, MPI_INT, IGNORE));
+    EXPECT(MPI_ERR_ARG, MPI_File_write_at_all(file, errs ? INT64_MAX - 2 : 0, numbers, 1, MPI_INT, IGNORE));
+    EXPECT(MPI_ERR_ARG, MPI_File_seek(file, -1, MPI_SEEK_SET));
+    interleave(file);
+    EXPECT(MPI_ERR_TYPE, MPI_File_write(file, numbers, 3, MPI_BYTE, IGNORE));
+    EXPECT(MPI_ERR_NOT_SAME, errs ? MPI_File_sync(file) : MPI_File_write_all(file, numbers, 1, MPI_INT, IGNORE));
+    CHECK(MPI_File_sync(file) && ask(MPI_File_get_size, file) == 0, "the ranks went on out of step");
+    CHECK(MPI_File_close(&file) && file == MPI_FILE_NULL, "closing");
+
+    MPI_Errhandler handler;
+    MPI_File_create_errhandler(hear, &handler);
+    file = open_file("tide", MPI_MODE_RDONLY);
+    MPI_File_set_errhandler(file, handler);
+    EXPECT(MPI_ERR_READ_ONLY, MPI_File_write_all(file, numbers, 1, MPI_INT, IGNORE));
+    CHECK(heard_file == file && heard_class == MPI_ERR_READ_ONLY, "heard class %d", heard_class);
+    OK(MPI_File_close(&file));
+}
+
+static void shared_pointer(void) {
+    enum { RECORDS = 20 };
+    MPI_File file = open_file("log", NEW);
+    MPI_Status status;
+    int heading = size * (size - 1) / 2, total = heading + RECORDS * size, next[size];
+    view_runs(file, 0, 1, 1);
+    for (int index = 0; index < rank; index++)
+        numbers[index] = -rank;
+    OK(MPI_File_write_ordered(file, numbers, rank, MPI_INT, IGNORE));
+    for (int index = 0; index < RECORDS; index++)
+        OK(MPI_File_write_shared(file, &(int){rank * RECORDS + index}, 1, MPI_INT, IGNORE));
+    OK(MPI_File_write_ordered(file, &rank, 1, MPI_INT, IGNORE));
+    CHECK(ask(MPI_File_get_position_shared, file) == total + size, "after all writes");
+
+    OK(MPI_File_read_at_all(file, 0, numbers, COUNT, MPI_INT, &status));
+    CHECK(count_of(&status, MPI_INT) == total + size && numbers[total + rank] == rank, "the last ordered write");
+    memset(next, 0, sizeof next);
+    for (int index = heading; index < total; index++) {
+        int writer = numbers[index] / RECORDS;
+        CHECK(numbers[index] == writer * RECORDS + next[writer]++, "record %d", index);
+    }
+    OK(MPI_File_seek_shared(file, -total - size, MPI_SEEK_CUR));
+    OK(MPI_File_read_ordered_begin(file, numbers, rank, MPI_INT));
+    OK(MPI_File_read_ordered_end(file, numbers, &status));
+    for (int index = 0; index < rank; index++)
+        CHECK(numbers[index] == -rank && count_of(&status, MPI_INT) == rank, "the heading");
+    OK(MPI_File_close(&file));
+}
+
+/* All ranks write and read the same 200 runs. */
+static void atomic(void) {
+    MPI_File file = open_file("tide", NEW);
+    view_runs(file, 0, 1, 4096);
+    OK(MPI_File_set_atomicity(file, 1));
+    for (int round = 0; round < 30; round++) {
+        for (int index = 0; index < 200; index++)
+            numbers[index] = round * size + rank;
+        OK(MPI_File_write_at(file, 0, numbers, 200, MPI_INT, IGNORE));
+        OK(MPI_File_read_at(file, 0, numbers, 200, MPI_INT, IGNORE));
+        CHECK(!memcmp(numbers, numbers + 1, 199 * sizeof(int)), "writes were mixed in round %d", round);
+    }
+    OK(MPI_File_close(&file));
+}
+
+static void external32(void) {
+    MPI_File file = open_file("tide", NEW);
+    MPI_Status status;
+    long values[3] = {0x01020304, -2 - rank, 7};
+    unsigned char bytes[8], expected[8] = {1, 2, 3, 4, 255, 255, 255, 254 - rank};
+    OK(MPI_File_set_view(file, 0, MPI_LONG, MPI_LONG, "external32", MPI_INFO_NULL));
+    OK(MPI_File_write_at_all(file, 2 * rank, values, 2, MPI_LONG, IGNORE));
+    CHECK(pread(open("tide", O_RDONLY), bytes, 8, 8 * rank) == 8 && !memcmp(bytes, expected, 8), "the bytes");
+    OK(MPI_File_read_at_all(file, 2 * size - 2, values, 3, MPI_LONG, &status));
+    CHECK(count_of(&status, MPI_LONG) == 2 && values[1] == -1 - size && values[2] == 7, "read %ld", values[1]);
+    OK(MPI_File_close(&file));
+}
+
+/* The others start their collective write only once rank 0 has started its own, and finished an independent one. */
+static void nonblocking(void) {
+    MPI_File file = open_file("tide", NEW);
+    MPI_Request requests[3];
+    int sent[3] = {rank, 100 + rank, 200 + rank};
+    interleave(file);
+    if (rank != 0)
+        MPI_Barrier(WORLD);
+    OK(MPI_File_iwrite_all(file, &sent[0], 1, MPI_INT, &requests[0]));
+    OK(MPI_File_iwrite_all(file, &sent[1], 1, MPI_INT, &requests[1]));
+    OK(MPI_File_iwrite(file, &sent[2], 1, MPI_INT, &requests[2]));
+    OK(MPI_Wait(&requests[2], IGNORE));
+    if (rank == 0)
+        MPI_Barrier(WORLD);
+    OK(MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
+    OK(MPI_File_read_at_all_c(file, 0, numbers, 3, MPI_INT, IGNORE));
+    CHECK(!memcmp(numbers, sent, sizeof sent), "read %d, %d, %d", numbers[0], numbers[1], numbers[2]);
+    OK(MPI_File_close(&file));
+}
+
+/* Two ints of each rank, a terabyte apart. */
+static void sparse(void) {
+    MPI_File file = open_file("tide", NEW | MPI_MODE_DELETE_ON_CLOSE);
+    MPI_Datatype far;
+    MPI_Type_create_hvector(2, 1, 1L << 40, MPI_INT, &far), MPI_Type_commit(&far);
+    OK(MPI_File_set_view(file, 4 * rank, MPI_INT, far, "native", MPI_INFO_NULL));
+    OK(MPI_File_write_at_all(file, 0, ((int[]){rank, -rank}), 2, MPI_INT, IGNORE));
+    OK(MPI_File_read_at_all(file, 0, numbers, 2, MPI_INT, IGNORE));
+    CHECK(numbers[0] == rank && numbers[1] == -rank && ask(MPI_File_get_size, file) == (1L << 40) + 4 * size, "read");
+    OK(MPI_File_close(&file));
+}
+
+/* Eight million runs of each rank, whose flat list would take 128 MiB. */
+static void many_runs(void) {
+    enum { RUNS = 8 << 20 };
+    use_small_pages();
+    MPI_File file = open_file("tide", NEW | MPI_MODE_DELETE_ON_CLOSE);
+    char *data = guarded(4 * RUNS);
+    fill(data, 4 * RUNS, rank);
+    long before = resident_bytes();
+    interleave(file);
+    OK(MPI_File_write_at_all(file, 0, data, RUNS, MPI_INT, IGNORE));
+    memset(data, 0, 4 * RUNS);
+    OK(MPI_File_read_at_all(file, 0, data, RUNS, MPI_INT, IGNORE));
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    CHECK(usage.ru_maxrss * 1024 - before < 40 << 20, "grew by %ld bytes", usage.ru_maxrss * 1024 - before);
+    CHECK(is_filled(data, 4 * RUNS, rank), "read other data");
+    release(data, 4 * RUNS);
+    OK(MPI_File_close(&file));
+}
+
+static void full_disk(void) {
+    MPI_File file = open_file("/dev/full", MPI_MODE_WRONLY);
+    MPI_Request request;
+    MPI_Status status;
+    interleave(file);
+    expect_text(MPI_File_write_all(file, numbers, 9, MPI_INT, &status), MPI_ERR_NO_SPACE, "No space", "/dev/full");
+    CHECK(count_of(&status, MPI_INT) == 0, "the count");
+    expect_text(MPI_File_write(file, numbers, 9, MPI_INT, IGNORE), MPI_ERR_NO_SPACE, "No space", "/dev/full");
+    OK(MPI_File_iwrite_all(file, numbers, 9, MPI_INT, &request));
+    expect_text(MPI_Wait(&request, IGNORE), MPI_ERR_NO_SPACE, "No space", "/dev/full");
+    MPI_File_close(&file);
+}
+
+/* A write of the last rank's that passes `bytes` is cut short there. The next calls `handler` and fails. */
+static void limit_last_rank(long bytes, void (*handler)(int)) {
+    if (rank == size - 1)
+        signal(SIGXFSZ, handler), setrlimit(RLIMIT_FSIZE, &(struct rlimit){bytes, RLIM_INFINITY});
+}
+
+/* The last rank must be alone on its node, and so the last aggregator. Only the file's last byte does not fit. */
+static void short_write(void) {
+    MPI_File file = open_file("tide", NEW);
+    limit_last_rank(size * sizeof numbers - 1, SIG_IGN);
+    for (int run = 1; run <= COUNT; run += COUNT - 1) {
+        view_runs(file, rank * run, run, size * run);
+        expect_text(MPI_File_write_all(file, numbers, COUNT, MPI_INT, IGNORE), MPI_ERR_QUOTA, "too large", "/tide");
+        OK(MPI_File_write_at_all(file, 0, numbers, COUNT - 1, MPI_INT, IGNORE));
+    }
+    MPI_File_close(&file);
+}
+
+static void strike(int unused) { (void)unused, raise(argument); }
+
+/* The last rank gets the argument as a signal, in the middle of its write to the disk. */
+static void lose_last_rank(bool is_atomic) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    int victim = getpid();
+    MPI_Bcast(&victim, 1, MPI_INT, size - 1, WORLD);
+    MPI_File file = open_file("tide", NEW);
+    OK(MPI_File_set_atomicity(file, is_atomic));
+    interleave(file);
+    limit_last_rank(is_atomic ? 1000 : size * sizeof numbers - 1000, strike);
+    while (is_atomic && rank != size - 1 && ask(MPI_File_get_size, file) == 0)
+        usleep(1000);
+    double start = MPI_Wtime();
+    EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_write_all(file, numbers, COUNT, MPI_INT, IGNORE));
+    EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_close(&file));
+    CHECK(MPI_Wtime() - start < 10, "the errors took %.1f s", MPI_Wtime() - start);
+    if (rank == 0 && argument == SIGSTOP)
+        kill(victim, SIGKILL);
+    size--; /* the survivors report as a job of their own */
+}
+
+static void lost_aggregator(void) { lose_last_rank(false); }
+
+static void lost_lock_holder(void) { lose_last_rank(true); }
+
+/* The last rank is stopped until the others have left it out. */
+static void left_out(void) {
+    MPI_Comm survivors;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    int sleeper = getpid();
+    MPI_Bcast(&sleeper, 1, MPI_INT, size - 1, WORLD);
+    MPI_File file = open_file("tide", NEW);
+    if (rank == size - 1) {
+        MPI_File own;
+        OK(MPI_File_open(MPI_COMM_SELF, "tide", NEW, MPI_INFO_NULL, &own));
+        raise(SIGSTOP);
+        bool is_refused = MPI_File_write_at(own, 0, "stale", 5, MPI_CHAR, IGNORE) &&
+                          MPI_File_write_at(file, 0, "stale", 5, MPI_CHAR, IGNORE) && MPI_File_set_size(own, 0) &&
+                          MPI_File_delete("tide", MPI_INFO_NULL);
+        printf("refused: %d\n", is_refused);
+        MPI_Finalize();
+        exit(0);
+    }
+    CHECK(MPI_Barrier(WORLD), "the barrier succeeded");
+    OK(MPIX_Comm_shrink(WORLD, &survivors));
+    OK(MPI_File_write_at(file, 0, "fresh", 5, MPI_CHAR, IGNORE));
+    MPI_Barrier(survivors);
+    for (kill(sleeper, SIGCONT); kill(sleeper, 0) == 0;)
+        usleep(10000);
+    size--;
+}
+
+int main(int argc, char **argv) {
+    static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
+                                 CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
+                                 CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out)};
+    return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
+}

@@ -1,0 +1,108 @@
+//! Files. Each job runs in a new folder.
+
+use shoal_tests::{Job, Program};
+use tempfile::TempDir;
+
+use crate::SHAPES;
+
+const SIGKILL: i32 = 9;
+const SIGSTOP: i32 = 19;
+
+fn in_folder(job: Job) -> (Job, TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    (job.env("FOLDER", folder.path().to_str().unwrap()), folder)
+}
+
+fn job(case: &str, layout: &str) -> (Job, TempDir) {
+    in_folder(Program::test("files").job(case).layout(layout))
+}
+
+#[track_caller]
+fn passes(case: &str, layouts: &[&str]) {
+    for layout in layouts {
+        job(case, layout).0.run().assert_passed();
+    }
+}
+
+#[test]
+fn a_thousand_random_views_write_and_read_what_a_serial_reference_does() {
+    // The full node has more in a round than its leader may hold.
+    for (index, (layout, placement)) in SHAPES.into_iter().chain([("20,1,1,1", "block")]).enumerate() {
+        let job = Program::test("file_views").job(&format!("random_views {}", 125 * index));
+        in_folder(job.layout(layout).place(placement)).0.run().assert_passed();
+    }
+}
+
+#[test]
+fn a_file_is_made_sized_viewed_appended_to_and_deleted() {
+    passes("life", &["1x1", "3,2"]);
+}
+
+#[test]
+fn one_ranks_mistake_fails_a_collective_call_on_all() {
+    passes("mistakes", &["3,2"]);
+}
+
+#[test]
+fn the_shared_pointer_gives_each_record_a_place_of_its_own() {
+    passes("shared_pointer", &["1x1", "4,1,2"]);
+}
+
+#[test]
+fn writes_in_atomic_mode_are_never_mixed() {
+    passes("atomic", &["3,2"]);
+}
+
+#[test]
+fn external32_is_big_endian_with_the_standards_sizes() {
+    passes("external32", &["1x1", "3,2"]);
+}
+
+#[test]
+fn nonblocking_calls_wait_neither_for_other_ranks_nor_for_each_other() {
+    passes("nonblocking", &["1x1", "3,2"]);
+}
+
+#[test]
+fn a_hole_of_a_terabyte_takes_no_time() {
+    passes("sparse", &["3,2"]);
+}
+
+#[test]
+fn millions_of_runs_take_bounded_memory() {
+    passes("many_runs", &["2x2"]);
+}
+
+#[test]
+fn a_full_disk_is_an_error_on_every_rank_with_the_file_and_the_cause() {
+    passes("full_disk", &["1x1", "3,2"]);
+}
+
+#[test]
+fn a_write_that_is_one_byte_short_on_one_aggregator_fails_on_every_rank() {
+    passes("short_write", &["3,2,1"]);
+}
+
+#[test]
+fn a_collective_write_fails_in_time_if_an_aggregator_is_killed_or_paused() {
+    loses_a_rank("lost_aggregator");
+}
+
+#[test]
+fn a_rank_that_is_killed_or_paused_strands_no_lock() {
+    loses_a_rank("lost_lock_holder");
+}
+
+fn loses_a_rank(case: &str) {
+    for signal in [SIGKILL, SIGSTOP] {
+        let run = job(&format!("{case} {signal}"), "3,2,1").0.run();
+        assert_eq!(run.assert_passed_with_status(128 + SIGKILL), 5);
+    }
+}
+
+#[test]
+fn a_rank_that_was_left_out_changes_no_file() {
+    let (job, folder) = job("left_out", "2,1,1");
+    assert_eq!(job.run().value("refused:"), "1");
+    assert_eq!(std::fs::read(folder.path().join("tide")).unwrap(), b"fresh");
+}
