@@ -275,7 +275,7 @@ static void lose_last_rank(bool is_atomic) {
     while (is_atomic && rank != size - 1 && ask(MPI_File_get_size, file) == 0)
         usleep(1000);
     double start = MPI_Wtime();
-    EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_write_all(file, numbers, COUNT, MPI_INT, IGNORE));
+    EXPECT(MPIX_ERR_PROC_FAILED, (is_atomic ? MPI_File_write : MPI_File_write_all)(file, numbers, COUNT, MPI_INT, IGNORE));
     EXPECT(MPIX_ERR_PROC_FAILED, MPI_File_close(&file));
     CHECK(MPI_Wtime() - start < 10, "the errors took %.1f s", MPI_Wtime() - start);
     if (rank == 0 && argument == SIGSTOP)

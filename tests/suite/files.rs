@@ -64,6 +64,12 @@ fn nonblocking_calls_wait_neither_for_other_ranks_nor_for_each_other() {
 }
 
 #[test]
+fn each_fortran_binding_has_files_and_sections_are_converted() {
+    let program = Program::fortran("files-fortran", "tests/fortran/check.f90 tests/fortran/files.f90");
+    in_folder(program.job("").layout("2,1")).0.run().assert_passed();
+}
+
+#[test]
 fn a_hole_of_a_terabyte_takes_no_time() {
     passes("sparse", &["3,2"]);
 }

@@ -5,7 +5,7 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use shoal::raw::{Action, Call, Collective, Comm, Operator, reduction};
+use shoal::raw::{Action, Call, Collective, Comm, Operator, Purpose, reduction};
 use shoal_os::{Element, Operation};
 
 use crate::error::{Error, ErrorKind, Result, fail};
@@ -55,8 +55,8 @@ impl<'a> Consensus<'a> {
             return own.and(Err(first));
         }
         if least != !not_most {
-            // The ranks are out of step, so no later call may match.
-            self.comm.reject();
+            // The ranks are out of step, so no later call may match. Showing the engine the difference closes the communicator.
+            self.comm.meet(Purpose::File.with(self.digest)).ok();
             fail!(
                 NotSame,
                 "the ranks are in different calls on a file, or differ in an argument that must match"

@@ -183,7 +183,8 @@ impl Body {
         let is_message = |run: &[Parameter]| {
             matches!([run[0].name, run[1].name, run[2].name], ["buf" | "buffer", "count", "datatype"])
         };
-        if let Some(at) = parameters.windows(3).position(is_message) {
+        // Such a datatype is made of bytes, so a file in external32 could not tell how to convert the values.
+        if let Some(at) = parameters.windows(3).position(is_message).filter(|_| !procedure.has("File")) {
             let [count, datatype] = [1, 2].map(|offset| self.arguments[at + offset].clone());
             let (name, is_written) = (parameters[at].name, parameters[at].kind.direction != Direction::In);
             self.checks +=
