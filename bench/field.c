@@ -7,7 +7,10 @@
 enum { LEVELS = 32, SIDE = 720, REPEATS = 5, WHOLE = 0, HOLES, PACKED };
 
 /* Continents, and islands of a few cells. */
-static int is_land(int x, int y) { return seed(x / 90, y / 90, 1) * seed(x / 90, y / 90, 2) >> 62 == 0 || seed(x / 3, y / 3, 3) * seed(x / 3, y / 3, 4) >> 60 == 0; }
+static int is_land(int x, int y) {
+    return seed(x / 90, y / 90, 1) * seed(x / 90, y / 90, 2) >> 62 == 0 ||
+           seed(x / 3, y / 3, 3) * seed(x / 3, y / 3, 4) >> 60 == 0;
+}
 
 /* One level of this rank's tile. */
 static MPI_Datatype level_type(int kind) {
@@ -60,7 +63,8 @@ int main(int argc, char **argv) {
         }
         const char *name = (const char *[]){"whole", "holes", "packed"}[kind];
         if (rank == 0)
-            printf("%s_write_ms %.1f\n%s_read_ms %.1f\n", name, 1e3 * median(writes, REPEATS), name, 1e3 * median(reads, REPEATS));
+            printf("write field=%s us=%.0f\nread field=%s us=%.0f\n", name, 1e6 * median(writes, REPEATS), name,
+                   1e6 * median(reads, REPEATS));
         MPI_Type_free(&level), free(data);
     }
     return MPI_Finalize();

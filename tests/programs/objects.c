@@ -187,10 +187,9 @@ static void windows(void) {
 
 /* Every communicator's handler is fatal here. */
 static void unsupported_objects(void) {
-    MPI_File file;
     MPI_Session session;
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
-    EXPECT(MPI_ERR_UNSUPPORTED_OPERATION, MPI_File_open(WORLD, "x", MPI_MODE_RDONLY, MPI_INFO_NULL, &file));
+    EXPECT(MPI_ERR_UNSUPPORTED_OPERATION, MPI_Register_datarep("tidal", NULL, NULL, NULL, NULL));
     EXPECT(MPI_ERR_UNSUPPORTED_OPERATION, MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session));
 }
 

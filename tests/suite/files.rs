@@ -81,7 +81,10 @@ fn millions_of_runs_take_bounded_memory() {
 
 #[test]
 fn a_full_disk_is_an_error_on_every_rank_with_the_file_and_the_cause() {
-    passes("full_disk", &["1x1", "3,2"]);
+    for layout in ["1x1", "3,2"] {
+        let run = job("full_disk", layout).0.run();
+        assert_eq!(run.stderr.matches("cannot write /dev/full").count(), run.assert_passed(), "{run}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 
 use shoal_os::unwinding::Uncancellable;
 
@@ -180,6 +180,11 @@ impl Listener {
             && matches!(error.class(), ERR_UNSUPPORTED_OPERATION | ERR_UNSUPPORTED_DATAREP);
         if self.handler.is_fatal() || error.is_fatal() || may_go_unseen {
             ending::end(error, ending::status_for(error));
+        }
+        // MPI has these returned, and libraries count on it. A program that never looks still leaves a trace.
+        if self.handler.is_file_default && matches!(error.class(), ERR_IO | ERR_NO_SPACE | ERR_QUOTA) {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| job::report(error.text()));
         }
     }
 
