@@ -210,21 +210,24 @@ static void sparse(void) {
     OK(MPI_File_close(&file));
 }
 
+static long peak_bytes(void) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_maxrss * 1024;
+}
+
 /* Eight million runs of each rank, whose flat list would take 128 MiB. */
 static void many_runs(void) {
     enum { RUNS = 8 << 20 };
-    use_small_pages();
     MPI_File file = open_file("tide", NEW | MPI_MODE_DELETE_ON_CLOSE);
     char *data = guarded(4 * RUNS);
     fill(data, 4 * RUNS, rank);
-    long before = resident_bytes();
+    long before = peak_bytes();
     interleave(file);
     OK(MPI_File_write_at_all(file, 0, data, RUNS, MPI_INT, IGNORE));
     memset(data, 0, 4 * RUNS);
     OK(MPI_File_read_at_all(file, 0, data, RUNS, MPI_INT, IGNORE));
-    struct rusage usage;
-    getrusage(RUSAGE_SELF, &usage);
-    CHECK(usage.ru_maxrss * 1024 - before < 40 << 20, "grew by %ld bytes", usage.ru_maxrss * 1024 - before);
+    CHECK(peak_bytes() - before < 40 << 20, "grew by %ld bytes", peak_bytes() - before);
     CHECK(is_filled(data, 4 * RUNS, rank), "read other data");
     release(data, 4 * RUNS);
     OK(MPI_File_close(&file));

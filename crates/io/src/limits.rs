@@ -1,5 +1,7 @@
 //! The sizes that bound memory and choose between ways to reach the disk.
 
+use std::time::Duration;
+
 /// How much of the file an aggregator holds at a time, unless the hint `cb_buffer_size` says otherwise.
 pub const BLOCK_BYTES: u64 = 4 << 20;
 
@@ -25,8 +27,10 @@ pub const SIEVED_HOLE_BYTES: u64 = 8 << 10;
 pub const SIEVED_RUNS: usize = 1 << 16;
 
 /// The first and the longest pause between two tries for a lock on a file.
-pub const LOCK_PAUSES: [std::time::Duration; 2] =
-    [std::time::Duration::from_micros(20), std::time::Duration::from_millis(10)];
+pub const LOCK_PAUSES: [Duration; 2] = [Duration::from_micros(20), Duration::from_millis(10)];
+
+/// How long a rank that finds a lock abandoned waits to hear who has failed. It is less than the promised 10 seconds.
+pub const ABANDONED_LOCK_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// The stack of a file's thread. It is as large as a program's, since any thread in a call may run a user's operation.
 pub const STACK_BYTES: usize = 8 << 20;

@@ -1,18 +1,25 @@
 //! A hidden file beside the real one, by which ranks take turns without each other's help.
 //!
-//! It holds the shared file pointer, and its lock is the lock of atomic mode. The first rank that needs it makes it. The
-//! kernel frees the lock of a rank that dies, and a rank that waits for the lock gives up once any member has failed.
+//! It holds the shared file pointer, and its lock is the lock of atomic mode. The first rank that needs it makes it. A
+//! rank that waits for the lock gives up once any member has failed.
+//!
+//! The kernel frees the lock of a rank that dies, perhaps before the others hear of the death, and its write may be half
+//! done. So a holder also leaves a mark in the file, and nobody takes a lock that is still marked.
 
 use std::fs::{self, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use std::{io, thread};
 
 use shoal::raw::Comm;
 use zerocopy::IntoBytes;
 
-use crate::error::{Error, Result};
-use crate::limits::LOCK_PAUSES;
+use crate::error::{Error, Result, fail};
+use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES};
+
+/// The mark is one byte, after the pointer's epoch and value.
+const MARK_OFFSET: u64 = size_of::<[u64; 2]>() as u64;
 
 pub struct Sidecar {
     path: PathBuf,
@@ -44,6 +51,7 @@ pub struct Locked(fs::File);
 /// Closing would not be enough if the program has forked meanwhile.
 impl Drop for Locked {
     fn drop(&mut self) {
+        let _ = self.0.write_all_at(&[0], MARK_OFFSET);
         let _ = self.0.unlock();
     }
 }
@@ -59,11 +67,20 @@ impl Sidecar {
         let opened = fs::File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
         let file = opened.map_err(|cause| self.error(&cause))?;
         let [mut pause, longest_pause] = LOCK_PAUSES;
+        let mut abandoned_since = None;
         loop {
             comm.check_members("locking a file")?;
             match file.try_lock() {
-                Ok(()) => return Ok(Locked(file)),
-                Err(TryLockError::WouldBlock) => thread::sleep(pause),
+                Ok(()) if mark_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
+                    return Ok(Locked(file));
+                }
+                Ok(())
+                    if abandoned_since.get_or_insert_with(Instant::now).elapsed()
+                        > ABANDONED_LOCK_TIMEOUT =>
+                {
+                    fail!(Io, "a rank has abandoned the lock in {}", self.path.display());
+                }
+                Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(pause),
                 Err(TryLockError::Error(cause)) => return Err(self.error(&cause)),
             }
             pause = longest_pause.min(2 * pause);
@@ -92,4 +109,13 @@ impl Sidecar {
     fn error(&self, cause: &io::Error) -> Error {
         Error::of_system(cause, "keep the shared file pointer or the lock of atomic mode in", &self.path)
     }
+}
+
+/// Marks a file that has just been locked, and returns true. If it is marked already, unlocks it instead.
+fn mark_or_unlock(file: &fs::File) -> io::Result<bool> {
+    let mut mark = [0];
+    if file.read_at(&mut mark, MARK_OFFSET)? == 1 && mark == [1] {
+        return file.unlock().map(|()| false);
+    }
+    file.write_all_at(&[1], MARK_OFFSET).map(|()| true)
 }
