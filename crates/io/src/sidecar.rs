@@ -1,7 +1,7 @@
 //! A hidden file beside the real one, by which ranks take turns without each other's help.
 //!
 //! It holds the shared file pointer, and its lock is the lock of atomic mode. The first rank that needs it makes it. A
-//! rank that waits for the lock gives up once any member has failed.
+//! rank that waits for the lock gives up once any member has failed or is silent.
 //!
 //! The kernel frees the lock of a rank that dies, perhaps before the others hear of the death, and its write may be half
 //! done. So a holder also leaves a mark in the file, and nobody takes a lock that is still marked.
@@ -17,6 +17,8 @@ use zerocopy::IntoBytes;
 
 use crate::error::{Error, Result, fail};
 use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES};
+
+const CALL: &str = "locking a file";
 
 /// The mark is one byte, after the pointer's epoch and value.
 const MARK_OFFSET: u64 = size_of::<[u64; 2]>() as u64;
@@ -69,7 +71,7 @@ impl Sidecar {
         let [mut pause, longest_pause] = LOCK_PAUSES;
         let mut abandoned_since = None;
         loop {
-            comm.check_members("locking a file")?;
+            comm.check_members(CALL)?;
             match file.try_lock() {
                 Ok(()) if mark_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
                     return Ok(Locked(file));
@@ -83,6 +85,7 @@ impl Sidecar {
                 Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(pause),
                 Err(TryLockError::Error(cause)) => return Err(self.error(&cause)),
             }
+            comm.check_none_silent(CALL)?;
             pause = longest_pause.min(2 * pause);
         }
     }

@@ -90,6 +90,20 @@ impl<F: Fabric> Engine<F> {
         self.ousted == Some(Cause::LeftOut)
     }
 
+    /// If a member of `id` is silent, the error of a call that may be waiting for it outside the engine.
+    pub fn check_none_silent(&self, id: GroupId, call: &str) -> Result<(), Error> {
+        if self.host.view.silent.is_empty() {
+            return Ok(());
+        }
+        let roster = &self.groups[&id].roster;
+        match roster.members.processes().position(|process| self.is_silent(process)) {
+            Some(rank) => {
+                Err(roster.error(&self.host, roster.blame(rank, Cause::Silent { whole_node: false }), call))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// If this process is ousted, the error of a call on `id`.
     pub fn check_own_membership(&self, id: GroupId, call: &str) -> Result<(), Error> {
         self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))

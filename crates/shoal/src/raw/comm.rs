@@ -245,6 +245,11 @@ impl Comm {
         self.runtime.with(|engine| engine.check_members(self.group, call))
     }
 
+    /// Fails if a member is paused or cut off, which does not yet make it one that has failed.
+    pub fn check_none_silent(&self, call: &str) -> Result<()> {
+        self.runtime.poll(|engine| engine.check_none_silent(self.group, call))
+    }
+
     /// The ranks known here to have failed, in the order of their discovery.
     pub fn failed(&self) -> Vec<Rank> {
         self.runtime.with(|engine| engine.failed(self.group))
