@@ -111,7 +111,8 @@ static void other_calls_go_on(void) {
     from_group(all, MPI_INFO_NULL, NULL);
     expect_group(from_group(all, MPI_INFO_NULL, &made), 4, 1);
     MPI_Comm joint;
-    MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 2, &joint);
+    CHECK(MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 2, &joint) == MPI_SUCCESS, "a valid call failed");
+    MPI_Barrier(WORLD); /* The next call closes `joint`, also for a rank that is still making it. */
     CHECK(MPI_Intercomm_create(joint, 0, WORLD, 0, 1, &made) != MPI_SUCCESS, "an intercommunicator passed for a side");
     expect_group(MPI_Intercomm_create(half, 0, WORLD, 1 - rank % 2, 0, &made), 2, 2);
 }
