@@ -311,6 +311,19 @@ static void one_names_no_communicator(void) {
         pause();
 }
 
+/* All ranks give no handle to the collective on files that the argument picks. */
+static void all_name_no_file(void) {
+    MPI_File file = MPI_FILE_NULL;
+    MPI_Request request;
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
+    if (argument == 0) MPI_File_open(MPI_COMM_NULL, "/dev/null", MPI_MODE_RDONLY, MPI_INFO_NULL, &file);
+    if (argument == 1) MPI_File_write_all(file, own, 1, MPI_INT, MPI_STATUS_IGNORE);
+    if (argument == 2) MPI_File_iread_at_all(file, 0, got, 1, MPI_INT, &request);
+    if (argument == 3) MPI_File_write_ordered(file, own, 1, MPI_INT, MPI_STATUS_IGNORE);
+    if (argument == 4) MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL);
+    if (argument == 5) MPI_File_sync(file);
+}
+
 static void ignore_error(MPI_Comm *comm, int *code, ...) {
     (void)comm, (void)code;
 }
@@ -401,6 +414,7 @@ int main(int argc, char **argv) {
         CASE(before_it_is_made),        CASE(one_names_no_communicator), CASE(all_name_a_freed_communicator),
         CASE(while_it_is_uncollected),  CASE(unsupported),             CASE(start_without_a_list),
         CASE(while_it_computes),        CASE(unsupported_on_one_rank), CASE(unsupported_and_unchecked),
+        CASE(all_name_no_file),
     };
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

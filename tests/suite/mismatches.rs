@@ -95,6 +95,14 @@ fn a_collective_with_an_invalid_handle_ends_a_job_of_several_ranks_under_any_han
 }
 
 #[test]
+fn a_collective_on_files_with_an_invalid_handle_ends_a_job_of_several_ranks() {
+    let program = Program::test("rejections");
+    for call in 0..6 {
+        assert_ended_for_its_handle(&program.job(&format!("all_name_no_file {call}")).layout("2x1").run());
+    }
+}
+
+#[test]
 fn a_job_of_one_rank_goes_on_after_a_collective_with_an_invalid_handle() {
     let program = Program::test("rejections");
     for kind in 0..KINDS_OF_CALL {

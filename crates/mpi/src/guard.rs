@@ -64,13 +64,20 @@ pub fn unsupported() -> Result {
 /// the collectives. Ranks that all try it can go on without it, and one in another call closes `comm`.
 pub fn unsupported_on(comm: Comm) -> Result {
     job::get()?;
+    check_communicator(comm)?;
+    comm::get(comm)?.meet(Purpose::Unsupported.signature())?;
+    unsupported()
+}
+
+/// For a collective without that flag in `abi.table`, since its other errors leave `comm` open. It fails as any collective
+/// does if `comm` is invalid or still being made.
+pub fn check_communicator(comm: Comm) -> Result {
     let named = comm::get_even_unfinished(comm).map_err(out_of_step)?;
     let finished = comm::get(comm);
     if finished.is_err() {
         comm::miss(named, Missed::Collective);
     }
-    finished?.meet(Purpose::Unsupported.signature())?;
-    unsupported()
+    finished.map(drop)
 }
 
 /// The same for a call on a window, a file or a session. Unless that `exists`, the program has overlooked the error of

@@ -7,7 +7,7 @@ use shoal_io::Direction::{self, Read, Write};
 use shoal_io::{Access, Buffer, Position};
 
 use self::Participants::{All, Alone};
-use super::{OpenFile, get, unsigned};
+use super::{OpenFile, get, get_for_collective, unsigned};
 use crate::abi::*;
 use crate::error::{Result, fail};
 use crate::guard::lock;
@@ -139,7 +139,7 @@ fn transfer(
     elements: Elements,
     completion: impl Completion,
 ) -> Result {
-    let file = get(file)?;
+    let file = if participants == All { get_for_collective(file) } else { get(file) }?;
     let access = completion
         .check(file)
         .and_then(|()| Ok(file.raw.prepare(position?, buffer(direction, elements)?)?));
@@ -209,7 +209,7 @@ pub fn file_write_ordered(
 }
 
 fn ordered(file: File, direction: Direction, elements: Elements, completion: impl Immediate) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     let buffer = file.or_decline(completion.check(file).and_then(|()| buffer(direction, elements)))?;
     completion.deliver(file, direction, file.raw.transfer_ordered(buffer))
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use shoal_io::Hints;
 
-use super::get;
+use super::{get, get_for_collective};
 use crate::abi::*;
 use crate::error::Result;
 use crate::{environment, info};
@@ -28,7 +28,7 @@ pub(super) fn read(info: Info) -> Result<Hints> {
 }
 
 pub fn file_set_info(file: File, info: Info) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     Ok(file.raw.set_hints(file.or_decline(read(info))?)?)
 }
 

@@ -18,7 +18,7 @@ use crate::abi::*;
 use crate::errhandler::{Handled, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
-use crate::{comm, group, info};
+use crate::{comm, group, guard, info};
 
 /// ROMIO takes these before a name as a choice of driver, and programs are written for that.
 const DRIVER_PREFIXES: [&str; 4] = ["ufs:", "nfs:", "lustre:", "gpfs:"];
@@ -38,6 +38,11 @@ static FILES: Table<File, Arc<OpenFile>> = Table::new(ERR_FILE);
 pub fn get<'call>(file: File) -> Result<&'call Arc<OpenFile>> {
     // SAFETY: by the caller's contract no other thread closes it, and no call keeps the reference.
     unsafe { FILES.get(file) }
+}
+
+/// The same for a collective call. Not for `MPI_File_close`, which programs also call after an open that has failed.
+fn get_for_collective<'call>(file: File) -> Result<&'call Arc<OpenFile>> {
+    get(file).map_err(guard::out_of_step)
 }
 
 impl OpenFile {
@@ -115,6 +120,7 @@ fn unsigned(number: Offset, name: &str) -> Result<u64> {
 
 pub fn file_open(comm: Comm, name: Text, access_mode: c_int, info: Info, handle: &Cell<File>) -> Result {
     handle.set(FILE_NULL);
+    guard::check_communicator(comm)?;
     let arguments = path(name).and_then(|path| Ok((path, mode(access_mode)?, hints::read(info)?)));
     let given = arguments.as_ref().map(|(path, mode, hints)| (&**path, *mode, *hints));
     let opened = shoal_io::File::open(comm::get_intra(comm)?, given.map_err(for_other_ranks));
@@ -141,7 +147,7 @@ pub fn file_delete(name: Text, hints: Info) -> Result {
 }
 
 pub fn file_sync(file: File) -> Result {
-    Ok(get(file)?.raw.sync()?)
+    Ok(get_for_collective(file)?.raw.sync()?)
 }
 
 pub fn file_get_size(file: File, bytes: &Cell<Offset>) -> Result {
@@ -150,12 +156,12 @@ pub fn file_get_size(file: File, bytes: &Cell<Offset>) -> Result {
 }
 
 pub fn file_set_size(file: File, bytes: Offset) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     Ok(file.raw.set_size(file.or_decline(unsigned(bytes, "size"))?)?)
 }
 
 pub fn file_preallocate(file: File, bytes: Offset) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     Ok(file.raw.preallocate(file.or_decline(unsigned(bytes, "size"))?)?)
 }
 
@@ -170,7 +176,7 @@ pub fn file_get_group(file: File, group: &Cell<Group>) -> Result {
 }
 
 pub fn file_set_atomicity(file: File, flag: c_int) -> Result {
-    Ok(get(file)?.raw.set_atomic(flag != 0)?)
+    Ok(get_for_collective(file)?.raw.set_atomic(flag != 0)?)
 }
 
 pub fn file_get_atomicity(file: File, flag: &Cell<c_int>) -> Result {

@@ -5,7 +5,7 @@ use std::ffi::c_int;
 
 use shoal_io::{Representation, View, Whence};
 
-use super::{get, hints, unsigned};
+use super::{get, get_for_collective, hints, unsigned};
 use crate::abi::*;
 use crate::datatype::query::Span;
 use crate::datatype::{self, Saved};
@@ -45,7 +45,7 @@ pub fn file_set_view(
     name: Text,
     info: Info,
 ) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     let check = || {
         let displacement = match displacement {
             // MPI_DISPLACEMENT_CURRENT
@@ -115,7 +115,7 @@ pub fn file_seek(file: File, etypes: Offset, origin: c_int) -> Result {
 }
 
 pub fn file_seek_shared(file: File, etypes: Offset, origin: c_int) -> Result {
-    let file = get(file)?;
+    let file = get_for_collective(file)?;
     Ok(file.raw.seek_shared(etypes, file.or_decline(whence(origin))?)?)
 }
 
