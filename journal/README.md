@@ -42,6 +42,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
+- [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.

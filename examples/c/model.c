@@ -65,6 +65,5 @@ int main(int argc, char **argv) {
     MPI_Comm_size(comm, &size);
     if (legs == goal && rank == 0)
         printf("the model finished on %d ranks\n", size);
-    MPI_Finalize();
-    return legs != goal;
+    return MPI_Finalize() != MPI_SUCCESS || legs != goal;
 }

@@ -29,7 +29,8 @@ program survive
     end if
   end do
   if (rank == 0) print '(a, i0, /, a, i0)', 'total ', total, 'ranks ', ranks
-  call MPI_Finalize()
+  call MPI_Finalize(ierror)
+  if (ierror /= MPI_SUCCESS) stop 1
 
 contains
 

@@ -27,6 +27,5 @@ int main(int argc, char **argv) {
         run(&forecast, &summary);
 
     forecast_destroy(&forecast);
-    MPI_Finalize();
-    return 0;
+    return MPI_Finalize() != MPI_SUCCESS;
 }

@@ -38,7 +38,7 @@ fn with_too_few_spares_a_rebuild_says_so_and_a_shrink_works() {
 #[test]
 fn groups_that_rebuild_at_once_are_never_given_the_same_spare() {
     for (spares, rebuilt, refused) in [(2, 6, 0), (1, 3, 2)] {
-        let run = run("two_rebuilds", spares);
+        let run = run(&format!("two_rebuilds {spares}"), spares);
         assert_eq!(
             (lines_with(&run, "rebuilt with 3"), lines_with(&run, "not rebuilt")),
             (rebuilt, refused),

@@ -72,6 +72,7 @@ static void most_fall_silent(void) {
     sleep_until_the_fault();
     fails_within(WORLD, 10);
     CHECK(MPIX_Comm_shrink(WORLD, &rest) != MPI_SUCCESS, "a minority went on");
+    finalize_class = MPIX_ERR_PROC_FAILED;
     size = argument;
 }
 

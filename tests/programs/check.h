@@ -125,6 +125,9 @@ typedef struct {
 /* A number that a case may take after its name. */
 static long long argument;
 
+/* The error class that MPI_Finalize must give. A case sets it if it loses a rank or a message, and does not recover. */
+static int finalize_class = MPI_SUCCESS;
+
 /* The whole of a main function. Each rank says when it has passed, so that a lost rank cannot look like
  * success. */
 static inline int run_case(int argc, char **argv, const Case *cases, size_t count) {
@@ -143,7 +146,10 @@ static inline int run_case(int argc, char **argv, const Case *cases, size_t coun
     CHECK(chosen < count, "name one of this program's cases");
     argument = argc > 2 ? atoll(argv[2]) : 0;
     cases[chosen].run();
-    CHECK(MPI_Finalize() == MPI_SUCCESS, "finalize failed");
+    char text[MPI_MAX_ERROR_STRING];
+    int code = MPI_Finalize(), length;
+    MPI_Error_string(code, text, &length);
+    CHECK(class_of(code) == finalize_class, "%s", text);
     printf("rank %d of %d passed\n", rank, size);
     return 0;
 }

@@ -284,6 +284,7 @@ static void lose_last_rank(bool is_atomic) {
     if (rank == 0 && argument == SIGSTOP)
         kill(victim, SIGKILL);
     size--; /* the survivors report as a job of their own */
+    finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 static void lost_aggregator(void) { lose_last_rank(false); }

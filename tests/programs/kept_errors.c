@@ -25,6 +25,8 @@ static void begin(bool crashes) {
     if (crashes && rank == CALLER)
         tell(LOST);
     size -= crashes;
+    if (crashes)
+        finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 /* The first message takes the process past all that it would buffer without a failure. */

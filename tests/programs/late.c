@@ -40,6 +40,7 @@ static void one_lost_rank(void) {
     for (int step = 0; MPI_Barrier(WORLD) == MPI_SUCCESS; step++)
         if (rank == argument && step == STEPS)
             raise(SIGKILL);
+    finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 int main(int argc, char **argv) {

@@ -29,6 +29,7 @@ static void lost_timer(void) {
     int error = MPI_Recv(&word, 1, MPI_INT, rank == 0 ? size - 1 : 0, 0, WORLD, MPI_STATUS_IGNORE);
     CHECK(rank != 0 && class_of(error) == MPIX_ERR_PROC_FAILED, "the class is %d", class_of(error));
     rank--, size--;
+    finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 static void enter_sandbox(struct sock_fprog filter) {

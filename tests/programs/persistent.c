@@ -190,6 +190,7 @@ static void lost_member(void) {
     expect_all_to_fail(MANY, MPIX_ERR_PROC_FAILED);
     CHECK(class_of(MPI_Barrier(comm)) == MPIX_ERR_PROC_FAILED, "the parent");
     size--; /* The survivors report among themselves. */
+    finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 int main(int argc, char **argv) {

@@ -60,12 +60,14 @@ static void too_few(void) {
     size = survivors;
 }
 
-/* Each half loses a rank, and both rebuild at once. A spare joins in at the sum. */
+/* Each half loses a rank, and both rebuild at once. A spare joins in at the sum. The argument is the number of spares. */
 static void two_rebuilds(void) {
     int is_spare, one = 1, count;
     MPI_Comm half, next = WORLD;
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     MPIX_Is_replacement(&is_spare);
+    if (argument < 2)
+        finalize_class = MPIX_ERR_PROC_FAILED;
     if (!is_spare) {
         MPI_Comm_split(WORLD, rank % 2, 0, &half);
         MPIX_Comm_agree(WORLD, &one);

@@ -162,6 +162,8 @@ static void abandoned(void) {
         kill(word[holder], SIGKILL);
     CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
     size -= signal != 0; /* the survivors report as a job of their own */
+    if (signal)
+        finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 /* The last rank is stopped until the others have left it out. */
@@ -194,6 +196,7 @@ static void left_out(void) {
               "call %zu gave class %d", call, class);
     }
     CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
+    finalize_class = MPIX_ERR_PROC_FAILED;
 }
 
 /* All but rank 0 keep taking a lock, hold it for a while, and stop once rank 0 has had it. The argument's bits say

@@ -13,6 +13,7 @@ mod errors;
 mod examples;
 mod exiting;
 mod files;
+mod finalizing;
 mod fortran;
 mod identities;
 mod inquest;

@@ -37,6 +37,8 @@ pub(crate) struct Report {
     pub abort: Option<Abort>,
     /// It began as a spare, and has been given a rank.
     pub is_recruited: bool,
+    /// What the view's [`Ledger::recovered`] does not show yet.
+    pub recovered: RangeSet,
     /// The errors that it has found and the view does not show yet.
     pub errors: Vec<ErrorNotice>,
     /// The agreements that it has entered.
@@ -257,6 +259,8 @@ pub(crate) struct View {
     pub may_finalize: bool,
     /// The same, with more patience for the silent.
     pub may_dismiss_spares: bool,
+    /// While `may_finalize`: the processes that failed or fell silent at work, and are not [recovered](Ledger::recovered).
+    pub lost: RangeSet,
 }
 
 /// The facts about the job that are never taken back.
@@ -270,6 +274,10 @@ pub(crate) struct Ledger {
     pub dead: RangeSet,
     /// Those that their own nodes have taken out, since an agreement of theirs could get no decision.
     pub withdrawn: RangeSet,
+    /// Those that their own nodes know to have failed before `MPI_Finalize`. To save room it leaves out the `recovered`.
+    pub unfinished: RangeSet,
+    /// Those that the program has done without: a shrink or a rebuild left them out, or a rank acknowledged their failure.
+    pub recovered: RangeSet,
     pub recruited: RangeSet,
     pub electorate: Electorate,
     pub abort: Option<Abort>,
@@ -337,6 +345,8 @@ impl Ledger {
         self.abort = self.abort.into_iter().chain(abort).min();
         self.dead.add(&other.dead);
         self.withdrawn.add(&other.withdrawn);
+        self.recovered.add(&other.recovered);
+        self.unfinished = self.unfinished.union(&other.unfinished).without(&self.recovered);
         self.recruited.add(&other.recruited);
         self.electorate.merge(&other.electorate);
         self.is_finished |= other.is_finished;
@@ -433,7 +443,7 @@ mod tests {
     }
 
     fn death(dead: Position) -> Ledger {
-        Ledger { dead: RangeSet::of(dead), ..Ledger::default() }
+        Ledger { dead: RangeSet::of(dead), unfinished: RangeSet::of(dead), ..Ledger::default() }
     }
 
     fn abort(author: Position) -> Ledger {
@@ -471,6 +481,8 @@ mod tests {
     fn facts_that_do_not_conflict_give_one_ledger_in_any_order_and_however_often() {
         let rest = Ledger {
             withdrawn: RangeSet::of(8),
+            unfinished: RangeSet::of(8),
+            recovered: RangeSet::of(3),
             recruited: RangeSet::of(9),
             is_finished: true,
             ..Ledger::default()
@@ -484,6 +496,7 @@ mod tests {
             [eviction(5), moved(1, 6), moved(2, 7), motion(0, 3, 4), death(3), abort(1), abort(2), rest];
         let all = merged(&facts);
         assert_eq!(all.failed(), [3, 5, 8].into_iter().collect());
+        assert_eq!((&all.unfinished, &all.recovered), (&RangeSet::of(8), &RangeSet::of(3)));
         assert_eq!(all.electorate, moved(2, 7).electorate);
         assert_eq!((all.abort, &all.recruited, all.is_finished), (abort(1).abort, &RangeSet::of(9), true));
         let mut rng = fastrand::Rng::with_seed(1);

@@ -16,6 +16,7 @@ use crate::group::Group;
 use crate::host::Host;
 use crate::inbound::Premature;
 use crate::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
+use crate::losses::Unattended;
 use crate::mailbox::Pattern;
 use crate::miscarriage::{Miscarriage, NewGroups};
 use crate::parting::MovedOutput;
@@ -462,12 +463,26 @@ impl<F: Fabric> Engine<F> {
         self.host.requests.take(request)
     }
 
-    /// Lets a request run to its end with nobody to collect it.
+    /// Lets a request run to its end with nobody to collect it. Its error is dropped.
     pub fn detach(&mut self, request: Request) {
+        self.detach_as(request, None);
+    }
+
+    /// The same for a request of the program's. Its error is kept, for [`finalize`](Self::finalize) to return.
+    pub fn free_request(&mut self, request: Request) {
+        self.detach_as(request, Some(Unattended::Freed));
+    }
+
+    /// The same for a send from the buffer with this number. The next [`watch`](Self::watch) of that returns its error too.
+    pub fn free_buffered_send(&mut self, send: Request, buffer: u32) {
+        self.detach_as(send, Some(Unattended::Buffered(buffer)));
+    }
+
+    fn detach_as(&mut self, request: Request, unattended: Option<Unattended>) {
         if !self.moved_outputs.is_empty() {
             self.move_output_back(request);
         }
-        self.host.requests.detach(request);
+        self.host.requests.detach(request, unattended);
     }
 
     /// Takes in what has arrived and runs what can be run, for a bounded time. Returns whether anything moved.

@@ -110,6 +110,10 @@ pub(crate) struct Host<F: Fabric> {
     pub anybody_spent: bool,
     /// The processes whose leaving has closed a group, and that have been in no new one since.
     pub deserters: Vec<Process>,
+    /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
+    pub summoned: RangeSet,
+    /// How many of its shrinks and rebuilds have succeeded.
+    pub recoveries: u64,
     pub outages: Outages,
     /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
     pub has_new_verdict: bool,
@@ -175,6 +179,8 @@ impl<F: Fabric> Host<F> {
             was_away: false,
             anybody_spent: false,
             deserters: Vec::new(),
+            summoned: RangeSet::EMPTY,
+            recoveries: 0,
             outages: Outages::default(),
             has_new_verdict: false,
             has_early_message: false,
@@ -248,6 +254,7 @@ impl<F: Fabric> Host<F> {
     /// Hands the agent the report, if that has changed.
     pub fn publish_report(&mut self) {
         self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
+        self.report.recovered = self.report.recovered.without(&self.view.ledger.recovered);
         if self.report != self.published {
             self.published.clone_from(&self.report);
             self.fabric.publish_report(&encode(&self.report));

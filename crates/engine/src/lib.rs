@@ -21,6 +21,7 @@ mod host;
 mod inbound;
 pub mod limits;
 mod loans;
+mod losses;
 mod mailbox;
 mod members;
 mod miscarriage;

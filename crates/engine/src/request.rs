@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use shoal_plan::Rank;
 
+use crate::losses::{Losses, Unattended};
 use crate::{Envelope, Error, GroupId};
 
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
@@ -54,6 +55,10 @@ struct Slot {
     group: GroupId,
     remote: bool,
     detached: bool,
+    /// Only while it is detached: set if it is the program's, and not the library's own, so that its error is kept.
+    unattended: Option<Unattended>,
+    /// Only while it is detached: the program has since shrunk or rebuilt its group, so finalizing need not fail for it.
+    is_superseded: bool,
     /// It is a send that fails only with another, before anybody has matched it. So it may still be cancelled.
     is_collateral: bool,
     /// The index of the compound request to wake when this one ends.
@@ -80,6 +85,7 @@ pub(crate) struct Requests {
     pub ended: u64,
     /// The indices of the compound requests that have something new to look at.
     pub woken: VecDeque<usize>,
+    pub losses: Losses,
 }
 
 /// Stands for every compound request.
@@ -107,6 +113,8 @@ impl Requests {
             group,
             remote: false,
             detached: false,
+            unattended: None,
+            is_superseded: false,
             is_collateral: false,
             waiter: None,
             message: (0, 0),
@@ -128,9 +136,38 @@ impl Requests {
         if slot.detached {
             slot.serial = VACANT;
             self.vacancies.push(request.index);
+            if let Err(error) = result {
+                self.keep_error(request.index, error);
+            }
         } else {
             slot.result = Some(result);
         }
+    }
+
+    #[cold]
+    fn keep_error(&mut self, index: usize, error: Error) {
+        let Slot { group, unattended: Some(unattended), is_superseded, .. } = self.slots[index] else {
+            return;
+        };
+        if let Unattended::Buffered(buffer) = unattended {
+            self.losses.keep_for_flush(buffer, &error);
+        }
+        if !is_superseded {
+            self.losses.keep(group, unattended, &error);
+        }
+    }
+
+    /// For a pending request that the program has freed, and whose failure would no longer lose anything.
+    pub fn drop_error_of(&mut self, request: Request) {
+        self.slots[request.index].unattended = None;
+    }
+
+    /// The program has shrunk or rebuilt `group`, and so has given up the messages that are still under way in it.
+    pub fn note_recovery(&mut self, group: GroupId) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.group == group) {
+            slot.is_superseded = true;
+        }
+        self.losses.note_recovery(group);
     }
 
     /// For an unmatched send that is about to fail with another.
@@ -203,9 +240,18 @@ impl Requests {
 
     /// Whether nobody will collect this pending request, nor a compound one of which it is a part.
     pub fn is_freed(&self, request: Request) -> bool {
+        self.part_and_whole(request).any(|slot| slot.detached)
+    }
+
+    /// The same, but false for the library's own requests.
+    pub fn is_freed_by_program(&self, request: Request) -> bool {
+        self.pending_in(request).is_some()
+            && self.part_and_whole(request).any(|slot| slot.detached && slot.unattended.is_some())
+    }
+
+    fn part_and_whole(&self, request: Request) -> impl Iterator<Item = &Slot> {
         let slot = &self.slots[request.index];
-        let whole = slot.waiter.and_then(|waiter| self.slots.get(waiter as usize));
-        slot.detached || whole.is_some_and(|whole| whole.detached)
+        [slot].into_iter().chain(slot.waiter.and_then(|waiter| self.slots.get(waiter as usize)))
     }
 
     pub fn has_succeeded(&self, request: Request) -> bool {
@@ -221,11 +267,14 @@ impl Requests {
         self.next_serial + self.ended
     }
 
-    pub fn detach(&mut self, request: Request) {
-        if self.pending_in(request).is_some() {
-            self.slots[request.index].detached = true;
-        } else {
-            self.take(request);
+    pub fn detach(&mut self, request: Request, unattended: Option<Unattended>) {
+        if self.slot(request).is_none() {
+            return;
+        }
+        let slot = &mut self.slots[request.index];
+        (slot.detached, slot.unattended, slot.is_superseded) = (true, unattended, false);
+        if let Some(Err(error)) = self.take(request) {
+            self.keep_error(request.index, error);
         }
     }
 

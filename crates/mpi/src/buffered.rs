@@ -51,15 +51,15 @@ impl Berth {
         Ok(())
     }
 
-    /// With nothing attached it gives a null pointer.
+    /// With nothing attached it gives a null pointer. If a send has failed, it returns the error and detaches all the same.
     fn detach<C: Counted>(&self, address: Address, size: &Cell<C>) -> Result {
         // SAFETY: by the caller's contract it is the place of a pointer.
         let address = unsafe { argument::required(address.cast::<Aint>(), "buffer_addr")? };
-        self.flush(Blocking)?;
+        let flushed = self.flush(Blocking);
         let attached = self.lock().take();
         address.set(attached.as_ref().map_or(0, |attached| attached.address));
         size.set(C::or_undefined(Some(attached.map_or(0, |attached| attached.size_bytes))));
-        Ok(())
+        flushed
     }
 
     fn flush(&self, mode: impl Mode) -> Result {

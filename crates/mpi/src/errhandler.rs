@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, Once};
 
 use shoal_os::unwinding::Uncancellable;
@@ -190,9 +191,14 @@ impl Listener {
 
     /// Calls the program's function, if the handler has one. It may never return, so cancellation is not put off for it.
     pub fn tell(&self, code: c_int, uncancellable: &mut Option<Uncancellable>) {
-        if let Some(custom) = self.handler.custom() {
+        // After `MPI_Finalize` the function's own calls fail too, and would call it again without end.
+        static IS_TELLING_LATE: AtomicBool = AtomicBool::new(false);
+        if let Some(custom) = self.handler.custom()
+            && !(job::is_finalized() && IS_TELLING_LATE.swap(true, Ordering::Relaxed))
+        {
             *uncancellable = None;
             (custom.function)(self.object_bits, code);
+            IS_TELLING_LATE.store(false, Ordering::Relaxed);
             *uncancellable = job::put_off_cancellation();
         }
     }

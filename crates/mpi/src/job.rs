@@ -13,7 +13,7 @@ use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
 use crate::error::{Error, Result, fail};
-use crate::{attribute, comm, ending, guard, request};
+use crate::{attribute, comm, ending, errhandler, guard, request};
 
 struct Initialized {
     job: raw::Job,
@@ -95,8 +95,21 @@ pub fn finalize() -> Result {
     // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.
     let deleted = attribute::delete_all(COMM_SELF).and_then(|()| attribute::delete_all(COMM_WORLD));
     FINALIZED.store(true, Ordering::Relaxed);
-    job.finalize()?;
+    job.finalize(end_if_fatal)?;
     deleted
+}
+
+/// Once the process has left the job it can tell neither the other ranks nor the launcher, so this cannot wait.
+fn end_if_fatal(failure: &shoal::Failure) {
+    if errhandler::is_fatal(None) {
+        FINALIZED.store(false, Ordering::Relaxed);
+        let error = Error::from(failure.clone()).in_call("MPI_Finalize");
+        ending::end(&error, ending::status_for(&error));
+    }
+}
+
+pub fn is_finalized() -> bool {
+    FINALIZED.load(Ordering::Relaxed)
 }
 
 pub fn initialized(flag: &Cell<c_int>) -> Result {
@@ -105,7 +118,7 @@ pub fn initialized(flag: &Cell<c_int>) -> Result {
 }
 
 pub fn finalized(flag: &Cell<c_int>) -> Result {
-    flag.set(FINALIZED.load(Ordering::Relaxed).into());
+    flag.set(is_finalized().into());
     Ok(())
 }
 

@@ -57,6 +57,8 @@ pub struct Pong {
     taken: RangeSet,
     /// The sender has just woken from a suspension, so its ledger proves nothing.
     is_waking: bool,
+    /// The asker needs the ledger, and that is in an earlier packet of this answer, which may be lost.
+    is_ahead_of_ledger: bool,
     counter: u32,
     /// Those of consecutive nodes from `first_node` on.
     first_node: Node,
@@ -361,15 +363,14 @@ impl Gossip {
         let mut ledger =
             (knowledge.ledger_digest != membership.digest()).then(|| membership.ledger().clone());
         for Part { first_node, heartbeats, statuses } in parts {
-            // Only the packet with the ledger can say that the asker is still a member.
-            let is_waking = membership.is_waking(*clock)
-                || ledger.is_none() && knowledge.ledger_digest != membership.digest();
+            let is_ahead_of_ledger = ledger.is_none() && knowledge.ledger_digest != membership.digest();
             let (counter, taken) = (membership.counter(job.node), std::mem::take(&mut taken));
             let pong = Pong {
                 asked_at: sent_at,
                 knowledge,
                 taken,
-                is_waking,
+                is_waking: membership.is_waking(*clock),
+                is_ahead_of_ledger,
                 counter,
                 first_node,
                 heartbeats,
@@ -426,11 +427,17 @@ impl Gossip {
         membership.answered_ping_at = membership.answered_ping_at.max(pong.asked_at.min(*clock));
         membership.is_behind_queue = *clock >= membership.answered_ping_at + LATE_ANSWER;
         self.load.note_answer(clock.saturating_sub(pong.asked_at));
-        if !pong.is_waking {
+        // Only the packet with the ledger can say that this node is still a member.
+        if !pong.is_waking && !pong.is_ahead_of_ledger {
             membership.reassure(pong.asked_at);
         }
         for (node, heartbeat) in (pong.first_node..job.nodes()).zip(pong.heartbeats) {
             if node != job.node {
+                let heartbeat = if pong.is_ahead_of_ledger {
+                    membership.still_at_work(node, heartbeat)
+                } else {
+                    heartbeat
+                };
                 membership.hear(node, heartbeat, pong.counter, (pong.asked_at, *clock));
             }
         }

@@ -433,6 +433,13 @@ impl Membership {
         }
     }
 
+    /// `heartbeat` without any news that `node` has stopped working. Only its sender's ledger can tell whether the node's
+    /// processes finished or failed.
+    pub fn still_at_work(&self, node: Node, heartbeat: Heartbeat) -> Heartbeat {
+        let work = heartbeat.work().min(self.heard[node].work);
+        Heartbeat { mark: heartbeat.mark & !3 | work as u64, ..heartbeat }
+    }
+
     /// Takes a heartbeat of `node` from a sender whose own counter is given, if it is newer than the one held.
     pub fn hear(
         &mut self,
@@ -444,6 +451,10 @@ impl Membership {
         let counter = senders_counter.wrapping_sub(heartbeat.lag.cast_unsigned());
         let (heard, age_ms) = (&mut self.heard[node], u64::from(heartbeat.age) * AGE_UNIT_MS);
         let woke_at = self.woke_at.filter(|&woke_at| asked_at < woke_at);
+        if counter == heard.counter {
+            // It may first have come ahead of its ledger, and been taken as still at work.
+            heard.work = heard.work.max(heartbeat.work());
+        }
         if counter == heard.counter && woke_at.is_none() {
             heard.is_backdated &= age_ms + 2 * millis(TICK) < heard.silence_ms(clock);
         } else if counter > heard.counter {
@@ -460,8 +471,7 @@ impl Membership {
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
             heard.is_backdated = woke_at.is_some();
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
-            (heard.version, heard.work) =
-                ((heartbeat.mark >> 3) as u32, Work::ALL[heartbeat.mark as usize & 3]);
+            (heard.version, heard.work) = ((heartbeat.mark >> 3) as u32, heartbeat.work());
             heard.is_swamped = heartbeat.mark & 4 != 0;
             if heard.version == 0 {
                 heard.status = None;
@@ -629,6 +639,43 @@ impl Membership {
         locals.map(|local| on.start + local).collect()
     }
 
+    /// The processes that have failed or are silent, are not known to have reached `MPI_Finalize` before that, and that
+    /// the program has not done without. Idle spares do not count.
+    pub fn lost(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let Ledger { dead, unfinished, recovered, recruited, is_finished, .. } = &self.ledger;
+        let silent = if *is_finished { RangeSet::EMPTY } else { self.stopped(job, clock) };
+        // A node that tells of a death also tells whether that was in time. For the others there are only heartbeats.
+        let absent = self.failed().without(dead).union(&silent).without(&job.spares.without(recruited));
+        let mut lost = unfinished.clone();
+        for node in job.nodes_of(&absent) {
+            let mut finalizing = self.finalizing(job, node);
+            if !self.has_counted_recruits(job, node) {
+                finalizing = finalizing.without(recruited);
+            }
+            lost.add(&absent.within(job.on(node)).without(&finalizing));
+        }
+        lost.without(recovered)
+    }
+
+    /// The silent, and those on whose account a heartbeat says that work has stopped. That can be a tick ahead of the
+    /// silences in the node's status, or come without the status.
+    fn stopped(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        let (mut stopped, quiet) = (self.silent(job, clock, SILENCE), self.silent(job, clock, QUIET));
+        let has_stopped = |node: &Node| matches!(self.heard[*node].work, Work::Stopped | Work::LongStopped);
+        for node in (0..job.nodes()).filter(has_stopped) {
+            let is_listed = self.heard[node].status.as_deref().is_some_and(Status::has_quiet_processes)
+                && self.heard[node].confirmed == self.heard[node].counter;
+            stopped.add(&if is_listed { quiet.within(job.on(node)) } else { job.on(node).into() });
+        }
+        stopped.without(self.failed())
+    }
+
+    /// Whether a node's latest word on work is from after all its known recruits had joined.
+    fn has_counted_recruits(&self, job: &JobMap, node: Node) -> bool {
+        let counted = self.heard[node].status.as_ref().map_or(0, |status| status.recruits);
+        counted >= self.ledger.recruited.within(job.on(node)).len()
+    }
+
     /// Whether every process is done, has failed or has been silent for `patience`, which is one of those that [`Work`]
     /// tells apart, or endless.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
@@ -641,11 +688,9 @@ impl Membership {
         };
         let is_idle = |node: Node| {
             let Heard { work, status, .. } = &self.heard[node];
-            let recruits = status.as_ref().map_or(0, |status| status.recruits);
             let has_stopped =
                 *work >= enough || status.is_some() && patience == SILENCE && works_only_in_silence(node);
-            has_stopped && recruits >= self.ledger.recruited.within(job.on(node)).len()
-                || self.is_absent(job, node, clock, patience)
+            has_stopped && self.has_counted_recruits(job, node) || self.is_absent(job, node, clock, patience)
         };
         self.ledger.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
     }
@@ -666,6 +711,12 @@ impl Membership {
         clock < self.failed_at + SUCCESSION
             && !idle_spares.is_empty()
             && self.failed().len() + idle_spares.len() == job.size()
+    }
+}
+
+impl Heartbeat {
+    fn work(&self) -> Work {
+        Work::ALL[self.mark as usize & 3]
     }
 }
 

@@ -290,6 +290,7 @@ impl Agent {
                 break;
             }
         }
+        context.record_unfinished();
         if context.membership.is_nobody_working(job, *clock, Duration::MAX) {
             context.record(&Ledger { is_finished: true, ..Ledger::default() });
         }
@@ -344,6 +345,7 @@ impl Agent {
             !inquiries.shown().is_empty() || reports.iter().any(|it| !it.waits.inquiries.is_empty());
         let sounders = reports.iter().filter(|report| report.waits.sounds_many).count();
         let errors = gossip.notices(reports);
+        let may_finalize = membership.is_nobody_working(job, *clock, SILENCE);
         let view = View {
             ledger: membership.ledger().clone(),
             silent: membership.silent(job, *clock, SILENCE),
@@ -360,7 +362,8 @@ impl Agent {
             swamped_nodes: if is_stalled { membership.swamped_nodes() } else { RangeSet::EMPTY },
             is_in_doubt,
             unheard: if is_in_doubt { membership.unheard(job, *clock) } else { RangeSet::EMPTY },
-            may_finalize: membership.is_nobody_working(job, *clock, SILENCE),
+            may_finalize,
+            lost: if may_finalize { membership.lost(job, *clock) } else { RangeSet::EMPTY },
             may_dismiss_spares: membership.is_nobody_working(job, *clock, SPARE_PATIENCE),
         };
         (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
@@ -404,8 +407,22 @@ impl<'a> Context<'a> {
             news.abort = news.abort.into_iter().chain(report.abort.filter(|abort| !is_stale(abort))).min();
             news.recruited.add(&report.is_recruited.then_some(position).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
+            news.recovered.add(&report.recovered);
         }
         self.record(&news);
+        self.record_unfinished();
+    }
+
+    /// Must come before any packet tells of a death here, or carries a heartbeat that no longer counts a failed process.
+    fn record_unfinished(&mut self) {
+        let failed = self.membership.failed().within(self.job.own());
+        let was_working =
+            |position: &Position| self.reports[position - self.job.own().start].phase == Phase::Working;
+        let unfinished: RangeSet = failed.below(self.job.size()).filter(was_working).collect();
+        let known = self.membership.ledger();
+        if !known.unfinished.covers(&unfinished.without(&known.recovered)) {
+            self.record(&Ledger { unfinished, ..Ledger::default() });
+        }
     }
 
     /// Relays a packet, or takes in its ledger and gives the rest.

@@ -3,29 +3,33 @@
 use super::{Ending, Work};
 use crate::{Engine, Fabric, GroupId, Outcome, Request};
 
-/// Those that may not have ended.
-pub(super) struct Watch(Vec<Request>);
+pub(super) struct Watch {
+    buffer: u32,
+    /// Those that may not have ended.
+    sends: Vec<Request>,
+}
 
 impl<F: Fabric> Engine<F> {
-    /// Starts a request that succeeds once some detached ones have ended, however they do.
-    pub fn watch(&mut self, detached: Vec<Request>) -> Request {
-        self.begin(GroupId::ALONE, Work::Watch(Watch(detached)))
+    /// Starts a request that ends once these [buffered](Self::free_buffered_send) sends have. It fails with the first error of
+    /// any send from `buffer` since the last such request ended.
+    pub fn watch(&mut self, buffer: u32, sends: Vec<Request>) -> Request {
+        self.begin(GroupId::ALONE, Work::Watch(Watch { buffer, sends }))
     }
 }
 
 impl Watch {
     /// It waits for one at a time.
     pub fn parts(&self) -> impl Iterator<Item = Request> {
-        self.0.last().copied().into_iter()
+        self.sends.last().copied().into_iter()
     }
 
     pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>) -> Ending {
-        while let Some(&request) = self.0.last() {
+        while let Some(&request) = self.sends.last() {
             if !engine.has_ended_or_is_given_up(request) {
                 return None;
             }
-            self.0.pop();
+            self.sends.pop();
         }
-        Some(Ok(Outcome::Done))
+        Some(engine.host.requests.losses.flush(self.buffer).map(|()| Outcome::Done))
     }
 }

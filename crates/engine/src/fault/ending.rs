@@ -1,17 +1,23 @@
 //! The two ways in which a job ends.
 //!
 //! Finalizing needs no agreement. A barrier ends it quickly when all is well. Otherwise it ends when the agent sees that
-//! every process is done, has failed or is silent.
+//! every process is done, has failed or is silent. It fails if a process or a message was lost, and the program has not
+//! recovered from that.
 
 use crate::control::{Abort, Phase};
+use crate::error::{Cause, Failure};
 use crate::founding::Sequel;
 use crate::group::Tenure;
+use crate::host::Host;
 use crate::signature::Signature;
-use crate::{Engine, Fabric, GroupId, Invocation, Notice, Outcome, Request};
+use crate::{Engine, Error, Fabric, GroupId, Invocation, Notice, Outcome, Request};
 
 impl<F: Fabric> Engine<F> {
-    /// Leaves every group, and completes once every live process has, and has seen its freed receives through. Until
-    /// then this one still delivers its messages and answers for itself. It does not fail.
+    /// Leaves every group, and completes once every live process has, and has seen its freed requests through. Until
+    /// then this one still delivers its messages and answers for itself.
+    ///
+    /// It fails if this process is out of the job, if another died or fell silent at work, or if a message was lost after
+    /// its call had returned. The last two do not count once the program has recovered from them.
     pub fn finalize(&mut self) -> Request {
         for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
             group.tenure = group.tenure.max(Tenure::Left);
@@ -24,12 +30,15 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// The senders of freed receives must stay until those have ended.
+    /// The peers of freed sends and receives must stay until those have ended.
     pub(super) fn enter_barrier_if_drained(&mut self) {
         if !self.is_draining || self.groups.values().any(|group| group.is_draining(&self.host)) {
             return;
         }
         self.is_draining = false;
+        for group in self.groups.values() {
+            group.forget_freed_receives(&mut self.host);
+        }
         self.report_if_done();
         self.host.publish_report();
         // Idle spares are left asleep, so a job that has any holds no barrier.
@@ -65,7 +74,44 @@ impl<F: Fabric> Engine<F> {
     fn end_finalizing(&mut self, request: Request) {
         self.is_draining = false;
         self.abandon_requests();
-        self.host.requests.complete(request, Ok(Outcome::Done));
+        let result = self.lost_process().or_else(|| self.lost_message()).map_or(Ok(Outcome::Done), Err);
+        self.host.requests.complete(request, result);
+    }
+
+    /// The error for this process if it is out, or else for the first that the job has lost.
+    fn lost_process(&self) -> Option<Error> {
+        let host @ Host { view, everybody, job, .. } = &self.host;
+        let (culprit, cause) = match self.ousted {
+            Some(cause) => (job.me, cause),
+            None if host.report.phase == Phase::Finished => return None,
+            None => {
+                let (ledger, failed) = (&view.ledger, view.ledger.failed());
+                // The agents take a spare for idle until it has joined.
+                let unjoined = host.summoned.without(&ledger.recruited).without(&ledger.recovered);
+                let position =
+                    view.lost.union(&unjoined.intersection(&failed.union(&view.silent))).first()?;
+                let culprit = everybody.layout().rank_in_seat(position);
+                let cause = if ledger.dead.contains(position) {
+                    Cause::Dead
+                } else if failed.contains(position) {
+                    Cause::LeftOut
+                } else {
+                    Cause::Silent {
+                        whole_node: view.silent.covers_range(host.positions_on(host.node_of(culprit))),
+                    }
+                };
+                (culprit, cause)
+            }
+        };
+        Some(Failure { cause, culprit, witness: job.me }.found_among(everybody).to_error(job, "finalize"))
+    }
+
+    /// The first error of a request that nobody could collect.
+    fn lost_message(&self) -> Option<Error> {
+        let host = &self.host;
+        let recovered = host.view.ledger.recovered.union(&host.report.recovered);
+        let is_recovered = |process| recovered.contains(host.position(process));
+        host.requests.losses.first(is_recovered).cloned()
     }
 
     pub(super) fn end_if_job_is_over(&mut self) {

@@ -135,7 +135,16 @@ impl<F: Fabric> Engine<F> {
 
     /// Acknowledges the first `count` of [`failed`](Self::failed). Returns how many are acknowledged in all.
     pub fn acknowledge(&mut self, group: GroupId, count: usize) -> usize {
-        self.with_group(group, |group, _| group.acknowledge(count))
+        self.with_group(group, |group, host| {
+            let (before, after) = (group.acknowledged, group.acknowledge(count));
+            if after > before {
+                let position = |&rank: &Rank| host.position(group.roster.members.process(rank));
+                let news = group.failed[before..after].iter().map(position).collect();
+                host.report.recovered.add(&news);
+                host.publish_report();
+            }
+            after
+        })
     }
 
     /// Starts agreeing on the AND of the live members' flags, which ends in [`Outcome::Agreed`].
@@ -366,7 +375,15 @@ impl<F: Fabric> Engine<F> {
         self.welcome(child, &decision.spares);
         let futility = self.groups[&key.comm.id].agreements.futility.inherited();
         self.with_group(child, |child, _| child.agreements.futility = futility);
+        self.note_recovery(key.comm.id);
         Ok(Outcome::Created(child))
+    }
+
+    /// The program goes on without the members and the messages that `parent` has lost, so they do not fail finalizing.
+    fn note_recovery(&mut self, parent: GroupId) {
+        self.host.report.recovered.add(&self.groups[&parent].agreements.excluded);
+        self.host.requests.note_recovery(parent);
+        self.host.recoveries += 1;
     }
 
     pub(super) fn refuse_agreements(&mut self, id: GroupId, cause: Cause) {

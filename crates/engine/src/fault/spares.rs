@@ -60,6 +60,7 @@ impl<F: Fabric> Engine<F> {
         if spares.is_empty() {
             return;
         }
+        self.host.summoned.add(spares);
         let (roster, mut runs) = (&self.groups[&id].roster, Vec::<(u32, u32)>::new());
         for process in roster.members.processes().map(|process| process as u32) {
             match runs.last_mut() {

@@ -1,13 +1,13 @@
-//! Seeing freed receives through when the process finalizes, since the program has no other way to wait for them.
+//! Seeing freed sends and receives through when the process finalizes, since the program has no other way to wait for them.
 //!
-//! A receive that has a match simply ends. One that has none is given up when its sender has departed, or at a
+//! One that has a match simply ends. One that has none is given up when its peer has departed, or at a
 //! [stalemate](super::stalemate).
 
 use shoal_plan::Rank;
 
 use super::Group;
 use crate::host::Host;
-use crate::{Fabric, GroupId};
+use crate::{Fabric, GroupId, Request};
 
 impl<F: Fabric> Group<F> {
     fn frames(&self) -> u64 {
@@ -19,20 +19,29 @@ impl<F: Fabric> Group<F> {
         self.is_at_rest() && self.watch.frames == Some(self.frames())
     }
 
-    fn freed_receives(&self, host: &Host<F>) -> impl Iterator<Item = Option<Rank>> {
+    fn freed_receives(&self, host: &Host<F>) -> impl Iterator<Item = (Request, Option<Rank>)> {
         let receives = self.incoming.programs_receives().filter(|_| self.roster.id != GroupId::JOB);
-        receives.filter(|&(request, _)| host.requests.is_freed(request)).map(|(_, source)| source)
+        receives.filter(|&(request, _)| host.requests.is_freed(request))
     }
 
-    /// Whether a freed receive may yet get its message.
+    /// Whether a freed receive may yet get its message, or a freed send its receive.
     pub fn is_draining(&self, host: &Host<F>) -> bool {
-        self.freed_receives(host).any(|source| {
-            !self.is_calm()
-                || match source {
-                    Some(source) => source != self.roster.rank && !self.has_sent_all(source),
-                    None => self.closure.verdict.is_none() && self.hopes().next().is_some(),
-                }
-        })
+        let may_be_taken = |to| !self.is_calm() || to != self.roster.rank && !self.has_taken_all(to);
+        self.outgoing.receivers_of_freed_sends(&host.requests).any(may_be_taken)
+            || self.freed_receives(host).any(|(_, source)| {
+                !self.is_calm()
+                    || match source {
+                        Some(source) => source != self.roster.rank && !self.has_sent_all(source),
+                        None => self.closure.verdict.is_none() && self.hopes().next().is_some(),
+                    }
+            })
+    }
+
+    /// Once draining is over, the freed receives that are left have no message. So they lose none, however they end.
+    pub fn forget_freed_receives(&self, host: &mut Host<F>) {
+        for request in self.freed_receives(host).map(|(request, _)| request).collect::<Vec<_>>() {
+            host.requests.drop_error_of(request);
+        }
     }
 
     /// For each beat of a process that is finalizing.

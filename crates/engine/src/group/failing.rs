@@ -7,8 +7,9 @@ use crate::control::{CommKey, ErrorNotice, Verdict, View};
 use crate::error::{Cause, Failure};
 use crate::host::{Fate, Host};
 use crate::limits::REPORTED_ERRORS;
+use crate::losses::Unattended;
 use crate::miscarriage::Origin;
-use crate::{Fabric, Process};
+use crate::{Fabric, GroupId, Process};
 
 /// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct Closure {
     /// The number of the earliest call that has failed to make a duplicate here. They run in turn, so no later one can
     /// have ended anywhere. But a later one may be the first to be seen to fail.
     first_lost_duplicate: Option<u64>,
+    /// [`Host::recoveries`] when the group was closed.
+    recoveries: u64,
 }
 
 fn is_in_ledger(verdict: &Verdict) -> bool {
@@ -45,6 +48,9 @@ impl<F: Fabric> Group<F> {
         if is_news {
             self.closure.verdict = Some(Verdict { revoked: verdict.revoked, ..known.unwrap_or(verdict) });
             host.has_new_verdict = true;
+            if known.is_none() {
+                self.closure.recoveries = host.recoveries;
+            }
             if verdict.failure.cause == Cause::Departed && verdict.failure.fits(self.roster.size()) {
                 let deserter = self.roster.members.process(verdict.failure.culprit);
                 if !host.deserters.contains(&deserter) {
@@ -153,6 +159,7 @@ impl<F: Fabric> Group<F> {
             self.roster.is_revoked = true;
             self.incoming.fail(host, &self.roster, verdict.failure);
             self.outgoing.fail(host, &self.roster, verdict.failure, |_| true);
+            host.requests.losses.note_revocation(self.roster.id);
         } else if news.cause.loses_messages() || matches!(news.cause, Cause::Unmade { .. }) {
             self.fail_wildcards(host, news);
         }
@@ -190,20 +197,38 @@ impl<F: Fabric> Group<F> {
 
     /// Ends the sends that still read the program's memory, and recalls their loans. A receiver is told when it asks.
     pub fn abandon_sends(&mut self, host: &mut Host<F>) {
-        let failure = self.roster.blame(self.roster.rank, Cause::Departed);
         for peer in self.outgoing.readers().collect::<Vec<_>>() {
-            self.break_channel(host, peer, failure);
+            let culprit = if self.has_taken_all(peer) { peer } else { self.roster.rank };
+            self.break_channel(host, peer, self.roster.blame(culprit, Cause::Departed));
         }
     }
 
     fn break_channel(&mut self, host: &mut Host<F>, peer: Rank, failure: Failure) {
         if self.roster.broken(peer).is_none() {
+            self.keep_error_of_completed_sends(host, peer, failure);
             self.roster.break_channel(peer, failure);
             host.anybody_spent = true;
             host.requests.wake_all();
             self.incoming.fail_sender(host, &self.roster, peer, failure);
             self.outgoing.fail(host, &self.roster, failure, |to| to == peer);
             self.fail_wildcards(host, failure);
+        }
+    }
+
+    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it are stuck.
+    /// That no longer matters if the program has recovered since the group was closed.
+    fn keep_error_of_completed_sends(&self, host: &mut Host<F>, peer: Rank, failure: Failure) {
+        let process = self.roster.members.process(peer);
+        let is_stuck = || host.fabric.stuck_peers().iter().any(|&(stuck, _)| stuck == process);
+        if (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. } | Cause::Overdue))
+            && self.roster.id != GroupId::JOB
+            && self.closure.recoveries == host.recoveries
+            && self.roster.posted_frames > 0
+            && self.roster.channel(peer).is_some_and(|channel| channel.frames_sent() > 0)
+            && (self.outgoing.has_copies_for(peer) || is_stuck())
+        {
+            let error = self.roster.error(host, failure, &format!("send to rank {peer}"));
+            host.requests.losses.keep(self.roster.id, Unattended::Completed, &error);
         }
     }
 

@@ -579,6 +579,18 @@ impl<M: Clone> Outgoing<M> {
         messages.any(|message| requests.is_attended(message.request))
     }
 
+    /// Whether any send to `to` has completed on a copy that is still here.
+    pub fn has_copies_for(&self, to: Rank) -> bool {
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().any(|message| message.buffered))
+    }
+
+    /// The receivers of unfinished sends that the program has freed or buffered.
+    pub fn receivers_of_freed_sends(&self, requests: &Requests) -> impl Iterator<Item = Rank> {
+        let has_any =
+            |outbox: &&Outbox<M>| outbox.messages().any(|it| requests.is_freed_by_program(it.request));
+        self.outboxes.values().filter(has_any).map(|outbox| outbox.to)
+    }
+
     pub fn has_any_for(&self, to: Rank) -> bool {
         self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().next().is_some())
     }

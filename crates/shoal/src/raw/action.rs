@@ -23,8 +23,8 @@ pub enum Action {
     Receive { from: Option<Rank>, tag: Option<Tag>, space: Region },
     /// Receives a message that has been claimed.
     ReceiveClaimed { claim: Claim, space: Region },
-    /// Ends when these detached requests have.
-    Watch(Vec<Request>),
+    /// Ends when these sends from the buffer with this number have.
+    Watch(u32, Vec<Request>),
     /// A send and then a receive, either of which may be nothing, as one request with the receive's outcome.
     Pair(Box<[Action; 2]>),
     /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
@@ -105,7 +105,7 @@ impl Act for Action {
             &Self::Send { to, tag, ref data, .. } => Deed::Send { to, tag, bytes: data.len() },
             &Self::Receive { from, tag, .. } => Deed::Receive { from, tag },
             Self::ReceiveClaimed { .. } => Deed::Receive { from: None, tag: None },
-            Self::Watch(requests) => wait_for(requests.iter().copied()),
+            Self::Watch(_, requests) => wait_for(requests.iter().copied()),
             Self::Pair(pair) => deed_of_pair(&pair[0], &pair[1], engine, group),
             Self::Exchange(..) => Deed::Exchange,
             Self::Cross(_) => Deed::Cross,
@@ -133,7 +133,9 @@ impl Act for Action {
             }
             Self::Receive { from, tag, space } => return Receiving { from, tag, space }.start(engine, group),
             Self::ReceiveClaimed { claim, space } => engine.receive_claimed(group, claim, whole(space)),
-            Self::Watch(requests) => engine.watch(requests.into_iter().filter_map(|each| each.0).collect()),
+            Self::Watch(buffer, requests) => {
+                engine.watch(buffer, requests.into_iter().filter_map(|each| each.0).collect())
+            }
             Self::Pair(pair) => start_pair(engine, group, *pair),
             Self::Exchange(trade, transfers) => start_exchange(engine, group, trade, *transfers),
             Self::Cross(call) => start_crossing(engine, group, *call),

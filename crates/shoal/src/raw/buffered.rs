@@ -1,5 +1,6 @@
 //! Sends that complete at once, on a copy of their data.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::{SendMode, Tag};
@@ -11,6 +12,8 @@ use crate::runtime::RealEngine;
 
 /// An allowance for copies of messages that have not left. The copies are on the heap, so it never fragments.
 pub struct SendBuffer {
+    /// The engine keeps the errors of its sends under this.
+    number: u32,
     capacity_bytes: usize,
     overhead_bytes: usize,
     backlog: Mutex<Backlog>,
@@ -28,7 +31,13 @@ struct Backlog {
 impl SendBuffer {
     /// Each message that waits is charged its size and the overhead.
     pub fn new(capacity_bytes: usize, overhead_bytes: usize) -> Self {
-        Self { capacity_bytes, overhead_bytes, backlog: Mutex::default() }
+        static MADE: AtomicU32 = AtomicU32::new(0);
+        Self {
+            number: MADE.fetch_add(1, Ordering::Relaxed),
+            capacity_bytes,
+            overhead_bytes,
+            backlog: Mutex::default(),
+        }
     }
 
     /// Sends a copy of `data`. Returns false if there is no room for one.
@@ -47,16 +56,16 @@ impl SendBuffer {
             if let Some(result) = send.take(engine) {
                 return result.map(|_| true);
             }
-            send.0.inspect(|&send| engine.detach(send));
+            send.0.inspect(|&send| engine.free_buffered_send(send, self.number));
             backlog.sends.push((send, bytes + self.overhead_bytes));
             backlog.used_bytes += bytes + self.overhead_bytes;
             Ok(true)
         })
     }
 
-    /// An action that ends when all that is in the buffer now has left.
+    /// An action that ends when all that is in the buffer now has left. It fails if any send has since the last flush.
     pub fn flush(&self) -> Action {
-        Action::Watch(self.backlog().sends.iter().map(|&(send, _)| send).collect())
+        Action::Watch(self.number, self.backlog().sends.iter().map(|&(send, _)| send).collect())
     }
 
     fn backlog(&self) -> MutexGuard<'_, Backlog> {

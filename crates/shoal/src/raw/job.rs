@@ -259,10 +259,10 @@ impl Job {
         self.runtime.with(|engine| engine.fabric().expect_threads());
     }
 
-    /// Lets a request go on with nobody to take its result.
+    /// Lets a request go on with nobody to take its result. If it fails, so does [`finalize`](Self::finalize).
     pub fn detach(&self, request: Request) {
         if let Some(request) = request.0 {
-            self.runtime.with(|engine| engine.detach(request));
+            self.runtime.with(|engine| engine.free_request(request));
         }
     }
 
@@ -272,8 +272,14 @@ impl Job {
     }
 
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
-    pub fn finalize(&self) -> Result<()> {
+    ///
+    /// It fails if a rank or a message was lost, and the program has not recovered from that. `on_failure` hears of that
+    /// while this process can still [abort](Self::abort) the job.
+    pub fn finalize(&self, on_failure: impl FnOnce(&Failure)) -> Result<()> {
         let result = self.runtime.finalizing().turn().carry_out(Deed::Finalize, RealEngine::finalize);
+        if let Err(failure) = &result {
+            on_failure(failure);
+        }
         self.runtime.stop();
         result.map(drop)
     }

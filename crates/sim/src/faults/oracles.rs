@@ -40,6 +40,10 @@ struct Judge<'a> {
     results: FxHashMap<(Meeting, Process), Duration>,
     /// When any process stopped working, and any fault began or ended, in order.
     ends_of_work_and_faults: Vec<Duration>,
+    /// By process: when it began to finalize, or `Duration::MAX`.
+    finalizing_since: Vec<Duration>,
+    /// When anybody first waited in each generation.
+    first_waits: BTreeMap<usize, Duration>,
 }
 
 pub fn judge(
@@ -88,6 +92,9 @@ pub fn judge(
                 tally.slowest_vote = tally.slowest_vote.max(time);
             }
             Activity::Finalize => {
+                if result.is_ok() {
+                    judge.everybody_has_finished(wait, *ended_at);
+                }
                 let time = judge.time_in_finalize(wait, *ended_at, pace_in_weather.as_ref());
                 assert!(
                     time <= PROMISED,
@@ -154,7 +161,13 @@ impl<'a> Judge<'a> {
             times
         };
         let mut went_on_at = FxHashMap::<_, Duration>::default();
+        let (mut finalizing_since, mut first_waits) =
+            (vec![Duration::MAX; history.nodes.len()], BTreeMap::new());
         for wait in &history.waits {
+            first_waits.entry(wait.meeting.0.generation).or_insert(wait.since);
+            if wait.activity == Activity::Finalize {
+                finalizing_since[wait.process] = wait.since;
+            }
             if matches!(wait.activity, Activity::Collective | Activity::Vote)
                 && matches!(wait.end, Some((_, Ok(()))))
                 && let Some(entered_at) = history.entered_at(wait.meeting, wait.process)
@@ -175,6 +188,8 @@ impl<'a> Judge<'a> {
             troubles: history.teams.iter().map(|(&id, team)| (id, Troubles::of(history, team))).collect(),
             entries: history.entries.iter().map(|(&meeting, entries)| (meeting, in_order(entries))).collect(),
             went_on_at,
+            finalizing_since,
+            first_waits,
             ends_of_work_and_faults: ends_of_work_and_faults(history),
         }
     }
@@ -186,7 +201,7 @@ impl<'a> Judge<'a> {
             Activity::Vote if error.kind == ErrorKind::TooFewSpares => troubles.victims(at) > 0,
             Activity::Vote if error.kind == ErrorKind::BrokenLink => self.is_futile(id.generation, at),
             Activity::Vote => troubles.may_stop(wait.process, at),
-            Activity::Finalize => false,
+            Activity::Finalize => self.may_fail_to_finalize(wait, at),
             // A process that is out gets errors in all its groups, even those that the fault did not touch.
             _ if says_out(error) => self.troubles[&TeamId::whole(id.generation)].may_stop(wait.process, at),
             Activity::Collective
@@ -207,6 +222,42 @@ impl<'a> Judge<'a> {
         let names_culprit = text.contains("rank ") && text.contains("node");
         let must_name = matches!(error.kind, ErrorKind::ProcessFailed | ErrorKind::Revoked);
         assert!(!must_name || names_culprit, "an error names no culprit: {text}");
+    }
+
+    /// "Success from `MPI_Finalize` means that every rank finished, or was replaced or left out by the program's own recovery."
+    fn everybody_has_finished(&self, wait: &Wait, at: Duration) {
+        let last = self.history.generations().last().expect("there is a world");
+        // Only those who gave a spare its rank can know of one that never took it up.
+        let is_member = last.members.contains(&wait.process);
+        for &member in last.members.iter().filter(|&&member| is_member || self.history.has_worked[member]) {
+            assert!(
+                self.finalizing_since[member] <= at,
+                "finalizing succeeded, though process {member} had neither finished nor been left out: {wait:?}"
+            );
+        }
+    }
+
+    /// Whether anything has struck this process or the latest generation that the making of that did not leave behind.
+    fn may_fail_to_finalize(&self, wait: &Wait, at: Duration) -> bool {
+        let history = self.history;
+        // One that finalizes early sees generations come that it has no part in.
+        let latest = self
+            .first_waits
+            .iter()
+            .rfind(|(_, since)| **since <= at)
+            .map_or(0, |(&generation, _)| generation);
+        let processes = [&history.teams[&TeamId::whole(latest)].members[..], &[wait.process]].concat();
+        let strikes = |incident: &Incident| {
+            let loses_nobody = matches!(
+                incident.fault,
+                Fault::Misdeed(_, Misdeed::Finalize | Misdeed::Mismatch | Misdeed::InvalidArgument)
+            );
+            !(loses_nobody || incident.is_harmless())
+                && incident.span.start <= at
+                && incident.span.end.saturating_add(PROMISED) >= history.teams[&wait.meeting.0].begun_at
+                && incident.touches(&processes, history)
+        };
+        history.incidents.iter().any(strikes) || processes.iter().any(|it| history.outcasts.contains_key(it))
     }
 
     /// Whether a shrink may fail for all alike, so that a loop of recoveries ends.

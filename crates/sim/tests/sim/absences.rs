@@ -236,7 +236,7 @@ fn once_a_group_is_revoked_calls_say_so_and_still_name_the_first_cause() {
             panic!("an agreement is never refused");
         };
         assert_eq!(unacknowledged.unwrap().kind, ErrorKind::ProcessFailed);
-        caller.run(Engine::finalize).await.unwrap();
+        assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(3));
     };
     Simulation::new(&setup(0), program).run(10 * PROMISED);
 }

@@ -56,7 +56,7 @@ fn no_compound_waits_for_a_beat() {
 
         // The send is a part of three compounds.
         let (sending, receiving) = (send(), receive(0));
-        let watches = [(); 2].map(|()| caller.with(|engine| engine.watch(vec![sending])));
+        let watches = [(); 2].map(|()| caller.with(|engine| engine.watch(0, vec![sending])));
         caller.run(|engine| engine.pair(world, Some(sending), Some(receiving))).await.unwrap();
         for watch in watches {
             caller.run(|_| watch).await.unwrap();

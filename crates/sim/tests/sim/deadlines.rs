@@ -55,7 +55,7 @@ fn a_loop_that_sleeps_between_probes_ends_if_its_peer_finalizes_or_stops() {
                 caller.compute(SECOND).await;
             }
             ended_at.set(Some(caller.now()).filter(|_| caller.me() == 0));
-            caller.run(Engine::finalize).await.unwrap();
+            assert_eq!(caller.run(Engine::finalize).await.is_err(), is_stopped);
         };
         let mut simulation = Simulation::new(&setup(None), program);
         simulation.set_paused(1, is_stopped);

@@ -84,7 +84,7 @@ fn a_freed_receive_does_not_outlast_a_fault_of_its_sender() {
                 return caller.compute(LIMIT).await;
             }
             receive_freed(&caller, world, from, 0, 8);
-            caller.run(Engine::finalize).await.unwrap();
+            assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(2));
             finished.set(finished.get() + 1);
         };
         let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 1, 2]), 0), program);
@@ -232,7 +232,7 @@ fn a_pause_holds_up_finalizing_only_once_though_its_node_is_the_first_to_leave()
                 caller
                     .compute(u32::from(caller.me() == size - 1) * [0, 9, 10][seed as usize % 3] * SECOND)
                     .await;
-                caller.run(Engine::finalize).await.unwrap();
+                assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(size - 2));
                 finished.set(finished.get() + 1);
             };
             let mut simulation = Simulation::new(&Setup::new(&Layout::block(sizes), seed), program);
@@ -254,7 +254,7 @@ fn so_it_does_beside_an_idle_spare_whose_node_is_heard_at_second_hand() {
             if caller.me() == 2 {
                 return caller.compute(LIMIT).await;
             }
-            caller.run(Engine::finalize).await.unwrap();
+            assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(2));
             finished.set(finished.get() + 1);
         };
         let mut setup = Setup { spares: 1, ..Setup::new(&Layout::block(&[1, 1, 2]), seed) };
@@ -293,7 +293,7 @@ fn nobody_finalizes_while_a_spare_works_beside_a_pause() {
                     return caller.compute(LIMIT).await;
                 }
             }
-            caller.run(Engine::finalize).await.unwrap();
+            caller.run(Engine::finalize).await.unwrap_err();
             assert!(has_worked.get(), "seed {seed}: process {me} has left at {:?}", caller.now());
             finished.set(finished.get() + 1);
         };

@@ -83,7 +83,7 @@ fn a_sender_that_finalizes_without_its_receiver_takes_its_buffer_back() {
                 let data = Buffer { memory: Memory::from(vec![7; BYTES]), bytes: BYTES };
                 let send = caller.with(|engine| engine.send(world, 1, 0, data.clone(), SendMode::Standard));
                 caller.with(|engine| engine.detach(send));
-                caller.run(Engine::finalize).await.unwrap();
+                assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(1));
                 assert!(caller.now() < WAKING && caller.with(|engine| engine.is_complete(send)));
                 data.memory.withdraw();
                 caller.compute(LIMIT / 2).await;

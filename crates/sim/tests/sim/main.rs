@@ -15,6 +15,7 @@ mod draining;
 mod exiting;
 mod extremes;
 mod faults;
+mod finalizing;
 mod forecast;
 mod forgotten;
 mod founding;

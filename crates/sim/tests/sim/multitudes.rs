@@ -33,7 +33,7 @@ async fn live(caller: Caller, stories: &RefCell<Vec<Story>>) {
         _ => None,
     };
     stories.borrow_mut()[caller.me()].shrunk = Some((caller.now(), size));
-    caller.run(|engine| engine.finalize()).await.unwrap();
+    assert_eq!(caller.run(|engine| engine.finalize()).await.is_ok(), size.is_some());
     stories.borrow_mut()[caller.me()].finalized_at = Some(caller.now());
 }
 

@@ -98,7 +98,7 @@ fn finalizing_does_not_wait_for_a_spare_that_fell_silent_as_it_was_taken() {
             caller.wait(|engine| engine.is_welcoming().then_some(())).await;
             is_rebuilt.set(true);
             caller.run(|_| request).await.unwrap();
-            caller.run(Engine::finalize).await.unwrap();
+            assert_eq!(caller.run(Engine::finalize).await.unwrap_err().culprit(), Some(5));
             finalized.set(finalized.get() + 1);
         }
     };

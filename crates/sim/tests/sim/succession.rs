@@ -43,7 +43,7 @@ fn wherever_a_loop_of_agreements_loses_its_coordinator_another_soon_takes_over()
             let agree = async || caller.run(|engine| engine.agree(world, 1)).await.unwrap();
             while let Outcome::Agreed { unacknowledged: None, .. } = agree().await {}
             assert!(caller.now() - crash < Duration::from_millis(1350), "{:?}, seed {seed}", caller.now());
-            caller.run(|engine| engine.finalize()).await.unwrap();
+            assert_eq!(caller.run(|engine| engine.finalize()).await.unwrap_err().culprit(), Some(0));
         });
         while simulation.step(crash) {}
         simulation.kill(0);

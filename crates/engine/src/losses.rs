@@ -1,0 +1,73 @@
+//! The errors of requests that nobody collects, kept so that a flush or finalizing can return them.
+
+use crate::{Error, ErrorKind, GroupId, Process};
+
+/// Why the program cannot wait for a request, and so never sees its error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unattended {
+    Freed,
+    /// It is a send from the buffer with this number.
+    Buffered(u32),
+    /// It is a standard send, which completed before its message had arrived.
+    Completed,
+}
+
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// For finalizing, oldest first: those from which the program has not recovered.
+    standing: Vec<Loss>,
+    /// The first error of each send buffer since its last flush.
+    unflushed: Vec<(u32, Error)>,
+}
+
+struct Loss {
+    group: GroupId,
+    error: Error,
+    /// A shrink or a rebuild of any group makes up for it, and not only one of its own group.
+    ends_with_any_recovery: bool,
+}
+
+impl Losses {
+    /// Keeps `error` for finalizing. One for each group and culprit is enough, however many requests fail.
+    #[cold]
+    pub fn keep(&mut self, group: GroupId, request: Unattended, error: &Error) {
+        let ends_with_any_recovery = request == Unattended::Completed || error.kind == ErrorKind::Revoked;
+        let key = (group, error.culprit(), ends_with_any_recovery);
+        if !self
+            .standing
+            .iter()
+            .rev()
+            .any(|it| (it.group, it.error.culprit(), it.ends_with_any_recovery) == key)
+        {
+            self.standing.push(Loss { group, error: error.clone(), ends_with_any_recovery });
+        }
+    }
+
+    pub fn keep_for_flush(&mut self, buffer: u32, error: &Error) {
+        if self.unflushed.iter().all(|&(other, _)| other != buffer) {
+            self.unflushed.push((buffer, error.clone()));
+        }
+    }
+
+    pub fn flush(&mut self, buffer: u32) -> Result<(), Error> {
+        let place = self.unflushed.iter().position(|&(other, _)| other == buffer);
+        place.map_or(Ok(()), |place| Err(self.unflushed.swap_remove(place).1))
+    }
+
+    /// The program has given up all of a group's messages. It may well go on by shrinking another group.
+    pub fn note_revocation(&mut self, group: GroupId) {
+        for loss in self.standing.iter_mut().filter(|loss| loss.group == group) {
+            loss.ends_with_any_recovery = true;
+        }
+    }
+
+    /// The program has shrunk or rebuilt `group`.
+    pub fn note_recovery(&mut self, group: GroupId) {
+        self.standing.retain(|loss| loss.group != group && !loss.ends_with_any_recovery);
+    }
+
+    /// The first error that does not blame a process which the program `has_done_without`.
+    pub fn first(&self, has_done_without: impl Fn(Process) -> bool) -> Option<&Error> {
+        self.standing.iter().map(|loss| &loss.error).find(|it| !it.culprit().is_some_and(&has_done_without))
+    }
+}

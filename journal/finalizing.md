@@ -1,0 +1,40 @@
+# When `MPI_Finalize` fails
+
+**Problem.** It never did. A node that lost power as it wrote the result left Slurm saying COMPLETED, since Slurm has no status for a lost
+node's tasks. A freed receive or a buffered send that a cut had ended was confirmed by detach and finalize. The simulator's oracle
+called every error from finalizing causeless, so the soak defended the bug.
+
+## Who counts as lost
+
+| Option | Why not, or why |
+|---|---|
+| Whoever died at work or is silent, unless evicted; only under fatal handlers, and not in replacements | The first try. A program with error codes is told nothing. A confirmed death needs no eviction, so it cannot tell a shrunk job from a broken one |
+| Each rank remembers its own shrinks | An I/O server outside the shrunk communicator, a replacement, and the workers of a master that acknowledged would all get false errors |
+| An agreement in `MPI_Finalize` | Every job would pay for it, and it needs a quorum |
+| **Two sets in the ledger, `unfinished` and `recovered`** | Chosen. Both are empty without a fault. They are disjoint, so together they list each process once |
+
+Only the last was built beyond a sketch. An agreement alone is no recovery: it returns an error for the missing member. A rank that dies inside `MPI_Finalize` does not
+count, since no program could recover from that.
+
+The ledger is causal, but heartbeats were not quite. In a job of hundreds of nodes an answer takes several packets, and only the first has the ledger. If that was lost,
+a node could hear that a dead node had stopped working, declare the job finished, and not know of the death. Later packets now cannot say that a node has stopped working.
+
+The first version took the lost from the silent, and passed 4,000 seeds. On real processes a paused rank's neighbour then finalized with success: a heartbeat can say that work
+has stopped a tick before the status makes the rank silent, if turns come unevenly. Such a heartbeat now counts against the node's quiet processes.
+
+## Which messages count
+
+- Keeping every error for good would fail each recovered job that frees or buffers its halo sends. So a recovery forgives those of its own communicator, and of revoked ones.
+  A recovery of an unrelated communicator does not. A flush reports in any case.
+- One first error for the process would let the flush of one buffer take another's, whose detach would then succeed. Each buffer has its own.
+- Finalizing now waits for freed sends, as it did for freed receives. Otherwise the last barrier could overtake the word that a send was received, and a delivered message
+  could not be told from a dropped one.
+- A standard send that nobody receives is no error. A short one has reached the receiver's process, so the sender cannot tell, and the size should not decide.
+  A freed receive that nothing matches has lost nothing.
+
+## Checked
+
+The oracle now demands that every member of the last generation has entered finalize before any succeeds, and allows an error only for a fault that struck that generation or the caller.
+1,000 seeds from each of 0, 10^9, 10^12 and 5 x 10^12 passed.
+
+**Left open.** A program that asks for error codes and ignores that of `MPI_Finalize` still exits as it pleases.

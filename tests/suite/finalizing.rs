@@ -1,0 +1,53 @@
+//! `MPI_Finalize` fails if a rank or a message was lost, unless the program has recovered from that.
+
+use rustix::process::Signal;
+use shoal_tests::{Job, Program};
+
+fn job(case: &str) -> Job {
+    Program::test("finalizing").job(case).layout("1,1,2")
+}
+
+/// The status that a death gives is the launcher's business.
+#[track_caller]
+fn assert_survivors_pass(case: &str, survivors: usize) {
+    let run = job(case).run();
+    assert_eq!(run.stdout.matches(&format!("of {survivors} passed")).count(), survivors, "{run}");
+}
+
+#[test]
+fn it_fails_after_a_death_that_the_program_has_not_recovered_from() {
+    for case in ["unnoticed_death", "agreed_only", "own_handler"] {
+        assert_survivors_pass(case, 3);
+    }
+    assert_survivors_pass("death_after_a_shrink", 2);
+}
+
+#[test]
+fn that_ends_the_job_if_errors_are_fatal() {
+    for signal in [Signal::KILL, Signal::STOP] {
+        let run = job(&format!("fatal_loss {}", signal.as_raw())).run();
+        let names_the_culprit = run.stderr.contains("finalize failed: rank 3 on node");
+        assert!(!run.status.success() && run.stdout.is_empty() && names_the_culprit, "{run}");
+    }
+}
+
+#[test]
+fn it_succeeds_everywhere_once_any_ranks_have_recovered() {
+    for case in ["acknowledged_by_one", "shrunk_by_others", "freed_sends_before_a_shrink"] {
+        assert_survivors_pass(case, 3);
+    }
+}
+
+#[test]
+fn it_returns_the_error_of_a_freed_request() {
+    for case in ["freed_receive 0", "freed_receive 1", "unreceived_freed_send"] {
+        job(case).run().assert_passed();
+    }
+}
+
+#[test]
+fn a_flush_or_a_detach_returns_the_error_of_a_buffered_send() {
+    for case in ["buffered_sends 0", "buffered_sends 1"] {
+        job(case).run().assert_passed();
+    }
+}
