@@ -1,5 +1,6 @@
 //! A program may close its standard descriptors. The library's own never take their numbers.
 //! If it closes those of the library, the files that it opens next are left alone.
+//! `replaced` and `taken` can overwrite them only where the soft limit on open files is the hard one.
 
 use shoal_tests::Program;
 
@@ -17,7 +18,7 @@ fn after_start_up() {
 
 #[track_caller]
 fn is_untouched(kind: &str) {
-    let run = Program::test("replaced").job(kind).layout("1x2").run();
+    let run = Program::test("replaced").job(kind).layout("1x2").open_files(1024).run();
     assert!(run.stdout == "untouched\n".repeat(2), "{run}");
 }
 
@@ -38,27 +39,64 @@ fn a_file_on_the_number_of_the_shared_memory_is_not_mapped() {
 
 #[test]
 fn a_rank_that_can_no_longer_poll_its_connections_ends_and_says_why() {
-    let run = Program::test("replaced").job("eventpoll").layout("2x1").run();
+    let run = Program::test("replaced").job("eventpoll").layout("2x1").open_files(1024).run();
     assert!(!run.status.success() && run.stderr.contains("closed or replaced a descriptor"), "{run}");
 }
 
 #[test]
 fn a_socket_on_the_number_of_a_connection_is_left_alone_and_the_messages_arrive() {
-    let run = Program::test("taken").job("connections").layout("2x1").run();
+    let run = Program::test("taken").job("connections").layout("2x1").open_files(1024).run();
     assert!(run.status.success() && run.stdout == "untouched\n", "{run}");
 }
 
 /// The job fails, since the launcher no longer hears the rank finalize.
 #[test]
 fn so_is_one_on_the_numbers_of_all_the_librarys_sockets() {
-    let run = Program::test("taken").job("sockets").layout("1x2").run();
+    let run = Program::test("taken").job("sockets").layout("1x2").open_files(1024).run();
     assert!(run.stdout == "untouched\n", "{run}");
 }
 
 #[test]
 fn a_rank_ends_and_says_why_if_the_programs_own_timer_or_epoll_set_has_such_a_number() {
     for kind in ["timerfd", "eventpoll"] {
-        let run = Program::test("taken").job(kind).layout("2x1").run();
+        let run = Program::test("taken").job(kind).layout("2x1").open_files(1024).run();
         assert!(!run.status.success() && run.stderr.contains("closed or replaced a descriptor"), "{run}");
     }
+}
+
+/// With the machine given, start-up measures nothing, and leaves most connections to be made later.
+#[track_caller]
+fn passes_with_room_above_the_limit(layout: &str, case: &str) {
+    let job = Program::test("file_limit").job(case).layout(layout).limits("--nofile=1024:4096");
+    job.env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
+}
+
+#[test]
+fn above_the_limit_a_number_cannot_be_taken_over_even_just_before_a_send() {
+    passes_with_room_above_the_limit("2x1", "reopens_just_before_a_send");
+}
+
+#[test]
+fn a_new_connection_does_not_get_the_number_of_one_that_the_program_has_closed() {
+    passes_with_room_above_the_limit("6x1", "closes_its_connections");
+}
+
+#[test]
+fn a_program_that_raises_its_limit_has_the_numbers_checked_again() {
+    passes_with_room_above_the_limit("2x1", "raises_its_limit_and_reopens");
+}
+
+#[test]
+fn an_idle_connection_above_the_limit_makes_way_when_the_program_has_no_descriptor_left() {
+    passes_with_room_above_the_limit("6x1", "uses_up_its_descriptors");
+}
+
+#[test]
+fn a_thread_at_the_limit_gets_no_higher_number_while_connections_are_made() {
+    passes_with_room_above_the_limit("8x1", "opens_at_its_limit");
+}
+
+#[test]
+fn a_child_that_is_forked_while_connections_are_made_has_the_programs_limit() {
+    passes_with_room_above_the_limit("12x1", "forks");
 }

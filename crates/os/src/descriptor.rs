@@ -6,13 +6,18 @@
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use rustix::event::{
-    FdSetElement, FdSetIter, PollFd, PollFlags, Timespec, fd_set_insert, fd_set_num_elements, poll, select,
+    EventfdFlags, FdSetElement, FdSetIter, PollFd, PollFlags, Timespec, eventfd, fd_set_insert,
+    fd_set_num_elements, poll, select,
 };
 use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
+
+use crate::file_limit::{self, is_open};
+use crate::limits::SPARE_DESCRIPTORS;
 
 /// Why a descriptor of the library's no longer works.
 pub const LOST: &str = "the program has closed or replaced a descriptor that belongs to MPI";
@@ -22,9 +27,7 @@ const FIRST_FREE: RawFd = 3;
 /// Fills those of 0 to 2 that are closed with stand-ins, which fail a read or a write just as a closed one does.
 pub fn fill_standard() {
     for (number, wrong_way) in [(0, OFlags::WRONLY), (1, OFlags::RDONLY), (2, OFlags::RDONLY)] {
-        // SAFETY: this only asks whether it is open.
-        let is_closed = unsafe { libc::fcntl(number, libc::F_GETFD) } < 0;
-        if is_closed
+        if !is_open(number)
             && let Ok(stand_in) = open(c"/dev/null", wrong_way | OFlags::CLOEXEC, Mode::empty())
             && stand_in.as_raw_fd() < FIRST_FREE
         {
@@ -69,13 +72,34 @@ where
 }
 
 /// A descriptor that is kept while the program runs. The program may close it, as `closefrom` does, and open something of its
-/// own on that number. The library then neither uses that nor closes it.
+/// own. The library then neither uses that nor closes it.
+///
+/// The descriptor is moved above the limit on open files, where nothing else can get its number. If there is no room there, or the program
+/// has since raised its limit, it is checked before each use.
 #[derive(Debug)]
 pub struct Checked<T: AsFd = OwnedFd> {
     descriptor: ManuallyDrop<T>,
     /// `None` in a sandbox that forbids asking.
     identity: Option<Identity>,
     is_marked: bool,
+    is_moved: bool,
+}
+
+/// A new descriptor starts below the limit, so closing one that was moved makes no room for it. If numbers are short, one of these goes too.
+static SPARES: Mutex<Vec<Checked>> = Mutex::new(Vec::new());
+
+fn keep_spare() {
+    if let Ok(mut spares) = SPARES.try_lock()
+        && spares.len() < SPARE_DESCRIPTORS
+    {
+        spares.extend(above_standard(|| eventfd(0, EventfdFlags::CLOEXEC)).map(|it| Checked::at(it, false)));
+    }
+}
+
+fn close_spare() {
+    if let Ok(mut spares) = SPARES.try_lock() {
+        spares.pop();
+    }
 }
 
 /// All event counters, timers and epoll sets share one inode. Ours are told from the program's by a flag that means nothing for them.
@@ -89,18 +113,32 @@ fn identity(about: Stat) -> Identity {
 }
 
 impl<T: AsFd> Checked<T> {
+    /// Takes charge of the descriptor. Its number may change.
+    pub fn new(descriptor: T) -> Self
+    where
+        T: From<OwnedFd>,
+    {
+        let Some(copy) = file_limit::copy_above_limit(descriptor.as_fd()) else {
+            return Self::at(descriptor, false);
+        };
+        drop(descriptor);
+        keep_spare();
+        Self::at(copy.into(), true)
+    }
+
     /// Notes what the descriptor stands for.
-    pub fn new(descriptor: T) -> Self {
+    fn at(descriptor: T, is_moved: bool) -> Self {
         let about = fstat(&descriptor).ok();
         let kind = about.map(|about| FileType::from_raw_mode(about.st_mode));
         let is_marked = kind.is_some_and(|kind| !kind.is_file() && !kind.is_socket())
             && fcntl_getfl(&descriptor).and_then(|flags| fcntl_setfl(&descriptor, flags | MARK)).is_ok();
-        Self { descriptor: ManuallyDrop::new(descriptor), identity: about.map(identity), is_marked }
+        Self { descriptor: ManuallyDrop::new(descriptor), identity: about.map(identity), is_marked, is_moved }
     }
 
-    /// Fails if the number is closed or stands for something else. A sandbox that forbids asking fails nothing.
+    /// Fails if the number stands for something else. If it is closed, either this fails or its use does. A sandbox that forbids asking fails nothing.
     pub fn get(&self) -> io::Result<&T> {
-        if self.is_lost() { Err(io::Error::other(LOST)) } else { Ok(&self.descriptor) }
+        let is_safe = self.is_moved && file_limit::is_above_limit(self.unchecked().as_raw_fd());
+        if !is_safe && self.is_lost() { Err(io::Error::other(LOST)) } else { Ok(&self.descriptor) }
     }
 
     /// For polling, and for passing it on at start-up.
@@ -117,9 +155,16 @@ impl<T: AsFd> Checked<T> {
 
 impl<T: AsFd> Drop for Checked<T> {
     fn drop(&mut self) {
+        let number = self.unchecked().as_raw_fd();
         if !self.is_lost() {
             // SAFETY: this is its last use.
             unsafe { ManuallyDrop::drop(&mut self.descriptor) };
+        }
+        if self.is_moved {
+            file_limit::release(number);
+            if file_limit::are_numbers_short() {
+                close_spare();
+            }
         }
     }
 }

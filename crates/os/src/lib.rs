@@ -8,6 +8,7 @@ mod biased;
 pub mod cycles;
 pub mod descriptor;
 pub mod exit;
+mod file_limit;
 mod hints;
 pub mod launch;
 pub mod life;

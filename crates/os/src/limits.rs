@@ -147,3 +147,16 @@ pub(crate) const SHIELD_LINGER: Duration = Duration::from_secs(1);
 
 /// The stack of a child that makes a few system calls and then becomes another program.
 pub const SPAWN_STACK_BYTES: usize = 64 << 10;
+
+/// How many numbers are left empty between the soft limit on open files and the library's descriptors, if there is room.
+/// A wider gap lets the limit be read less often, but the kernel keeps 8 bytes for each number.
+pub const DESCRIPTOR_GAP: u64 = 8192;
+
+/// No descriptor is moved to a higher number. The kernel's table then takes 1 MiB.
+pub const HIGHEST_DESCRIPTOR: u64 = 128 << 10;
+
+/// Less than any system call takes that gives the program a descriptor.
+pub const QUICKEST_OPEN_NS: u64 = 50;
+
+/// How many numbers below the limit on open files are kept for new connections, in case the program uses up the rest.
+pub const SPARE_DESCRIPTORS: usize = 16;

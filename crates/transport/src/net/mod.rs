@@ -1,6 +1,6 @@
 //! A process's whole network: frames over [channels](crate::channel) and TCP.
 //!
-//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each comes with a
+//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each may need a
 //! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
 
 #[cfg(test)]

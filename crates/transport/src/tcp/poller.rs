@@ -145,9 +145,9 @@ pub(crate) struct Timer(Checked);
 
 impl Timer {
     pub fn new(poller: &Poller) -> io::Result<Self> {
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        poller.change(timer.as_fd(), Token::Clock, Events::NONE, Events::READ)?;
-        Ok(Self(Checked::new(timer)))
+        let timer = Checked::new(time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
+        poller.change(timer.unchecked(), Token::Clock, Events::NONE, Events::READ)?;
+        Ok(Self(timer))
     }
 }
 

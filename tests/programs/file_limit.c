@@ -1,0 +1,135 @@
+/* Programs that close, use up or limit their descriptors. They are run with a soft limit of 1,024 and a higher hard one. */
+#include "check.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+enum { SOFT = 1024, ROUNDS = 20 };
+
+static int pair[2];
+static atomic_bool is_armed, is_done;
+
+static struct rlimit limit(void) {
+    struct rlimit now;
+    getrlimit(RLIMIT_NOFILE, &now);
+    return now;
+}
+
+static void set_limit(rlim_t soft) {
+    CHECK(setrlimit(RLIMIT_NOFILE, &(struct rlimit){soft, limit().rlim_max}) == 0, "the limit cannot be set");
+}
+
+static void use_up_descriptors(int file) {
+    while (dup(file) >= 0)
+        continue;
+}
+
+/* It replaces the C library's, and does what another thread could do just before the call. */
+ssize_t sendmsg(int number, const struct msghdr *message, int flags) {
+    if (atomic_exchange(&is_armed, false))
+        close(number), use_up_descriptors(pair[0]), dup2(pair[0], number), close_range(SOFT / 2, SOFT - 1, 0);
+    return syscall(SYS_sendmsg, number, message, flags);
+}
+
+static void shift(int distance) {
+    int value = rank, from = (rank + size - distance) % size;
+    MPI_Sendrecv_replace(&value, 1, MPI_INT, (rank + distance) % size, 0, from, 0, WORLD, MPI_STATUS_IGNORE);
+    CHECK(value == from, "got %d from rank %d", value, from);
+}
+
+static void exchange(void) {
+    for (int round = 0; round < ROUNDS; round++)
+        shift(1);
+}
+
+static void meet_everybody(void) {
+    for (int distance = 1; distance < size; distance++)
+        shift(distance);
+}
+
+static bool is_connection(int number) {
+    struct sockaddr_storage peer;
+    return !getpeername(number, (struct sockaddr *)&peer, &(socklen_t){sizeof peer}) && peer.ss_family != AF_UNIX;
+}
+
+static void close_connections(void) {
+    int closed = 0;
+    for (int number = 3, end = limit().rlim_max; number < end; number++)
+        closed += is_connection(number) && close(number) == 0;
+    CHECK(closed > 0, "there was no connection");
+}
+
+static void open_pair(void) { CHECK(!socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair), "no sockets"); }
+
+static void check_pair(void) { CHECK(read(pair[1], &(char){0}, 1) < 0, "the library wrote to the program's socket"); }
+
+static void reopens_just_before_a_send(void) {
+    open_pair(), exchange();
+    is_armed = rank == 1;
+    exchange(), check_pair();
+    CHECK(!is_armed, "nothing was sent");
+}
+
+static void closes_its_connections(void) {
+    meet_everybody();
+    if (rank == 1)
+        close_connections();
+    meet_everybody(), meet_everybody();
+}
+
+static void raises_its_limit_and_reopens(void) {
+    open_pair(), exchange();
+    if (rank == 1)
+        set_limit(limit().rlim_max), close_connections(), use_up_descriptors(pair[0]), close_range(SOFT / 2, SOFT, 0);
+    exchange(), check_pair();
+}
+
+static void uses_up_its_descriptors(void) {
+    exchange();
+    use_up_descriptors(STDERR_FILENO);
+    meet_everybody();
+}
+
+static void connect_beside(void *(*work)(void *)) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, work, NULL);
+    meet_everybody();
+    is_done = true;
+    pthread_join(thread, NULL);
+    CHECK(limit().rlim_cur == SOFT, "the limit has changed");
+}
+
+static void *ask_for_a_high_number(void *unused) {
+    while (!is_done)
+        CHECK(fcntl(STDERR_FILENO, F_DUPFD, SOFT - 1) < 0, "got a number that is too high for select");
+    return unused;
+}
+
+static void opens_at_its_limit(void) {
+    use_up_descriptors(STDERR_FILENO), close_range(SOFT / 4, SOFT / 2, 0);
+    connect_beside(ask_for_a_high_number);
+}
+
+static void *keep_forking(void *unused) {
+    for (int status; !is_done;) {
+        pid_t child = fork();
+        if (child == 0)
+            _exit(limit().rlim_cur != SOFT);
+        CHECK(waitpid(child, &status, 0) == child && status == 0, "a child has another limit");
+    }
+    return unused;
+}
+
+static void forks(void) { connect_beside(keep_forking); }
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(reopens_just_before_a_send), CASE(closes_its_connections),
+                          CASE(raises_its_limit_and_reopens), CASE(uses_up_its_descriptors),
+                          CASE(opens_at_its_limit), CASE(forks)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}
