@@ -87,8 +87,10 @@ static ssize_t write_when_signalled(void *unused, const char *bytes, size_t coun
     return write(fileno(file), bytes, count);
 }
 
+static cookie_write_function_t *writer = write_when_signalled;
+
 static void *flush_a_line(void *unused) {
-    FILE *stream = fopencookie(unused, "w", (cookie_io_functions_t){.write = write_when_signalled});
+    FILE *stream = fopencookie(unused, "w", (cookie_io_functions_t){.write = writer});
     fputs("line\n", stream), fflush(stream);
     return idle();
 }
@@ -99,7 +101,22 @@ static void two_threads_are_signalled(void) {
     is_next_reading_slow = true, raise(SIGTERM), idle();
 }
 
+/* The thread stands in for one that gets no core for `argument` milliseconds: it could run, but takes no signal. */
+static ssize_t write_late(void *unused, const char *bytes, size_t count) {
+    (void)unused, set_mask(&ALL), take_step(), spin(argument / 1000.0), set_mask(&NONE);
+    return write(fileno(file), bytes, count);
+}
+
+static void aborts_beside_a_starved_writer(void) {
+    if (rank > 0)
+        idle();
+    put_lines(), __fpurge(file);
+    writer = write_late, start(flush_a_line), await_step(1);
+    MPI_Abort(WORLD, 7);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(aborts_during_a_slow_write), CASE(two_threads_are_signalled)};
+    const Case cases[] = {CASE(aborts_during_a_slow_write), CASE(two_threads_are_signalled),
+                          CASE(aborts_beside_a_starved_writer)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

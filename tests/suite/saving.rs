@@ -1,9 +1,11 @@
 //! A rank that ends early saves what its runtimes hold, but never writes a buffer twice or loses what was written.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use rustix::process::Signal;
-use shoal_tests::Program;
+use shoal_tests::{Program, built, repository};
 
 const ABORTED: i32 = 7;
 const CRASHED: i32 = 128 + 11;
@@ -219,6 +221,30 @@ fn so_are_those_that_are_stripped_too_or_hidden_in_a_library() {
     assert_eq!(lines("crashes_in_a_swap", &library, CRASHED)[0], 0);
 }
 
+/// Links Fortran's writer and its runtime without `-lmpi_fortran`, and leaves no symbol of the runtime's.
+fn link_hidden(output: &Path, arguments: &str) {
+    let hidden = "tests/fortran/writer.f90 -l:libgfortran.a -lquadmath -lm -Wl,--exclude-libs,ALL -s";
+    let mut mpicc = Command::new(built("prefix/bin/mpicc", "make"));
+    mpicc.current_dir(repository()).args(arguments.split(' ')).args(hidden.split(' '));
+    assert!(mpicc.arg("-o").arg(output).status().unwrap().success());
+}
+
+#[test]
+fn a_runtime_that_cannot_be_flushed_is_unbuffered_and_loses_nothing() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = Program::at(folder.path().join("hidden"));
+    link_hidden(program.path(), "-rdynamic tests/programs/saving.c");
+    assert_eq!(lines_of(&program, "", "aborts", "linked", ABORTED), [1, 1]);
+}
+
+#[test]
+fn one_that_is_loaded_later_loses_its_buffers_and_the_status_is_not_0() {
+    let folder = tempfile::tempdir().unwrap();
+    let library = folder.path().join("libhidden.so");
+    link_hidden(&library, "-shared -fPIC");
+    assert_eq!(lines("aborts", library.to_str().unwrap(), ABORTED), [0, 0]);
+}
+
 #[test]
 fn a_write_that_a_handler_has_interrupted_is_finished_and_the_program_goes_no_further() {
     for writer in ["c".into(), "unlocked".into(), fortran(), cpp()] {
@@ -288,6 +314,18 @@ fn the_time_in_which_a_writer_has_no_core_does_not_count_against_it() {
         assert_eq!(lines("aborts_while_a_writer_has_no_core", &writer, ABORTED), [1, 1], "{writer}");
         assert_eq!(lines("signalled_while_it_has_no_core", &writer, TERMINATED), [1, 1], "{writer}");
     }
+}
+
+#[test]
+fn an_abort_waits_for_a_writer_that_has_no_core_for_three_seconds() {
+    let program = Program::test("ending_races");
+    assert_eq!(lines_of(&program, "", "aborts_beside_a_starved_writer 3000", "c", ABORTED), [1, 1]);
+}
+
+#[test]
+fn a_writer_that_never_gets_a_core_costs_only_its_own_buffer_and_the_status_is_not_0() {
+    let program = Program::test("ending_races");
+    assert_eq!(lines_of(&program, "", "aborts_beside_a_starved_writer 600000", "c", ABORTED), [0, 1]);
 }
 
 #[test]

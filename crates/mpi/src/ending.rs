@@ -25,6 +25,7 @@ static ON_LOAD: extern "C" fn() = {
         // A program that calls none of the recovery functions has no use for one.
         exit::raise_shield("libmpi", "MPIX_Comm_");
         exit::buffer_stdout_by_lines();
+        shoal_os::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();
     }
     on_load

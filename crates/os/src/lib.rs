@@ -24,6 +24,7 @@ mod scope;
 pub mod socket;
 mod token;
 mod transfer;
+pub mod unbuffering;
 mod uncached;
 pub mod unwinding;
 

@@ -88,6 +88,9 @@ pub const LONGEST_RUN_ON: Duration = Duration::from_millis(1500);
 /// How long a thread that waits for a core may take to halt.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
 
+/// What replaces both once the other ranks have been told of an abort. It leaves a second for saving before a launcher kills.
+pub const EXTENDED_WRITER_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// How long after a thread has halted the process ends, even if the ending has not finished.
 pub const LONGEST_HALT: Duration = Duration::from_secs(30);
 

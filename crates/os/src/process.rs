@@ -2,15 +2,16 @@
 
 use std::mem::{self, MaybeUninit};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicI32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{fs, io, ptr};
 
-use crate::limits::LIBRARY_THREADS;
+use crate::limits::{EXTENDED_WRITER_TIMEOUT, LIBRARY_THREADS};
 
 /// The kernel's numbers for the library's own threads, with 0 for a free place.
 static THREAD_IDS: [AtomicI32; LIBRARY_THREADS] = [const { AtomicI32::new(0) }; LIBRARY_THREADS];
+static IS_WRITER_TIMEOUT_EXTENDED: AtomicBool = AtomicBool::new(false);
 
 /// A range of addresses, laid out as the kernel's `iovec`.
 #[derive(Clone, Copy)]
@@ -177,6 +178,15 @@ pub fn request_time_slice(slice: Duration) {
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }
+}
+
+/// Lets a process that is ending wait longer for a thread that is writing, since no other rank waits for the news of its end.
+pub fn extend_writer_timeout() {
+    IS_WRITER_TIMEOUT_EXTENDED.store(true, Relaxed);
+}
+
+pub(crate) fn writer_timeout(usual: Duration) -> Duration {
+    if IS_WRITER_TIMEOUT_EXTENDED.load(Relaxed) { EXTENDED_WRITER_TIMEOUT } else { usual }
 }
 
 /// Ends the process without running exit handlers, which might call back into the library.

@@ -161,7 +161,8 @@ impl Activity {
             suspects.any(|fortran| !fortran.can_find_units())
         };
         let may_finish = !self.is_at_rest() && !patience.is_spent(waited);
-        waited < LONGEST_RUN_ON && (may_finish || self.is_listing_objects || may_lock_all_units())
+        waited < crate::process::writer_timeout(LONGEST_RUN_ON)
+            && (may_finish || self.is_listing_objects || may_lock_all_units())
     }
 
     /// Says that the calling thread will never finish this.

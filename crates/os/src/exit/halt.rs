@@ -20,7 +20,7 @@ use super::patience::Patience;
 use super::{STATUS, output, signals, stack};
 use crate::descriptor::above_standard;
 use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
-use crate::process::{exit_now, is_library_thread};
+use crate::process::{exit_now, is_library_thread, writer_timeout};
 
 const RUNNING: u8 = 0;
 const ASKED: u8 = 1;
@@ -99,7 +99,7 @@ pub fn halt_others() -> Descriptors {
             HAS_HALTED_ALL.store(true, SeqCst);
             return Descriptors::default();
         }
-        if running == held || waited >= ANSWER_PATIENCE {
+        if running == held || waited >= writer_timeout(ANSWER_PATIENCE) {
             note_unfinished(Kind::Unknown);
             return in_use;
         }

@@ -22,10 +22,10 @@ mod finish {
         false
     }
 }
-mod fortran;
+pub(crate) mod fortran;
 mod halt;
 mod heap;
-mod objects;
+pub(crate) mod objects;
 mod output;
 mod patience;
 mod shield;

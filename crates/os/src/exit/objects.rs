@@ -161,7 +161,7 @@ impl Executable {
 }
 
 /// The addresses at which these bytes lie in a part of a loaded object.
-fn occurrences(mut rest: Range<usize>, bytes: &[u8]) -> impl Iterator<Item = usize> {
+pub fn occurrences(mut rest: Range<usize>, bytes: &[u8]) -> impl Iterator<Item = usize> {
     const PIECE_BYTES: usize = 256 << 10;
     iter::from_fn(move || {
         while !rest.is_empty() {
@@ -296,12 +296,12 @@ impl Object<'_> {
         self.0.dlpi_addr as usize
     }
 
-    fn headers(&self) -> &[Elf64_Phdr] {
+    pub fn headers(&self) -> &[Elf64_Phdr] {
         // SAFETY: the loader says how many there are.
         unsafe { slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) }
     }
 
-    fn place(&self, offset: u64, bytes: u64) -> Range<usize> {
+    pub fn place(&self, offset: u64, bytes: u64) -> Range<usize> {
         let start = self.base().wrapping_add(offset as usize);
         start..start + bytes as usize
     }

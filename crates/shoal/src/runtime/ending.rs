@@ -14,7 +14,7 @@ use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
 use shoal_engine::Membership;
 use shoal_os::exit;
-use shoal_os::process::exit_now;
+use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
 use shoal_pmi::{Client, STORE_PREFIX};
 
@@ -148,6 +148,9 @@ pub fn leave(status: i32) -> ! {
 pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     let start = Instant::now();
     let _ = ABORT.set((status, has_met_silence));
+    if !has_met_silence {
+        extend_writer_timeout();
+    }
     exit::begin(status);
     exit::save_output();
     wait_until_read();
