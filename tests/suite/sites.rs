@@ -137,12 +137,32 @@ fn the_shell_that_holds_a_ranks_socket_does_not_run_the_users_bashrc() {
     assert!(!folder.path().join("mark").exists(), "{run}");
 }
 
+/// The wrapper's own status is 0.
+#[test]
+fn a_wrapper_that_adopts_orphans_is_refused_at_start_up_only_if_hydra_is_to_tolerate_failures() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = |mark| {
+        let job = Program::test("launcher").job("one_outlasts_the_others");
+        job.env("SUPERVISED", folder.path().join(mark).to_str().unwrap())
+    };
+    for (ranks, mark) in [(1, "one"), (3, "three")] {
+        let run = job(mark).run_under_tolerant_hydra(ranks);
+        assert!(!run.status.success() && run.stdout.is_empty(), "{run}");
+        assert!(run.stderr.contains("drop that option or the wrapper"), "{run}");
+    }
+    let run = job("plain").run_under_hydra(1);
+    assert!(run.status.success() && run.stderr.is_empty(), "{run}");
+}
+
 /// Hydra itself may die as this job ends, so neither its status nor its output is judged.
+/// Its option is in a file, where start-up cannot see it.
 fn assert_wrapper_ends(kind: &str) {
     let folder = tempfile::tempdir().unwrap();
     let (mark, program) = (folder.path().join("ended"), Program::test("launcher"));
+    let options = folder.path().join("options");
+    std::fs::write(&options, "-disable-auto-cleanup\n").unwrap();
     let job = program.job("one_outlasts_the_others").env(kind, mark.to_str().unwrap());
-    let run = job.run_under_tolerant_hydra(1);
+    let run = job.env("HYDRA_CONFIG_FILE", options.to_str().unwrap()).run_under_hydra(1);
     assert!(mark.exists(), "{run}");
 }
 

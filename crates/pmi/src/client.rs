@@ -155,6 +155,11 @@ impl Client {
         is_watched.then_some(self.socket)
     }
 
+    /// The number of the process `mpiexec.hydra`, on its own host, if that is the launcher.
+    pub fn hydra_pid(&self) -> Option<u32> {
+        self.store.split('_').nth(1).filter(|_| self.is_hydra())?.parse().ok()
+    }
+
     /// Whether the store has a name like `kvs_PID_GROUP_RANDOM_HOST`, as only that of MPICH's Hydra does.
     fn is_hydra(&self) -> bool {
         self.store.starts_with("kvs_") && self.store.split('_').count() >= 5

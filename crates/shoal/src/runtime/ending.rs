@@ -99,6 +99,17 @@ fn await_slower_ranks() {
     }
 }
 
+/// Has the launcher end the job before it has started. An exit would not do: a wrapper may hide its status, and the launcher let the others wait.
+pub(crate) fn refuse_to_start(mut pmi: Client, reason: &str) -> ! {
+    report(reason);
+    exit::begin(SURVIVOR_STATUS);
+    exit::save_output();
+    wait_until_read();
+    pmi.abort(SURVIVOR_STATUS);
+    pmi.await_end();
+    exit_now(SURVIVOR_STATUS)
+}
+
 /// Says that this process cannot talk to its launcher, and so cannot learn when its last words have been passed on.
 pub(crate) fn note_foreign_launcher() {
     HAS_FOREIGN_LAUNCHER.store(true, Relaxed);

@@ -4,29 +4,55 @@
 
 use std::ffi::CStr;
 use std::io::{self, BufRead, BufReader};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::{fs, iter};
 
 use rustix::net::{SendFlags, send};
 use shoal_os::descriptor::Checked;
 use shoal_os::launch::run_apart;
+use shoal_pmi::Client;
+
+use crate::runtime::report;
 
 /// The holder is an orphan, since the program may wait for all its children. It says its number, and awaits leave to stay.
 /// Without that it stays for a second, which is enough if the hosts finish together and nobody waits for it after all.
 const SCRIPT: &CStr = c"cd /; exec 3<&0; \
     { read pid rest < /proc/self/stat; echo $pid; read leave <&1 || exec sleep 1; while read line <&3; do :; done; } &";
 
+/// What is wrong if a wrapper adopts the holder. It must then end before Hydra's proxy, which may be waiting for that wrapper.
+pub(crate) const ADOPTED: &str = "a wrapper or PID namespace adopts the processes that this rank starts, so Hydra with \
+    -disable-auto-cleanup would take the rank's normal end for a failure; drop that option or the wrapper";
+
 pub(crate) fn hand_on(socket: Checked) -> io::Result<()> {
+    if !start(socket.get()?.as_fd())? {
+        report(ADOPTED);
+    }
+    Ok(())
+}
+
+/// Whether this rank is known to need a holder, and cannot have one. The one that is started as a trial soon ends.
+///
+/// Until a rank has finalized, only Hydra's command line shows the option. So only ranks on its host can tell.
+pub(crate) fn is_impossible(pmi: &Client) -> bool {
+    let command =
+        pmi.hydra_pid().and_then(|pid| fs::read(format!("/proc/{pid}/cmdline")).ok()).unwrap_or_default();
+    command.split(|&byte| byte == 0).any(|word| word.ends_with(b"-disable-auto-cleanup"))
+        && matches!(UnixStream::pair().and_then(|(socket, _peer)| start(socket.as_fd())), Ok(false))
+}
+
+/// Returns whether the holder may stay.
+fn start(socket: BorrowedFd) -> io::Result<bool> {
     let (ours, theirs) = UnixStream::pair()?;
-    run_apart(c"shoal-holder", SCRIPT, socket.get()?.as_fd(), theirs.as_fd())?;
+    run_apart(c"shoal-holder", SCRIPT, socket, theirs.as_fd())?;
     drop(theirs);
     let mut holder = String::new();
     BufReader::new(&ours).read_line(&mut holder)?;
-    if !may_be_awaited(holder.trim()) {
+    let may_stay = !may_be_awaited(holder.trim());
+    if may_stay {
         send(&ours, b"\n", SendFlags::NOSIGNAL)?;
     }
-    Ok(())
+    Ok(may_stay)
 }
 
 /// Whether a wrapper of the rank, which Hydra's proxy waits for, traces this process or has adopted it.

@@ -93,6 +93,9 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let patience = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
     let deadline = Instant::now() + patience;
     let mut pmi = launcher::find(deadline)?;
+    if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi)) {
+        crate::runtime::ending::refuse_to_start(pmi, holder::ADOPTED);
+    }
     let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
     if me == 0 {
         settings.warnings.iter().for_each(|warning| eprintln!("shoal: {warning}"));
