@@ -41,6 +41,8 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [failure-detection](failure-detection.md) and [agreement](agreement.md): the first design, in which every rank probed and voted.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
+- [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.
+- [unflushed-output](unflushed-output.md): a hidden runtime is unbuffered, and an abort waits longer for a starved writer.
 - [error-path](error-path.md): the report first, then the program's output by steps that may crash, then the launcher.
 - [finalizing](finalizing.md): it fails for a lost rank or message, unless the program has recovered.
 

@@ -33,7 +33,7 @@ The library [starts it itself](../../crates/os/src/launch.rs), closes Hydra's le
 `sites::nor_does_it_if_the_library_has_no_command_beside_it` and `nor_does_it_under_a_tracer_that_follows_all_that_it_starts` failed before. Under `strace -f` on ten hosts, 0 of 4 jobs ended well before, and 8 of 8 now (measured).
 The cost is that it needs `/bin/sh`, and that a holder which has been adopted stays for its whole second, even if the proxy ends sooner.
 
-**Why the rest has no fix.** A wrapper that adopts orphans and waits for them is [still open](../../tests/known/hydra_dies_as_hosts_finish/README.md): 8 of 8 jobs on ten hosts ended with 141 or 10, though with all their lines (measured).
+**Why the rest has no fix.** A wrapper that adopts orphans and waits for them was not mended: 8 of 8 jobs on ten hosts ended with 141 or 10, though with all their lines (measured).
 Every process that the rank can start descends from the wrapper, the proxy waits for the wrapper, and so the socket closes while the proxy still watches it. The same goes for a PID namespace.
 By Hydra's source, no request makes the proxy stop watching with that option. Nor can the socket be parked in a message to itself, since the kernel collects such a cycle.
 
@@ -43,3 +43,19 @@ With wrappers that ignore SIGUSR1 all 8 succeeded, against 2. But a rank cannot 
 **The shell ran the user's `.bashrc`** where `/bin/sh` is bash, as on Red Hat's systems. Under another name than `sh`, and with a socket for its input, bash takes itself for a remote login.
 Each rank's `MPI_Finalize` then waited for that file. The shell now gets `SHLVL=1`, which tells it otherwise. `the_shell_that_holds_a_ranks_socket_does_not_run_the_users_bashrc` failed before.
 Three ranks also ended well, and left no holder, under valgrind, gdb and `strace -f`, with SIGCHLD ignored, with standard files closed, with no descriptor free, and when they waited for all their children.
+
+## Refusing the rest at start-up
+
+A rank now starts a holder as a trial in `MPI_Init`, and has Hydra abort the job if that is adopted. An exit would not do, since the wrapper may return 0 whatever its child did.
+Ten hosts under the adopting wrapper ended with 141 after all their work, and now end with 1 before any. Two ranks in PID namespaces ended with 10, and now with 1 (measured).
+
+The hard part is to know of the option, since the same wrapper works without it.
+
+| Way | Outcome |
+|---|---|
+| The rank's environment, the proxy's command line, `PMI_dead_processes` | The same with and without it (measured, Hydra 5.0.2) |
+| Sending `finalize` at start-up, to see whether the socket closes | Not built. Without the option the rank could no longer have Hydra kill a stopped rank |
+| Refusing every such wrapper under Hydra | Not built. It would refuse containers that work |
+| Hydra's own command line, by the process number in the store's name | Chosen. One rank that can read it is enough |
+
+[Still open](../../tests/known/hydra_signals_a_wrapper/README.md) are jobs in which none can. `MPI_Finalize` then names the cause.

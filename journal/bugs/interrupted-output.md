@@ -93,7 +93,7 @@ To lose a buffer is better than to write it twice, so the rehearsal is gone, wit
 **A copy was tried for the hidden libgfortran too, and failed.** In a prototype it ran all of the executable's destructors, with every system call refused but `write`, `lseek` and `close`.
 That saved 2 lines of 2, and kept a destructor from removing a file. But the program's own destructor wrote "run complete" to its open file, in a run that had aborted. Nothing tells that write from the runtime's.
 
-**Still open.** [Runtimes that cannot be found](../../tests/known/output_lost_at_abort/README.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).
+**Still open.** [Runtimes that cannot be found](../unflushed-output.md), and [that buffer](../../tests/known/interrupted_stream_is_lost/README.md).
 
 **The tests that the rehearsal changed** were read by somebody else, and are as strict. `saving.c` only has new names and new cases.
 The known issue's test now flushes a wide stream and still fails. Its earlier case is an ordinary test, which demands the line exactly once.

@@ -40,7 +40,7 @@ They did so in sandboxes that refuse `fstat` or `fcntl`, after a change of user,
 So they did while each reset its connections about 175 times, and after rank 0 was killed. The two sandboxes and the children were also tried under Hydra, with and without `-disable-auto-cleanup`.
 The three tests passed 40 times on three cores and 40 on one. Their program gave the same outcome in 960 runs, ten at a time, half of them on one core, and with pauses of up to 9 s put into it.
 
-**Why the rest has no fix.** The program can replace a descriptor [between the check and the call](../../tests/known/socket_is_taken_over/README.md), and Linux has no call that does both.
+**Why the rest seemed to have no fix,** until the descriptors were [put above the limit](../descriptors.md). The program can replace a descriptor between the check and the call, and Linux has no call that does both.
 A copy of the descriptor has a number too. A private table of descriptors would serve only the library's own threads, but the program's threads send as well. Standing in for `close` and `dup2` would miss bare system calls and the C library's own.
 And event counters, timers and epoll sets have no inode of their own. Whatever flag marks ours, the program can set on its own.
 

@@ -16,7 +16,7 @@ Each loses lines without the fix. By hand, gold and a stripped link with `--gc-s
 
 **Cost.** None while the job runs. An ending takes 20 ms more for each unit that is locked. Programs with a static runtime must be linked again to gain.
 
-**Still open.** [Narrower losses](../../tests/known/output_lost_at_abort/README.md).
+**Still open.** [Narrower losses](../unflushed-output.md).
 
 **Attacked.** A second reader had the runtimes looked up in the executable's full table of symbols too, which mends `--exclude-libs` unless the file is stripped.
 `so_are_static_runtimes_whose_symbols_the_link_has_hidden` holds it; the known case's C++ program lost both lines before. An ending now reads that table; not measured.

@@ -26,7 +26,7 @@ Both tests fail without their fixes. The crowd then lost nothing in about 10,000
 
 **Cost.** On a crowded machine, a thread that stays in I/O can delay the saving by 1.5 s instead of 0.1 s.
 
-**Still open.** [A writer that has no core for 1.5 s](../../tests/known/starved_writer_loses_its_buffer/README.md). Some limit must stay, since the other ranks have their errors only once this one has ended.
+**Still open.** [A writer that has no core for 1.5 s](../unflushed-output.md). Some limit must stay, since the other ranks have their errors only once this one has ended.
 
 **Why no fix is possible.** A thread that is stopped just before its `write` and one that is stopped just after it have the same buffer, and another thread cannot read their registers. To flush repeats the text of one, and not to flush loses that of the other.
 Only running the thread tells them apart, and a process without privileges cannot make the kernel do that. So the rank can only wait, and any limit is passed by some thread. Telling the others first would allow a longer wait, but only up to the 5 s after which launchers kill.

@@ -273,6 +273,7 @@ static void block_udp(void) {
 static void udp_is_blocked(void) {}
 
 int main(int argc, char **argv) {
+    keep_descriptors_low();
     const Case cases[] = {CASE(most_crash_and_leave_children), CASE(most_are_killed), CASE(most_fall_silent),
                           CASE(a_handler_takes_long), CASE(a_copy_takes_long), CASE(nobody_reads_the_warning),
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),

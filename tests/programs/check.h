@@ -10,6 +10,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -99,6 +100,13 @@ static inline int class_of(int error) {
     int error_class;
     MPI_Error_class(error, &error_class);
     return error_class;
+}
+
+/* For a program that looks for the library's descriptors. With no room above the limit on open files, they have low numbers. */
+static inline void keep_descriptors_low(void) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_NOFILE, &limit);
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_cur, limit.rlim_cur});
 }
 
 /* A figure of /proc/self/status. Resident memory includes the shared pages that the process has touched. */

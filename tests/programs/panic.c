@@ -99,6 +99,7 @@ static void sandbox_without_reading(void) {
 }
 
 int main(int argc, char **argv) {
+    keep_descriptors_low();
     const Case cases[] = {CASE(lost_timer), CASE(sandbox_before_init), CASE(sandbox_after_init),
                           CASE(sandbox_without_reading)};
     if (argc > 1 && strcmp(argv[1], "sandbox_before_init") == 0)

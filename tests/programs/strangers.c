@@ -312,6 +312,7 @@ static void weather(void) {
 }
 
 int main(int argc, char **argv) {
+    keep_descriptors_low();
     const Case cases[] = {CASE(garbage), CASE(replay), CASE(first_job), CASE(second_job), CASE(resets),
                           CASE(weather)};
     tally = mmap(NULL, sizeof *tally, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);

@@ -221,28 +221,28 @@ fn so_are_those_that_are_stripped_too_or_hidden_in_a_library() {
     assert_eq!(lines("crashes_in_a_swap", &library, CRASHED)[0], 0);
 }
 
-/// Links Fortran's writer and its runtime without `-lmpi_fortran`, and leaves no symbol of the runtime's.
-fn link_hidden(output: &Path, arguments: &str) {
-    let hidden = "tests/fortran/writer.f90 -l:libgfortran.a -lquadmath -lm -Wl,--exclude-libs,ALL -s";
-    let mut mpicc = Command::new(built("prefix/bin/mpicc", "make"));
-    mpicc.current_dir(repository()).args(arguments.split(' ')).args(hidden.split(' '));
-    assert!(mpicc.arg("-o").arg(output).status().unwrap().success());
+/// The program with Fortran's writer and its runtime, linked without `-lmpi_fortran`. No symbol of the runtime's is left.
+fn with_hidden_runtime(folder: &Path) -> Program {
+    let arguments = "-rdynamic tests/programs/saving.c tests/fortran/writer.f90 -l:libgfortran.a -lquadmath -lm -Wl,--exclude-libs,ALL -s";
+    let (program, mut mpicc) = (folder.join("hidden"), Command::new(built("prefix/bin/mpicc", "make")));
+    mpicc.current_dir(repository()).args(arguments.split(' ')).arg("-o").arg(&program);
+    assert!(mpicc.status().unwrap().success());
+    Program::at(program)
 }
 
 #[test]
 fn a_runtime_that_cannot_be_flushed_is_unbuffered_and_loses_nothing() {
     let folder = tempfile::tempdir().unwrap();
-    let program = Program::at(folder.path().join("hidden"));
-    link_hidden(program.path(), "-rdynamic tests/programs/saving.c");
-    assert_eq!(lines_of(&program, "", "aborts", "linked", ABORTED), [1, 1]);
+    assert_eq!(lines_of(&with_hidden_runtime(folder.path()), "", "aborts", "linked", ABORTED), [1, 1]);
 }
 
 #[test]
-fn one_that_is_loaded_later_loses_its_buffers_and_the_status_is_not_0() {
+fn if_the_user_keeps_its_buffers_they_are_lost_and_the_status_is_not_0() {
     let folder = tempfile::tempdir().unwrap();
-    let library = folder.path().join("libhidden.so");
-    link_hidden(&library, "-shared -fPIC");
-    assert_eq!(lines("aborts", library.to_str().unwrap(), ABORTED), [0, 0]);
+    let job = with_hidden_runtime(folder.path()).job("aborts").layout("1x1").env("WRITER", "linked");
+    let run = job.env("GFORTRAN_UNBUFFERED_ALL", "n").env("FOLDER", folder.path().to_str().unwrap()).run();
+    assert_eq!(run.status.code(), Some(ABORTED), "{run}");
+    assert_eq!(fs::read_to_string(folder.path().join("fort.10")).unwrap(), "");
 }
 
 #[test]

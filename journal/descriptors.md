@@ -1,0 +1,31 @@
+# Descriptors above the limit on open files
+
+**Problem.** A program can close the library's descriptors and open files on their numbers. [A check before each use](bugs/replaced-descriptors.md) cost four system calls a message, and still left a race.
+
+**Choice.** Linux never hands out a number at or above the soft limit, but one that is open there works. So each descriptor [is moved there](../crates/os/src/file_limit.rs), with the limit raised for that one call.
+
+System calls of one rank in one 8-byte allreduce, on two nodes of one rank with a soft limit of 1,024 and a hard one of 20,000 (measured by `perf stat`, 20,000 steps less a run of none):
+
+| | `fstat` | `fcntl` | `prlimit` | `sendmsg` | `recvfrom` |
+|---|---|---|---|---|---|
+| Before | 3.0 | 1.0 | 0 | 1.0 | 1.0 |
+| After | 0 | 0 | 0.04 | 1.0 | 1.0 |
+
+Polls are left out, since their number depends on the wait. The time was not measured, as the machine was busy. Where the soft limit is the hard one, the check stays.
+
+| The program | What is done |
+|---|---|
+| Raises its limit | Up to 8,192 numbers are left empty below the library's. `open` cannot fill them in 0.4 ms, so a reading of the limit is trusted for that long. Then the check comes back. A `dup2` aimed at such a number within that time is missed, as is a limit that is raised and lowered again unseen |
+| Lowers it | The highest limit seen counts |
+| Closes a connection | The library keeps a list of its numbers, or its next connection would get the number that the old one still uses |
+| Uses `select`, or opens files in a thread | The limit is not raised once the number at seven eighths of it is in use, so `open` stays below it |
+| Uses up its descriptors | Closing an idle connection no longer frees a low number, so up to 16 spare ones are kept, and one is closed with it |
+| Sets its limit in a thread | `prlimit` swaps in one step, so a limit that was set meanwhile is seen and put back |
+| Forks | A handler puts the limit back in the child. `posix_spawn` runs none, so a child that it starts in that moment keeps the higher limit |
+
+`shoal run` raises the soft limit only to what its own processes need, which is 224 for a node of 64, so the ranks keep their room.
+
+**Rejected, by reasoning alone.**
+- Numbers just below the hard limit: at the usual 524,288 the kernel's table would take 4 MiB a rank.
+- Reading the limit before each use: it would replace one system call by another.
+- Moving them in a helper made by `clone`, which shares the descriptors and has its own limit. No thread could see the raised limit, but each connection would wait for the scheduler, and sandboxes may forbid it.
