@@ -50,6 +50,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
 - [wrong-launchers](wrong-launchers.md): no job of one by accident, no flag dropped in silence, and three errors that misled.
 - [machines](machines.md): launchers form a tree, and after start-up none depends on another.
+- [exit-status](exit-status.md): ranks tell the launcher whom the job finished without, or that it failed.
 - [identities](identities.md): a job is known by a required name, and a job with spares runs one program.
 - [emulation](emulation.md): frames are stamped at the sender and held at the receiver.
 

@@ -429,9 +429,16 @@ def failed_ranks_stay_out(history):
                 yield f"success after being left out: {call}"
 
 
+def failed_finalizes(history) -> set[int]:
+    """The processes that got an error from MPI_Finalize, but for any that a fault may have kept from a job that finished."""
+    errors = {number: end["error"] for number, process in history.processes.items() for end in process.events["end"]}
+    failed = {number for number, error in errors.items() if error}
+    return failed if all(errors.values()) else failed - history.hit("kill", "pause", "cut")
+
+
 def due_status(history):
-    """Kills are forgiven only if somebody goes on. Nobody can if the last member dies before any rebuild has succeeded."""
-    if history.hit("exit"):
+    """Losses are forgiven only if somebody goes on. Nobody can if the last member dies before any rebuild has succeeded."""
+    if failed_finalizes(history):
         return UNFINALIZED_STATUS
     members = {process.number for process in history.processes.values() if process.events["joined"]}
     is_rebuilt = any(successes(group.named("rebuild")) for group in history.groups.values())
@@ -452,7 +459,7 @@ def job_ends(history):
     elif ending["status"] != due_status(history) and "trap" not in history.scenario.settings:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     elif history.hit("exit"):
-        # Status 0 would have vouched for every other process. Status 1 does not, so the launcher's lines must.
+        # Neither status 0 nor 1 says which process exited, so the launcher's lines must.
         blamed = {int(rank) for rank in BLAMED.findall(history.output)}
         if blamed != history.hit("exit"):
             yield f"the launcher says that {blamed} failed: {history.output[-500:]}"
@@ -462,8 +469,9 @@ def job_ends(history):
                 yield f"process {process.number} did not come out of MPI_Finalize"
     if ending.get("restarted_status") == 0 or ending.get("restarted_s", 0) > ERROR_LIMIT_S:
         yield f"a machine that was started again was not refused within seconds: {ending}"
-    if ending.get("emptied_status", KILLED_STATUS) != KILLED_STATUS:
-        yield f"a machine whose ranks were all killed did not exit with their status: {ending}"
+    due_if_emptied = KILLED_STATUS if ending["status"] else 0
+    if ending.get("emptied_status", due_if_emptied) != due_if_emptied:
+        yield f"a machine whose ranks were all killed did not exit with {due_if_emptied}: {ending}"
     if ending["left"]:
         yield f"left behind: {ending['left']}"
 

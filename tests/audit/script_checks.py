@@ -271,7 +271,7 @@ def scripts_end(history):
     if ending["hung"]:
         pending = {call.process: call for call in history.calls() if call.error is None and call.process not in excused}
         yield f"a hang, with these calls open: {[(call.process, call.group, call.call) for call in pending.values()]}"
-    elif ending["status"] and not excused:
+    elif ending["status"] == 0 if checks.failed_finalizes(history) else ending["status"] and not excused:
         yield f"status {ending['status']}, with: {history.output[-500:]}"
     # The launcher may end a rank that the others have left out.
     for number in set(range(history.scenario.ranks)) - history.hit(*checks.REMOVALS) if not ending["hung"] else []:

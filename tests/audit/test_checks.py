@@ -214,8 +214,8 @@ class DoctoredRecords(Doctored):
         self.history.ending.update(restarted_status=2, restarted_s=30)
         self.objects(checks.job_ends)
 
-    def test_status_zero_from_a_machine_whose_ranks_were_killed(self):
-        self.history.ending["emptied_status"] = 0
+    def test_the_status_of_a_kill_from_an_emptied_machine_though_others_went_on(self):
+        self.history.ending["emptied_status"] = checks.KILLED_STATUS
         self.objects(checks.job_ends)
 
 
@@ -341,8 +341,12 @@ class DoctoredTeamRecords(Doctored):
         self.rounds = list(team_checks.rounds(self.team))
         self.failed, self.acknowledged = self.rounds[-3:-1]
 
-    def test_status_zero_though_a_rank_never_finalized(self):
-        self.history.ending["status"] = 0
+    def test_status_zero_though_finalize_failed(self):
+        self.history.processes[0].events["end"][0]["error"] = 101
+        self.objects(checks.job_ends)
+
+    def test_the_status_of_an_exit_though_the_others_recovered(self):
+        self.history.ending["status"] = checks.UNFINALIZED_STATUS
         self.objects(checks.job_ends)
 
     def test_a_survivors_failure_behind_that_status(self):

@@ -72,6 +72,30 @@ static void pauses_after_finalizing(void) {
         atexit(pause_long);
 }
 
+static void one_crashes(void) {
+    outlive(size - 1, SIGKILL);
+}
+
+static void crash(void) {
+    raise(SIGKILL);
+}
+
+static void another_crashes_after_finalizing(void) {
+    one_crashes();
+    if (rank == 0)
+        atexit(crash);
+}
+
+/* The others neither recover nor look at what MPI_Finalize returns. */
+static void a_crash_is_ignored(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    if (rank == size - 1)
+        sleep(argument), crash();
+    MPI_Finalize();
+    exit(0);
+}
+
 static void one_stays_stopped(void) {
     outlive(size - 1, SIGSTOP);
 }
@@ -212,6 +236,7 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(pauses_after_a_crash), CASE(pauses_after_finalizing), CASE(one_stays_stopped),
                           CASE(never_finishes),       CASE(one_fails_in_the_end),    CASE(saves_slowly),
                           CASE(aborts),               CASE(half_crash),              CASE(exits_at_once),
-                          CASE(one_outlasts_the_others), CASE(one_is_replaced)};
+                          CASE(one_outlasts_the_others), CASE(one_is_replaced), CASE(one_crashes),
+                          CASE(another_crashes_after_finalizing), CASE(a_crash_is_ignored), CASE(crash)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -20,10 +20,13 @@ fn idle(job: Job) -> Job {
 
 #[test]
 fn a_forked_child_does_not_hide_a_crash() {
-    for (layout, survivors) in [("1x3", 1), ("2x2", 1), ("3x1", 1)] {
-        let run = job(&format!("most_crash_and_leave_children {survivors}"), layout).run();
-        assert_eq!(run.assert_passed_with_status(KILLED), survivors);
-    }
+    let try_with = |layout| {
+        let run = idle(job("most_crash_and_leave_children 1", layout)).run();
+        // The job recovers, but the launcher then has to kill the children.
+        assert_eq!(run.assert_passed_with_status(1), 1);
+        assert!(run.stderr.contains("what the ranks have left running"), "{run}");
+    };
+    thread::scope(|scope| ["1x3", "2x2", "3x1"].map(|layout| drop(scope.spawn(move || try_with(layout)))));
 }
 
 #[test]
@@ -36,7 +39,7 @@ fn the_launcher_confirms_the_death_of_whole_nodes() {
 #[test]
 fn it_does_so_if_glibc_keeps_much_room_for_thread_local_data() {
     let job = job("holders_crash 1", "3x1").env("GLIBC_TUNABLES", "glibc.rtld.optional_static_tls=4000000");
-    assert_eq!(job.run().assert_passed_with_status(KILLED), 2);
+    assert_eq!(job.run().assert_passed(), 2);
 }
 
 #[test]
@@ -81,21 +84,21 @@ fn a_hundred_communicators_can_wait_for_one_rank() {
 #[test]
 fn the_agent_outlives_one_holder_after_another() {
     for layout in ["1x5", "2,4"] {
-        job("holders_crash 3", layout).run().assert_passed_with_status(KILLED);
+        job("holders_crash 3", layout).run().assert_passed();
     }
-    job("holders_crash 3", "2,4").limits("--fsize=1048576").run().assert_passed_with_status(KILLED);
+    job("holders_crash 3", "2,4").limits("--fsize=1048576").run().assert_passed();
 }
 
 #[test]
 fn it_does_so_in_a_program_with_large_thread_local_arrays() {
     let job = Program::test("work_array").job("holders_crash 3").layout("2,4");
-    assert_eq!(job.run().assert_passed_with_status(KILLED), 3);
+    assert_eq!(job.run().assert_passed(), 3);
 }
 
 #[test]
 fn it_does_so_if_such_an_array_is_aligned_to_a_huge_page() {
     let job = Program::test("aligned_work_array").job("holders_crash 3").layout("2,4");
-    assert_eq!(job.run().assert_passed_with_status(KILLED), 3);
+    assert_eq!(job.run().assert_passed(), 3);
 }
 
 #[test]

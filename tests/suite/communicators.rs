@@ -4,9 +4,6 @@ use shoal_tests::Program;
 
 use crate::{SHAPES, passes_on, passes_on_every_shape};
 
-/// What the launcher reports for a rank that was killed.
-const KILLED: i32 = 128 + 9;
-
 #[track_caller]
 fn passes_between_sides(case: &str) {
     for (layout, placement) in SHAPES.into_iter().filter(|shape| shape.0 != "1x1").chain([("2x1", "block")]) {
@@ -91,7 +88,7 @@ fn collectives_between_sides_are_exact() {
 #[test]
 fn an_intercommunicator_shrinks_to_its_survivors() {
     for layout in ["3,2,2", "4,1,3"] {
-        Program::test("intercomms").job("recovery").layout(layout).run().assert_passed_with_status(KILLED);
+        Program::test("intercomms").job("recovery").layout(layout).run().assert_passed();
     }
 }
 

@@ -3,23 +3,18 @@
 use rustix::process::Signal;
 use shoal_tests::{Job, Program};
 
+const KILLED: i32 = 128 + 9;
+
 fn job(case: &str) -> Job {
     Program::test("finalizing").job(case).layout("1,1,2")
-}
-
-/// The status that a death gives is the launcher's business.
-#[track_caller]
-fn assert_survivors_pass(case: &str, survivors: usize) {
-    let run = job(case).run();
-    assert_eq!(run.stdout.matches(&format!("of {survivors} passed")).count(), survivors, "{run}");
 }
 
 #[test]
 fn it_fails_after_a_death_that_the_program_has_not_recovered_from() {
     for case in ["unnoticed_death", "agreed_only", "own_handler"] {
-        assert_survivors_pass(case, 3);
+        assert_eq!(job(case).run().assert_passed_with_status(KILLED), 3);
     }
-    assert_survivors_pass("death_after_a_shrink", 2);
+    assert_eq!(job("death_after_a_shrink").run().assert_passed_with_status(KILLED), 2);
 }
 
 #[test]
@@ -34,20 +29,20 @@ fn that_ends_the_job_if_errors_are_fatal() {
 #[test]
 fn it_succeeds_everywhere_once_any_ranks_have_recovered() {
     for case in ["acknowledged_by_one", "shrunk_by_others", "freed_sends_before_a_shrink"] {
-        assert_survivors_pass(case, 3);
+        assert_eq!(job(case).run().assert_passed(), 3);
     }
 }
 
 #[test]
 fn it_returns_the_error_of_a_freed_request() {
     for case in ["freed_receive 0", "freed_receive 1", "unreceived_freed_send"] {
-        job(case).run().assert_passed();
+        job(case).run().assert_passed_with_status(1);
     }
 }
 
 #[test]
 fn a_flush_or_a_detach_returns_the_error_of_a_buffered_send() {
-    for case in ["buffered_sends 0", "buffered_sends 1"] {
-        job(case).run().assert_passed();
+    for (case, status) in [("buffered_sends 0", 1), ("buffered_sends 1", 0)] {
+        job(case).run().assert_passed_with_status(status);
     }
 }

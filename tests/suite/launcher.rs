@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use rustix::process::Signal;
-use shoal_tests::{Job, Program};
+use shoal_tests::{Job, Program, Run};
 
 const KILLED: i32 = 128 + 9;
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -23,7 +23,7 @@ fn wrapped(script: &str, arguments: &str) -> Job {
 
 #[test]
 fn a_job_that_has_recovered_outlives_a_pause_of_all_its_ranks() {
-    assert_eq!(case("pauses_after_a_crash").layout("2x2").run().assert_passed_with_status(KILLED), 3);
+    assert_eq!(case("pauses_after_a_crash").layout("2x2").run().assert_passed(), 3);
 }
 
 #[test]
@@ -31,6 +31,36 @@ fn so_does_a_machine_that_has_lost_a_rank() {
     let runs = case("pauses_after_a_crash").layout("1x2").run_on_machines(2);
     assert!(runs[0].stdout.matches("passed").count() == 2, "{}", runs[0]);
     assert!(runs[1].stdout.matches("passed").count() == 1, "{}", runs[1]);
+    assert_eq!(statuses(&runs), [0, 0]);
+}
+
+fn statuses(runs: &[Run]) -> Vec<i32> {
+    runs.iter().filter_map(|run| run.status.code()).collect()
+}
+
+#[test]
+fn a_machine_that_has_lost_all_its_ranks_succeeds_if_the_others_recover() {
+    for job in [case("one_crashes"), wrapped("wrapper.sh", "one_crashes")] {
+        assert_eq!(statuses(&job.layout("1x1").run_on_machines(3)), [0, 0, 0]);
+    }
+}
+
+#[test]
+fn machines_that_have_all_lost_their_ranks_do_not_wait_for_each_other() {
+    assert_eq!(statuses(&case("crash").layout("1x1").run_on_machines(3)), [KILLED; 3]);
+}
+
+#[test]
+fn a_job_that_ignores_a_crash_fails_on_every_machine_and_in_a_rehearsal() {
+    assert_eq!(statuses(&case("a_crash_is_ignored 0").layout("1x1").run_on_machines(3)), [1, 1, KILLED]);
+    let run = case("a_crash_is_ignored 60").layout("1x3").options("--fault kill:rank=2@500ms").run();
+    assert!(run.status.code() == Some(1) && run.stderr.contains("MPI_Finalize failed for rank 0"), "{run}");
+}
+
+#[test]
+fn a_recovery_does_not_excuse_a_later_crash() {
+    let run = case("another_crashes_after_finalizing").layout("1x3").run();
+    assert_eq!(run.status.code(), Some(KILLED), "{run}");
 }
 
 #[test]
@@ -43,7 +73,7 @@ fn a_rank_that_is_paused_while_it_writes_the_result_is_waited_for() {
 fn a_stopped_rank_that_was_left_out_is_killed_even_under_a_wrapper() {
     for job in [case("one_stays_stopped"), wrapped("wrapper.sh", "one_stays_stopped")] {
         let run = job.layout("1x3").run();
-        assert_eq!(run.assert_passed_with_status(KILLED), 2);
+        assert_eq!(run.assert_passed(), 2);
         assert!(run.stderr.contains("only stopped ranks are left, such as rank 2"), "{run}");
     }
 }

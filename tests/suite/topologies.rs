@@ -66,6 +66,6 @@ fn halos_fail_everywhere_when_a_rank_is_paused_and_go_on_after_a_shrink() {
 fn survives(fault: &str) {
     for (layout, bytes) in [("3,1,4", 8), ("1,1,2,4", 300_000)] {
         let run = Program::test("topologies").job(&format!("{fault} {bytes}")).layout(layout).run();
-        assert_eq!(run.assert_passed_with_status(128 + 9), 7);
+        assert_eq!(run.assert_passed(), 7);
     }
 }

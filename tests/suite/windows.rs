@@ -49,7 +49,8 @@ fn no_lock_or_fence_outlasts_a_rank_that_has_freed_the_window() {
 
 #[test]
 fn nobody_gets_a_lock_or_a_sync_once_a_member_has_been_left_out() {
-    passes_on("1x3", "block", "windows", "left_out");
+    // Nobody recovers, so the job fails.
+    assert_eq!(Program::test("windows").job("left_out").layout("1x3").run().assert_passed_with_status(1), 3);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use shoal_os::descriptor::Checked;
 
-use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES};
+use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES, REQUEST_RUNS};
 use crate::line::Line;
 
 /// Why a request failed.
@@ -169,6 +169,22 @@ impl Client {
     pub fn withdraw(mut self) {
         self.deadline = Instant::now() + FAREWELL;
         let _ = self.ask("withdraw", "finalize_ack");
+    }
+
+    /// Says that the job has finished without these processes, in ascending order. Only `shoal run` knows this.
+    pub fn excuse(&mut self, processes: &[usize]) {
+        self.deadline = Instant::now() + FAREWELL;
+        let runs = processes.chunk_by(|one, next| one + 1 == *next);
+        let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();
+        let _ = runs
+            .chunks(REQUEST_RUNS)
+            .try_for_each(|runs| self.tell(&format!("excuse runs={}", runs.join(","))));
+    }
+
+    /// Says that the job has failed, however its processes exit, but ends none of them. Only `shoal run` knows this.
+    pub fn fail(&mut self) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.tell("fail");
     }
 
     /// Asks the launcher, if it is still there, to end the whole job with `code`.

@@ -13,6 +13,9 @@ pub const LINE_BYTES: usize = 4096;
 /// The longest line that the client sends. Slurm takes each read of 1,024 bytes for one request.
 pub(crate) const REQUEST_BYTES: usize = 1000;
 
+/// How many runs of consecutive processes fit in such a line, at up to 18 bytes each.
+pub(crate) const REQUEST_RUNS: usize = 50;
+
 /// The largest job that the client believes in. Each process keeps a few bytes for every other.
 pub const PROCESSES: usize = 1 << 24;
 

@@ -1,6 +1,7 @@
 //! A launcher's end of the protocol.
 
 use std::collections::HashMap;
+use std::ops::Range;
 
 use crate::limits::{KEY_BYTES, LINE_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
 use crate::line::Line;
@@ -20,6 +21,10 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
+    /// The job has finished without these ranks. This is an addition too, and gets no reply.
+    Excuse(Vec<Range<usize>>),
+    /// The job has failed, however its ranks exit. This is an addition too, and gets no reply.
+    Fail,
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -86,6 +91,8 @@ impl Server {
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "withdraw" => return Some(Action::Withdraw),
+            "excuse" => return self.read_runs(request.field("runs")?).map(Action::Excuse),
+            "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {
                 format!(
@@ -102,6 +109,16 @@ impl Server {
             _ => return None,
         };
         Some(Action::Reply(format!("cmd={reply}\n")))
+    }
+
+    /// Reads `FIRST+COUNT,...`. None unless those are all ranks of the job.
+    fn read_runs(&self, text: &str) -> Option<Vec<Range<usize>>> {
+        let read = |run: &str| {
+            let (first, count) = run.split_once('+')?;
+            let first: usize = first.parse().ok()?;
+            Some(first..first.checked_add(count.parse().ok()?).filter(|&end| end <= self.size)?)
+        };
+        text.split(',').map(read).collect()
     }
 
     fn put(&mut self, key: &str, value: &str) -> &'static str {

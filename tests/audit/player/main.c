@@ -530,9 +530,9 @@ static void *play(void *nothing) {
         else if (comms[step.comm] != MPI_COMM_NULL) play_in_group(&step, &comms[step.comm]);
     }
     record("leave", "'outcome':'finished'");
-    MPI_Finalize();
+    int error = MPI_Finalize();
     buffers_release_all();
-    record("end", "'rounding_kept':1");
+    record("end", "'error':%d,'rounding_kept':1", error);
     return nothing;
 }
 

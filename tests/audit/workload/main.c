@@ -21,9 +21,9 @@ _Noreturn static void leave(const char *outcome) {
     if (is_me("slow_to_finalize")) sleep(COMPUTE_S);
     record("leave", "'outcome':'%s'", outcome);
     set_trap("finalize");
-    MPI_Finalize();
+    int error = MPI_Finalize();
     buffers_release_all();
-    record("end", "'rounding_kept':%d", fegetround() == (process % 2 ? FE_UPWARD : FE_TONEAREST));
+    record("end", "'error':%d,'rounding_kept':%d", error, fegetround() == (process % 2 ? FE_UPWARD : FE_TONEAREST));
     exit(0);
 }
 

@@ -109,6 +109,9 @@ pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);
 /// How often a supervisor tells its neighbours that it runs, until start-up is over.
 pub const BEAT: Duration = Duration::from_millis(500);
 
+/// How often a supervisor that has lost all its ranks asks its neighbours whether they still run.
+pub const PING_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

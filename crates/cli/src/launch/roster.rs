@@ -1,5 +1,6 @@
 //! What has become of each rank, whether the job has gone on without those that are stopped, and its exit status.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
@@ -31,7 +32,10 @@ pub struct Roster {
     has_bystander_ended: bool,
     /// Each bystander that has failed, in order.
     failures: Vec<(Rank, Ending)>,
-    first_victims_failure: Option<u8>,
+    /// The same for victims.
+    victims_failures: Vec<(Rank, Ending)>,
+    /// Whether a rank has ended that was not killed and had not withdrawn.
+    has_member_exited: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +47,9 @@ struct Entry {
     paused_since: Option<Instant>,
     /// Whether it has said that the job has left it out, or had no use for it as a spare.
     has_withdrawn: bool,
+    /// Whether the job has finished without it, so that its ending counts for nothing.
+    is_excused: bool,
+    has_failed_finalize: bool,
     /// Its last stop.
     stop: Stop,
 }
@@ -64,6 +71,8 @@ impl Roster {
             is_hit: false,
             paused_since: None,
             has_withdrawn: false,
+            is_excused: false,
+            has_failed_finalize: false,
             stop: Stop::default(),
         };
         let own = (0..size).filter(|&rank| site.holds(rank)).count();
@@ -76,7 +85,8 @@ impl Roster {
             clock: Duration::ZERO,
             has_bystander_ended: false,
             failures: Vec::new(),
-            first_victims_failure: None,
+            victims_failures: Vec::new(),
+            has_member_exited: false,
         }
     }
 
@@ -114,8 +124,10 @@ impl Roster {
         self.departures += usize::from(state == State::Running && !has_withdrawn);
         self.set(rank, State::Ended);
         self.has_bystander_ended |= !is_victim;
+        // A wrapper reports a kill as a shell does.
+        self.has_member_exited |= status <= 128 && !has_withdrawn;
         if status != 0 && is_victim {
-            self.first_victims_failure.get_or_insert(status);
+            self.victims_failures.push((rank, ending));
         } else if status != 0 {
             self.failures.push((rank, ending));
         }
@@ -127,6 +139,24 @@ impl Roster {
 
     pub fn withdraw(&mut self, rank: Rank) {
         self.entries[rank].has_withdrawn = true;
+    }
+
+    /// Returns whether any of that is news.
+    pub fn excuse(&mut self, ranks: &[Range<Rank>]) -> bool {
+        let mut is_news = false;
+        for rank in ranks.iter().cloned().flatten() {
+            is_news |= !std::mem::replace(&mut self.entries[rank].is_excused, true);
+        }
+        is_news
+    }
+
+    pub fn note_failed_finalize(&mut self, rank: Rank) {
+        self.entries[rank].has_failed_finalize = true;
+    }
+
+    /// The first rank for which `MPI_Finalize` failed, and that the job has not finished without.
+    pub fn first_failed_finalize(&self) -> Option<Rank> {
+        self.entries.iter().position(|entry| entry.has_failed_finalize && !entry.is_excused)
     }
 
     pub fn inject_pause(&mut self, rank: Rank) {
@@ -150,7 +180,11 @@ impl Roster {
     }
 
     pub fn failures(&self) -> impl Iterator<Item = (Rank, Ending)> {
-        self.failures.iter().copied()
+        self.unexcused(&self.failures)
+    }
+
+    fn unexcused(&self, failures: &[(Rank, Ending)]) -> impl Iterator<Item = (Rank, Ending)> {
+        failures.iter().copied().filter(|&(rank, _)| !self.entries[rank].is_excused)
     }
 
     /// Lets time pass, unless the job is merely suspended.
@@ -181,10 +215,15 @@ impl Roster {
         })
     }
 
-    /// Victims' failures count only if there was nobody else.
+    /// Victims' failures count only if there was nobody else. Otherwise `MPI_Finalize` tells whether the job did without them.
     pub fn status(&self) -> u8 {
-        let first_failure = self.failures().next().map(|(_, ending)| ending.status());
-        if self.has_bystander_ended { first_failure } else { self.first_victims_failure }.unwrap_or(0)
+        let failures = if self.has_bystander_ended { &self.failures } else { &self.victims_failures };
+        self.unexcused(failures).next().map_or(0, |(_, ending)| ending.status())
+    }
+
+    /// Whether ranks have failed here, and only those of other machines can tell if the job recovers from that.
+    pub fn needs_word_of_recovery(&self) -> bool {
+        self.status() != 0 && !self.has_member_exited
     }
 }
 
@@ -233,6 +272,18 @@ mod tests {
             roster.end(2, SUCCESS);
             roster.end(1, CRASH);
         }));
+    }
+
+    #[test]
+    fn a_recovery_excuses_only_the_ranks_that_it_names() {
+        let mut roster = Roster::new(&Site::alone(Layout::block(&[3])), true);
+        roster.end(1, CRASH);
+        roster.end(0, SUCCESS);
+        assert_eq!(roster.status(), 137);
+        assert!(roster.excuse(&[Range { start: 1, end: 2 }]));
+        assert_eq!(roster.status(), 0);
+        roster.end(2, Ending::Killed(11));
+        assert_eq!(roster.status(), 139);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! on each supervisor minds its own ranks, and nothing that another says or fails to say can end them.
 
 use std::io;
+use std::ops::Range;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,7 @@ use super::injector::Injector;
 use super::limits::{
     LAST_WORDS, LINGER, READER_PATIENCE, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK,
 };
-use super::machines::{Heard, Note, Tree, Vigil};
+use super::machines::{Heard, Note, Survivors, Tree, Vigil};
 use super::roster::{Roster, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report};
 use super::{Job, signals};
@@ -47,6 +48,7 @@ pub struct Supervisor<'job> {
     keepers_present: usize,
     tree: Tree,
     vigil: Vigil,
+    survivors: Survivors,
     injector: Injector<'job>,
     roster: Roster,
     barrier: Barrier,
@@ -71,7 +73,7 @@ pub struct Supervisor<'job> {
     curfew: Option<Instant>,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
-    /// The status that stands in for 0, since output has been lost or may have been.
+    /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
     /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
@@ -98,6 +100,7 @@ impl<'job> Supervisor<'job> {
             crew,
             unfinished: 1 + tree.children(),
             vigil: Vigil::new(&tree),
+            survivors: Survivors::new(&tree),
             tree,
             injector,
             roster: Roster::new(&job.site, job.timeouts),
@@ -139,7 +142,23 @@ impl<'job> Supervisor<'job> {
             self.remind();
             self.finish_if_over();
         }
+        self.await_recovery(inbox);
         self.wind_up(inbox)
+    }
+
+    /// Keeps a machine that has lost all its ranks until it hears whether the job has finished without them.
+    fn await_recovery(&mut self, inbox: &Receiver<Event>) {
+        while self.has_started
+            && self.verdict.is_none()
+            && self.request_to_end.is_none()
+            && self.roster.needs_word_of_recovery()
+            && self.survivors.sides() > 0
+        {
+            self.survivors.advance(self.clock.step(), &self.tree);
+            if let Ok(event) = inbox.recv_timeout(TICK) {
+                self.handle(event);
+            }
+        }
     }
 
     fn count_time(&mut self) {
@@ -189,6 +208,7 @@ impl<'job> Supervisor<'job> {
     /// Returns the exit status, once all output is out.
     fn wind_up(mut self, inbox: &Receiver<Event>) -> u8 {
         self.report_later_failures();
+        self.report_failed_finalize();
         self.injector.report_unused();
         self.flush(inbox);
         // That may have failed, and said so.
@@ -232,11 +252,22 @@ impl<'job> Supervisor<'job> {
         }
     }
 
+    /// A program that ignores that error would otherwise end with 0, though it has lost a rank or a message.
+    fn report_failed_finalize(&mut self) {
+        if let Some(rank) = self.roster.first_failed_finalize()
+            && self.verdict.unwrap_or(self.roster.status()) == 0
+        {
+            say(format_args!(
+                "MPI_Finalize failed for {}, so the job has failed",
+                self.job.site.describe(rank)
+            ));
+            self.loss.get_or_insert(1);
+        }
+    }
+
     fn handle(&mut self, event: Event) {
         match event {
             Event::Report(report) => self.handle_report(report),
-            // What other machines say no longer matters to ranks that have ended.
-            Event::Heard(_) if self.pace.is_some() => {}
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
@@ -291,6 +322,8 @@ impl<'job> Supervisor<'job> {
                 self.roster.run(rank);
             }
             Report::Withdrew(rank) => self.roster.withdraw(rank),
+            Report::Excused(ranks) => self.excuse(ranks),
+            Report::FinalizeFailed(rank) => self.roster.note_failed_finalize(rank),
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
@@ -305,6 +338,16 @@ impl<'job> Supervisor<'job> {
 
     fn handle_note(&mut self, note: Note, link: usize) {
         match note {
+            Note::Excused(ranks) => self.excuse(ranks),
+            Note::Ping { has_ranks } => {
+                if !has_ranks {
+                    self.survivors.give_up(link);
+                }
+                self.tree.send_on(link, &Note::Pong);
+            }
+            Note::Pong => self.survivors.hear(link),
+            // The rest no longer matters to ranks that have ended.
+            _ if self.pace.is_some() => {}
             Note::Arrived(news) => self.arrive(news),
             Note::Release(news) => self.release(news),
             Note::Beat { has_waiters } => self.vigil.hear(link, has_waiters),
@@ -321,6 +364,10 @@ impl<'job> Supervisor<'job> {
     }
 
     fn lose(&mut self, link: usize) {
+        self.survivors.give_up(link);
+        if self.pace.is_some() {
+            return;
+        }
         let machine = self.tree.name(link).to_owned();
         if self.has_started {
             self.note_absence(format!("{machine} has left"));
@@ -341,6 +388,12 @@ impl<'job> Supervisor<'job> {
         if self.first_cause.is_none() {
             self.first_cause = Some(status);
             self.tree.flood(&Note::Failed(status));
+        }
+    }
+
+    fn excuse(&mut self, ranks: Vec<Range<Rank>>) {
+        if self.roster.excuse(&ranks) {
+            self.tree.flood(&Note::Excused(ranks));
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,10 @@ pub enum Report {
     Ended(Rank, Ending),
     /// The job has gone on without it.
     Withdrew(Rank),
+    /// A rank has finalized with success, in a job that did without these.
+    Excused(Vec<Range<Rank>>),
+    /// `MPI_Finalize` has returned an error to this rank, which the job had not left out.
+    FinalizeFailed(Rank),
     Restarted(Rank),
     Abort(Rank, i32),
     /// The job cannot go on, for this reason and with this exit status.

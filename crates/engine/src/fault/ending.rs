@@ -10,7 +10,7 @@ use crate::founding::Sequel;
 use crate::group::Tenure;
 use crate::host::Host;
 use crate::signature::Signature;
-use crate::{Engine, Error, Fabric, GroupId, Invocation, Notice, Outcome, Request};
+use crate::{Engine, Error, Fabric, GroupId, Invocation, Notice, Outcome, Process, Request};
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every group, and completes once every live process has, and has seen its freed requests through. Until
@@ -112,6 +112,21 @@ impl<F: Fabric> Engine<F> {
         let recovered = host.view.ledger.recovered.union(&host.report.recovered);
         let is_recovered = |process| recovered.contains(host.position(process));
         host.requests.losses.first(is_recovered).cloned()
+    }
+
+    /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
+    /// program has recovered from, and idle spares.
+    pub fn excused(&self) -> Vec<Process> {
+        let host @ Host { view, everybody, job, report, summoned, .. } = &self.host;
+        let (layout, ledger) = (everybody.layout(), &view.ledger);
+        let recovered = ledger.recovered.union(&report.recovered).intersection(&ledger.failed());
+        let taken = ledger.recruited.union(summoned);
+        let idle = (layout.size() - job.spares..layout.size())
+            .filter(|&spare| !taken.contains(host.position(spare)));
+        let mut excused: Vec<_> =
+            recovered.below(layout.size()).map(|seat| layout.rank_in_seat(seat)).chain(idle).collect();
+        excused.sort_unstable();
+        excused
     }
 
     pub(super) fn end_if_job_is_over(&mut self) {

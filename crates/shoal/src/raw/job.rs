@@ -280,6 +280,7 @@ impl Job {
         if let Err(failure) = &result {
             on_failure(failure);
         }
+        crate::runtime::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
         result.map(drop)
     }

@@ -126,6 +126,22 @@ pub fn set_errors_fatal(are_fatal: bool) {
     exit::hide_crash(!are_fatal);
 }
 
+/// Tells `shoal run` what finalizing has shown, which the ranks' statuses do not: that the job has failed, or which processes it has
+/// finished without. A process that was left out cannot speak for the job, and nor can an idle spare.
+pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
+    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal)
+        || runtime.with(|engine| engine.is_evicted() || engine.world().is_none())
+    {
+        return;
+    }
+    if has_succeeded {
+        let excused = runtime.with(|engine| engine.excused());
+        runtime.with_launcher(|pmi| pmi.excuse(&excused));
+    } else {
+        runtime.with_launcher(Client::fail);
+    }
+}
+
 /// Tells the launcher that this process ends in good order. Hydra kills or signals the other ranks when one ends without
 /// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
 pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {

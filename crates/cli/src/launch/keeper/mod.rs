@@ -408,6 +408,8 @@ impl Keeper {
                 }
                 Request::Barrier => self.enter_barrier(ward),
                 Request::Withdraw => self.report(Report::Withdrew(rank)),
+                Request::Excuse(ranks) => self.report(Report::Excused(ranks)),
+                Request::Fail => self.report(Report::FinalizeFailed(rank)),
                 Request::Abort(code) => self.report(Report::Abort(rank, code)),
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));

@@ -2,11 +2,13 @@
 
 use std::io::{self, IoSliceMut, Write};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use rustix::process::Pid;
+use shoal_plan::Rank;
 use shoal_pmi::{Action, Server};
 
 pub struct Session {
@@ -27,6 +29,8 @@ pub enum Request {
     Init(Pid),
     Barrier,
     Withdraw,
+    Excuse(Vec<Range<Rank>>),
+    Fail,
     Abort(i32),
     Unknown(String),
 }
@@ -98,6 +102,8 @@ impl Session {
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
+                Action::Excuse(ranks) => requests.push(Request::Excuse(ranks)),
+                Action::Fail => requests.push(Request::Fail),
                 Action::Abort(code) => requests.push(Request::Abort(code)),
                 Action::Unknown(line) => {
                     (self.socket, self.unread) = (None, Vec::new());

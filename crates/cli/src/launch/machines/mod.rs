@@ -10,6 +10,7 @@ mod door;
 mod marks;
 mod rendezvous;
 mod roll;
+mod survivors;
 mod tree;
 mod vigil;
 
@@ -22,6 +23,7 @@ use shoal::directory::Interface;
 use shoal::settings::{self, Address};
 
 pub use self::rendezvous::{Departure, Meeting, meet};
+pub use self::survivors::Survivors;
 pub use self::tree::{Heard, Note, Tree};
 pub use self::vigil::Vigil;
 use super::limits::MACHINES;

@@ -11,6 +11,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use serde::{Deserialize, Serialize};
 use shoal_os::process::thread_with_stack;
+use shoal_plan::Rank;
 
 use super::channel::{Channel, encode};
 use super::rendezvous::{Guest, Meeting};
@@ -33,6 +34,12 @@ pub enum Note {
     Absent(String),
     /// Flooded: a rank has failed with this status. That ends nothing, but is the job's status if it then aborts.
     Failed(u8),
+    /// Flooded: the job has finished without these ranks.
+    Excused(Vec<Range<Rank>>),
+    /// Both ways, from a machine that has lost all its ranks: whether any may still run on its side of the link.
+    Ping { has_ranks: bool },
+    /// The answer to that.
+    Pong,
     /// Flooded: the job is over, with this status, and this reason unless a program has given its own.
     End(u8, Option<String>),
 }
