@@ -1,7 +1,8 @@
 //! Tests run in parallel, but their jobs take turns, since a fault test holds the library to a time.
 //!
 //! Each core has a lock file. A job locks one for each of its processes, or all that there are. So jobs run side by
-//! side only while no process need share a core, and a crowded job runs alone.
+//! side only while no process need share a core, and a crowded job runs alone. The files belong to the machine: every
+//! checkout and every user locks the same ones.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -11,7 +12,8 @@ use std::time::Duration;
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 
-const LOCKS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../build/cores");
+/// Not under `TMPDIR`, which may differ between users.
+const LOCKS: &str = "/tmp/shoal-test-cores";
 const RETRY: Duration = Duration::from_millis(25);
 
 /// Some of the machine's cores. They are free again when this is dropped, or the process ends.
