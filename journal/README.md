@@ -75,6 +75,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [simulator](simulator.md): the production engine under seeded faults, in virtual time.
 - [simulated-weather](simulated-weather.md): queues, loss and hundreds of nodes, which show the first design's collapse.
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
+- [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
 - [steady-tests](steady-tests.md): judging stragglers on recordings, and memory by counting allocations.
 - [audit](audit.md): recorded histories, held against the promises.
 - [promise-checks](promise-checks.md): the figures of each repeat of the check against the list of promises.
