@@ -29,8 +29,7 @@ fn spares_exit_when_every_rank_has_crashed() {
 #[test]
 fn with_too_few_spares_a_rebuild_says_so_and_a_shrink_works() {
     let run = run("too_few 3", 2);
-    // The killed ranks never finalized, which fails the job even though their parents exit with 0.
-    let survivors = run.assert_passed_with_status(1);
+    let survivors = run.assert_passed();
     assert_eq!(lines_with(&run, "3 ranks are missing and 2 spares are left"), survivors, "{run}");
     assert_eq!(lines_with(&run, "exited with 0"), survivors + 2, "{run}");
 }
