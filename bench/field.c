@@ -63,7 +63,7 @@ int main(int argc, char **argv) {
         }
         const char *name = (const char *[]){"whole", "holes", "packed"}[kind];
         if (rank == 0)
-            printf("write field=%s us=%.0f\nread field=%s us=%.0f\n", name, 1e6 * median(writes, REPEATS), name,
+            printf("write_%s us=%.0f\nread_%s us=%.0f\n", name, 1e6 * median(writes, REPEATS), name,
                    1e6 * median(reads, REPEATS));
         MPI_Type_free(&level), free(data);
     }
