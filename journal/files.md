@@ -38,4 +38,11 @@ Run by hand on a local disk, from Debian 12's source packages.
 | PnetCDF 1.12.3, C only | `make check` and `make ptest` in `test/` have no failure |
 | MPICH 4.0.2, `test/mpi/io` | 27 of 29. `async` needs ROMIO's `MPIO_Request`. `tst_fileview` wants `MPI_ERR_IO` for illegal filetypes, which Shoal either serves or refuses with `MPI_ERR_TYPE` |
 
-[bench/field.c](../bench/field.c) times a masked field. It has yet to be run on a quiet machine.
+[bench/field.c](../bench/field.c) times a masked field. It has yet to be run on a quiet machine. One run on the testbed's 6x4, with
+over 100 other tasks on the 32 cores, gave these milliseconds. Open MPI did not finish in 120 s.
+
+| Field | Write: Shoal | MPICH | Read: Shoal | MPICH |
+|---|--:|--:|--:|--:|
+| Whole | 371 | 1,080 | 346 | 732 |
+| Land as holes | 994 | 1,440 | 370 | 1,174 |
+| Sea only | 388 | 1,722 | 308 | 1,282 |

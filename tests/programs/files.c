@@ -274,6 +274,11 @@ static void lose_last_rank(bool is_atomic) {
     MPI_File file = open_file("tide", NEW);
     OK(MPI_File_set_atomicity(file, is_atomic));
     interleave(file);
+    /* It waits until all have left the calls above, which its death could rightly fail. */
+    if (rank != size - 1)
+        OK(MPI_Send(NULL, 0, MPI_INT, size - 1, 0, WORLD));
+    for (int other = 0; rank == size - 1 && other < rank; other++)
+        OK(MPI_Recv(NULL, 0, MPI_INT, other, 0, WORLD, IGNORE));
     limit_last_rank(is_atomic ? 1000 : size * sizeof numbers - 1000, strike);
     while (is_atomic && rank != size - 1 && ask(MPI_File_get_size, file) == 0)
         usleep(1000);
