@@ -44,3 +44,4 @@ One of those needed mpi4py, and has become a long test.
 
 `a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it` failed in both runs of CI. The scheduler is not the cause: its case
 `other_calls_go_on` fails in 33 of 300 runs by hand. A valid `MPI_Intercomm_create` leaves some rank with a null handle, and the next call on that ends the job.
+A faster rank's next call, which is invalid, closes the communicator that this rank is still making. 07b73e6a puts a barrier between the two.
