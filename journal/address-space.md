@@ -12,7 +12,7 @@ pages. Under `ulimit -v` of 8 GB the 27th failed.
 
 A plan now says how much shared space it claims, and the checker proves that it stays inside. An idle lane may keep
 384 KiB, scratch included. Of the lanes that hold more, the last 8 to run keep theirs
-([memory.rs](../crates/engine/src/collective/memory.rs)).
+([memory.rs](../crates/engine/src/coll/memory.rs)).
 
 With a fixed 8, nine communicators in rotation took 1,180 us for an all-to-all, against 660 (measured, 2x2, 256 KiB a pair).
 So lanes that are seen to be used in turn keep their memory too, up to 64. A longer rotation of large calls pays for its

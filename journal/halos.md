@@ -31,7 +31,7 @@ passes. Now it counts 11,800.
   exchange of 8 B was 1.2 to 1.3 us above the median without the beat, and 0.7 with it (two runs each).
 
 ## Trades
-From 24 KiB a message is [lent](../crates/engine/src/mailbox/outgoing/trade.rs) if a receive from the same neighbour is pending. Medians of five
+From 24 KiB a message is [lent](../crates/engine/src/p2p/send/trade.rs) if a receive from the same neighbour is pending. Medians of five
 alternating runs, us:
 
 | | Two copies | Lent | Open MPI | Intel MPI |

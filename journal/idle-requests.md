@@ -4,13 +4,13 @@
 collective, and a message passed over every older receive. With 1,000 of them a round trip took up to 100 us instead of 0.6.
 
 ## What was chosen
-- **A [compound](../crates/engine/src/compound/mod.rs) is woken by its parts.** A request's slot names the compound that waits for it.
+- **A [compound](../crates/engine/src/task/mod.rs) is woken by its parts.** A request's slot names the compound that waits for it.
   A failure, a departure and each beat wake all compounds, since those concern them without ending a part. What follows a hidden
   barrier is now a compound too, and its own list is gone.
-- **[Stalled groups](../crates/engine/src/working.rs) take turns.** Nothing announces that a counter has been raised, so such a group
+- **[Stalled groups](../crates/engine/src/comm/active.rs) take turns.** Nothing announces that a counter has been raised, so such a group
   must be tried. If more than 4 have work, those that 64 passes have tried in vain are tried one to a pass. A pass that comes
   before a sleep still tries all, so no wake-up can be lost.
-- **[Receives](../crates/engine/src/mailbox/incoming/posted.rs) that a message has passed over are filed by pattern**, if there were more than 32.
+- **[Receives](../crates/engine/src/p2p/receive/posted_queue.rs) that a message has passed over are filed by pattern**, if there were more than 32.
   A halo's receives stay in line, and pay for no hashing.
 
 ## Measured

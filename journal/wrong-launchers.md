@@ -14,7 +14,7 @@ What counts as evidence matters more. `SLURM_NTASKS` does not: a batch script ha
 launcher gives its tasks does: a size above 1, or a rank above 0. PMIx and PALS give a rank and no size. There task 0 refuses too,
 unless another variable says that it is alone, since otherwise it would run the whole model while the others fail. There is no
 setting to overrule this: `mpiexec -n 1` before the program already says "a job of one".
-[The table](../crates/shoal/src/startup/foreign.rs) has eleven launchers. Plain `srun` and Open MPI's `mpirun` were tried
+[The table](../crates/shoal/src/init/foreign.rs) has eleven launchers. Plain `srun` and Open MPI's `mpirun` were tried
 for real. The other rows, and the allocations of batch systems other than Slurm, have not met the real thing.
 
 The refusal was sometimes lost: at the first bad exit `srun` ends the step, and drops lines that are still on their way. Without

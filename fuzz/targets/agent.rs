@@ -49,8 +49,8 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
             Move::Wait { ms } => now += Duration::from_millis(ms.into()),
             Move::Handover => agent = Agent::resume(&config, &agent.save()).expect("it has just been saved"),
         }
-        let actions = agent.turn(now, &vitals);
-        assert!(actions.next_turn > now);
+        let actions = agent.tick(now, &vitals);
+        assert!(actions.next_tick > now);
         assert!(
             actions
                 .packets

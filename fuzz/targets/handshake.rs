@@ -14,8 +14,10 @@ fn damaged<M: FromBytes + IntoBytes>(mut message: M, damage: &[u8]) -> (M, bool)
 }
 
 fuzz_target!(|damage: &[u8]| {
-    let (secret, claim) =
-        (Secret::from_bytes([1; 32]), Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: false });
+    let (secret, claim) = (
+        Secret::from_bytes([1; 32]),
+        Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: false },
+    );
     let hello = Hello::new(&secret, claim);
 
     let (forged, is_intact) = damaged(hello, damage);

@@ -3,22 +3,22 @@
 //! The records are private to start-up, so their source files are compiled here.
 #![no_main]
 
-#[path = "../../crates/shoal/src/startup/census.rs"]
-#[expect(dead_code, reason = "only the directory is looked at")]
-mod census;
-#[path = "../../crates/shoal/src/startup/cores.rs"]
+#[path = "../../crates/shoal/src/init/cores.rs"]
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod cores;
 mod launcher;
-#[path = "../../crates/shoal/src/startup/records.rs"]
+#[path = "../../crates/shoal/src/init/modex.rs"]
+#[expect(dead_code, reason = "only the directory is looked at")]
+mod modex;
+#[path = "../../crates/shoal/src/init/records.rs"]
 #[expect(dead_code, reason = "what only writes is not fuzzed")]
 mod records;
-#[path = "../../crates/shoal/src/startup/sample.rs"]
+#[path = "../../crates/shoal/src/init/sample.rs"]
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod sample;
 
 /// In place of the library's, which is private.
-mod fabric {
+mod shm {
     pub fn file_size_limit() -> std::io::Error {
         std::io::ErrorKind::FileTooLarge.into()
     }
@@ -27,7 +27,7 @@ mod fabric {
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use libfuzzer_sys::fuzz_target;
 use shoal::directory::{self, Secret};
-use shoal::startup::StartupError;
+use shoal::init::StartupError;
 
 const SIZE: usize = 3;
 
@@ -36,8 +36,8 @@ fn secret() -> Secret {
 }
 
 fn check(records: Vec<records::Record>) {
-    if let Ok(file) = census::write(records, SIZE, 0, 0, &secret()) {
-        let directory = census::read(file, SIZE).expect("a host writes what its guests can read").directory;
+    if let Ok(file) = modex::write(records, SIZE, 0, 0, &secret()) {
+        let directory = modex::read(file, SIZE).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
     }
@@ -46,7 +46,7 @@ fn check(records: Vec<records::Record>) {
 fuzz_target!(|bytes: &[u8]| {
     let secret = secret();
     assert_eq!(records::open_hello(&secret, bytes), None);
-    records::open_hello(&secret, &records::seal_hello(&secret, bytes));
+    records::open_hello(&secret, &records::sign_hello(&secret, bytes));
 
     // Decoded, and as a host gets them from the launcher.
     postcard::from_bytes(bytes).into_iter().for_each(check);

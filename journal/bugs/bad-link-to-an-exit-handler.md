@@ -4,7 +4,7 @@ Case: seed 29031 of the audit.
 
 **How it showed.** A long send waited for a receiver that had called `exit(0)` with a request pending, and computed in a handler. The link dropped large packets, and the sender had no error for 15 s.
 
-**Cause.** The receiver's engine [stood still](../../crates/shoal/src/runtime/standstill.rs) until the handler's first call, and so left the sender's hellos unread. That is how a busy peer looks.
+**Cause.** The receiver's engine [stood still](../../crates/shoal/src/progress/standstill.rs) until the handler's first call, and so left the sender's hellos unread. That is how a busy peer looks.
 
 **Fix.** With a status of 0, any first call would have let the requests go on. So they now go on at once, if every one has a copy and [seals](sealed-collectives.md) vouch for it.
 

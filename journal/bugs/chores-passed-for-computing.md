@@ -8,7 +8,7 @@ Those fall to the ranks that carry a node's traffic. Their median was 93 µs a c
 
 **Fix.** The chores are timed, and count as time inside calls. The same ranks then had 5.6 µs against 5.0. No threshold changed.
 
-**Test.** `handing_work_over_does_not_pass_for_computing`, in [the runtime's tests](../../crates/shoal/src/runtime/tests.rs), failed before and passed 30 runs of 30 after.
+**Test.** `handing_work_over_does_not_pass_for_computing`, in [the runtime's tests](../../crates/shoal/src/progress/tests.rs), failed before and passed 30 runs of 30 after.
 
 **Cost.** Two readings of the cycle counter for each chore. A call that has none pays nothing.
 

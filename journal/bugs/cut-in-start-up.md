@@ -4,7 +4,7 @@ Case: `cut_in_start_up_found_late`.
 
 **How it showed.** One of 5 nodes was cut off from the start, but still reached its launcher. The job ended after 15.6 s, and the error did not name that node.
 
-**Cause.** Only three nodes exchange data in start-up. The others are missed by the [check that every agent has been heard](../../crates/shoal/src/startup/udp_check.rs), which waited 15 s on node 0 and 20 s elsewhere.
+**Cause.** Only three nodes exchange data in start-up. The others are missed by the [check that every agent has been heard](../../crates/shoal/src/init/udp_check.rs), which waited 15 s on node 0 and 20 s elsewhere.
 A running job allows a node only 7.2 s of silence, so the longer wait saved no job.
 
 **Fix.** It waits 9 s from the moment at which all processes have started. Node 0 gives up after 7 s if it can name a silent node, so that a job with no UDP at all gets one line.

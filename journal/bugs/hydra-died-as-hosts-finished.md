@@ -7,7 +7,7 @@ It is older than the shield, and needs none. MPICH's own library showed it in 5 
 
 **Cause.** Hydra's own. With that option it goes on watching a rank's socket after `finalize`, and takes its closing for a failure. It then sends SIGUSR1 to all hosts, and writes to one that has just left.
 
-**Fix.** The socket does not close. After `finalize` a rank asks Hydra one more question, which is answered only with that option. It then [leaves the socket](../../crates/shoal/src/startup/holder.rs) to a process that holds it
+**Fix.** The socket does not close. After `finalize` a rank asks Hydra one more question, which is answered only with that option. It then [leaves the socket](../../crates/shoal/src/init/holder.rs) to a process that holds it
 until Hydra's proxy has ended. So no news is sent at all, and no race is left among ranks that finalize. A shield that lingered would have cost each job a second, and most programs have none. All 16 jobs then ended well.
 
 **Test.** `sites::under_hydra_a_rank_that_has_finalized_does_not_pass_for_one_that_has_failed`. Its first job failed in 8 of 8 runs before. The test of [many crashes](hydra-died-of-crashes-at-once.md) has its ten hosts again.

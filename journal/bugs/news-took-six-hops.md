@@ -6,7 +6,7 @@
 
 **Fix.** Among over 96 nodes, the finder also tells up to 96 all round the ring, and each tells those between. That is two hops. Only a node's first four notices are hurried so.
 
-**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/engine/src/agent/tests/notices.rs).
+**Test.** `news_of_a_broken_link_reaches_400_nodes_in_two_hops` in [notices.rs](../../crates/engine/src/agent/tests/error_broadcasts.rs).
 
 **Cost.** For each such notice, up to 96 more packets from its finder and four more from every node, with their answers.
 

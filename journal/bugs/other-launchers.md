@@ -11,7 +11,7 @@ Hydra's part is its own. It kills a host's ranks when a child of its proxy dies 
 `mpiexec.hydra -disable-auto-cleanup -n 3 sh -c '[ $PMI_RANK = 2 ] && kill -9 $$; sleep 1; echo went on'` prints "went on" for nobody. With `exit 137` in place of
 the `kill` it does so twice. A process can neither catch its own SIGKILL nor the one that Hydra then sends to the others.
 
-**Fix.** Under another launcher, each node's host starts a [witness](../../crates/shoal/src/startup/witness.rs), and hands it what it would hand a keeper.
+**Fix.** Under another launcher, each node's host starts a [witness](../../crates/shoal/src/init/node_monitor.rs), and hands it what it would hand a keeper.
 Only the life words confirm a death, as before. The witness is no child of the program's, has none of its files, and stays in its process group.
 
 For Hydra, the rank must not be the proxy's child. [shield.sh](../../examples/shield.sh) stands between them, and docs/recovery.md prescribes it.

@@ -80,7 +80,7 @@ No rank crashed or had a wrong result (measured, on one node and on two emulated
 **Fix.** It keeps as many bytes as its largest plan has had, and 256 KiB more. Plans are dropped only between calls, roughly the oldest first.
 The largest is not counted, or a model whose one sum is over the bound would plan it again at each step.
 
-**Test.** Those of [plans.rs](../../crates/engine/src/collective/plans.rs) make the plans of 3,591 ranks placed at random on 513 nodes, and run none. The heap that rank 0's lane then held (measured):
+**Test.** Those of [plans.rs](../../crates/engine/src/coll/plans.rs) make the plans of 3,591 ranks placed at random on 513 nodes, and run none. The heap that rank 0's lane then held (measured):
 
 | KiB | One size | 16, before | 16, now | 100, before | 100, now |
 |---|--:|--:|--:|--:|--:|

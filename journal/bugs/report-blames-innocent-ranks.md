@@ -43,7 +43,7 @@ All this is measured on 16x64 emulated, on 32 busy cores unless it says otherwis
 In 88 reports, a few of them from three cores, the busiest rank had at most 6% of the extra work that gets it named. No healthy link had a delay over 10 µs or less than the top rate.
 
 With all 1,024 ranks on one core, `the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank` fails at its first check of the page. That page has 62 ranks, says that the others are missing, and so cannot name the link.
-The [gathering](../../crates/shoal/src/profiler/gather.rs) had given up on them, probably after the 6 s that a neighbour has for its greeting. On three cores the test passed, and on 32 each of its jobs takes about 2 s in all.
+The [gathering](../../crates/shoal/src/diagnose/profiler/gather.rs) had given up on them, probably after the 6 s that a neighbour has for its greeting. On three cores the test passed, and on 32 each of its jobs takes about 2 s in all.
 That time was left alone, since a longer one would make `MPI_Finalize` late after a fault.
 
 **Attacked** (made-up jobs of 2 to 32 ranks and 1 to 6 calls, before and after). A rank that computes an eighth longer before every call was named from two calls on. It now takes five among 2 ranks, four among 3, and three among 4.

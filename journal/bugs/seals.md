@@ -7,7 +7,7 @@ a correct exit handler got errors if `main` had returned a failure and it called
 
 **Cause.** The library learned what the buffer held only when the data left, and nothing says that an exit is near.
 
-**Fix.** A send whose call returns before its data has left is [sealed](../../crates/engine/src/mailbox/seal.rs) with a checksum: a nonblocking or persistent one as it starts, and a partitioned one
+**Fix.** A send whose call returns before its data has left is [sealed](../../crates/engine/src/p2p/buffer_guard.rs) with a checksum: a nonblocking or persistent one as it starts, and a partitioned one
 as its last partition is ready. So are the sends of a nonblocking neighbourhood collective. The seal travels in a word of the loan and the pieces that was unused. The receiver sums the data as it arrives,
 and fails that one receive, with `MPI_ERR_OTHER` and the sender's name, if the two differ. A short message that was held back is checked by its sender on a copy, and is offered like a long one if it has changed.
 A truncated receive is not checked, and has its error anyway. After an exit, sealed sends that have copies now always go on.

@@ -7,7 +7,7 @@ and the rank died in its checkpoint.
 
 **Cause.** The launcher passed on every signal. It could not learn from its own processes whether the ranks had it too, since `killall shoal` reaches all of those and no rank.
 
-**Fix.** It asks a process that is not its own. Each keeper has a [sentinel](../../crates/cli/src/launch/keeper/sentinel.rs): an idle shell that is the ranks' sibling, and reports each signal that it gets.
+**Fix.** It asks a process that is not its own. Each keeper has a [sentinel](../../crates/cli/src/launch/proxy/sentinel.rs): an idle shell that is the ranks' sibling, and reports each signal that it gets.
 If it got the same signal from 5 s before the launcher to 0.25 s after, that goes only to processes in another session or cgroup. In every doubt, as when there is no shell, the signal is
 passed on, since a lost warning is worse than a repeated one.
 

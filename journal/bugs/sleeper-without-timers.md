@@ -9,7 +9,7 @@ Its call was then never seen to stall, so nobody was asked about it. From the co
 **Fix.** A caller that parks starts the timers if they have stopped.
 
 **Test.** `list_with_a_deserter` in [kept_errors.c](../../tests/programs/kept_errors.c) is that job. With the fix it held in 486 of 486 runs under like load (measured). Without it, it fails only that rarely.
-`a_caller_that_falls_asleep_at_once_starts_the_timers` in [tests.rs](../../crates/shoal/src/runtime/tests.rs) stages the race, and failed 20 of 20 runs without the fix.
+`a_caller_that_falls_asleep_at_once_starts_the_timers` in [tests.rs](../../crates/shoal/src/progress/tests.rs) stages the race, and failed 20 of 20 runs without the fix.
 
 **Cost.** At most one more tick for each sleep of an idle process. Ranks that were blocked for 6 s in a receive, a probe, a wait for 200 requests or `MPI_Finalize`
 each used 10 to 17 ms of processor time, and one that slept outside the library used 15 (measured).

@@ -13,7 +13,7 @@ And an old error code could give the text of a newer error, with another culprit
 No fix can be complete. A handle must fit a Fortran integer and a code must not exceed `MPI_ERR_LASTCODE`, but a program may make any number of either.
 
 **Test.** `nor_does_it_reach_any_of_the_next_ten_million_and_the_table_stays_small` in `crates/mpi/src/handle.rs`, and
-`errors_of_other_classes_do_not_hand_a_code_to_another_culprit` in `crates/mpi/src/error.rs`. Both failed before the fix.
+`errors_of_other_classes_do_not_hand_a_code_to_another_culprit` in `crates/mpi/src/error/mod.rs`. Both failed before the fix.
 
 **Cost.** Up to about a megabyte for each kind of handle that a process makes by the million. A comparison replaces a division when a handle is made. Time not measured.
 

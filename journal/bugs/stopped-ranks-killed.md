@@ -6,7 +6,7 @@ Case: `short_pause_kills_job`.
 
 **Cause.** "No rank runs, and one has ended at some time" was taken for "the job has finished without its stopped ranks".
 
-**Fix.** The [roster](../../crates/cli/src/launch/roster.rs) judges each stopped rank by itself. It is given up only if all of these hold:
+**Fix.** The [roster](../../crates/cli/src/launch/rank_table.rs) judges each stopped rank by itself. It is given up only if all of these hold:
 
 - Another rank has ended *since* it stopped. That one was running, and was neither an idle spare nor left out.
 - It has not finalized. After that nobody waits for it, and it may be writing the result.

@@ -23,7 +23,7 @@ use std::process::ExitCode;
 use anyhow::{Result, anyhow};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
-use shoal::startup::witness;
+use shoal::init::node_monitor;
 
 /// The exit status of a command that was given wrongly, or could not begin.
 const MISUSE: u8 = 2;
@@ -83,8 +83,8 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),
         Command::Guard => launch::guard().map(|()| 0),
-        Command::Witness { detach: true } => Ok(witness::detach().map(|()| 0)?),
-        Command::Witness { .. } => Ok(witness::attend().map(|()| 0)?),
+        Command::Witness { detach: true } => Ok(node_monitor::detach().map(|()| 0)?),
+        Command::Witness { .. } => Ok(node_monitor::attend().map(|()| 0)?),
         Command::Trial => doctor::take_part().map(|()| 0),
         Command::Share { directory } => share::write(&Command::command(), &directory).map(|()| 0),
     }

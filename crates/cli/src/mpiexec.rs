@@ -268,7 +268,7 @@ fn variable(word: OsString, next: impl FnOnce() -> Result<OsString>) -> Result<(
 
 /// How many ranks a list of `HOST[:RANKS]` has room for. `None` for one bare name, which says only where.
 fn local_slots(flag: &str, hosts: &str) -> Result<Option<usize>> {
-    let this_host = shoal::startup::host_name();
+    let this_host = shoal::init::host_name();
     let mut total = 0;
     for host in hosts.split(',') {
         let (name, slots) = host.split_once(':').unwrap_or((host, "1"));

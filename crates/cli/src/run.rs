@@ -8,8 +8,8 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, Result, ensure};
 use shoal::emulation::Conditions;
-use shoal::settings::Settings;
-use shoal::startup::ForeignTask;
+use shoal::init::ForeignTask;
+use shoal::init::settings::Settings;
 use shoal_plan::Layout;
 
 use crate::allocation::SeveralNodes;
@@ -139,7 +139,7 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         }
         Some(departure) => {
             ensure!(
-                !faults.iter().any(Fault::needs_switchboard),
+                !faults.iter().any(Fault::needs_emulated_network),
                 "--fault cannot cut, heal, corrupt or slow with --machines: the links between them are real"
             );
             launch::check_threads(shape.ranks())?;

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap_complete::Shell;
 use clap_mangen::Man;
 use clap_mangen::roff::{Roff, bold, roman};
-use shoal::settings::{SETTINGS, Setting};
+use shoal::init::settings::{SETTINGS, Setting};
 
 const ABOUT_SETTINGS: &str = "Settings are environment variables, and none is needed. A name that begins with SHOAL_ \
     and is no setting gets a warning, and a value that a setting does not take stops the job at start-up.";
@@ -78,7 +78,7 @@ fn settings_page() -> String {
         format!("| `{name}` | {about} | {takes} | {default} |\n")
     };
     format!(
-        "# Settings\n\n<!-- `make settings` writes this page from crates/shoal/src/settings.rs. -->\n\n\
+        "# Settings\n\n<!-- `make settings` writes this page from crates/shoal/src/init/settings.rs. -->\n\n\
          {ABOUT_SETTINGS}\n`shoal doctor` checks them without running your program.\n\n\
          | Name | What it does | Takes | Default |\n|---|---|---|---|\n{}",
         SETTINGS.iter().map(row).collect::<String>()

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use shoal::settings::{self, Settings};
+use shoal::init::settings::{self, Settings};
 
 pub fn duration(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).ok().filter(|&time| time <= Settings::FOREVER);

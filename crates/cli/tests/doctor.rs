@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::Value;
-use shoal::settings::SETTINGS;
+use shoal::init::settings::SETTINGS;
 
 const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use crate::limits::{ERROR_CHARACTERS, SILENCE};
-use crate::signature::Signature;
-use crate::{Job, Members, Process};
+use crate::wire::signature::Signature;
+use crate::{Group, JobConfig, Process};
 
 /// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -76,15 +76,15 @@ impl Error {
         Complaint::new(kind, reason.to_owned()).into_error(call)
     }
 
-    /// What `receiver` makes of a message that does not fit its [seal](crate::Engine::sealing).
+    /// What `receiver` makes of a message that does not fit its [seal](crate::Engine::guarding).
     #[cold]
-    pub(crate) fn of_changed_buffer(job: &Job, members: &Members, sender: Rank, receiver: Rank) -> Self {
+    pub(crate) fn of_changed_buffer(config: &JobConfig, group: &Group, sender: Rank, receiver: Rank) -> Self {
         let reason = format!(
             "{} changed or freed the buffer while its send was pending",
-            name_of(job, sender, members.process(sender))
+            name_of(config, sender, group.process(sender))
         );
         let failure = Failure { cause: Cause::InvalidArgument, culprit: sender, witness: receiver };
-        Complaint { kind: ErrorKind::Damaged, reason, finding: Some(failure.found_among(members)) }
+        Complaint { kind: ErrorKind::Damaged, reason, finding: Some(failure.found_among(group)) }
             .into_error(&format!("receive from rank {sender}"))
     }
 
@@ -176,7 +176,7 @@ pub(crate) enum Cause {
     },
     /// The culprit's message in an exchange came from another kind of call.
     OtherExchange,
-    OtherMembers,
+    OtherGroup,
     /// What the culprit asks of a new group does not fit what the witness does.
     OtherArguments,
     /// The two wait for each other in different calls that make a group.
@@ -190,7 +190,7 @@ pub(crate) enum Cause {
     Unreadable,
     /// The call's plan has more rounds than a counter can count.
     TooManyRounds,
-    /// What the culprit gave to a collective no longer fits its [seals](crate::collective::seals).
+    /// What the culprit gave to a collective no longer fits its [seals](crate::coll::buffer_guard).
     Changed,
 }
 
@@ -205,9 +205,9 @@ impl Cause {
     }
 }
 
-fn name_of(job: &Job, rank: Rank, process: Process) -> String {
+fn name_of(config: &JobConfig, rank: Rank, process: Process) -> String {
     let alias = if process == rank { String::new() } else { format!(" (process {process})") };
-    format!("rank {rank}{alias} on node {}", job.node_names[job.nodes.at(process)])
+    format!("rank {rank}{alias} on node {}", config.node_names[config.nodes.at(process)])
 }
 
 impl Failure {
@@ -216,19 +216,19 @@ impl Failure {
     }
 
     /// For a failure among the ranks of `members`.
-    pub fn found_among(self, members: &Members) -> Finding {
+    pub fn found_among(self, group: &Group) -> Finding {
         let ranks = [self.culprit, self.witness];
-        let [culprit, witness] = ranks.map(|rank| members.process(rank));
+        let [culprit, witness] = ranks.map(|rank| group.process(rank));
         Finding { failure: Self { culprit, witness, ..self }, ranks }
     }
 }
 
 impl Finding {
     /// The error that this process returns from `call`.
-    pub fn to_error(self, job: &Job, call: &str) -> Error {
+    pub fn to_error(self, config: &JobConfig, call: &str) -> Error {
         let Self { failure, ranks } = self;
-        let node_of = |process: Process| &job.node_names[job.nodes.at(process)];
-        let name = |rank, process| name_of(job, rank, process);
+        let node_of = |process: Process| &config.node_names[config.nodes.at(process)];
+        let name = |rank, process| name_of(config, rank, process);
         let (culprit, witness) = (name(ranks[0], failure.culprit), name(ranks[1], failure.witness));
         let seconds = SILENCE.as_secs_f64();
         let (kind, reason) = match failure.cause {
@@ -241,7 +241,7 @@ impl Finding {
             }
             Cause::LeftOut => {
                 let kind =
-                    if failure.culprit == job.me { ErrorKind::Evicted } else { ErrorKind::ProcessFailed };
+                    if failure.culprit == config.me { ErrorKind::Evicted } else { ErrorKind::ProcessFailed };
                 (kind, format!("{culprit} was left out of an agreement, and counts as failed"))
             }
             Cause::NoMajority => (ErrorKind::NoMajority, format!("{culprit} is cut off from the majority")),
@@ -253,10 +253,10 @@ impl Finding {
                 (ErrorKind::ProcessFailed, format!("{culprit} called exit with a request pending"))
             }
             Cause::Unmade { blamed } => {
-                let blame = blamed.filter(|&process| process < job.nodes.len()).map(|process| {
+                let blame = blamed.filter(|&process| process < config.nodes.len()).map(|process| {
                     format!(
                         " on account of process {process} on node {}",
-                        job.node_names[job.nodes.at(process)]
+                        config.node_names[config.nodes.at(process)]
                     )
                 });
                 let reason = format!("{culprit} never got the group: the call that made it failed there");
@@ -270,7 +270,8 @@ impl Finding {
                 (ErrorKind::Damaged, format!("data between {culprit} and {witness} keeps arriving damaged"))
             }
             Cause::Mismatch { culprits, witnesses } => {
-                let [theirs, ours] = [culprits, witnesses].map(|call| call.describe(job.describe_operator));
+                let [theirs, ours] =
+                    [culprits, witnesses].map(|call| call.describe(config.describe_operator));
                 (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))
             }
             Cause::Counts => {
@@ -292,7 +293,7 @@ impl Finding {
                 ErrorKind::Mismatch,
                 format!("{culprit} called another neighbourhood collective than {witness} did"),
             ),
-            Cause::OtherMembers => (
+            Cause::OtherGroup => (
                 ErrorKind::Mismatch,
                 format!("{culprit} gave other members for a new group than {witness} did"),
             ),
@@ -310,7 +311,7 @@ impl Finding {
             }
             Cause::Late => (
                 ErrorKind::Late,
-                format!("{culprit} did not turn up within {} s", job.deadline.as_secs_f64()),
+                format!("{culprit} did not turn up within {} s", config.deadline.as_secs_f64()),
             ),
             Cause::Overdue => {
                 let peer = if failure.culprit == failure.witness { "a message" } else { &culprit };

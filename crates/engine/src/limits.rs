@@ -12,7 +12,7 @@ pub(crate) const fn table(usual: usize, small: usize) -> usize {
 /// What one strand may copy, combine or send before the others, and the small lane, get a turn.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// While no more groups than this have work to do, each pass tries them all.
-pub(crate) const ACTIVE_GROUPS: usize = table(4, 1);
+pub(crate) const ACTIVE_COMMS: usize = table(4, 1);
 /// Beyond that, a group that so many passes in a row have tried in vain takes turns with the others like it.
 pub(crate) const FRUITLESS_PASSES: u32 = 64;
 /// How many of those a caller tries when it looks at all sources, as it does each millisecond. That takes about 1% of it.
@@ -29,7 +29,7 @@ pub(crate) const LARGE_LANES: usize = table(8, 1);
 pub(crate) const ROTATING_LANES: usize = table(64, 2);
 
 /// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
-pub(crate) fn uneven_plans(members: usize) -> usize {
+pub(crate) fn vector_plans(members: usize) -> usize {
     ((1 << 17) / members).clamp(table(4, 2), table(64, 2))
 }
 
@@ -51,7 +51,7 @@ pub(crate) const SKIPPED_RECEIVES: usize = table(32, 2);
 pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
 /// What a receiver divides among a group's members as credit for early messages. It holds as much again in
 /// reserve, for those that turn out to need more.
-pub const EARLY_BYTES: usize = table(4 << 20, 2 << 10);
+pub const UNEXPECTED_BYTES: usize = table(4 << 20, 2 << 10);
 /// The least and the most of that for one sender.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
 /// What a busy sender's allowance is raised to while the reserve lasts: two of the longest whole messages.
@@ -59,17 +59,17 @@ pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
     table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
 /// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
-pub(crate) const SPARED_BYTES: usize = EARLY_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
+pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
 pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
-pub(crate) const WINDOW_PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
 /// That includes a message of up to this size.
 pub(crate) const ENCLOSED_BYTES: usize = 8;
 /// An early message is kept in a cell of one of these sizes if it fits, and a tray has so many cells.
 pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
-pub(crate) const TRAY_CELLS: usize = table(256, 2);
+pub(crate) const CHUNK_CELLS: usize = table(256, 2);
 /// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
 pub(crate) const OPEN_ENTRIES: usize = table(1792, 3);
 /// How many of those are found without hashing.
@@ -86,13 +86,13 @@ pub(crate) const TIDIED_HOLES: usize = table(4096, 4);
 pub(crate) const FLOODED_MESSAGES: usize = table(256, 3);
 pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
 /// A pulled message of up to this size takes the small lane, which saves a connection.
-pub(crate) const SHORT_PULL_BYTES: usize = 4 << 10;
+pub(crate) const SHORT_RENDEZVOUS_BYTES: usize = 4 << 10;
 /// What a long message sends to another node without waiting for its pull, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// A long message crosses in pieces of this size.
-pub(crate) const PIECE_BYTES: usize = 128 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
 /// The same inside a node, where the receiver copies one piece out while the sender copies the next in.
-pub(crate) const NEAR_PIECE_BYTES: usize = 32 << 10;
+pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
@@ -101,7 +101,7 @@ pub(crate) const WILDCARD_BURST: usize = table(64, 2);
 pub(crate) const RAISED_RUN: usize = table(256, 2);
 /// Idle buffers kept for reuse: as many as early messages can need. What the service thread has allocated, `malloc`
 /// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
-pub(crate) const POOLED_BYTES: usize = 2 * EARLY_BYTES;
+pub(crate) const POOLED_BYTES: usize = 2 * UNEXPECTED_BYTES;
 /// Each of those, however small, may keep one more page of the heap in use.
 pub(crate) const PINNED_BYTES: usize = 4 << 10;
 
@@ -118,7 +118,7 @@ pub const LINK_WARNING: Duration = Duration::from_secs(1);
 /// For how many nodes a process reports such a link: those that have been stuck for longest.
 pub(crate) const REPORTED_STUCK_LINKS: usize = table(8, 2);
 /// How often each process shows its node that it is running.
-pub const PULSE: Duration = Duration::from_millis(200);
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
 /// How long the process that runs a node's agent may fail to do so before another takes over.
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How often a process looks at its waits. One that spans two beats is held against the agent's view.
@@ -136,10 +136,10 @@ pub(crate) const REPORTED_STALLS: usize = table(16, 4);
 /// How many waits for messages a node's processes share among them in that way. Each has at least one.
 pub(crate) const REPORTED_WAITS_PER_NODE: usize = table(128, 4);
 /// For how long one part of a list is reported, where a report cannot hold all.
-pub(crate) const INQUIRY_TURN: Duration = Duration::from_secs(3);
+pub(crate) const STALL_QUERY_TURN: Duration = Duration::from_secs(3);
 /// After the first of these times, a receive from any rank may also ask one node after another, each for the second.
 /// That is longer than any period of inquiries.
-pub(crate) const WILDCARD_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const WILDCARD_QUERY_DELAY: Duration = Duration::from_secs(30);
 pub(crate) const WILDCARD_TURN: Duration = Duration::from_secs(5);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
@@ -201,16 +201,16 @@ pub(crate) const FUTILE_RECOVERY_INTERVALS: [Duration; FUTILE_RECOVERIES as usiz
 /// If a new group lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
 pub(crate) const SEPARATE_OUTAGES_INTERVAL: Duration = Duration::from_secs(60);
 /// How many members report to one, when a group is made without the rest of its parent.
-pub(crate) const MUSTER_RADIX: usize = table(8, 2);
+pub(crate) const CREATE_FROM_GROUP_RADIX: usize = table(8, 2);
 /// Room for what they tell each other: a name, or a failure.
-pub(crate) const MUSTER_LETTER_BYTES: usize = 256;
+pub(crate) const FROM_GROUP_MESSAGE_BYTES: usize = 256;
 /// The room for an error that one group tells another of, and the most characters of its text, at up to four bytes each.
 pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
 /// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
-pub(crate) const MISCARRIAGES: usize = table(16, 2);
+pub(crate) const FAILED_CREATES: usize = table(16, 2);
 /// For so long after a fault, a process asks whether its new groups were made for all. That spans three inquiries.
-pub(crate) const NEW_GROUP_DOUBT: Duration = Duration::from_secs(10);
+pub(crate) const NEW_COMM_DOUBT: Duration = Duration::from_secs(10);
 /// How many of those questions the agents carry.
 pub(crate) const REPORTED_DOUBTS: usize = 8;
 /// When no further member has said for so long that it has forgotten a group, those that have said so are asked no more.
@@ -225,18 +225,18 @@ pub(crate) const OVERDRAFT_DELAY: Duration = BEAT.saturating_mul(2);
 pub const OVERDRAFTS: usize = 16;
 /// For how long none of its requests must have started or ended before a process takes part in a survey for a deadlock.
 /// A send that is only traded has been buffered by then.
-pub(crate) const SURVEY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const DEADLOCK_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// For how long a process remembers a survey, and the longest pause between two of its own.
-pub(crate) const SURVEY_LIFE: Duration = Duration::from_secs(60);
+pub(crate) const DEADLOCK_PROBE_LIFE: Duration = Duration::from_secs(60);
 /// How many surveys it takes part in at once.
-pub(crate) const JOINED_SURVEYS: usize = 8;
+pub(crate) const JOINED_DEADLOCK_PROBES: usize = 8;
 /// How many a process queries at a time. With a receive that could come from any of more, it joins nobody else's survey,
 /// since that could take a connection between every two processes.
 pub(crate) const SURVEYED_PEERS: usize = 64;
 /// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
 pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
 /// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.
-pub(crate) const RETIRED_GROUPS: usize = table(64, 1);
+pub(crate) const RETIRED_COMMS: usize = table(64, 1);
 /// Older ones of which a few numbers are kept, for the same reason. No result depends on either limit.
 pub(crate) const TOMBSTONES: usize = table(4096, 2);
 
@@ -245,21 +245,21 @@ pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
 /// How much of a nonblocking collective's data has one seal. A step checks whole blocks, and a large job's transpose reads
 /// about this much at a time. The seals of its 48 MiB take 96 KiB.
-pub(crate) const SEALED_BLOCK_BYTES: usize = 2 << 10;
+pub(crate) const GUARDED_BLOCK_BYTES: usize = 2 << 10;
 
 /// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
-pub const PACKED_LOAN_BYTES: usize = 4 << 20;
+pub const PACKED_EXPOSED_BUFFER_BYTES: usize = 4 << 20;
 
 /// How many runs of neighbourhood collectives a member remembers the numbers of. Each run but the last is followed by a
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
 pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = table(1024, 2);
 
 /// How many rejected calls that make a group a process remembers. It bars calls like an older one, and has as many bars.
-pub(crate) const REJECTIONS: usize = table(1024, 2);
+pub(crate) const INVALID_CREATES: usize = table(1024, 2);
 /// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.
-pub(crate) const UNANSWERED_REMINDERS: usize = table(64, 2);
+pub(crate) const UNANSWERED_CREATE_QUERIES: usize = table(64, 2);
 /// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
-pub(crate) const MUSTER_REMINDER: Duration = Duration::from_secs(4);
+pub(crate) const FROM_GROUP_QUERY_PERIOD: Duration = Duration::from_secs(4);
 /// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.
 pub(crate) const LEADERS_INFORMANTS: usize = 64;
 /// How many of a group's failed connections its leader keeps note of while it computes. The other group takes over an hour,
@@ -275,8 +275,8 @@ pub(crate) const ROLL_LIFE: Duration = Duration::from_secs(5);
 /// In a job of more nodes a question can take longer than that to die out, and all would answer all. So there none is too old.
 pub(crate) const ROLL_LIFE_NODES: usize = 32;
 /// For how many kinds of muster a process remembers how the last one ended.
-pub(crate) const REMEMBERED_MUSTERS: usize = table(256, 2);
+pub(crate) const REMEMBERED_CREATES_FROM_GROUP: usize = table(256, 2);
 /// How often a leader reminds the other.
-pub(crate) const LEADER_REMINDER: Duration = Duration::from_millis(500);
+pub(crate) const LEADER_QUERY_PERIOD: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.
 pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);

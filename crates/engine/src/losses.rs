@@ -1,6 +1,6 @@
 //! The errors of requests that nobody collects, kept so that a flush or finalizing can return them.
 
-use crate::{Error, ErrorKind, GroupId, Process};
+use crate::{CommId, Error, ErrorKind, Process};
 
 /// Why the program cannot wait for a request, and so never sees its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ pub(crate) struct Losses {
 }
 
 struct Loss {
-    group: GroupId,
+    comm: CommId,
     error: Error,
     /// A shrink or a rebuild of any group makes up for it, and not only one of its own group.
     ends_with_any_recovery: bool,
@@ -30,16 +30,16 @@ struct Loss {
 impl Losses {
     /// Keeps `error` for finalizing. One for each group and culprit is enough, however many requests fail.
     #[cold]
-    pub fn keep(&mut self, group: GroupId, request: Unattended, error: &Error) {
+    pub fn keep(&mut self, comm: CommId, request: Unattended, error: &Error) {
         let ends_with_any_recovery = request == Unattended::Completed || error.kind == ErrorKind::Revoked;
-        let key = (group, error.culprit(), ends_with_any_recovery);
+        let key = (comm, error.culprit(), ends_with_any_recovery);
         if !self
             .standing
             .iter()
             .rev()
-            .any(|it| (it.group, it.error.culprit(), it.ends_with_any_recovery) == key)
+            .any(|it| (it.comm, it.error.culprit(), it.ends_with_any_recovery) == key)
         {
-            self.standing.push(Loss { group, error: error.clone(), ends_with_any_recovery });
+            self.standing.push(Loss { comm, error: error.clone(), ends_with_any_recovery });
         }
     }
 
@@ -55,15 +55,15 @@ impl Losses {
     }
 
     /// The program has given up all of a group's messages. It may well go on by shrinking another group.
-    pub fn note_revocation(&mut self, group: GroupId) {
-        for loss in self.standing.iter_mut().filter(|loss| loss.group == group) {
+    pub fn note_revocation(&mut self, comm: CommId) {
+        for loss in self.standing.iter_mut().filter(|loss| loss.comm == comm) {
             loss.ends_with_any_recovery = true;
         }
     }
 
     /// The program has shrunk or rebuilt `group`.
-    pub fn note_recovery(&mut self, group: GroupId) {
-        self.standing.retain(|loss| loss.group != group && !loss.ends_with_any_recovery);
+    pub fn note_recovery(&mut self, comm: CommId) {
+        self.standing.retain(|loss| loss.comm != comm && !loss.ends_with_any_recovery);
     }
 
     /// The first error that does not blame a process which the program `has_done_without`.

@@ -3,8 +3,8 @@
 //! Each must use up its place among the group's calls. If the group is still being made, that happens as soon as it exists,
 //! whether or not the program has collected it.
 
-use crate::group::Tenure;
-use crate::{Engine, Fabric, GroupId, Outcome, Request};
+use crate::comm::CommState;
+use crate::{CommId, Engine, Fabric, Outcome, Request};
 
 /// The kind of such a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,19 +19,19 @@ pub enum Missed {
 impl<F: Fabric> Engine<F> {
     /// Stands in for a call on `group`, and closes that. Agreements are never refused, so this member takes part in those,
     /// but closes any group that comes of them.
-    pub fn miss(&mut self, group: GroupId, call: Missed) {
-        if call == Missed::Rebuild && self.members(group).boundary() > 0 {
+    pub fn miss(&mut self, comm: CommId, call: Missed) {
+        if call == Missed::Rebuild && self.group(comm).boundary() > 0 {
             return;
         }
-        self.reject(group);
+        self.reject(comm);
         let agreement = match call {
             Missed::Collective => return,
             // No flag may stay set that this member has not vouched for.
-            Missed::Agreement => self.agree(group, 0),
-            Missed::Shrink => self.shrink(group),
-            Missed::Rebuild => self.rebuild(group),
+            Missed::Agreement => self.agree(comm, 0),
+            Missed::Shrink => self.shrink(comm),
+            Missed::Rebuild => self.rebuild(comm),
         };
-        self.discard(group, agreement);
+        self.discard(comm, agreement);
     }
 
     /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
@@ -43,19 +43,21 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Stands in for the early calls that are left of `group`, which `making` has created, in their order.
-    pub fn catch_up(&mut self, making: Request, group: GroupId) {
-        for (_, call) in self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>() {
-            self.miss(group, call);
+    pub fn catch_up(&mut self, making: Request, comm: CommId) {
+        for (_, call) in
+            self.early_calls.extract_if(.., |unexpected| unexpected.0 == making).collect::<Vec<_>>()
+        {
+            self.miss(comm, call);
         }
     }
 
     /// The same for all the groups that are yet to be taken.
     pub(crate) fn catch_up_unasked(&mut self) {
         for (making, _) in self.early_calls.clone() {
-            if let Some(&Ok(Outcome::Created(group))) = self.host.requests.peek(making)
-                && self.groups.get(&group).is_some_and(|group| group.tenure == Tenure::InUse)
+            if let Some(&Ok(Outcome::Created(comm))) = self.worker.requests.peek(making)
+                && self.comms.get(&comm).is_some_and(|comm| comm.state == CommState::InUse)
             {
-                self.catch_up(making, group);
+                self.catch_up(making, comm);
             }
         }
     }

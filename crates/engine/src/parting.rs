@@ -3,8 +3,8 @@
 use rustc_hash::FxHashSet;
 
 use crate::error::Cause;
-use crate::host::Host;
-use crate::{Engine, Fabric, GroupId, Invocation, Outcome, Request};
+use crate::worker::Worker;
+use crate::{CommId, Engine, Fabric, Invocation, Outcome, Request};
 
 /// One member's part in finding out whether a group's messages have gone as far as they can.
 #[derive(Clone, Copy, Debug)]
@@ -22,7 +22,7 @@ pub struct Traffic {
 pub struct Exposure {
     /// Those that still use the program's memory.
     pub uncopied: Vec<Request>,
-    /// Whether the program has yet to collect any send, copied or not, that is not [sealed](Engine::sealing).
+    /// Whether the program has yet to collect any send, copied or not, that is not [sealed](Engine::guarding).
     pub is_any_in_doubt: bool,
     /// Whether any is a collective with data.
     pub has_collectives: bool,
@@ -44,45 +44,45 @@ pub(crate) struct MovedOutput<M> {
 enum Role {
     Input,
     /// An input of which it will be noticed if it was freed before the copy.
-    Sealed,
+    Guarded,
     Output,
 }
 
 impl<F: Fabric> Engine<F> {
     /// `None` while the group has work that will end with nothing more from any member's program. After that, only a
     /// frame or a new call gives this member more.
-    pub fn traffic(&self, id: GroupId) -> Option<Traffic> {
-        let group = &self.groups[&id];
-        let (incoming, outgoing) = (&group.incoming, &group.outgoing);
-        let is_at_rest = group.collectives.is_idle() && !outgoing.is_streaming() && !incoming.has_transfers();
+    pub fn traffic(&self, id: CommId) -> Option<Traffic> {
+        let comm = &self.comms[&id];
+        let (incoming, outgoing) = (&comm.incoming, &comm.outgoing);
+        let is_at_rest = comm.collectives.is_idle() && !outgoing.is_streaming() && !incoming.has_transfers();
         is_at_rest.then(|| Traffic {
             is_unfinished: incoming.waits().next().is_some() || outgoing.waits().next().is_some(),
-            sent: group.roster.posted_frames + u64::from(incoming.awaits_window()),
-            received: group.roster.taken_frames,
+            sent: comm.peer_table.posted_frames + u64::from(incoming.awaits_window()),
+            received: comm.peer_table.taken_frames,
         })
     }
 
     /// Whether any request has not ended.
     pub fn has_pending_requests(&self) -> bool {
-        self.host.requests.pending > 0
+        self.worker.requests.pending > 0
     }
 
     /// Lets no other process read this one's buffers. The engine must not be driven until the loans are
-    /// [renewed](Self::renew_loans), or the requests are [abandoned](Self::abandon_requests).
-    pub fn suspend_loans(&mut self) {
-        self.host.loans.suspend(&mut self.host.fabric);
+    /// [renewed](Self::renew_exposed), or the requests are [abandoned](Self::abandon_requests).
+    pub fn suspend_single_copy(&mut self) {
+        self.worker.single_copy.suspend(&mut self.worker.fabric);
     }
 
     /// Has each pending request go on with copies of its buffers, where `copy` can make them. That must give
     /// the same copy for the same buffer, since stages and loans share them. The loans must be
-    /// [suspended](Self::suspend_loans).
+    /// [suspended](Self::suspend_single_copy).
     pub fn move_onto_copies(
         &mut self,
         mut copy: impl FnMut(&mut F, &F::Memory) -> Option<F::Memory>,
     ) -> Exposure {
-        self.host.release_payloads();
+        self.worker.release_payloads();
         let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
-        let Host { fabric, requests, loans, .. } = &mut self.host;
+        let Worker { fabric, requests, single_copy, .. } = &mut self.worker;
         let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));
         let mut relocate = |part: Request, memory: &mut F::Memory, role: Role| {
             let Some(request) = owner_of(part).filter(|_| !fabric.is_empty(memory)) else { return false };
@@ -98,33 +98,33 @@ impl<F: Fabric> Engine<F> {
             true
         };
         let mut with_data = FxHashSet::default();
-        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
-            for (request, Invocation { input, output, .. }) in group.collectives.invocations() {
-                for (buffer, role) in [(input, Role::Sealed), (output, Role::Output)] {
+        for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
+            for (request, Invocation { input, output, .. }) in comm.collectives.invocations() {
+                for (buffer, role) in [(input, Role::Guarded), (output, Role::Output)] {
                     if buffer.as_mut().is_some_and(|buffer| relocate(request, buffer, role)) {
                         with_data.insert(request);
                     }
                 }
             }
-            for (request, is_sealed, buffer) in group.outgoing.unbuffered() {
-                relocate(request, buffer, if is_sealed { Role::Sealed } else { Role::Input });
+            for (request, is_guarded, buffer) in comm.outgoing.unbuffered() {
+                relocate(request, buffer, if is_guarded { Role::Guarded } else { Role::Input });
             }
         }
-        for (request, buffer) in loans.lent() {
-            relocate(request, buffer, Role::Sealed);
+        for (request, buffer) in single_copy.exposed() {
+            relocate(request, buffer, Role::Guarded);
         }
-        for (request, buffer) in self.compounds.values_mut().filter_map(|it| it.waiting_message(requests)) {
-            relocate(request, buffer, Role::Sealed);
+        for (request, buffer) in self.tasks.values_mut().filter_map(|it| it.waiting_message(requests)) {
+            relocate(request, buffer, Role::Guarded);
         }
         // A buffer that has no copy may be unmapped, and cannot be read.
         exposure.is_a_collective_in_doubt = !exposure.uncopied.is_empty()
             || !self
-                .groups
+                .comms
                 .values()
-                .all(|group| group.collectives.are_sound(fabric, |call| with_data.contains(&call)));
+                .all(|comm| comm.collectives.are_sound(fabric, |call| with_data.contains(&call)));
         // These come last, since one without a copy can go on all the same. A freed one is never collected, so it stays.
-        for group in self.groups.values_mut().filter(|group| group.roster.id != GroupId::JOB) {
-            for (part, is_programs, memory) in group.incoming.buffers() {
+        for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
+            for (part, is_programs, memory) in comm.incoming.buffers() {
                 let Some(request) = owner_of(part) else { continue };
                 if (is_programs || request != part)
                     && requests.is_attended(part)
@@ -147,13 +147,13 @@ impl<F: Fabric> Engine<F> {
         if !self.is_complete(request) {
             return;
         }
-        let bytes = match self.host.requests.peek(request) {
+        let bytes = match self.worker.requests.peek(request) {
             Some(Ok(Outcome::Received(stored) | Outcome::Truncated(stored))) => stored.bytes,
             Some(Ok(Outcome::Cancelled) | Err(_)) => 0,
             _ => usize::MAX,
         };
         for MovedOutput { copy, buffer, .. } in self.take_moved_outputs(request) {
-            self.host.fabric.copy_back(&copy, &buffer, bytes);
+            self.worker.fabric.copy_back(&copy, &buffer, bytes);
         }
     }
 
@@ -162,8 +162,8 @@ impl<F: Fabric> Engine<F> {
     pub(crate) fn move_output_back(&mut self, request: Request) {
         self.bring_output_back(request);
         for MovedOutput { part, copy, buffer } in self.take_moved_outputs(request) {
-            self.host.fabric.copy_back(&copy, &buffer, usize::MAX);
-            let mut receives = self.groups.values_mut().flat_map(|group| group.incoming.buffers());
+            self.worker.fabric.copy_back(&copy, &buffer, usize::MAX);
+            let mut receives = self.comms.values_mut().flat_map(|comm| comm.incoming.buffers());
             if let Some((.., memory)) = receives.find(|receive| receive.0 == part) {
                 *memory = buffer;
             }
@@ -179,16 +179,16 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Lets them read again.
-    pub fn renew_loans(&mut self) {
-        self.host.loans.recall(&mut self.host.fabric);
+    pub fn renew_exposed(&mut self) {
+        self.worker.single_copy.recall(&mut self.worker.fabric);
     }
 
     /// Closes the groups of the requests that would be [abandoned](Self::abandon_requests), since the process is exiting.
-    pub fn close_unfinished_groups(&mut self) {
-        for id in self.group_ids().into_iter().filter(|&id| id != GroupId::JOB) {
-            self.with_group(id, |group, host| {
-                if !group.collectives.is_idle() || group.outgoing.readers().next().is_some() {
-                    group.close(host, group.roster.blame(group.roster.rank, Cause::Exited));
+    pub fn close_unfinished_comms(&mut self) {
+        for id in self.comm_ids().into_iter().filter(|&id| id != CommId::JOB) {
+            self.with_comm(id, |comm, worker| {
+                if !comm.collectives.is_idle() || comm.outgoing.readers().next().is_some() {
+                    comm.close(worker, comm.peer_table.blame(comm.peer_table.rank, Cause::Exited));
                 }
             });
         }
@@ -198,10 +198,10 @@ impl<F: Fabric> Engine<F> {
     /// unless they ask, and nothing more may be started on their groups unless those are closed.
     pub fn abandon_requests(&mut self) {
         self.abandon_partitioned_sends();
-        for id in self.group_ids().into_iter().filter(|&id| id != GroupId::JOB) {
-            self.with_group(id, |group, host| {
-                group.abandon_calls(host);
-                group.abandon_sends(host);
+        for id in self.comm_ids().into_iter().filter(|&id| id != CommId::JOB) {
+            self.with_comm(id, |comm, worker| {
+                comm.abandon_calls(worker);
+                comm.abandon_sends(worker);
             });
         }
     }

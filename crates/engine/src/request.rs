@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use shoal_plan::Rank;
 
 use crate::losses::{Losses, Unattended};
-use crate::{Envelope, Error, GroupId};
+use crate::{CommId, Envelope, Error};
 
 /// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,7 +43,7 @@ pub enum Outcome {
         unacknowledged: Option<Error>,
     },
     /// A new group exists.
-    Created(GroupId),
+    Created(CommId),
 }
 
 /// The serial of a slot that holds no request.
@@ -52,7 +52,7 @@ const VACANT: u64 = u64::MAX;
 /// Slots are changed field by field. One that was built and then moved in would stall the processor on the copy.
 struct Slot {
     serial: u64,
-    group: GroupId,
+    comm: CommId,
     remote: bool,
     detached: bool,
     /// Only while it is detached: set if it is the program's, and not the library's own, so that its error is kept.
@@ -89,28 +89,28 @@ pub(crate) struct Requests {
 }
 
 /// Stands for every compound request.
-pub(crate) const ALL_COMPOUNDS: usize = u32::MAX as usize;
+pub(crate) const ALL_TASKS: usize = u32::MAX as usize;
 
 impl Requests {
     #[inline(always)]
-    pub fn open(&mut self, group: GroupId, remote: bool) -> Request {
+    pub fn open(&mut self, comm: CommId, remote: bool) -> Request {
         let serial = self.next_serial;
         self.next_serial += 1;
         self.pending += 1;
         self.pending_remote += usize::from(remote);
         let index = self.vacancies.pop().unwrap_or_else(|| self.add_slot());
         let slot = &mut self.slots[index];
-        (slot.serial, slot.group, slot.remote, slot.detached, slot.is_collateral, slot.waiter) =
-            (serial, group, remote, false, false, None);
+        (slot.serial, slot.comm, slot.remote, slot.detached, slot.is_collateral, slot.waiter) =
+            (serial, comm, remote, false, false, None);
         Request { index, serial }
     }
 
     #[cold]
     fn add_slot(&mut self) -> usize {
-        let group = GroupId::NONE;
+        let comm = CommId::NONE;
         self.slots.push(Slot {
             serial: VACANT,
-            group,
+            comm,
             remote: false,
             detached: false,
             unattended: None,
@@ -146,14 +146,14 @@ impl Requests {
 
     #[cold]
     fn keep_error(&mut self, index: usize, error: Error) {
-        let Slot { group, unattended: Some(unattended), is_superseded, .. } = self.slots[index] else {
+        let Slot { comm, unattended: Some(unattended), is_superseded, .. } = self.slots[index] else {
             return;
         };
         if let Unattended::Buffered(buffer) = unattended {
             self.losses.keep_for_flush(buffer, &error);
         }
         if !is_superseded {
-            self.losses.keep(group, unattended, &error);
+            self.losses.keep(comm, unattended, &error);
         }
     }
 
@@ -163,11 +163,11 @@ impl Requests {
     }
 
     /// The program has shrunk or rebuilt `group`, and so has given up the messages that are still under way in it.
-    pub fn note_recovery(&mut self, group: GroupId) {
-        for slot in self.slots.iter_mut().filter(|slot| slot.group == group) {
+    pub fn note_recovery(&mut self, comm: CommId) {
+        for slot in self.slots.iter_mut().filter(|slot| slot.comm == comm) {
             slot.is_superseded = true;
         }
-        self.losses.note_recovery(group);
+        self.losses.note_recovery(comm);
     }
 
     /// For an unmatched send that is about to fail with another.
@@ -198,14 +198,14 @@ impl Requests {
     pub fn subscribe(&mut self, part: Request, whole: Request) {
         if let Some(slot) = self.slots.get_mut(part.index).filter(|slot| slot.serial == part.serial) {
             let is_shared = slot.waiter.is_some_and(|waiter| waiter as usize != whole.index);
-            slot.waiter = Some(if is_shared { ALL_COMPOUNDS } else { whole.index } as u32);
+            slot.waiter = Some(if is_shared { ALL_TASKS } else { whole.index } as u32);
         }
     }
 
     /// For news that ends no request but may concern any compound one: a failure, a departure, or the passing of time.
     pub fn wake_all(&mut self) {
-        if self.woken.back() != Some(&ALL_COMPOUNDS) {
-            self.woken.push_back(ALL_COMPOUNDS);
+        if self.woken.back() != Some(&ALL_TASKS) {
+            self.woken.push_back(ALL_TASKS);
         }
     }
 
@@ -216,8 +216,8 @@ impl Requests {
     }
 
     /// The group of a request that has not ended.
-    pub fn pending_in(&self, request: Request) -> Option<GroupId> {
-        self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.group)
+    pub fn pending_in(&self, request: Request) -> Option<CommId> {
+        self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.comm)
     }
 
     #[inline(always)]

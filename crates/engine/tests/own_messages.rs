@@ -3,15 +3,15 @@
 #[path = "flood/post.rs"]
 mod post;
 
-use shoal_engine::{Buffer, Engine, GroupId, Outcome, Request, SendMode, Sources};
+use shoal_engine::{Buffer, CommId, Engine, Outcome, Request, SendMode, Sources};
 
-use self::post::{Memory, Post, job, memory};
+use self::post::{Memory, Post, config, memory};
 
-const WORLD: GroupId = GroupId::WORLD;
+const WORLD: CommId = CommId::WORLD;
 const LONG_BYTES: usize = 1 << 20;
 
 fn alone() -> Engine<Post> {
-    Engine::new(Post::default(), job(0, [0].into_iter().collect()))
+    Engine::new(Post::default(), config(0, [0].into_iter().collect()))
 }
 
 fn filled(value: u8, bytes: usize) -> Buffer<Memory> {

@@ -3,31 +3,31 @@
 #[path = "flood/post.rs"]
 mod post;
 
-use shoal_engine::{Counter, Engine, GroupId, Invocation, Request, Sources};
+use shoal_engine::{CommId, Counter, Engine, Invocation, Request, Sources};
 use shoal_plan::Call;
 
-use self::post::{Post, job};
+use self::post::{Post, config};
 
-const GROUPS: usize = 100;
+const COMMS: usize = 100;
 
 /// The second of a node's two ranks, long after it has entered a barrier on each of its groups.
 fn stalled() -> (Engine<Post>, Vec<Request>) {
-    let [(mut first, _), (mut second, groups)] = [0, 1].map(|me| {
-        let mut engine = Engine::new(Post { me, ..Post::default() }, job(me, [0, 0].into_iter().collect()));
+    let [(mut first, _), (mut second, comms)] = [0, 1].map(|me| {
+        let mut engine =
+            Engine::new(Post { me, ..Post::default() }, config(me, [0, 0].into_iter().collect()));
         let create = |colour| {
-            let (expected, members) =
-                (engine.expect_group(GroupId::WORLD), engine.members(GroupId::WORLD).clone());
-            engine.create_group(expected, colour, members)
+            let (expected, group) = (engine.expect_comm(CommId::WORLD), engine.group(CommId::WORLD).clone());
+            engine.create_comm(expected, colour, group)
         };
-        let groups: Vec<_> = (0..GROUPS as u64).map(create).collect();
-        (engine, groups)
+        let comms: Vec<_> = (0..COMMS as u64).map(create).collect();
+        (engine, comms)
     });
     for (_, room) in std::mem::take(&mut first.fabric().sent) {
         second.fabric().arrived = Some(room);
         second.progress(Sources::All);
     }
     let barrier = || Invocation { call: Call::BARRIER, input: None, output: None, operator: None };
-    let barriers = groups.into_iter().map(|group| second.collective(group, barrier())).collect();
+    let barriers = comms.into_iter().map(|comm| second.collective(comm, barrier())).collect();
     assert!((0..1000).all(|_| !second.poll(Sources::Node)));
     (second, barriers)
 }
@@ -42,10 +42,10 @@ fn readings(engine: &mut Engine<Post>, pass: fn(&mut Engine<Post>, Sources) -> b
 fn a_poll_tries_one_stalled_group_and_a_pass_before_sleeping_tries_all() {
     let (mut engine, _) = stalled();
     assert_eq!(readings(&mut engine, Engine::poll), 1);
-    assert_eq!(readings(&mut engine, Engine::progress), GROUPS);
+    assert_eq!(readings(&mut engine, Engine::progress), COMMS);
     let mut awaited = 0;
     engine.awaited(|_| awaited += 1);
-    assert_eq!((awaited, engine.unfinished().count()), (GROUPS, GROUPS));
+    assert_eq!((awaited, engine.unfinished().count()), (COMMS, COMMS));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal::raw::typemap::Signature;
+use shoal::datatype::Signature;
 use shoal_os::Region;
 
 use crate::error::{Result, fail};

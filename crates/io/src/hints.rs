@@ -41,7 +41,7 @@ impl Tuning {
         });
         let [aggregators, block_bytes, stripe_bytes, aggregates] =
             consensus.minima(numbers)?.map(|least| (least != NOTHING).then_some(least));
-        let nodes = consensus.comm.members().layout().nodes() as u64;
+        let nodes = consensus.comm.group().layout().nodes() as u64;
         let stripe_bytes = stripe_bytes.unwrap_or(self.stripe_bytes).clamp(1, MAX_BLOCK_BYTES);
         let block_bytes = block_bytes.unwrap_or(self.block_bytes).clamp(1, MAX_BLOCK_BYTES);
         Ok(Self {

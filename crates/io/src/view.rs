@@ -12,7 +12,7 @@
 
 use std::ops::Range;
 
-use shoal::raw::typemap::Typemap;
+use shoal::datatype::Typemap;
 use shoal_os::{Runs, Shape};
 
 use crate::error::{Result, fail};

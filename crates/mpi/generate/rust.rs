@@ -94,7 +94,7 @@ fn refusal(signature: &Signature) -> String {
         Some((name, "Comm")) => format!("guard::unsupported_on({name})"),
         Some((_, "Session")) => "guard::unsupported_for_object(false)".to_owned(),
         Some((name, base)) => format!(
-            "guard::unsupported_for_object({name} != {}_NULL && crate::errhandler::Handled::slot({name}).is_ok())",
+            "guard::unsupported_for_object({name} != {}_NULL && crate::error::errhandler::Handled::slot({name}).is_ok())",
             base.to_uppercase()
         ),
         None => "guard::unsupported()".to_owned(),
@@ -107,7 +107,7 @@ fn dispatch(call: &Call, function: &str) -> String {
     let usual = format!("crate::{function}({arguments})");
     match function.rsplit_once("::").filter(|_| call.flags.contains(&"sided")) {
         Some((_, name)) => {
-            let inter = format!("crate::inter::{name}({arguments})");
+            let inter = format!("crate::coll::inter::{name}({arguments})");
             format!("if crate::comm::is_inter(comm) {{ {inter} }} else {{ {usual} }}")
         }
         None => usual,

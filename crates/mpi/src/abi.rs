@@ -6,7 +6,7 @@ use std::ffi::c_int;
 
 pub use crate::address::{Address, Text};
 use crate::handle::Handle;
-pub use crate::status::Status;
+pub use crate::p2p::status::Status;
 
 pub type Aint = isize;
 pub type Offset = i64;

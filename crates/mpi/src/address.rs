@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::ptr;
 
-use shoal::raw::typemap::Typemap;
+use shoal::datatype::Typemap;
 use shoal_os::{Region, Shape};
 
 use crate::abi::*;

@@ -9,9 +9,10 @@ use shoal::raw::{Missed, Purpose};
 use shoal_os::unwinding::Uncancellable;
 
 use crate::abi::*;
-use crate::errhandler::{Listener, Owner};
+use crate::comm;
+use crate::env::init;
+use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
-use crate::{comm, job};
 
 /// A call's name, and its flags from `abi.table`.
 pub struct Entry {
@@ -51,8 +52,8 @@ pub fn call_or_reject(
     work: impl FnOnce() -> Result,
     reject: impl Fn(),
 ) -> c_int {
-    let uncancellable = if entry.cancellable { None } else { job::put_off_cancellation() };
-    let result = if entry.anytime { work() } else { job::get().and_then(|_| work()) };
+    let uncancellable = if entry.cancellable { None } else { init::put_off_cancellation() };
+    let result = if entry.anytime { work() } else { init::get().and_then(|_| work()) };
     result.map_or_else(|error| raise(entry, owner, error, &reject, uncancellable), |()| SUCCESS)
 }
 
@@ -63,7 +64,7 @@ pub fn unsupported() -> Result {
 /// The same for a call that the members of `comm` make together. They meet first, so that the call keeps its place among
 /// the collectives. Ranks that all try it can go on without it, and one in another call closes `comm`.
 pub fn unsupported_on(comm: Comm) -> Result {
-    job::get()?;
+    init::get()?;
     check_communicator(comm)?;
     comm::get(comm)?.meet(Purpose::Unsupported.signature())?;
     unsupported()
@@ -91,7 +92,7 @@ pub fn unsupported_for_object(exists: bool) -> Result {
 /// meant, and this rank's next call could be matched with it. So the job ends, unless it has no other rank.
 #[cold]
 pub fn out_of_step(error: Error) -> Error {
-    if job::get().and_then(|_| comm::get(COMM_WORLD)).is_ok_and(|world| world.size() > 1) {
+    if init::get().and_then(|_| comm::get(COMM_WORLD)).is_ok_and(|world| world.size() > 1) {
         error.made_fatal("other ranks may be waiting in the call that was meant")
     } else {
         error
@@ -109,13 +110,13 @@ fn raise(
     if entry.unhandled || error.cause() == Cause::Interruption {
         return error.class();
     }
-    let mut uncancellable = uncancellable.or_else(job::put_off_cancellation);
+    let mut uncancellable = uncancellable.or_else(init::put_off_cancellation);
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
     // Before the program's handler, which may never return.
-    if error.cause() == Cause::Caller && job::get().is_ok() {
+    if error.cause() == Cause::Caller && init::get().is_ok() {
         reject();
         release_the_others(entry, owner);
     }
@@ -161,7 +162,7 @@ pub fn end_on_panic() {
     panic::set_hook(Box::new(move |panic| {
         shoal_os::exit::abandon_heap();
         print(panic);
-        job::report("internal error; please report it with the lines above");
-        shoal::runtime::ending::leave(ERR_INTERN)
+        init::report("internal error; please report it with the lines above");
+        shoal::progress::ending::leave(ERR_INTERN)
     }));
 }

@@ -24,52 +24,28 @@
 #![expect(clippy::too_many_arguments, reason = "the standard sets the signatures")]
 
 mod abi;
-mod about;
-mod added;
 mod address;
 mod annotation;
 mod argument;
 mod attribute;
-mod block;
-mod buffered;
-mod cartesian;
-mod collective;
+mod coll;
 mod comm;
-mod completion;
 mod datatype;
-mod ending;
-mod environment;
-mod epoch;
-mod errhandler;
+mod env;
 mod error;
 mod foreign;
-mod founding;
-mod generalized;
-mod graph;
-mod group;
+mod ft;
 mod guard;
 mod handle;
-mod info;
-mod inter;
 mod io;
-mod job;
 mod limits;
-mod matched;
-mod memory;
-mod message;
-mod neighbour;
 mod op;
-mod partial;
-mod partitioned;
-mod persistent;
-mod recovery;
+mod p2p;
 mod request;
+mod rma;
 #[expect(dead_code, reason = "the Fortran bindings use the rest")]
 mod section_address;
-mod status;
-mod topology;
-mod uneven;
-mod window;
+mod topo;
 
 #[allow(
     non_snake_case,
@@ -83,10 +59,10 @@ mod entry {
     use std::ffi::c_int;
 
     use crate::abi::*;
-    use crate::errhandler::Owner;
+    use crate::error::errhandler::Owner;
     use crate::guard::Entry;
-    use crate::persistent::{Persistent, PersistentCollective};
     use crate::request::Blocking;
+    use crate::request::persistent::{Persistent, PersistentCollective};
     use crate::{argument, guard};
 
     include!(concat!(env!("OUT_DIR"), "/entry.rs"));

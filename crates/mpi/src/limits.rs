@@ -33,10 +33,10 @@ pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 
 /// How long a process that is ending waits for the engine, or for room in standard error. A signal handler that calls
 /// `MPI_Abort` would wait for ever for the call that it has interrupted.
-pub const ENDING_PATIENCE: Duration = Duration::from_secs(3);
+pub const ENDING_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How long it lets the job's report take. That has shorter limits of its own.
-pub const REPORT_PATIENCE: Duration = Duration::from_secs(10);
+pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// For how long `MPI_Waitall` waits for its other requests once one has failed, and a test of all keeps that to itself.
 pub const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(1);

@@ -71,7 +71,7 @@ pub const ATTEMPT_TICK: Duration = Duration::from_millis(20);
 pub const SIGNAL_STACK_BYTES: usize = 64 << 10;
 
 /// How long a thread may run on to finish its output before it is halted, and how often it is asked meanwhile.
-pub const REST_PATIENCE: Duration = Duration::from_millis(100);
+pub const REST_TIMEOUT: Duration = Duration::from_millis(100);
 pub const REST_INTERVAL: Duration = Duration::from_micros(100);
 
 /// The most that the time between two such questions counts for. The rest has gone in waiting for a core.
@@ -86,7 +86,7 @@ pub const FINISHING_STACK_BYTES: usize = 32 << 10;
 pub const LONGEST_RUN_ON: Duration = Duration::from_millis(1500);
 
 /// How long a thread that waits for a core may take to halt.
-pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What replaces both once the other ranks have been told of an abort. It leaves a second for saving before a launcher kills.
 pub const EXTENDED_WRITER_TIMEOUT: Duration = Duration::from_secs(4);
@@ -131,13 +131,13 @@ pub const CPP_SEARCH_TIME: Duration = Duration::from_secs(1);
 pub const SEARCHED_MAPPING_BYTES: [usize; 4] = [0, 1 << 20, 64 << 20, usize::MAX];
 
 /// How long a process that is ending waits for one stream or Fortran unit, such as a pipe that nobody reads.
-pub const FLUSH_PATIENCE: Duration = Duration::from_millis(60);
+pub const FLUSH_TIMEOUT: Duration = Duration::from_millis(60);
 
 /// How long it goes on flushing Fortran's units one by one.
 pub const FORTRAN_FLUSH_TIME: Duration = Duration::from_secs(2);
 
 /// How long it lets gfortran's runtime take to close them all.
-pub const CLOSE_PATIENCE: Duration = Duration::from_secs(1);
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The units that are flushed one by one. `NEWUNIT=` counts down from -10 and reuses numbers. Higher units go together.
 pub const FORTRAN_UNITS: Range<i32> = -4096..1024;

@@ -9,21 +9,21 @@ use crate::racy;
 use crate::scatter::Scatter;
 
 /// Whatever must live for a region's bytes to stay valid.
-pub(crate) type Keeper = Arc<dyn Send + Sync>;
+pub(crate) type Owner = Arc<dyn Send + Sync>;
 
 /// A region's keeper, if it has one. An `Arc` is dropped through its address, which would keep every region out of
 /// registers, and stall each copy of one. This moves the `Arc` out first.
 #[derive(Clone)]
-struct Kept(Option<Keeper>);
+struct Kept(Option<Owner>);
 
 impl Drop for Kept {
     #[inline(always)]
     fn drop(&mut self) {
         #[inline(never)]
-        fn release(_: Keeper) {}
+        fn release(_: Owner) {}
 
-        if let Some(keeper) = self.0.take() {
-            release(keeper);
+        if let Some(owner) = self.0.take() {
+            release(owner);
         }
     }
 }
@@ -54,7 +54,7 @@ pub struct Region {
     start: NonNull<u8>,
     bytes: usize,
     access: Access,
-    _keeper: Kept,
+    _owner: Kept,
 }
 
 /// A whole word, since padding would have handles copied through memory, in odd pieces.
@@ -96,13 +96,13 @@ impl Region {
     /// # Safety
     /// The range must be valid for as long as `keeper` lives.
     #[inline]
-    pub(crate) unsafe fn new(start: *mut u8, bytes: usize, writable: bool, keeper: Option<Keeper>) -> Self {
+    pub(crate) unsafe fn new(start: *mut u8, bytes: usize, writable: bool, owner: Option<Owner>) -> Self {
         match NonNull::new(start) {
             Some(start) => Self {
                 start,
                 bytes,
                 access: if writable { Access::Write } else { Access::Read },
-                _keeper: Kept(keeper),
+                _owner: Kept(owner),
             },
             None => Self::default(),
         }
@@ -113,19 +113,19 @@ impl Region {
     pub(crate) unsafe fn scattered(scatter: Scatter, bytes: usize, writable: bool) -> Self {
         let scatter = Arc::new(scatter);
         let access = if writable { Access::WriteScattered } else { Access::ReadScattered };
-        Self { start: NonNull::from(&*scatter).cast(), bytes, access, _keeper: Kept(Some(scatter)) }
+        Self { start: NonNull::from(&*scatter).cast(), bytes, access, _owner: Kept(Some(scatter)) }
     }
 
     /// The same bytes, with `guard` dropped when the last handle made from this one is.
     pub fn guarded(self, guard: impl Send + Sync + 'static) -> Self {
-        Self { _keeper: Kept(Some(Arc::new((self._keeper, guard)))), ..self }
+        Self { _owner: Kept(Some(Arc::new((self._owner, guard)))), ..self }
     }
 
     /// The same bytes, kept until the process ends. Cloning such a handle costs no atomic operation.
     pub fn leak(mut self) -> Self {
         /// Leak checkers report what nothing points to, and would fail a program that is built with one.
-        static KEPT: Mutex<Vec<Keeper>> = Mutex::new(Vec::new());
-        KEPT.lock().unwrap_or_else(PoisonError::into_inner).extend(self._keeper.0.take());
+        static KEPT: Mutex<Vec<Owner>> = Mutex::new(Vec::new());
+        KEPT.lock().unwrap_or_else(PoisonError::into_inner).extend(self._owner.0.take());
         self
     }
 
@@ -141,7 +141,7 @@ impl Region {
                 None => Self::scattered(scatter.skip(offset), bytes, self.is_writable()),
             }
         };
-        part.guarded(self._keeper.clone())
+        part.guarded(self._owner.clone())
     }
 
     /// A dense copy of the bytes as they are now.
@@ -262,8 +262,8 @@ impl Region {
         matches!(self.access, Access::Write | Access::WriteScattered)
     }
 
-    pub(crate) fn into_keeper(mut self) -> Option<Keeper> {
-        self._keeper.0.take()
+    pub(crate) fn into_owner(mut self) -> Option<Owner> {
+        self._owner.0.take()
     }
 
     #[inline]
@@ -307,7 +307,7 @@ impl Region {
 /// The empty region.
 impl Default for Region {
     fn default() -> Self {
-        Self { start: NonNull::dangling(), bytes: 0, access: Access::Write, _keeper: Kept(None) }
+        Self { start: NonNull::dangling(), bytes: 0, access: Access::Write, _owner: Kept(None) }
     }
 }
 

@@ -17,7 +17,7 @@ pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
 /// What the kernel knows of a TCP connection.
 pub struct TcpState {
     /// Whether its SYN still awaits an answer.
-    pub is_dialling: bool,
+    pub is_connecting: bool,
     /// If no packet is in flight: how long ago the peer last acknowledged anything. With bytes to send, that means that its
     /// window is shut.
     pub idle: Option<Duration>,
@@ -47,7 +47,7 @@ pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut bytes)
     };
     (status == 0).then(|| TcpState {
-        is_dialling: info[0].to_ne_bytes()[0] == SYN_SENT,
+        is_connecting: info[0].to_ne_bytes()[0] == SYN_SENT,
         idle: (info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into())),
         resent_packets: info[RESENT],
         average_round_trip: Duration::from_micros(info[AVERAGE_ROUND_TRIP_US].into()),

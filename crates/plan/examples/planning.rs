@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use shoal_plan::{Call, Collective, Flow, Layout, Machine, Reduction, Step, Tally, choose};
+use shoal_plan::{Call, Collective, CountExchange, Flow, Layout, Machine, Reduction, Step, choose};
 
 fn main() {
     for (nodes, locals) in [(512, 64), (1000, 4)] {
@@ -18,7 +18,7 @@ fn main() {
             }
             for bytes in [0, 1536] {
                 print!("{nodes}x{locals} {placement:6} alltoallv {bytes:7} B  ");
-                report_uneven(&layout, bytes);
+                report_vector(&layout, bytes);
             }
         }
     }
@@ -56,14 +56,14 @@ fn report(layout: &Arc<Layout>, call: &Call) {
 }
 
 /// A call with new counts. The whole node's tally is made here, and a rank's share of the time is shown.
-fn report_uneven(layout: &Arc<Layout>, bytes: usize) {
+fn report_vector(layout: &Arc<Layout>, bytes: usize) {
     let counts = std::iter::repeat_n(bytes, 2 * layout.size()).collect();
-    let call = Call::uneven(Flow::AllToAll, counts);
-    let tallies: Vec<_> = layout.ranks_on(0).map(|rank| Tally::new(layout, &call, rank)).collect();
+    let call = Call::vector_coll(Flow::AllToAll, counts);
+    let tallies: Vec<_> = layout.ranks_on(0).map(|rank| CountExchange::new(layout, &call, rank)).collect();
     let start = Instant::now();
-    let entries: Vec<_> = tallies.iter().map(Tally::entries).collect();
+    let entries: Vec<_> = tallies.iter().map(CountExchange::entries).collect();
     let words = entries[0].len() / tallies.len();
-    let sums_from = |(local, tally): (usize, &Tally)| {
+    let sums_from = |(local, tally): (usize, &CountExchange)| {
         let slices: Vec<_> = entries.iter().map(|row| &row[local * words..][..words]).collect();
         tally.add_up(&slices.concat(), false)[..2 * words + 1].to_vec()
     };

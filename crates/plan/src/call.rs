@@ -54,7 +54,7 @@ pub enum Collective {
     },
     /// Blocks whose sizes only their two ends know. A rank's counts are those of the blocks that it sends, one for each
     /// of the flow's receivers, and then of those that it receives, one for each sender. `bytes` is zero.
-    Uneven(Flow),
+    VectorColl(Flow),
 }
 
 /// All that a plan needs to know of an operation.
@@ -87,7 +87,7 @@ impl Collective {
             | Self::Reduce { root, .. }
             | Self::Gather { root }
             | Self::Scatter { root } => Some(root),
-            Self::Uneven(flow) => flow.root(),
+            Self::VectorColl(flow) => flow.root(),
             _ => None,
         }
     }
@@ -124,10 +124,10 @@ impl Call {
         Self { collective, bytes: counts.total_bytes(), in_place: false, counts }
     }
 
-    /// One rank's [`Collective::Uneven`], which is not in place.
+    /// One rank's [`Collective::VectorColl`], which is not in place.
     #[inline]
-    pub const fn uneven(flow: Flow, counts: Counts) -> Self {
-        Self { collective: Collective::Uneven(flow), bytes: 0, in_place: false, counts }
+    pub const fn vector_coll(flow: Flow, counts: Counts) -> Self {
+        Self { collective: Collective::VectorColl(flow), bytes: 0, in_place: false, counts }
     }
 
     /// The same call, in place or not.
@@ -138,7 +138,7 @@ impl Call {
 
     /// The lane that the call takes, whatever the algorithm.
     pub fn lane(&self, size: usize) -> Lane {
-        if let Collective::Uneven(_) = self.collective {
+        if let Collective::VectorColl(_) = self.collective {
             // No rank knows that the others have little.
             return Lane::Bulk;
         }
@@ -174,7 +174,7 @@ impl Call {
             Collective::Broadcast { root } | Collective::Scatter { root } if root != rank => 0,
             Collective::Gather { .. } | Collective::Allgather => self.bytes,
             Collective::Allgatherv => self.counts.bytes(rank),
-            Collective::Uneven(flow) => flow.sent_bytes(&self.counts),
+            Collective::VectorColl(flow) => flow.sent_bytes(&self.counts),
             _ => self.whole_bytes(size),
         }
     }
@@ -204,7 +204,7 @@ impl Call {
     pub fn output_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {
             Collective::Barrier => 0,
-            Collective::Uneven(flow) => self.counts.total_bytes() - flow.sent_bytes(&self.counts),
+            Collective::VectorColl(flow) => self.counts.total_bytes() - flow.sent_bytes(&self.counts),
             Collective::Reduce { root, .. } | Collective::Gather { root } if root != rank => 0,
             Collective::Scatter { .. } => {
                 if self.in_place {

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use crate::Series;
+use crate::RankMap;
 
 /// A member's number within a group.
 pub type Rank = usize;
@@ -14,9 +14,9 @@ pub type Node = usize;
 /// The placement of a group's ranks on nodes. A rank's *local* is its position among its node's ranks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
-    node_of: Series,
+    node_of: RankMap,
     /// All ranks, sorted by node and then by rank.
-    by_node: Series,
+    by_node: RankMap,
     /// Where each node starts in `by_node`, and at last the group's size.
     starts: Vec<u32>,
     most_locals: usize,
@@ -43,7 +43,7 @@ impl Layout {
             vacancies[node as usize] += 1;
         }
         let is_block = node_of.is_sorted();
-        let [node_of, by_node] = [node_of, by_node].map(Series::from_iter);
+        let [node_of, by_node] = [node_of, by_node].map(RankMap::from_iter);
         Self { node_of, by_node, starts, most_locals, is_block }
     }
 
@@ -54,8 +54,10 @@ impl Layout {
 
     /// Nodes of the given sizes, dealt one rank each in turn until they are full.
     pub fn cyclic(sizes: &[usize]) -> Self {
-        let turns = 0..sizes.iter().copied().max().unwrap_or(0);
-        Self::new(turns.flat_map(|turn| (0..sizes.len()).filter(move |&node| turn < sizes[node])))
+        let slab_count = 0..sizes.iter().copied().max().unwrap_or(0);
+        Self::new(
+            slab_count.flat_map(|slab_index| (0..sizes.len()).filter(move |&node| slab_index < sizes[node])),
+        )
     }
 
     /// The number of ranks.
@@ -75,12 +77,12 @@ impl Layout {
 
     /// The position of `rank` among its node's ranks.
     pub fn local_of(&self, rank: Rank) -> usize {
-        self.seat_of(rank) - self.first_seat(self.node_of(rank))
+        self.sorted_rank_of(rank) - self.first_sorted_rank(self.node_of(rank))
     }
 
     /// The number of ranks on `node`.
     pub fn locals(&self, node: Node) -> usize {
-        self.seats(node).len()
+        self.sorted_ranks(node).len()
     }
 
     /// The number of ranks on the fullest node.
@@ -95,41 +97,41 @@ impl Layout {
 
     /// The rank at position `local` on `node`.
     pub fn rank_at(&self, node: Node, local: usize) -> Rank {
-        self.rank_in_seat(self.seats(node).nth(local).expect("the node has so many ranks"))
+        self.rank_at_sorted(self.sorted_ranks(node).nth(local).expect("the node has so many ranks"))
     }
 
     /// The ranks on `node`, ascending.
     pub fn ranks_on(&self, node: Node) -> impl ExactSizeIterator<Item = Rank> + Clone {
-        self.by_node.slice(self.seats(node))
+        self.by_node.slice(self.sorted_ranks(node))
     }
 
     /// The ranks on `nodes`, as the longest runs of consecutive ranks, ascending.
     pub(crate) fn runs_on(&self, nodes: Range<Node>) -> Vec<Range<Rank>> {
-        let seats = self.first_seat(nodes.start)..self.first_seat(nodes.end);
-        if self.is_block || seats.len() == self.size() {
-            return vec![seats];
+        let sorted_ranks = self.first_sorted_rank(nodes.start)..self.first_sorted_rank(nodes.end);
+        if self.is_block || sorted_ranks.len() == self.size() {
+            return vec![sorted_ranks];
         }
-        let ranks = self.by_node.slice(seats);
+        let ranks = self.by_node.slice(sorted_ranks);
         if nodes.len() == 1 { runs(ranks) } else { runs(ascending(ranks, self.size())) }
     }
 
     /// The position of `rank` when all ranks are listed node by node.
-    pub fn seat_of(&self, rank: Rank) -> usize {
-        self.by_node.search(self.seats(self.node_of(rank)), rank).expect("a rank is on its node")
+    pub fn sorted_rank_of(&self, rank: Rank) -> usize {
+        self.by_node.search(self.sorted_ranks(self.node_of(rank)), rank).expect("a rank is on its node")
     }
 
     /// The seat of the first rank on `node`, which is the number of ranks on the nodes before it.
-    pub fn first_seat(&self, node: Node) -> usize {
+    pub fn first_sorted_rank(&self, node: Node) -> usize {
         self.starts[node] as usize
     }
 
-    /// The inverse of [`seat_of`](Self::seat_of).
-    pub fn rank_in_seat(&self, seat: usize) -> Rank {
-        self.by_node.at(seat)
+    /// The inverse of [`sorted_rank_of`](Self::sorted_rank_of).
+    pub fn rank_at_sorted(&self, sorted_rank: usize) -> Rank {
+        self.by_node.at(sorted_rank)
     }
 
-    fn seats(&self, node: Node) -> Range<usize> {
-        self.first_seat(node)..self.first_seat(node + 1)
+    fn sorted_ranks(&self, node: Node) -> Range<usize> {
+        self.first_sorted_rank(node)..self.first_sorted_rank(node + 1)
     }
 }
 

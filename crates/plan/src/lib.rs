@@ -6,34 +6,34 @@
 #![deny(clippy::float_arithmetic, reason = "the caller may have set any rounding mode")]
 
 mod algorithms;
+mod builder;
 mod call;
-mod cargo;
-mod collation;
-mod conveyor;
 mod counts;
-mod direct;
+mod hierarchical;
 mod layout;
 pub mod limits;
 mod machine;
-mod meeting;
+mod node_barrier;
 mod order;
 mod pattern;
+mod payload;
+mod pipeline;
 mod portions;
-mod relay;
+mod rank_map;
+mod reduce_scatter_phase;
 mod select;
-mod series;
-mod site;
+mod single_copy;
 mod slices;
 mod step;
 mod stream;
-mod uneven;
+mod vector;
 
 pub use algorithms::ALGORITHMS;
 pub use call::{Call, Collective, Reduction};
 pub use counts::Counts;
 pub use layout::{Layout, Node, Rank};
 pub use machine::{Cost, Machine};
+pub use rank_map::RankMap;
 pub use select::{Algorithm, Candidate, Chooser, Problem, are_parameters, candidates, choose};
-pub use series::Series;
-pub use step::{Lane, Place, Plan, Rows, Space, Step, Strand};
-pub use uneven::{Discord, Flow, Tally};
+pub use step::{BufferOffset, Lane, Plan, Rows, Space, Step, Strand};
+pub use vector::{CountExchange, Discord, Flow};

@@ -30,7 +30,7 @@ pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize
 }
 
 /// Where a local rank posts its loan: in one more row of counters, after those of the strands.
-pub const fn loan_offset(locals: usize, local: usize) -> usize {
+pub const fn exposed_buffer_offset(locals: usize, local: usize) -> usize {
     counter_offset(locals, STRANDS, local)
 }
 

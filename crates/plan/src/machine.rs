@@ -127,7 +127,7 @@ impl Machine {
     }
 
     /// For one rank to notice the counters of `ranks` others on its node.
-    pub(crate) fn meeting_ns(&self, ranks: usize) -> usize {
+    pub(crate) fn node_barrier_ns(&self, ranks: usize) -> usize {
         let turn_ns = (self.crowding - 1) * SWITCH_NS;
         ranks
             .checked_sub(1)
@@ -161,7 +161,7 @@ impl Machine {
 
     /// For `locals` ranks to hand a chunk down a pipeline, each stage of which has a counter to raise and see.
     pub(crate) fn chunk_ns(&self, locals: usize) -> usize {
-        PIPELINE_STAGES * self.meeting_ns(locals - 1)
+        PIPELINE_STAGES * self.node_barrier_ns(locals - 1)
     }
 
     /// For a link to carry the streams of several `peers`. They never quite keep step, so it idles at either end.
@@ -194,7 +194,7 @@ impl Machine {
         // The hop includes one message.
         let sockets_ns =
             self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);
-        self.hop_ns + link_ns.max(sockets_ns) + self.meeting_ns(leaders - 1)
+        self.hop_ns + link_ns.max(sockets_ns) + self.node_barrier_ns(leaders - 1)
     }
 }
 

@@ -11,8 +11,8 @@
 
 use std::ops::Range;
 
-use crate::site::{Site, distance};
-use crate::{Layout, Node, Place, Rank, Reduction, Rows, Step};
+use crate::builder::{PlanBuilder, distance};
+use crate::{BufferOffset, Layout, Node, Rank, Reduction, Rows, Step};
 
 /// The ranks under one vertex of the tree.
 pub(crate) type Subtree = Range<Rank>;
@@ -86,9 +86,9 @@ pub(crate) struct Merger {
 
 impl Merger {
     /// For values of up to `bytes`.
-    pub fn new(site: &mut Site, reduction: Reduction, bytes: usize) -> Self {
-        let levels = site.layout.size().next_power_of_two().ilog2() as usize + 1;
-        Self { ordered: reduction.ordered, temporaries: site.scratch(levels * bytes).every(bytes) }
+    pub fn new(builder: &mut PlanBuilder, reduction: Reduction, bytes: usize) -> Self {
+        let levels = builder.layout.size().next_power_of_two().ilog2() as usize + 1;
+        Self { ordered: reduction.ordered, temporaries: builder.scratch(levels * bytes).every(bytes) }
     }
 
     /// Puts the operands in the order that [`merge`](Self::merge) needs.
@@ -102,7 +102,7 @@ impl Merger {
     pub fn merge<T>(
         &self,
         mut operands: &[Operand<T>],
-        place: impl Fn(&T) -> Place,
+        place: impl Fn(&T) -> BufferOffset,
         results: &[Subtree],
         to: Rows,
         steps: &mut Vec<Step>,
@@ -119,7 +119,7 @@ impl Merger {
     pub fn scan<T>(
         &self,
         operands: &[Operand<T>],
-        place: &impl Fn(&T) -> Place,
+        place: &impl Fn(&T) -> BufferOffset,
         bytes: usize,
         steps: &mut Vec<Step>,
     ) {
@@ -166,9 +166,9 @@ struct Writer<'a, P> {
 
 impl<P> Writer<'_, P> {
     /// Only the last step writes `to`, which may therefore be one of the operands.
-    fn evaluate<T>(&mut self, operands: &[Operand<T>], to: Place, level: usize)
+    fn evaluate<T>(&mut self, operands: &[Operand<T>], to: BufferOffset, level: usize)
     where
-        P: Fn(&T) -> Place,
+        P: Fn(&T) -> BufferOffset,
     {
         let (from, count) = self.foldable_prefix(operands);
         if count == operands.len() {
@@ -179,9 +179,9 @@ impl<P> Writer<'_, P> {
         self.steps.push(Step::Combine { left, right, to, bytes: self.bytes });
     }
 
-    fn operand<T>(&mut self, operands: &[Operand<T>], level: usize) -> Place
+    fn operand<T>(&mut self, operands: &[Operand<T>], level: usize) -> BufferOffset
     where
-        P: Fn(&T) -> Place,
+        P: Fn(&T) -> BufferOffset,
     {
         if let [only] = operands {
             return (self.place)(&only.at);
@@ -194,7 +194,7 @@ impl<P> Writer<'_, P> {
     /// How many operands belong to the left.
     fn split<T>(&self, operands: &[Operand<T>]) -> usize
     where
-        P: Fn(&T) -> Place,
+        P: Fn(&T) -> BufferOffset,
     {
         if self.merger.ordered {
             return left_operands(operands);
@@ -212,7 +212,7 @@ impl<P> Writer<'_, P> {
     /// The leading operands that lie at a fixed stride and are leaves of one depth.
     fn foldable_prefix<T>(&self, operands: &[Operand<T>]) -> (Rows, usize)
     where
-        P: Fn(&T) -> Place,
+        P: Fn(&T) -> BufferOffset,
     {
         let first = (self.place)(&operands[0].at);
         let Some(stride) = operands.get(1).and_then(|second| distance(first, (self.place)(&second.at)))

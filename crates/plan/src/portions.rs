@@ -12,8 +12,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::builder::Ring;
 use crate::limits::RING_BYTES;
-use crate::site::Ring;
 use crate::slices::{LEAST_DEPTH, LOCAL_CHUNK_BYTES};
 use crate::stream::RING_WINDOWS;
 use crate::{Call, Counts, Layout, Node, Problem, Rank};
@@ -31,7 +31,7 @@ pub(crate) struct Runs {
 #[derive(Clone)]
 enum Sizes {
     Even { block_bytes: usize },
-    BySeat(Counts),
+    BySortedRank(Counts),
 }
 
 /// What some bytes of the runs have of one block.
@@ -50,24 +50,24 @@ impl Runs {
     pub fn new(layout: &Arc<Layout>, call: &Call) -> Self {
         let sizes = match call.counts.blocks() {
             0 => Sizes::Even { block_bytes: call.block(0, layout.size()).len() },
-            _ if layout.is_block() => Sizes::BySeat(call.counts.clone()),
-            size => {
-                Sizes::BySeat((0..size).map(|seat| call.counts.bytes(layout.rank_in_seat(seat))).collect())
-            }
+            _ if layout.is_block() => Sizes::BySortedRank(call.counts.clone()),
+            size => Sizes::BySortedRank(
+                (0..size).map(|sorted_rank| call.counts.bytes(layout.rank_at_sorted(sorted_rank))).collect(),
+            ),
         };
         Self { layout: layout.clone(), sizes }
     }
 
     /// Where the block of the rank in `seat` starts.
-    pub fn offset(&self, seat: usize) -> usize {
+    pub fn offset(&self, sorted_rank: usize) -> usize {
         match &self.sizes {
-            Sizes::Even { block_bytes } => seat * block_bytes,
-            Sizes::BySeat(counts) => counts.offsets()[seat],
+            Sizes::Even { block_bytes } => sorted_rank * block_bytes,
+            Sizes::BySortedRank(counts) => counts.offsets()[sorted_rank],
         }
     }
 
     pub fn run(&self, node: Node) -> Range<usize> {
-        self.offset(self.layout.first_seat(node))..self.offset(self.layout.first_seat(node + 1))
+        self.offset(self.layout.first_sorted_rank(node))..self.offset(self.layout.first_sorted_rank(node + 1))
     }
 
     /// The size of each node's run.
@@ -76,12 +76,12 @@ impl Runs {
     }
 
     /// The seats from that of the first byte of `part` to that of the last.
-    fn seats(&self, part: &Range<usize>) -> Range<usize> {
-        let seat_at = |byte: usize| match &self.sizes {
+    fn sorted_ranks(&self, part: &Range<usize>) -> Range<usize> {
+        let sorted_rank_at = |byte: usize| match &self.sizes {
             Sizes::Even { block_bytes } => byte / block_bytes,
-            Sizes::BySeat(counts) => counts.offsets().partition_point(|&start| start <= byte) - 1,
+            Sizes::BySortedRank(counts) => counts.offsets().partition_point(|&start| start <= byte) - 1,
         };
-        if part.is_empty() { 0..0 } else { seat_at(part.start)..seat_at(part.end - 1) + 1 }
+        if part.is_empty() { 0..0 } else { sorted_rank_at(part.start)..sorted_rank_at(part.end - 1) + 1 }
     }
 }
 
@@ -129,13 +129,15 @@ impl Portions {
     /// What a part is made of, in order.
     pub fn pieces(&self, round: usize, node: Node) -> impl Iterator<Item = Piece> {
         let (part, layout) = (self.part(round, node), &self.runs.layout);
-        self.runs.seats(&part).filter_map(move |seat| {
-            let (rank, block) =
-                (layout.rank_in_seat(seat), self.runs.offset(seat)..self.runs.offset(seat + 1));
+        self.runs.sorted_ranks(&part).filter_map(move |sorted_rank| {
+            let (rank, block) = (
+                layout.rank_at_sorted(sorted_rank),
+                self.runs.offset(sorted_rank)..self.runs.offset(sorted_rank + 1),
+            );
             let (start, end) = (part.start.max(block.start), part.end.min(block.end));
             (start < end).then(|| Piece {
                 rank,
-                local: seat - layout.first_seat(node),
+                local: sorted_rank - layout.first_sorted_rank(node),
                 in_block: start - block.start,
                 in_part: start - part.start,
                 in_whole: self.call.block(rank, layout.size()).start + start - block.start,

@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use crate::site::Site;
+use crate::builder::PlanBuilder;
 use crate::{ALGORITHMS, Call, Collective, Cost, Layout, Machine, Plan, Rank, Strand};
 
 /// The largest count of a size class has this many significant bits, so it is at most an eighth more than the others.
 const CLASS_BITS: u32 = 4;
 
 /// A call with counts has a class if padding all its blocks to the largest makes it at most this many times as large.
-const UNEVEN_CLASS_RATIO: usize = 4;
+const VECTOR_CLASS_RATIO: usize = 4;
 
 /// The most classes that a [`Chooser`] remembers. One collective has 144 up to 1 MiB.
 const REMEMBERED_CLASSES: usize = 1024;
@@ -51,7 +51,7 @@ fn is_value(text: &str) -> bool {
     text.split('x').all(|factor| factor.parse::<usize>().is_ok())
 }
 
-type Build = dyn Fn(&mut Site) -> Vec<Strand> + Send + Sync;
+type Build = dyn Fn(&mut PlanBuilder) -> Vec<Strand> + Send + Sync;
 
 /// An algorithm with its parameters settled, ready to plan for any rank.
 pub struct Candidate {
@@ -69,7 +69,7 @@ impl Candidate {
         name: String,
         cost: Cost,
         problem: &Problem,
-        build: impl Fn(&mut Site) -> Vec<Strand> + Send + Sync + 'static,
+        build: impl Fn(&mut PlanBuilder) -> Vec<Strand> + Send + Sync + 'static,
     ) -> Self {
         debug_assert!(
             name.split_once(':').is_none_or(|(_, rest)| are_parameters(rest)),
@@ -96,9 +96,9 @@ impl Candidate {
 
 fn build_plan(build: &Build, layout: &Arc<Layout>, call: Call, rank: Rank) -> Plan {
     let lane = call.lane(layout.size());
-    let mut site = Site::new(layout.clone(), call, rank);
-    let strands = build(&mut site);
-    site.plan(lane, strands)
+    let mut builder = PlanBuilder::new(layout.clone(), call, rank);
+    let strands = build(&mut builder);
+    builder.plan(lane, strands)
 }
 
 impl Problem {
@@ -179,7 +179,7 @@ impl SizeClass {
         let units = largest_block.unwrap_or(call.bytes).div_ceil(unit_bytes.max(1));
         let step = 1 << (units.checked_ilog2()? + 1).saturating_sub(CLASS_BITS);
         let bytes = units.next_multiple_of(step) * unit_bytes;
-        let is_even = bytes * counts.blocks() / UNEVEN_CLASS_RATIO <= call.bytes;
+        let is_even = bytes * counts.blocks() / VECTOR_CLASS_RATIO <= call.bytes;
         is_even.then_some(Self { collective, bytes, has_counts: largest_block.is_some() })
     }
 

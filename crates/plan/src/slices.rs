@@ -4,11 +4,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::collation::{Division, Extent};
+use crate::builder::{PlanBuilder, Ring, copy, cut_bytes};
 use crate::limits::RING_BYTES;
-use crate::site::{Ring, Site, copy, cut_bytes};
-use crate::stream::{Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{Node, Place, Problem, Space, Step, Strand};
+use crate::reduce_scatter_phase::{Division, Extent};
+use crate::stream::{RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
+use crate::{BufferOffset, Node, Problem, Space, Step, Strand};
 
 /// The strands that a [`Gathering`] adds to a plan.
 pub(crate) const GATHERING_STRANDS: usize = STREAM_STRANDS + 1;
@@ -83,7 +83,14 @@ impl Division for Slices {
         self.slice(round, owner).len()
     }
 
-    fn extract(&self, round: usize, owner: Node, from: Place, to: Place, steps: &mut Vec<Step>) {
+    fn extract(
+        &self,
+        round: usize,
+        owner: Node,
+        from: BufferOffset,
+        to: BufferOffset,
+        steps: &mut Vec<Step>,
+    ) {
         let slice = self.slice(round, owner);
         copy(steps, from + slice.start, to, slice.len());
     }
@@ -94,7 +101,7 @@ type AwaitOwn = Box<dyn Fn(usize, &mut Vec<Step>) + Send + Sync>;
 
 /// Assembles each chunk in a ring from the owners' slices, and copies it to the output.
 pub(crate) struct Gathering {
-    site: Site,
+    builder: PlanBuilder,
     slices: Slices,
     stream: Stream,
     chunks: Ring,
@@ -105,21 +112,21 @@ pub(crate) struct Gathering {
 impl Gathering {
     /// `wants` says which nodes need the whole.
     pub fn new(
-        site: &mut Site,
+        builder: &mut PlanBuilder,
         slices: Slices,
         window_bytes: usize,
         first_strand: usize,
         wants: impl Fn(Node) -> bool,
         await_own: impl Fn(usize, &mut Vec<Step>) + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let sources = slices.owners.min(site.layout.nodes() - 1);
+        let sources = slices.owners.min(builder.layout.nodes() - 1);
         let window_slabs = (window_bytes / slices.slice_bytes).max(2);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand };
-        let stream = Stream::new(site, schedule, |from, to| slices.owns(from) && wants(to));
-        let chunks = site.ring(slices.depth, slices.owners * slices.slice_bytes);
+        let stream = Stream::new(builder, schedule, |from, to| slices.owns(from) && wants(to));
+        let chunks = builder.ring(slices.depth, slices.owners * slices.slice_bytes);
         let unpack_strand = first_strand + STREAM_STRANDS;
         Arc::new(Self {
-            site: site.clone(),
+            builder: builder.clone(),
             slices,
             stream,
             chunks,
@@ -129,18 +136,18 @@ impl Gathering {
     }
 
     /// Where `owner`'s slice of a round belongs.
-    pub fn place(&self, round: usize, owner: Node) -> Place {
+    pub fn place(&self, round: usize, owner: Node) -> BufferOffset {
         self.chunk(round) + (self.slices.slice(round, owner).start - self.slices.chunk(round).start)
     }
 
-    pub fn chunk(&self, round: usize) -> Place {
+    pub fn chunk(&self, round: usize) -> BufferOffset {
         self.chunks.slot(round)
     }
 
     /// Waits until a round's chunk may be written. Returns the round that had its slot before.
     pub fn await_vacant(&self, round: usize, steps: &mut Vec<Step>) -> Option<usize> {
         let earlier = self.chunks.predecessor(round)?;
-        steps.push(self.site.await_all(self.unpack_strand, earlier + 1));
+        steps.push(self.builder.await_all(self.unpack_strand, earlier + 1));
         Some(earlier)
     }
 
@@ -151,32 +158,32 @@ impl Gathering {
 
     /// Its counter also vouches that the node is done with the chunk, for which the first rank answers.
     fn unpack(&self, round: usize, steps: &mut Vec<Step>) {
-        let (site, chunk) = (&self.site, self.slices.chunk(round));
-        if site.wants_result() || site.local == 0 {
+        let (builder, chunk) = (&self.builder, self.slices.chunk(round));
+        if builder.wants_result() || builder.local == 0 {
             (self.await_own)(round, steps);
             steps.extend(self.stream.incoming(round).map(|slab| self.stream.await_received(slab)));
         }
-        if site.wants_result() {
+        if builder.wants_result() {
             copy(steps, self.chunk(round), Space::Output.at(chunk.start), chunk.len());
         }
-        if site.local == 0 {
+        if builder.local == 0 {
             steps.extend(self.stream.outgoing(round).map(|slab| self.stream.await_sent(slab)));
         }
         steps.push(Step::Signal { mark: round + 1 });
     }
 }
 
-impl Freight for Gathering {
+impl SlabSource for Gathering {
     fn bytes(&self, slab: Slab) -> usize {
         self.slices.slice(slab.round, slab.from).len()
     }
 
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         (self.await_own)(slab.round, steps);
         self.place(slab.round, slab.from)
     }
 
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         self.await_vacant(slab.round, steps);
         self.place(slab.round, slab.from)
     }

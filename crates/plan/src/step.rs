@@ -27,7 +27,7 @@ pub enum Space {
 
 /// An address in a [`Space`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct BufferOffset {
     /// Which memory.
     pub space: Space,
     /// Bytes from its start.
@@ -36,12 +36,12 @@ pub struct Place {
 
 impl Space {
     /// The place `offset` bytes into this space.
-    pub const fn at(self, offset: usize) -> Place {
-        Place { space: self, offset }
+    pub const fn at(self, offset: usize) -> BufferOffset {
+        BufferOffset { space: self, offset }
     }
 }
 
-impl Add<usize> for Place {
+impl Add<usize> for BufferOffset {
     type Output = Self;
 
     fn add(self, bytes: usize) -> Self {
@@ -53,12 +53,12 @@ impl Add<usize> for Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rows {
     /// The first row.
-    pub first: Place,
+    pub first: BufferOffset,
     /// Bytes from the start of one row to the start of the next.
     pub stride: usize,
 }
 
-impl Place {
+impl BufferOffset {
     /// Rows that start here.
     pub const fn every(self, stride: usize) -> Rows {
         Rows { first: self, stride }
@@ -67,7 +67,7 @@ impl Place {
 
 impl Rows {
     /// The place of one row.
-    pub fn row(self, index: usize) -> Place {
+    pub fn row(self, index: usize) -> BufferOffset {
         self.first + index * self.stride
     }
 }
@@ -79,10 +79,10 @@ pub enum Step {
     /// Copies `count` rows of `bytes` each.
     Copy { from: Rows, to: Rows, count: usize, bytes: usize },
     /// Element by element, `to = op(left, right)`.
-    Combine { left: Place, right: Place, to: Place, bytes: usize },
+    Combine { left: BufferOffset, right: BufferOffset, to: BufferOffset, bytes: usize },
     /// Element by element, `to` = the reference tree over `count` rows. One row is copied, with NaNs
     /// made canonical.
-    Fold { from: Rows, count: usize, to: Place, bytes: usize },
+    Fold { from: Rows, count: usize, to: BufferOffset, bytes: usize },
     /// Raises this strand's counter to `mark`, which publishes all that the strand has done. Counters
     /// stand at zero when a call starts.
     Signal { mark: usize },
@@ -90,23 +90,23 @@ pub enum Step {
     Await { locals: Range<usize>, strand: usize, mark: usize },
     /// Lets the node's ranks read this part of the input or output. A rank lends at most once in a call, and must
     /// neither write the part afterwards nor finish before its readers are done.
-    Lend { from: Place, bytes: usize },
+    Expose { from: BufferOffset, bytes: usize },
     /// Copies from `offset` bytes into what another of the node's ranks has lent. Counters must order it after the
     /// loan, like any other read after a write.
-    Fetch { local: usize, offset: usize, to: Place, bytes: usize },
+    Fetch { local: usize, offset: usize, to: BufferOffset, bytes: usize },
     /// Waits like `Await`, but only to keep a link's queue short for the sake of other traffic. It orders nothing, and
     /// a rank that expects no other traffic passes it at once.
     Pace { local: usize, strand: usize, mark: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
-    Send { to: Rank, tag: u8, from: Place, bytes: usize },
+    Send { to: Rank, tag: u8, from: BufferOffset, bytes: usize },
     /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none
     /// of them are empty. Adjacent receives of one round may be served in any order.
-    Receive { from: Rank, tag: u8, to: Place, bytes: usize },
+    Receive { from: Rank, tag: u8, to: BufferOffset, bytes: usize },
     /// Writes a digest of counts, in [`STAMP_BYTES`](crate::limits::STAMP_BYTES).
-    Stamp { to: Place, digest: u64 },
+    Stamp { to: BufferOffset, digest: u64 },
     /// Fails the call unless the stamp that came from a rank has this digest. So does a message of another length
     /// than its `Receive`.
-    Verify { from: Rank, at: Place, digest: u64 },
+    Verify { from: Rank, at: BufferOffset, digest: u64 },
 }
 
 /// The two classes of traffic. Each has its own connections, and each group runs one call at a time on

@@ -10,8 +10,8 @@
 
 use std::sync::Arc;
 
-use crate::site::{Site, await_one};
-use crate::{Layout, Node, Place, Rank, Space, Step, Strand};
+use crate::builder::{PlanBuilder, await_one};
+use crate::{BufferOffset, Layout, Node, Rank, Space, Step, Strand};
 
 /// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
 const LEAST_LEADERS: usize = 12;
@@ -35,19 +35,19 @@ pub(crate) struct Slab {
     pub from: Node,
     pub to: Node,
     pub round: usize,
-    pub turn: usize,
+    pub slab_index: usize,
 }
 
 /// What an algorithm puts on a stream.
-pub(crate) trait Freight: Send + Sync + 'static {
+pub(crate) trait SlabSource: Send + Sync + 'static {
     /// The size of a slab. An empty one is not sent.
     fn bytes(&self, slab: Slab) -> usize;
 
     /// Appends the steps after which an outgoing slab is ready, and returns where it is.
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place;
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset;
 
     /// Appends the steps after which there is room for an incoming slab, and returns where.
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place;
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset;
 }
 
 /// The shape of a stream, as one node sees it.
@@ -57,9 +57,9 @@ pub(crate) struct Stream {
     node: Node,
     local: usize,
     rounds: usize,
-    window_turns: usize,
+    window_slabs: usize,
     /// The window of a rank that has no other traffic.
-    widest_turns: usize,
+    widest_slabs: usize,
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
     spares_first_ranks: bool,
@@ -87,19 +87,19 @@ pub(crate) fn leaders(locals: usize, peers: usize) -> usize {
 
 impl Stream {
     /// `flows` says whether one node sends to another at all.
-    pub fn new(site: &Site, schedule: Schedule, flows: impl Fn(Node, Node) -> bool) -> Self {
-        let (nodes, node, sources) = (site.layout.nodes(), site.node, schedule.sources.max(1));
-        let window_turns = (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources);
+    pub fn new(builder: &PlanBuilder, schedule: Schedule, flows: impl Fn(Node, Node) -> bool) -> Self {
+        let (nodes, node, sources) = (builder.layout.nodes(), builder.node, schedule.sources.max(1));
+        let window_slabs = (schedule.window_slabs.max(1) * (nodes - 1)).div_ceil(sources);
         // Data that is passed on to or from a root must not queue behind data that has only set out.
-        let windows = if site.call.collective.root().is_some() { 1 } else { WIDEST_WINDOWS };
+        let windows = if builder.call.collective.root().is_some() { 1 } else { WIDEST_WINDOWS };
         Self {
-            layout: site.layout.clone(),
+            layout: builder.layout.clone(),
             node,
-            local: site.local,
+            local: builder.local,
             rounds: schedule.rounds,
-            window_turns,
-            widest_turns: windows * window_turns,
-            spread: leaders(site.layout.most_locals(), sources).div_ceil(sources),
+            window_slabs,
+            widest_slabs: windows * window_slabs,
+            spread: leaders(builder.layout.most_locals(), sources).div_ceil(sources),
             spares_first_ranks: false,
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
@@ -120,18 +120,19 @@ impl Stream {
     }
 
     /// The number of turns, whether or not this node has a slab in each.
-    pub fn turns(&self) -> usize {
+    pub fn slab_count(&self) -> usize {
         self.rounds * self.peers()
     }
 
-    pub fn outgoing_at(&self, turn: usize) -> Slab {
-        let (round, shift) = (turn / self.peers(), turn % self.peers() + 1);
-        Slab { from: self.node, to: (self.node + shift) % self.layout.nodes(), round, turn }
+    pub fn outgoing_at(&self, slab_index: usize) -> Slab {
+        let (round, shift) = (slab_index / self.peers(), slab_index % self.peers() + 1);
+        Slab { from: self.node, to: (self.node + shift) % self.layout.nodes(), round, slab_index }
     }
 
-    pub fn incoming_at(&self, turn: usize) -> Slab {
-        let (round, shift, nodes) = (turn / self.peers(), turn % self.peers() + 1, self.layout.nodes());
-        Slab { from: (self.node + nodes - shift) % nodes, to: self.node, round, turn }
+    pub fn incoming_at(&self, slab_index: usize) -> Slab {
+        let (round, shift, nodes) =
+            (slab_index / self.peers(), slab_index % self.peers() + 1, self.layout.nodes());
+        Slab { from: (self.node + nodes - shift) % nodes, to: self.node, round, slab_index }
     }
 
     pub fn outgoing(&self, round: usize) -> impl Iterator<Item = Slab> {
@@ -144,47 +145,51 @@ impl Stream {
 
     /// Waits until an outgoing slab's place may be used again.
     pub fn await_sent(&self, slab: Slab) -> Step {
-        await_one(self.leader(self.node, slab), self.first_strand, slab.turn + 1)
+        await_one(self.leader(self.node, slab), self.first_strand, slab.slab_index + 1)
     }
 
     /// Lets an earlier outgoing slab go first. Slabs that share the link all arrive at the same late moment, and it
     /// then idles until the next are granted.
     pub fn pace_behind(&self, slab: Slab) -> Step {
-        Step::Pace { local: self.leader(self.node, slab), strand: self.first_strand, mark: slab.turn + 1 }
+        Step::Pace {
+            local: self.leader(self.node, slab),
+            strand: self.first_strand,
+            mark: slab.slab_index + 1,
+        }
     }
 
     /// Waits until an incoming slab is in its berth.
     pub fn await_received(&self, slab: Slab) -> Step {
-        await_one(self.leader(self.node, slab), self.first_strand + 1, slab.turn + 1)
+        await_one(self.leader(self.node, slab), self.first_strand + 1, slab.slab_index + 1)
     }
 
     /// This rank's sending, receiving and granting.
-    pub fn strands(&self, freight: Arc<impl Freight>) -> [Strand; STREAM_STRANDS] {
-        type Write = fn(&Stream, &dyn Freight, usize, &mut Vec<Step>);
+    pub fn strands(&self, slab_source: Arc<impl SlabSource>) -> [Strand; STREAM_STRANDS] {
+        type Write = fn(&Stream, &dyn SlabSource, usize, &mut Vec<Step>);
         [Self::send as Write, Self::receive, Self::grant].map(|write| {
-            let (stream, freight) = (self.clone(), freight.clone());
+            let (stream, slab_source) = (self.clone(), slab_source.clone());
             let rounds = if self.peers() == 0 { 0 } else { self.rounds };
-            Strand::repeat(rounds, move |round, steps| write(&stream, &*freight, round, steps))
+            Strand::repeat(rounds, move |round, steps| write(&stream, &*slab_source, round, steps))
         })
     }
 
-    fn send(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
+    fn send(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.outgoing(round).filter(|&slab| self.leads(slab)) {
-            let (to, bytes) = (self.rank_on(slab.to, slab), freight.bytes(slab));
-            let from = freight.load(slab, steps);
+            let (to, bytes) = (self.rank_on(slab.to, slab), slab_source.bytes(slab));
+            let from = slab_source.load(slab, steps);
             if bytes > 0 {
-                if slab.turn >= self.window_turns {
+                if slab.slab_index >= self.window_slabs {
                     steps.push(Step::Receive { from: to, tag: self.grant_tag(), to: from, bytes: 0 });
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
-            steps.push(Step::Signal { mark: slab.turn + 1 });
+            steps.push(Step::Signal { mark: slab.slab_index + 1 });
         }
     }
 
-    fn receive(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
+    fn receive(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab)) {
-            let (to, bytes) = (freight.berth(slab, steps), freight.bytes(slab));
+            let (to, bytes) = (slab_source.receive_slot(slab, steps), slab_source.bytes(slab));
             if bytes > 0 {
                 steps.push(Step::Receive {
                     from: self.rank_on(slab.from, slab),
@@ -193,19 +198,22 @@ impl Stream {
                     bytes,
                 });
             }
-            steps.push(Step::Signal { mark: slab.turn + 1 });
+            steps.push(Step::Signal { mark: slab.slab_index + 1 });
         }
     }
 
-    fn grant(&self, freight: &dyn Freight, round: usize, steps: &mut Vec<Step>) {
-        for slab in self.incoming(round).filter(|&slab| self.leads(slab) && freight.bytes(slab) > 0) {
-            let Some(oldest) = slab.turn.checked_sub(self.window_turns) else { continue };
-            let widest = slab.turn.checked_sub(self.widest_turns).and_then(|turn| self.incoming_up_to(turn));
+    fn grant(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
+        for slab in self.incoming(round).filter(|&slab| self.leads(slab) && slab_source.bytes(slab) > 0) {
+            let Some(oldest) = slab.slab_index.checked_sub(self.window_slabs) else { continue };
+            let widest = slab
+                .slab_index
+                .checked_sub(self.widest_slabs)
+                .and_then(|slab_index| self.incoming_up_to(slab_index));
             steps.extend(widest.map(|slab| self.await_received(slab)));
             steps.extend(self.incoming_up_to(oldest).map(|slab| Step::Pace {
                 local: self.leader(self.node, slab),
                 strand: self.first_strand + 1,
-                mark: slab.turn + 1,
+                mark: slab.slab_index + 1,
             }));
             let to = self.rank_on(slab.from, slab);
             steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
@@ -213,9 +221,9 @@ impl Stream {
     }
 
     /// The last incoming slab whose turn is no later than `turn`.
-    fn incoming_up_to(&self, turn: usize) -> Option<Slab> {
-        let round = turn / self.peers();
-        let earlier = self.source_shifts.partition_point(|&shift| shift <= turn % self.peers() + 1);
+    fn incoming_up_to(&self, slab_index: usize) -> Option<Slab> {
+        let round = slab_index / self.peers();
+        let earlier = self.source_shifts.partition_point(|&shift| shift <= slab_index % self.peers() + 1);
         let (round, shift) = match earlier.checked_sub(1) {
             Some(index) => (round, self.source_shifts[index]),
             None => (round.checked_sub(1)?, *self.source_shifts.last()?),
@@ -234,7 +242,7 @@ impl Stream {
         } else {
             0
         };
-        spared + (slab.turn % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
+        spared + (slab.slab_index % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
     }
 
     fn leads(&self, slab: Slab) -> bool {

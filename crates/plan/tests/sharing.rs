@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_plan::{Call, Collective, Layout, Machine, Place, Plan, Space, Step, choose};
+use shoal_plan::{BufferOffset, Call, Collective, Layout, Machine, Plan, Space, Step, choose};
 
 const LOCALS: usize = 64;
 
@@ -36,7 +36,8 @@ fn copied_bytes(step: &Step) -> usize {
 
 /// How far into shared space a step writes.
 fn staged_bytes(step: &Step) -> usize {
-    let end = |place: Place, bytes| if place.space == Space::Shared { place.offset + bytes } else { 0 };
+    let end =
+        |place: BufferOffset, bytes| if place.space == Space::Shared { place.offset + bytes } else { 0 };
     match *step {
         Step::Copy { to, count, bytes, .. } => end(to.row(count - 1), bytes),
         Step::Receive { to, bytes, .. } => end(to, bytes),

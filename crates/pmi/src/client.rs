@@ -60,7 +60,7 @@ impl Client {
 
     /// Opens a session with a launcher that listens. The arguments are `PMI_PORT` and `PMI_ID`.
     pub fn connect(address: &str, id: usize, deadline: Instant) -> Result<Self, Error> {
-        let mut client = Self::unopened(dial(address, deadline)?.into(), deadline);
+        let mut client = Self::unopened(connect(address, deadline)?.into(), deadline);
         client.ask(&format!("initack pmiid={id}"), "initack")?;
         client.size = number(&client.expect("set")?, "size")?;
         client.rank = number(&client.expect("set")?, "rank")?;
@@ -271,7 +271,7 @@ impl AsFd for Client {
     }
 }
 
-fn dial(address: &str, deadline: Instant) -> io::Result<TcpStream> {
+fn connect(address: &str, deadline: Instant) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::NotFound.into();
     for address in address.to_socket_addrs()? {
         match TcpStream::connect_timeout(&address, deadline.saturating_duration_since(Instant::now())) {

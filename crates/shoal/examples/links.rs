@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal::directory::{Directory, Listing, Node, Secret};
-use shoal::emulation::{Conditions, Switchboard};
+use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Lifetime, Process};
 use shoal_os::Region;
@@ -114,7 +114,7 @@ fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Proce
 fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> {
     let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random()?);
     let names: Vec<_> = (0..nodes.len()).map(|node| node.to_string()).collect();
-    let board = link.map(|link| Switchboard::create(&names, link)).transpose()?;
+    let board = link.map(|link| EmulatedNetwork::create(&names, link)).transpose()?;
     let endpoints = nodes.iter().map(|_| Endpoint::bind(ip)).collect::<io::Result<Vec<_>>>()?;
     let listing =
         |(&node, endpoint): (_, &Endpoint)| Listing { pid: 0, node, port: endpoint.address().port() };
@@ -123,7 +123,7 @@ fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> 
         nodes.iter().zip(&endpoints).map(listing).collect(),
     ));
     let network = |(me, endpoint)| {
-        let board = board.as_ref().map(|board| Switchboard::open(board.as_fd().try_clone_to_owned()?));
+        let board = board.as_ref().map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned()?));
         Network::new(endpoint, me, directory.clone(), secret.clone(), board.transpose()?)
     };
     endpoints.into_iter().enumerate().map(network).collect()

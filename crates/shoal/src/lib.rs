@@ -22,29 +22,24 @@
 //!
 //! Start it with `shoal run`, or any launcher that speaks PMI-1. Begin reading at [`Communicator`].
 
+mod api;
+pub mod datatype;
+pub mod diagnose;
 mod error;
-mod fabric;
-pub mod gauge;
-mod inquest;
-mod letters;
-mod profiler;
+pub mod init;
+pub mod progress;
 pub mod raw;
-pub mod recorder;
-pub mod runtime;
-pub mod settings;
-pub mod startup;
-pub mod status;
-mod typed;
+mod shm;
 
 pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
 pub use shoal_transport::{control, directory, emulation};
 
-pub use crate::error::{Error, Result};
-pub use crate::typed::{
+pub use crate::api::{
     Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, init,
 };
+pub use crate::error::{Error, Result};
 
 /// The sockets on which processes listen, for the launcher and its tools.
 pub mod net {

@@ -3,13 +3,13 @@
 
 #![expect(dead_code, reason = "the models use only part of each file")]
 
-#[path = "../src/fabric/bitmap.rs"]
+#[path = "../src/shm/bitmap.rs"]
 mod bitmap;
-#[path = "../src/fabric/limits.rs"]
+#[path = "../src/shm/limits.rs"]
 mod limits;
-#[path = "../src/fabric/ring.rs"]
+#[path = "../src/shm/ring.rs"]
 mod ring;
-#[path = "../src/fabric/wake.rs"]
+#[path = "../src/shm/wake.rs"]
 mod wake;
 
 use std::sync::Arc;
@@ -20,8 +20,8 @@ use loom::sync::atomic::{AtomicU64, fence};
 use loom::thread;
 use shoal_engine::wire::Header;
 
+use self::node_memory::NodeMemory;
 use self::ring::{Reader, Writer};
-use self::segment::Segment;
 
 /// Whole words only. Each has a cell beside it, by which loom finds plain accesses that race.
 #[derive(Clone)]
@@ -57,20 +57,20 @@ impl Region {
     }
 }
 
-mod segment {
+mod node_memory {
     use super::{AtomicU64, Region};
 
     pub type Local = usize;
 
-    pub enum Drawer {
+    pub enum Field {
         Asleep,
         Watchers,
     }
 
     #[derive(Clone)]
-    pub struct Segment(Region);
+    pub struct NodeMemory(Region);
 
-    impl Segment {
+    impl NodeMemory {
         pub fn new(locals: usize) -> Self {
             Self(Region::of((0..2 * locals).map(|_| 0)))
         }
@@ -79,8 +79,8 @@ mod segment {
             self.0.0.len() / 2
         }
 
-        pub fn word(&self, owner: Local, drawer: Drawer, _index: usize) -> &AtomicU64 {
-            self.0.word((2 * owner + drawer as usize) * 8)
+        pub fn word(&self, owner: Local, field: Field, _index: usize) -> &AtomicU64 {
+            self.0.word((2 * owner + field as usize) * 8)
         }
     }
 }
@@ -133,11 +133,11 @@ fn rings(publish: impl FnOnce(&dyn Fn(usize))) -> bool {
 #[test]
 fn a_receiver_sees_the_frame_or_is_rung() {
     loom::model(|| {
-        let (segment, (mut writer, mut reader)) = (Segment::new(2), ring());
-        let shared = segment.clone();
+        let (node_memory, (mut writer, mut reader)) = (NodeMemory::new(2), ring());
+        let shared = node_memory.clone();
         let sender =
             thread::spawn(move || push(&mut writer, 8) && rings(|ring| wake::receivers(&shared, [0], ring)));
-        wake::announce_sleep(&segment, 0, [].into_iter());
+        wake::announce_sleep(&node_memory, 0, [].into_iter());
         assert!(pop(&mut reader).is_some() | sender.join().unwrap());
     });
 }
@@ -145,9 +145,9 @@ fn a_receiver_sees_the_frame_or_is_rung() {
 #[test]
 fn a_blocked_sender_sees_the_space_or_is_rung() {
     loom::model(|| {
-        let (segment, (mut writer, mut reader)) = (Segment::new(2), ring());
+        let (node_memory, (mut writer, mut reader)) = (NodeMemory::new(2), ring());
         while push(&mut writer, 8) {}
-        let shared = segment.clone();
+        let shared = node_memory.clone();
         let receiver = thread::spawn(move || {
             pop(&mut reader).is_some()
                 && reader.release()
@@ -157,7 +157,7 @@ fn a_blocked_sender_sees_the_space_or_is_rung() {
                     })
                 })
         });
-        wake::announce_sleep(&segment, 0, [1].into_iter());
+        wake::announce_sleep(&node_memory, 0, [1].into_iter());
         assert!(push(&mut writer, 8) | receiver.join().unwrap());
     });
 }
@@ -165,8 +165,8 @@ fn a_blocked_sender_sees_the_space_or_is_rung() {
 #[test]
 fn a_watcher_sees_the_second_of_two_signals_or_is_rung() {
     loom::model(|| {
-        let (segment, counter) = (Segment::new(2), Arc::new(AtomicU64::new(0)));
-        let (shared, raised) = (segment.clone(), counter.clone());
+        let (node_memory, counter) = (NodeMemory::new(2), Arc::new(AtomicU64::new(0)));
+        let (shared, raised) = (node_memory.clone(), counter.clone());
         let signal = move |value| {
             raised.store(value, Release);
             rings(|ring| {
@@ -174,7 +174,7 @@ fn a_watcher_sees_the_second_of_two_signals_or_is_rung() {
             })
         };
         let signaller = thread::spawn(move || signal(1) | signal(2));
-        wake::announce_sleep(&segment, 0, [1].into_iter());
+        wake::announce_sleep(&node_memory, 0, [1].into_iter());
         assert!((counter.load(Acquire) == 2) | signaller.join().unwrap());
     });
 }

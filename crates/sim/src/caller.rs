@@ -8,7 +8,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use shoal_engine::{
-    Buffer, Engine, Error, GroupId, Invocation, Members, Outcome, Process, Request, SendMode, Tag,
+    Buffer, CommId, Engine, Error, Group, Invocation, Outcome, Process, Request, SendMode, Tag,
 };
 use shoal_plan::{Call, Collective, Rank};
 
@@ -47,7 +47,7 @@ impl Pending {
     }
 
     /// Whether the fabric would send a frame again from the input itself, having made no copy.
-    pub fn has_lent_its_input(&self, caller: &Caller) -> bool {
+    pub fn has_exposed_its_input(&self, caller: &Caller) -> bool {
         caller.with(|engine| engine.fabric().holds_payload_in(&self.input))
     }
 }
@@ -114,23 +114,23 @@ impl Caller {
     }
 
     /// The group of all but the spares. A spare waits until it is recruited.
-    pub async fn world(&self) -> GroupId {
+    pub async fn world(&self) -> CommId {
         self.wait(|engine| engine.world()).await
     }
 
     /// This process's rank in a group, and the group's size.
-    pub fn place_in(&self, group: GroupId) -> (Rank, usize) {
-        self.with(|engine| (engine.rank(group), engine.members(group).size()))
+    pub fn place_in(&self, comm: CommId) -> (Rank, usize) {
+        self.with(|engine| (engine.rank(comm), engine.group(comm).size()))
     }
 
     /// Starts a collective, with `contribution` laid out wherever the call expects it.
-    pub fn collective(&self, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
-        self.sealing(false, group, call, contribution)
+    pub fn collective(&self, comm: CommId, call: Call, contribution: &[u8]) -> Pending {
+        self.guarding(false, comm, call, contribution)
     }
 
-    /// The same, with [seals](Engine::sealing) if it is `at_risk`, as a nonblocking call is.
-    pub fn sealing(&self, at_risk: bool, group: GroupId, call: Call, contribution: &[u8]) -> Pending {
-        let (rank, size) = self.place_in(group);
+    /// The same, with [seals](Engine::guarding) if it is `at_risk`, as a nonblocking call is.
+    pub fn guarding(&self, at_risk: bool, comm: CommId, call: Call, contribution: &[u8]) -> Pending {
+        let (rank, size) = self.place_in(comm);
         let (input_bytes, output_bytes) = (call.input_bytes(rank, size), call.output_bytes(rank, size));
         let (input, output) =
             (Memory::from(contribution[..input_bytes].to_vec()), Memory::undefined(output_bytes));
@@ -146,63 +146,58 @@ impl Caller {
                 .map(|operator| (shoal_engine::Operator::Predefined(operator), operator as u16)),
         };
         let request =
-            self.with(|engine| engine.sealing(at_risk, |engine| engine.collective(group, invocation)));
+            self.with(|engine| engine.guarding(at_risk, |engine| engine.collective(comm, invocation)));
         Pending { request, input, output }
     }
 
     /// Starts a send.
-    pub fn send(&self, group: GroupId, to: Rank, tag: Tag, data: Vec<u8>, mode: SendMode) -> Pending {
+    pub fn send(&self, comm: CommId, to: Rank, tag: Tag, data: Vec<u8>, mode: SendMode) -> Pending {
         let buffer = Buffer { bytes: data.len(), memory: Memory::from(data) };
         let (input, output) = (buffer.memory.clone(), Memory::undefined(0));
-        Pending { request: self.with(|engine| engine.send(group, to, tag, buffer, mode)), input, output }
+        Pending { request: self.with(|engine| engine.send(comm, to, tag, buffer, mode)), input, output }
     }
 
     /// Starts a receive of at most `bytes`.
-    pub fn receive(&self, group: GroupId, from: Option<Rank>, tag: Option<Tag>, bytes: usize) -> Pending {
+    pub fn receive(&self, comm: CommId, from: Option<Rank>, tag: Option<Tag>, bytes: usize) -> Pending {
         let buffer = Buffer { bytes, memory: Memory::undefined(bytes) };
         let (input, output) = (Memory::undefined(0), buffer.memory.clone());
-        Pending { request: self.with(|engine| engine.receive(group, from, tag, buffer)), input, output }
+        Pending { request: self.with(|engine| engine.receive(comm, from, tag, buffer)), input, output }
     }
 
     /// Waits for a message as a matched probe does, and starts to receive it.
-    pub async fn claim(
-        &self,
-        group: GroupId,
-        from: Option<Rank>,
-        tag: Option<Tag>,
-    ) -> Result<Pending, Error> {
-        let bytes = self.wait(|engine| engine.probe_insisting(group, from, tag).transpose()).await?.bytes;
+    pub async fn claim(&self, comm: CommId, from: Option<Rank>, tag: Option<Tag>) -> Result<Pending, Error> {
+        let bytes = self.wait(|engine| engine.probe_insisting(comm, from, tag).transpose()).await?.bytes;
         let buffer = Buffer { bytes, memory: Memory::undefined(bytes) };
         let (input, output) = (Memory::undefined(0), buffer.memory.clone());
-        let claim = self.with(|engine| engine.claim(group, from, tag));
+        let claim = self.with(|engine| engine.claim(comm, from, tag));
         Ok(Pending {
-            request: self.with(|engine| engine.receive_claimed(group, claim, buffer)),
+            request: self.with(|engine| engine.receive_claimed(comm, claim, buffer)),
             input,
             output,
         })
     }
 
     /// Some members of a group, in the order given.
-    pub fn select(&self, group: GroupId, ranks: impl IntoIterator<Item = Rank>) -> Arc<Members> {
+    pub fn select(&self, comm: CommId, ranks: impl IntoIterator<Item = Rank>) -> Arc<Group> {
         self.with(|engine| {
-            let (parent, nodes) = (engine.members(group), &engine.job().nodes);
+            let (parent, nodes) = (engine.group(comm), &engine.config().nodes);
             let processes = ranks.into_iter().map(|rank| parent.process(rank)).collect();
-            let make = |processes: &Vec<Process>| Arc::new(Members::new(processes.iter().copied(), nodes));
+            let make = |processes: &Vec<Process>| Arc::new(Group::new(processes.iter().copied(), nodes));
             self.0.world.borrow_mut().selections.entry(processes).or_insert_with_key(make).clone()
         })
     }
 
     /// The group of the ranks that give the same colour, in their old order.
-    pub async fn split(&self, parent: GroupId, colour: u8) -> Result<GroupId, Error> {
-        let expected = self.with(|engine| engine.expect_group(parent));
+    pub async fn split(&self, parent: CommId, colour: u8) -> Result<CommId, Error> {
+        let expected = self.with(|engine| engine.expect_comm(parent));
         let call = Call::new(Collective::Allgather, 1);
         match self.finish(self.collective(parent, call, &[colour])).await {
             Ok((_, colours)) => {
-                let members = self.select(parent, (0..colours.len()).filter(|&rank| colours[rank] == colour));
-                Ok(self.with(|engine| engine.create_group(expected, colour.into(), members)))
+                let group = self.select(parent, (0..colours.len()).filter(|&rank| colours[rank] == colour));
+                Ok(self.with(|engine| engine.create_comm(expected, colour.into(), group)))
             }
             Err(error) => {
-                self.with(|engine| engine.forgo_group(expected, Some(&error)));
+                self.with(|engine| engine.forgo_comm(expected, Some(&error)));
                 Err(error)
             }
         }

@@ -15,7 +15,7 @@ pub enum Placement {
     /// Nodes of one size, filled in turn. For a prime count that is one node, or one rank a node.
     Even,
     /// Nodes of various sizes, filled in turn.
-    Uneven,
+    VectorColl,
     /// Ranks dealt to the nodes like cards.
     Cyclic,
     /// Each rank on any node.
@@ -24,7 +24,7 @@ pub enum Placement {
 
 impl Placement {
     /// All of them.
-    pub const ALL: [Self; 4] = [Self::Even, Self::Uneven, Self::Cyclic, Self::Random];
+    pub const ALL: [Self; 4] = [Self::Even, Self::VectorColl, Self::Cyclic, Self::Random];
 
     /// Places `size` ranks on a random number of nodes.
     pub fn layout(self, size: usize, rng: &mut Rng) -> Layout {
@@ -36,7 +36,7 @@ impl Placement {
                 let locals = divisors[rng.usize(..divisors.len())];
                 Layout::new((0..size).map(|rank| rank / locals))
             }
-            Self::Uneven => {
+            Self::VectorColl => {
                 let starts: Vec<_> = rng.choose_multiple(1..size, nodes - 1);
                 Layout::new((0..size).map(|rank| starts.iter().filter(|&&start| start <= rank).count()))
             }
@@ -100,12 +100,12 @@ pub fn narrow_machine(slab_bytes: usize) -> Machine {
 }
 
 /// The same machine, where processes may read each other's memory.
-pub fn with_loans(machine: Machine) -> Machine {
+pub fn with_single_copy(machine: Machine) -> Machine {
     Machine { fetch_bytes_per_ms: machine.copy_bytes_per_ms, ..machine }
 }
 
 /// The candidates that lend their buffers.
-pub const LENDERS: [&str; 2] = ["streamed:copies=1", "scatter-allgather:copies=1"];
+pub const SINGLE_COPY_RANKS: [&str; 2] = ["streamed:copies=1", "scatter-allgather:copies=1"];
 
 /// Whether `rank` may make a call in place. An all-to-all may too, but only the engine sees that.
 pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
@@ -118,9 +118,10 @@ pub fn may_be_in_place(collective: Collective, rank: Rank) -> bool {
         | Collective::Allgatherv
         | Collective::ReduceScatter(_)
         | Collective::Scan { .. } => true,
-        Collective::Barrier | Collective::Broadcast { .. } | Collective::Alltoall | Collective::Uneven(_) => {
-            false
-        }
+        Collective::Barrier
+        | Collective::Broadcast { .. }
+        | Collective::Alltoall
+        | Collective::VectorColl(_) => false,
     }
 }
 

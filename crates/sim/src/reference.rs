@@ -24,7 +24,7 @@ pub fn output(call: &Call, inputs: &[Vec<u8>], rank: Rank) -> Vec<u8> {
     let untouched = |from: usize| if call.in_place { &inputs[rank][from..] } else { &[] };
     match collective {
         Collective::Barrier => Vec::new(),
-        Collective::Uneven(_) => panic!("only its `Traffic` knows where the blocks are"),
+        Collective::VectorColl(_) => panic!("only its `Traffic` knows where the blocks are"),
         Collective::Broadcast { root } => inputs[root].clone(),
         Collective::Reduce { root, .. } | Collective::Gather { root } if root != rank => Vec::new(),
         Collective::Reduce { .. } | Collective::Allreduce(_) => Operator::of(collective).fold(inputs),

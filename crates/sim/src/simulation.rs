@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shoal_engine::{Engine, Fabric, Job, Members, Notice, Process, Sources};
+use shoal_engine::{AsyncEvent, Engine, Fabric, Group, JobConfig, Process, Sources};
 use shoal_plan::{Layout, Machine};
 
 use crate::caller::Caller;
@@ -60,8 +60,8 @@ impl Setup {
         }
     }
 
-    pub(crate) fn job(&self, me: Process, node_names: &[String]) -> Job {
-        Job {
+    pub(crate) fn job(&self, me: Process, node_names: &[String]) -> JobConfig {
+        JobConfig {
             me,
             nodes: self.nodes.iter().copied().collect(),
             node_names: node_names.to_vec(),
@@ -105,9 +105,9 @@ impl Actor<'_> {
             self.tick_due = self.caller.with(Engine::tick).map(|interval| now + interval);
             moved |= self.caller.with(|engine| engine.progress(Sources::All));
         }
-        while let Some(notice) = self.caller.with(Engine::next_notice) {
-            self.caller.trace(format_args!("{notice:?}"));
-            let Notice::Warning(text) = notice else { return Next::Exit };
+        while let Some(async_event) = self.caller.with(Engine::next_async_event) {
+            self.caller.trace(format_args!("{async_event:?}"));
+            let AsyncEvent::Warning(text) = async_event else { return Next::Exit };
             self.warnings.push(text);
         }
         if self.program.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
@@ -137,10 +137,13 @@ impl<'a> Simulation<'a> {
         let node_names: Vec<_> = (0..world.nodes.len()).map(|node| format!("node{node}")).collect();
         let world = Rc::new(RefCell::new(world));
         let job = setup.job(0, &node_names);
-        let everybody = Arc::new(Members::new(0..setup.nodes.len(), &job.nodes));
+        let everybody = Arc::new(Group::new(0..setup.nodes.len(), &job.nodes));
         let start = |me| {
-            let engine =
-                Engine::among(everybody.clone(), Port::new(me, world.clone()), Job { me, ..job.clone() });
+            let engine = Engine::among(
+                everybody.clone(),
+                Port::new(me, world.clone()),
+                JobConfig { me, ..job.clone() },
+            );
             let caller = Caller::new(me, engine, world.clone());
             world.borrow_mut().wake(me, Duration::ZERO);
             Actor {

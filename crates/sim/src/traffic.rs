@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_plan::{Call, Discord, Flow, Layout, Machine, Plan, Rank, Tally};
+use shoal_plan::{Call, CountExchange, Discord, Flow, Layout, Machine, Plan, Rank};
 
 /// The size of every block of a call.
 #[derive(Clone, Debug)]
@@ -58,17 +58,17 @@ pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> u
     let (senders, receivers) = (flow.senders(size), flow.receivers(size));
     let sent = receivers.clone().filter(|_| senders.contains(&rank)).map(|to| bytes(rank, to));
     let received = senders.clone().filter(|_| receivers.contains(&rank)).map(|from| bytes(from, rank));
-    Call::uneven(flow, sent.chain(received).collect())
+    Call::vector_coll(flow, sent.chain(received).collect())
 }
 
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
 pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
     let of_node = |node| {
         let tallies: Vec<_> =
-            layout.ranks_on(node).map(|rank| Tally::new(layout, &calls[rank], rank)).collect();
-        let slices = transposed(tallies.iter().map(Tally::entries).collect());
+            layout.ranks_on(node).map(|rank| CountExchange::new(layout, &calls[rank], rank)).collect();
+        let slices = transposed(tallies.iter().map(CountExchange::entries).collect());
         let add_up =
-            |(tally, slices): (&Tally, Vec<_>)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0);
+            |(tally, slices): (&CountExchange, Vec<_>)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0);
         let sums = transposed(tallies.iter().zip(slices).map(add_up).collect());
         layout
             .ranks_on(node)

@@ -57,12 +57,12 @@ fn bytes_after_uneven_calls(sets: usize) -> usize {
         let world = caller.world().await;
         for _ in 0..16 {
             let copy = caller.run(|engine| engine.duplicate(world)).await;
-            let Ok(Outcome::Created(group)) = copy else { panic!("{copy:?}") };
+            let Ok(Outcome::Created(comm)) = copy else { panic!("{copy:?}") };
             for set in (0..sets).cycle().take(64) {
                 let bytes = |from, to| 1 + (from + to + set) % 64;
                 let call = traffic::call(Flow::AllToAll, RANKS, caller.me(), bytes);
                 let input = vec![7; call.input_bytes(caller.me(), RANKS)];
-                caller.finish(caller.collective(group, call, &input)).await.unwrap();
+                caller.finish(caller.collective(comm, call, &input)).await.unwrap();
             }
         }
         finished.set(finished.get() + 1);

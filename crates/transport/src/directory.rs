@@ -168,7 +168,7 @@ impl Directory {
     }
 
     /// The words by which this node's processes take turns to dial `process`, and to dial anyone on its node.
-    pub(crate) fn turnstiles(&self, process: Process) -> [&AtomicU64; 2] {
+    pub(crate) fn connect_limits(&self, process: Process) -> [&AtomicU64; 2] {
         let start = self.size() * size_of::<Listing>();
         [process, self.size() + self.node_of(process) % self.size()]
             .map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
@@ -198,7 +198,7 @@ impl Directory {
 pub const SECRET_BYTES: usize = 32;
 
 /// HMAC-SHA-256, cut to its first 128 bits.
-pub type Seal = [u8; 16];
+pub type MacTag = [u8; 16];
 
 /// The random key that all processes of one job share, and nobody else.
 #[derive(Clone)]
@@ -228,14 +228,14 @@ impl Secret {
     }
 
     /// Vouches for `parts`. Each use has its own `purpose`, so that no seal is good for another.
-    pub fn seal(&self, purpose: &str, parts: &[&[u8]]) -> Seal {
+    pub fn mac(&self, purpose: &str, parts: &[&[u8]]) -> MacTag {
         let digest = self.digest(purpose, parts).finalize().into_bytes();
         std::array::from_fn(|index| digest[index])
     }
 
     /// Checks a seal, in constant time.
-    pub fn verifies(&self, seal: &Seal, purpose: &str, parts: &[&[u8]]) -> bool {
-        self.digest(purpose, parts).verify_truncated_left(seal).is_ok()
+    pub fn verifies(&self, mac: &MacTag, purpose: &str, parts: &[&[u8]]) -> bool {
+        self.digest(purpose, parts).verify_truncated_left(mac).is_ok()
     }
 
     fn digest(&self, purpose: &str, parts: &[&[u8]]) -> Hmac<Sha256> {
@@ -261,11 +261,11 @@ mod tests {
     #[test]
     fn a_seal_is_good_only_for_its_secret_purpose_and_parts() {
         let secret = Secret::from_bytes([1; SECRET_BYTES]);
-        let seal = secret.seal("test", &[b"ab", b"c"]);
-        assert!(secret.verifies(&seal, "test", &[b"ab", b"c"]));
-        assert!(!secret.verifies(&seal, "test", &[b"a", b"bc"]));
-        assert!(!secret.verifies(&seal, "other", &[b"ab", b"c"]));
-        assert!(!Secret::from_bytes([2; SECRET_BYTES]).verifies(&seal, "test", &[b"ab", b"c"]));
+        let mac = secret.mac("test", &[b"ab", b"c"]);
+        assert!(secret.verifies(&mac, "test", &[b"ab", b"c"]));
+        assert!(!secret.verifies(&mac, "test", &[b"a", b"bc"]));
+        assert!(!secret.verifies(&mac, "other", &[b"ab", b"c"]));
+        assert!(!Secret::from_bytes([2; SECRET_BYTES]).verifies(&mac, "test", &[b"ab", b"c"]));
     }
 
     /// Six processes, dealt in turn to two nodes whose addresses are 10.0.RAIL.NODE.

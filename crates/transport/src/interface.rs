@@ -50,7 +50,7 @@ impl Interface {
     }
 
     /// Binds a TCP socket that is about to dial. Connections to different peers can still share a port.
-    pub(crate) fn bind_to_dial(&self, socket: &Socket) -> io::Result<()> {
+    pub(crate) fn bind_to_connect(&self, socket: &Socket) -> io::Result<()> {
         shoal_os::socket::choose_port_on_connect(socket)?;
         self.bind(socket, 0).map(drop)
     }

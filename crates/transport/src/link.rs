@@ -57,14 +57,14 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ends {
     /// That of the end that dialled.
-    pub dialler: SocketAddr,
+    pub initiator: SocketAddr,
     /// That of the end that accepted.
     pub listener: SocketAddr,
 }
 
 /// How a stream is dialled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Dial {
+pub enum Connect {
     /// As anybody can.
     Plain,
     /// To a queue that strangers cannot fill. The stream may be much slower.
@@ -89,7 +89,7 @@ pub trait Link {
 
     /// Starts to dial, by another path than last time if there is one. `ConnectionRefused`, here or from
     /// [`is_open`](Self::is_open), says that nobody seems to listen.
-    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Self::Stream>;
+    fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Self::Stream>;
     /// Whether the peer's host has answered a dial.
     fn is_open(&mut self, stream: &mut Self::Stream) -> io::Result<bool>;
     /// The address of this end of an open stream, and then that of the other.

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -113,13 +113,13 @@ impl Fabric for Port {
         0
     }
 
-    fn reserve_room(&mut self, _: usize, _: usize) -> u64 {
+    fn reserve_segment(&mut self, _: usize, _: usize) -> u64 {
         let mut world = self.world.borrow_mut();
         world.rooms += 1;
         world.rooms
     }
 
-    fn enter_room(&mut self, key: u64, bytes: usize, _: usize) -> io::Result<Memory> {
+    fn attach_segment(&mut self, key: u64, bytes: usize, _: usize) -> io::Result<Memory> {
         Ok(Memory { bytes, room: Some(key) })
     }
 
@@ -131,14 +131,14 @@ impl Fabric for Port {
         self.world.borrow().counters.get(&(memory.room, offset)).copied().unwrap_or_default()
     }
 
-    fn lend(&mut self, _: At<Memory>) -> Option<Loan> {
+    fn expose(&mut self, _: At<Memory>) -> Option<ExposedBuffer> {
         Some([0; 2])
     }
 
-    fn recall_loans(&mut self) {}
+    fn withdraw_exposed(&mut self) {}
 
     /// Fails for some lengths, so that both outcomes are tried.
-    fn fetch(&mut self, _: Process, _: Loan, _: usize, to: At<Memory>, bytes: usize) -> bool {
+    fn fetch(&mut self, _: Process, _: ExposedBuffer, _: usize, to: At<Memory>, bytes: usize) -> bool {
         touch(to, bytes);
         bytes.is_multiple_of(2)
     }

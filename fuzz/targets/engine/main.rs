@@ -13,7 +13,7 @@ use std::time::Duration;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
 use shoal_engine::{
-    Agent, AgentConfig, Buffer, Engine, Event, Invocation, Job, Process, SendMode, Sources, Vitals,
+    Agent, AgentConfig, Buffer, Engine, Event, Invocation, JobConfig, Process, SendMode, Sources, Vitals,
 };
 use shoal_plan::{Call, Collective, Machine, Reduction};
 use zerocopy::IntoBytes;
@@ -80,7 +80,7 @@ fn invocation(which: u8, bytes: usize, ranks: usize) -> Invocation<Port> {
 
 fn start(engine: &mut Engine<Port>, operation: Operation) {
     let Some(world) = engine.world() else { return };
-    let ranks = engine.members(world).size();
+    let ranks = engine.group(world).size();
     let rank = |byte: u8| usize::from(byte) % ranks;
     match operation {
         Operation::Send { to, tag, size, times } => (0..=times % 32)
@@ -119,7 +119,7 @@ impl Cluster {
     fn new() -> Self {
         let world = Rc::<RefCell<World>>::default();
         let engine = |me| {
-            let job = Job {
+            let job = JobConfig {
                 me,
                 nodes: NODES.into_iter().collect(),
                 node_names: vec![String::new(); NODES.len()],
@@ -167,8 +167,8 @@ impl Cluster {
             }
             Move::Break(who) => {
                 for engine in &mut self.engines {
-                    let (peer, groups) = (process(who), engine.world().into_iter().collect());
-                    engine.fabric().events.push_back(Event::Broken { peer, groups, is_damaged: false });
+                    let (peer, comms) = (process(who), engine.world().into_iter().collect());
+                    engine.fabric().events.push_back(Event::Broken { peer, comms, is_damaged: false });
                     engine.progress(Sources::All);
                 }
             }
@@ -181,10 +181,10 @@ impl Cluster {
                 }
             }
         }
-        (0..self.agents.len()).for_each(|node| self.turn(node));
+        (0..self.agents.len()).for_each(|node| self.tick(node));
     }
 
-    fn turn(&mut self, node: usize) {
+    fn tick(&mut self, node: usize) {
         let (processes, now) = (processes_on(node), self.world.borrow().now);
         let mut vitals = Vec::new();
         for (local, &process) in processes.iter().enumerate() {
@@ -193,7 +193,7 @@ impl Cluster {
                 self.agents[node].read_report(local, &report);
             }
         }
-        let actions = self.agents[node].turn(now, &vitals);
+        let actions = self.agents[node].tick(now, &vitals);
         for (to, bytes) in actions.packets {
             let packet =
                 Packet { from: processes[0], to: processes_on(to)[0], content: Content::Control(bytes) };
@@ -214,7 +214,7 @@ impl Cluster {
         if let Content::Control(bytes) = &packet.content {
             let [from, to] = [packet.from, packet.to].map(|process| NODES[process] as usize);
             self.agents[to].receive(from, bytes);
-            return self.turn(to);
+            return self.tick(to);
         }
         let engine = &mut self.engines[packet.to];
         engine.fabric().accept(packet);
@@ -241,7 +241,7 @@ impl Cluster {
             engine.progress(Sources::All);
             engine.tick();
         }
-        (0..self.agents.len()).for_each(|node| self.turn(node));
+        (0..self.agents.len()).for_each(|node| self.tick(node));
     }
 }
 

@@ -6,7 +6,7 @@
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use shoal::settings::Settings;
+use shoal::init::settings::Settings;
 
 use super::limits::{GOOD_RATIO, HOPELESS_RATIO};
 use super::progress::Progress;

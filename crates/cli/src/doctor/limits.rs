@@ -12,10 +12,10 @@ pub const AMPLE_RANK_MIB: usize = 8;
 pub const DEALT_NODES: usize = 8192;
 
 /// How long a datagram may take from this machine to itself.
-pub const ECHO_PATIENCE: Duration = Duration::from_secs(2);
+pub const ECHO_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long the trial job may take to start, and to make a call.
-pub const TRIAL_PATIENCE: &str = "30s";
+pub const TRIAL_TIMEOUT: &str = "30s";
 
 /// A short datagram, as the kernel charges it to a socket's queue.
 pub const QUEUED_BYTES_PER_NODE: usize = 1 << 10;

@@ -10,7 +10,7 @@ mod trial;
 use anyhow::Result;
 use serde::Serialize;
 use serde_json::json;
-use shoal::settings::Settings;
+use shoal::init::settings::Settings;
 use shoal_plan::Layout;
 
 pub use self::trial::take_part;

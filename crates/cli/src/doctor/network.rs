@@ -6,12 +6,12 @@ use std::{fs, io};
 
 use shoal::control::RECEIVE_QUEUE_BYTES;
 use shoal::directory::Interface;
+use shoal::init::settings::Settings;
+use shoal::init::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use shoal::net::{Endpoint, SocketOptions, accept_queues};
-use shoal::settings::Settings;
-use shoal::startup::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 
 use super::Finding;
-use super::limits::{ECHO_PATIENCE, QUEUED_BYTES_PER_NODE};
+use super::limits::{ECHO_TIMEOUT, QUEUED_BYTES_PER_NODE};
 use crate::launch::capacity::number;
 
 /// `ranks` are on this machine, and `nodes` in the whole job.
@@ -105,7 +105,7 @@ fn system_ports() -> Option<usize> {
 
 fn datagrams(socket: &UdpSocket) -> Finding {
     let echo = || -> io::Result<usize> {
-        socket.set_read_timeout(Some(ECHO_PATIENCE))?;
+        socket.set_read_timeout(Some(ECHO_TIMEOUT))?;
         socket.send_to(&[0], socket.local_addr()?)?;
         socket.recv(&mut [0])
     };

@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::thread;
 
 use rustix::process::{Resource, getrlimit, setpriority_process};
-use shoal::runtime::LODGER_NICE;
+use shoal::progress::PINNED_NICE;
 use shoal_os::{Region, room};
 use shoal_plan::Layout;
 
@@ -77,13 +77,13 @@ pub fn cores(ranks: usize) -> Finding {
 
 /// A priority belongs to a thread, so one is made for the attempt.
 pub fn priority() -> Finding {
-    let attempt = thread::Builder::new().spawn(|| setpriority_process(None, LODGER_NICE).is_ok());
+    let attempt = thread::Builder::new().spawn(|| setpriority_process(None, PINNED_NICE).is_ok());
     let is_allowed = attempt.is_ok_and(|thread| thread.join().unwrap_or(false));
     let found = if is_allowed {
-        format!("background progress may take nice {LODGER_NICE}")
+        format!("background progress may take nice {PINNED_NICE}")
     } else {
-        format!("nice {LODGER_NICE} is refused: with no core to spare, some background calls are slower")
+        format!("nice {PINNED_NICE} is refused: with no core to spare, some background calls are slower")
     };
-    let remedy = format!("add `* - nice {LODGER_NICE}` to /etc/security/limits.conf, or grant CAP_SYS_NICE");
+    let remedy = format!("add `* - nice {PINNED_NICE}` to /etc/security/limits.conf, or grant CAP_SYS_NICE");
     Finding::new("priority", found).warning_if(!is_allowed, remedy)
 }

@@ -7,10 +7,10 @@ use std::{env, io};
 
 use anyhow::{Result, ensure};
 use shoal::Operation;
-use shoal::settings::Settings;
+use shoal::init::settings::Settings;
 
 use super::Finding;
-use super::limits::TRIAL_PATIENCE;
+use super::limits::TRIAL_TIMEOUT;
 use crate::launch::capacity::number;
 use crate::print;
 
@@ -39,7 +39,7 @@ fn launch() -> io::Result<String> {
     job.args(["run", "--layout", "2,1"]).arg(shoal).arg("trial").stdin(Stdio::null()).env_clear();
     job.envs(env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"SHOAL_")));
     let output =
-        job.envs(["SHOAL_STARTUP_DEADLINE", "SHOAL_DEADLINE"].map(|name| (name, TRIAL_PATIENCE))).output()?;
+        job.envs(["SHOAL_STARTUP_DEADLINE", "SHOAL_DEADLINE"].map(|name| (name, TRIAL_TIMEOUT))).output()?;
     if output.status.success() {
         return Ok(String::from_utf8_lossy(&output.stdout).into());
     }

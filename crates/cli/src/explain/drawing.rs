@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use shoal::recorder::in_ranges;
+use shoal::diagnose::recorder::in_ranges;
 use shoal_plan::{Candidate, Layout, Rank};
 
 use super::hops::{self, Hop, Load, Work};

@@ -9,7 +9,7 @@ use shoal_plan::Node;
 
 use super::Site;
 use super::limits::{
-    KEEPER_RANKS, KEEPER_THREADS, NODE_FILES, RANK_FILES, RANK_THREADS, RESERVED_FILES, SUPERVISOR_THREADS,
+    NODE_FILES, PROXY_RANKS, PROXY_THREADS, RANK_FILES, RANK_THREADS, RESERVED_FILES, SUPERVISOR_THREADS,
 };
 
 /// One of the limits on the number of threads.
@@ -43,7 +43,7 @@ pub fn check_threads(ranks: usize) -> Result<()> {
 
 /// All keepers but the last are over half full.
 pub fn threads_needed(ranks: usize) -> usize {
-    ranks * RANK_THREADS + ranks.div_ceil(KEEPER_RANKS / 2) * KEEPER_THREADS + SUPERVISOR_THREADS
+    ranks * RANK_THREADS + ranks.div_ceil(PROXY_RANKS / 2) * PROXY_THREADS + SUPERVISOR_THREADS
 }
 
 /// Those that bind this process.
@@ -87,15 +87,15 @@ pub fn shares(site: &Site) -> (Vec<Vec<Node>>, usize) {
     for &node in &site.own {
         let has_room = |share: &Vec<Node>| {
             let ranks = ranks(share) + site.layout.locals(node);
-            ranks <= KEEPER_RANKS && files(ranks, share.len() + 1) <= room
+            ranks <= PROXY_RANKS && files(ranks, share.len() + 1) <= room
         };
         match shares.last_mut() {
             Some(share) if has_room(share) => share.push(node),
             _ => shares.push(vec![node]),
         }
     }
-    let keeper_files = shares.iter().map(|share| files(ranks(share), share.len())).max().unwrap_or(0);
-    let needed = RESERVED_FILES + keeper_files.max(shares.len());
+    let proxy_files = shares.iter().map(|share| files(ranks(share), share.len())).max().unwrap_or(0);
+    let needed = RESERVED_FILES + proxy_files.max(shares.len());
     (shares, needed)
 }
 

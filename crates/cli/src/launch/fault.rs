@@ -85,7 +85,7 @@ pub struct Links {
 }
 
 impl Fault {
-    pub fn needs_switchboard(&self) -> bool {
+    pub fn needs_emulated_network(&self) -> bool {
         matches!(self.action, Action::Cut(..) | Action::Heal(_) | Action::Impair(..))
     }
 

@@ -3,20 +3,20 @@
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use shoal::emulation::{PathFault, Switchboard};
+use shoal::emulation::{EmulatedNetwork, PathFault};
 use shoal_plan::Rank;
 use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP};
 
 use super::console::say;
-use super::crew::Crew;
 use super::fault::{Action, Fault, Impairment, Origin, Target};
-use super::roster::Roster;
+use super::proxies::Proxies;
+use super::rank_table::RankTable;
 use super::wire::Order;
 use super::{Job, Site};
 
 pub struct Injector<'job> {
     site: &'job Site,
-    switchboard: Option<Switchboard>,
+    emulated_network: Option<EmulatedNetwork>,
     /// Faults whose clocks have not started.
     dormant: Vec<&'job Fault>,
     /// The rest of those to come, earliest first. Equal times keep the order of the command line.
@@ -26,9 +26,9 @@ pub struct Injector<'job> {
 }
 
 impl<'job> Injector<'job> {
-    pub fn new(job: &'job Job, switchboard: Option<Switchboard>) -> Self {
+    pub fn new(job: &'job Job, emulated_network: Option<EmulatedNetwork>) -> Self {
         let dormant = job.faults.iter().filter(|fault| concerns(&fault.action, &job.site)).collect();
-        Self { site: &job.site, switchboard, dormant, schedule: Vec::new(), restarts_due: 0 }
+        Self { site: &job.site, emulated_network, dormant, schedule: Vec::new(), restarts_due: 0 }
     }
 
     pub fn start_clock(&mut self, origin: Origin) {
@@ -42,13 +42,13 @@ impl<'job> Injector<'job> {
         self.schedule.first().map(|&(time, _)| time)
     }
 
-    pub fn apply_due(&mut self, crew: &Crew, roster: &mut Roster) {
+    pub fn apply_due(&mut self, proxies: &Proxies, rank_table: &mut RankTable) {
         while self.next_due().is_some_and(|time| time <= Instant::now()) {
             let (_, fault) = self.schedule.remove(0);
             // Read first, so that no effect of the fault can seem to come before it.
             let now = clock_gettime(ClockId::Monotonic);
-            self.apply(&fault.action, crew);
-            self.mark_victims(&fault.action, roster);
+            self.apply(&fault.action, proxies);
+            self.mark_victims(&fault.action, rank_table);
             say(format_args!("fault {fault} applied at {}.{:09} (CLOCK_MONOTONIC)", now.tv_sec, now.tv_nsec));
         }
     }
@@ -77,64 +77,69 @@ impl<'job> Injector<'job> {
         }
     }
 
-    fn apply(&mut self, action: &Action, crew: &Crew) {
+    fn apply(&mut self, action: &Action, proxies: &Proxies) {
         let layout = &self.site.layout;
-        let switchboard = || self.switchboard.as_ref().expect("a job with faults of links has a switchboard");
+        let emulated_network =
+            || self.emulated_network.as_ref().expect("a job with faults of links has a switchboard");
         match action {
-            Action::Kill(target) => self.signal(target, SIGKILL, crew),
-            Action::Pause(target) => self.signal(target, SIGSTOP, crew),
-            Action::Resume(target) => self.signal(target, SIGCONT, crew),
+            Action::Kill(target) => self.signal(target, SIGKILL, proxies),
+            Action::Pause(target) => self.signal(target, SIGSTOP, proxies),
+            Action::Resume(target) => self.signal(target, SIGCONT, proxies),
             Action::Restart(target) => {
-                self.signal(target, SIGKILL, crew);
+                self.signal(target, SIGKILL, proxies);
                 for rank in target.ranks(layout).into_iter().filter(|&rank| self.site.holds(rank)) {
-                    crew.order(layout.node_of(rank), &Order::Restart(rank));
+                    proxies.order(layout.node_of(rank), &Order::Restart(rank));
                     self.restarts_due += 1;
                 }
             }
             Action::Cut(links, fault) => {
                 for (from, to) in links.directions(layout) {
-                    switchboard().impair(Some(from), Some(to), *fault);
+                    emulated_network().impair(Some(from), Some(to), *fault);
                 }
             }
             Action::Heal(links) => {
                 for (from, to) in links.directions(layout) {
-                    switchboard().heal(Some(from), Some(to));
+                    emulated_network().heal(Some(from), Some(to));
                 }
             }
             Action::Impair(target, impairment) => {
                 for node in target.nodes(layout) {
                     match *impairment {
-                        Impairment::Corruption { frames } => switchboard().corrupt(node, frames),
-                        Impairment::Rate { bits_per_second } => switchboard().limit(node, bits_per_second),
-                        Impairment::Latency(more) => switchboard().lengthen(node, more),
+                        Impairment::Corruption { frames } => emulated_network().corrupt(node, frames),
+                        Impairment::Rate { bits_per_second } => {
+                            emulated_network().limit(node, bits_per_second)
+                        }
+                        Impairment::Latency(more) => emulated_network().lengthen(node, more),
                     }
                 }
             }
         }
     }
 
-    fn signal(&self, target: &Target, signal: i32, crew: &Crew) {
+    fn signal(&self, target: &Target, signal: i32, proxies: &Proxies) {
         match target {
             Target::Ranks(ranks) => {
                 ranks.iter().for_each(|&rank| {
-                    crew.order(self.site.layout.node_of(rank), &Order::SignalRank(rank, signal))
+                    proxies.order(self.site.layout.node_of(rank), &Order::SignalRank(rank, signal))
                 });
             }
-            Target::Nodes(nodes) => crew.order_all(&Order::SignalNodes(nodes.clone(), signal)),
+            Target::Nodes(nodes) => proxies.order_all(&Order::SignalNodes(nodes.clone(), signal)),
         }
     }
 
-    fn mark_victims(&self, action: &Action, roster: &mut Roster) {
+    fn mark_victims(&self, action: &Action, rank_table: &mut RankTable) {
         let layout = &self.site.layout;
-        let (ranks, mark): (_, fn(&mut Roster, Rank)) = match action {
-            Action::Kill(target) | Action::Restart(target) => (target.ranks(layout), Roster::hit),
-            Action::Pause(target) => (target.ranks(layout), Roster::inject_pause),
-            Action::Resume(target) => (target.ranks(layout), Roster::end_injected_pause),
-            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => (links.losers(layout), Roster::hit),
+        let (ranks, mark): (_, fn(&mut RankTable, Rank)) = match action {
+            Action::Kill(target) | Action::Restart(target) => (target.ranks(layout), RankTable::hit),
+            Action::Pause(target) => (target.ranks(layout), RankTable::inject_pause),
+            Action::Resume(target) => (target.ranks(layout), RankTable::end_injected_pause),
+            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => {
+                (links.losers(layout), RankTable::hit)
+            }
             // What is repaired, or only slow, is no reason for anybody to fail.
             Action::Cut(..) | Action::Heal(_) | Action::Impair(..) => return,
         };
-        ranks.into_iter().for_each(|rank| mark(roster, rank));
+        ranks.into_iter().for_each(|rank| mark(rank_table, rank));
     }
 }
 

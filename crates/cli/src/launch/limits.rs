@@ -5,7 +5,7 @@ use std::time::Duration;
 
 /// The most ranks under one keeper, unless a single node has more. With more than a few nodes, it may take fewer
 /// to fit the limit on open files.
-pub const KEEPER_RANKS: usize = 256;
+pub const PROXY_RANKS: usize = 256;
 
 /// What a keeper holds for each rank: its PMI socket, its output and its errors.
 pub const RANK_FILES: usize = 3;
@@ -20,7 +20,7 @@ pub const RESERVED_FILES: usize = 32;
 pub const RANK_THREADS: usize = 3;
 
 /// A keeper's own thread, the one that stands by for its nodes' agents, its guard, its sentinel, and the supervisor's that listens to it.
-pub const KEEPER_THREADS: usize = 5;
+pub const PROXY_THREADS: usize = 5;
 
 /// The supervisor's own thread, and those for signals and for output.
 pub const SUPERVISOR_THREADS: usize = 3;
@@ -101,7 +101,7 @@ pub const BROADCAST_LEAD: Duration = Duration::from_secs(5);
 pub const SIGNAL_ECHO: Duration = Duration::from_millis(500);
 
 /// How long a supervisor that has been asked to end, and has no ranks left, waits for a reader that takes nothing.
-pub const READER_PATIENCE: Duration = Duration::from_secs(10);
+pub const READER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How often a supervisor in the background looks whether it may read the terminal.
 pub const FOREGROUND_POLL: Duration = Duration::from_millis(200);
@@ -128,13 +128,13 @@ pub const MESSAGE_BYTES: u32 = 1 << 30;
 pub const STRANGERS: usize = 128;
 
 /// The mean pause before a machine calls again.
-pub const REDIAL: Duration = Duration::from_millis(500);
+pub const RECONNECT: Duration = Duration::from_millis(500);
 
 /// How long a machine waits for each step of a call. A first packet can take seconds.
-pub const CALL_PATIENCE: Duration = Duration::from_secs(30);
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How long it waits for each step of a first, plain call, before it makes a signed one.
-pub const FIRST_CALL_PATIENCE: Duration = Duration::from_secs(1);
+pub const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a refusal must last to be final, of a caller or of the rendezvous's port. The job before may just be ending.
 pub const SUCCESSION: Duration = Duration::from_secs(5);
@@ -143,7 +143,7 @@ pub const SUCCESSION: Duration = Duration::from_secs(5);
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 
 /// How long a neighbour may take to attach, and how long its kernel may stay silent.
-pub const LINK_PATIENCE: Duration = Duration::from_secs(90);
+pub const LINK_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// How long a supervisor that is leaving waits for its neighbours to take its last notes.
 pub const PARTING: Duration = Duration::from_secs(2);

@@ -20,16 +20,16 @@
 pub mod capacity;
 mod clock;
 mod console;
-mod crew;
 mod family;
 mod fault;
 mod guard;
 mod injector;
-mod keeper;
 mod limits;
 mod machines;
 mod program;
-mod roster;
+mod proxies;
+mod proxy;
+mod rank_table;
 mod signals;
 mod site;
 mod supervisor;
@@ -38,18 +38,18 @@ mod wire;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result};
-use shoal::emulation::{Conditions, Switchboard};
+use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_os::process::explain_no_thread;
 
 pub use self::capacity::check_threads;
-use self::crew::Crew;
 pub use self::fault::{FAULTS_HELP, Fault};
 pub use self::guard::guard;
 use self::injector::Injector;
-pub use self::keeper::keep;
 pub use self::machines::{Departure, Machines, meet};
 use self::machines::{Meeting, Tree};
 pub use self::program::Program;
+use self::proxies::Proxies;
+pub use self::proxy::keep;
 pub use self::site::Site;
 use self::supervisor::Supervisor;
 
@@ -68,22 +68,22 @@ pub struct Job {
 /// Runs this machine's part of a job to its end, and returns its exit status.
 pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let shares = capacity::divide(&job.site)?;
-    let switchboard = job.switchboard().context("cannot emulate the links")?;
+    let emulated_network = job.emulated_network().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone()).and_then(|()| console::open(events.clone())).map_err(explain_no_thread)?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
-    let crew =
-        Crew::hire(job, shares, listening, switchboard.as_ref(), &events).context("cannot start the job")?;
+    let proxies = Proxies::hire(job, shares, listening, emulated_network.as_ref(), &events)
+        .context("cannot start the job")?;
     let tree = meeting.map_or(Ok(Tree::default()), |meeting| Tree::grow(meeting, &events))?;
-    Ok(Supervisor::new(job, crew, tree, Injector::new(job, switchboard)).supervise(&inbox))
+    Ok(Supervisor::new(job, proxies, tree, Injector::new(job, emulated_network)).supervise(&inbox))
 }
 
 impl Job {
     /// None if the links are perfect and will stay so. Those to other machines are never emulated.
-    fn switchboard(&self) -> std::io::Result<Option<Switchboard>> {
+    fn emulated_network(&self) -> std::io::Result<Option<EmulatedNetwork>> {
         let is_needed =
-            self.link != Conditions::default() || self.faults.iter().any(Fault::needs_switchboard);
+            self.link != Conditions::default() || self.faults.iter().any(Fault::needs_emulated_network);
         let names: Vec<_> = self.site.own.iter().map(|&node| self.site.names[node].clone()).collect();
-        is_needed.then(|| Switchboard::create(&names, self.link)).transpose()
+        is_needed.then(|| EmulatedNetwork::create(&names, self.link)).transpose()
     }
 }

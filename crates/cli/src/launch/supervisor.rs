@@ -8,21 +8,21 @@ use std::ops::Range;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use shoal::runtime::ending::abort_status;
+use shoal::progress::ending::abort_status;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
 
 use super::clock::Clock;
 use super::console::{self, say};
-use super::crew::Crew;
 use super::fault::Origin;
 use super::injector::Injector;
 use super::limits::{
-    LAST_WORDS, LINGER, READER_PATIENCE, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK,
+    LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK,
 };
 use super::machines::{Heard, Note, Survivors, Tree, Vigil};
-use super::roster::{Roster, State};
+use super::proxies::Proxies;
+use super::rank_table::{RankTable, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report};
 use super::{Job, signals};
 
@@ -44,13 +44,13 @@ pub enum Event {
 
 pub struct Supervisor<'job> {
     job: &'job Job,
-    crew: Crew,
-    keepers_present: usize,
+    proxies: Proxies,
+    proxies_present: usize,
     tree: Tree,
     vigil: Vigil,
     survivors: Survivors,
     injector: Injector<'job>,
-    roster: Roster,
+    rank_table: RankTable,
     barrier: Barrier,
     /// Why no barrier can be completed any more, once that is known.
     absence: Option<String>,
@@ -93,17 +93,17 @@ struct Barrier {
 }
 
 impl<'job> Supervisor<'job> {
-    pub fn new(job: &'job Job, crew: Crew, tree: Tree, injector: Injector<'job>) -> Self {
+    pub fn new(job: &'job Job, proxies: Proxies, tree: Tree, injector: Injector<'job>) -> Self {
         Self {
             job,
-            keepers_present: crew.size(),
-            crew,
+            proxies_present: proxies.size(),
+            proxies,
             unfinished: 1 + tree.children(),
             vigil: Vigil::new(&tree),
             survivors: Survivors::new(&tree),
             tree,
             injector,
-            roster: Roster::new(&job.site, job.timeouts),
+            rank_table: RankTable::new(&job.site, job.timeouts),
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
@@ -125,7 +125,7 @@ impl<'job> Supervisor<'job> {
     /// Sees the job to its end, and returns its exit status.
     pub fn supervise(mut self, inbox: &Receiver<Event>) -> u8 {
         self.injector.start_clock(Origin::Launch);
-        while self.keepers_present > 0 {
+        while self.proxies_present > 0 {
             let patience = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
             let event = inbox.recv_timeout(patience);
             self.count_time();
@@ -133,9 +133,9 @@ impl<'job> Supervisor<'job> {
                 self.handle(event);
             }
             if self.pace.is_none() {
-                self.injector.apply_due(&self.crew, &mut self.roster);
+                self.injector.apply_due(&self.proxies, &mut self.rank_table);
                 self.watch_barrier();
-                let is_deserted = self.roster.are_only_stragglers_left(self.has_started)
+                let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
             }
@@ -151,7 +151,7 @@ impl<'job> Supervisor<'job> {
         while self.has_started
             && self.verdict.is_none()
             && self.request_to_end.is_none()
-            && self.roster.needs_word_of_recovery()
+            && self.rank_table.needs_word_of_recovery()
             && self.survivors.sides() > 0
         {
             self.survivors.advance(self.clock.step(), &self.tree);
@@ -163,7 +163,7 @@ impl<'job> Supervisor<'job> {
 
     fn count_time(&mut self) {
         let step = self.clock.step();
-        self.roster.advance(step, self.has_started);
+        self.rank_table.advance(step, self.has_started);
         self.vigil.advance(step);
         for time in [&mut self.stalled_for, &mut self.deserted_for].into_iter().flatten() {
             *time += step;
@@ -172,14 +172,14 @@ impl<'job> Supervisor<'job> {
 
     fn next_alarm(&self) -> Option<Instant> {
         let keeps_vigil = !self.tree.is_alone() && !self.has_started;
-        let tick = (keeps_vigil || self.roster.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
+        let tick = (keeps_vigil || self.rank_table.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
         [tick, curfew, fault, self.reminder].into_iter().flatten().min()
     }
 
     fn has_finished(&self) -> bool {
-        self.roster.have_all_ended() && !self.injector.is_restarting()
+        self.rank_table.have_all_ended() && !self.injector.is_restarting()
     }
 
     /// Whether this machine has yet to hear that a job that is not Shoal's has ended on all.
@@ -196,12 +196,12 @@ impl<'job> Supervisor<'job> {
             _ => return,
         };
         if self.pace < Some(pace) {
-            if let (Pace::Patient, Some(rank)) = (pace, self.roster.first(State::Stopped)) {
+            if let (Pace::Patient, Some(rank)) = (pace, self.rank_table.first(State::Stopped)) {
                 let example = self.job.site.describe(rank);
                 say(format_args!("only stopped ranks are left, such as {example}; killing them"));
             }
             self.pace = Some(pace);
-            self.crew.order_all(&Order::Finish(pace));
+            self.proxies.order_all(&Order::Finish(pace));
         }
     }
 
@@ -213,7 +213,7 @@ impl<'job> Supervisor<'job> {
         self.flush(inbox);
         // That may have failed, and said so.
         self.flush(inbox);
-        let status = match self.verdict.unwrap_or(self.roster.status()) {
+        let status = match self.verdict.unwrap_or(self.rank_table.status()) {
             0 => self.loss.unwrap_or(0),
             status => status,
         };
@@ -226,7 +226,7 @@ impl<'job> Supervisor<'job> {
         console::when_written(Event::Flushed);
         let mut progress = console::progress();
         while !self.has_lost_reader {
-            match inbox.recv_timeout(READER_PATIENCE) {
+            match inbox.recv_timeout(READER_TIMEOUT) {
                 Ok(Event::Flushed) => return,
                 Ok(event) => self.handle(event),
                 Err(_) => {
@@ -245,7 +245,7 @@ impl<'job> Supervisor<'job> {
         if self.first_cause.is_none() || self.curfew.is_some() || self.request_to_end.is_some() {
             return;
         }
-        let mut later = self.roster.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
+        let mut later = self.rank_table.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
         if let Some((rank, ending)) = later.next() {
             let (count, example) = (1 + later.count(), self.job.site.describe(rank));
             say(format_args!("{count} more failed later; first, {example} {ending}"));
@@ -254,8 +254,8 @@ impl<'job> Supervisor<'job> {
 
     /// A program that ignores that error would otherwise end with 0, though it has lost a rank or a message.
     fn report_failed_finalize(&mut self) {
-        if let Some(rank) = self.roster.first_failed_finalize()
-            && self.verdict.unwrap_or(self.roster.status()) == 0
+        if let Some(rank) = self.rank_table.first_failed_finalize()
+            && self.verdict.unwrap_or(self.rank_table.status()) == 0
         {
             say(format_args!(
                 "MPI_Finalize failed for {}, so the job has failed",
@@ -271,10 +271,10 @@ impl<'job> Supervisor<'job> {
             Event::Heard(Heard { link, note: Some(note) }) => self.handle_note(note, link),
             Event::Heard(Heard { link, note: None }) => self.lose(link),
             Event::Signal(signal) => self.pass_on(signal),
-            Event::ReceiptDue(node) => self.crew.order(node, &Order::Receipt),
+            Event::ReceiptDue(node) => self.proxies.order(node, &Order::Receipt),
             Event::Flushed => {}
             Event::Left { is_orderly } => {
-                self.keepers_present -= 1;
+                self.proxies_present -= 1;
                 if !is_orderly {
                     self.loss.get_or_insert(1);
                     self.fail("one of the launcher's own processes has died; ending the job", 1);
@@ -313,17 +313,17 @@ impl<'job> Supervisor<'job> {
                 self.barrier.is_entered = true;
                 self.arrive(news);
             }
-            Report::Stopped { rank, has_finalized } => self.roster.stop(rank, has_finalized),
-            Report::Continued(rank) => self.roster.run(rank),
-            Report::Ended(rank, ending) if self.pace.is_some() => self.roster.end(rank, ending),
+            Report::Stopped { rank, has_finalized } => self.rank_table.stop(rank, has_finalized),
+            Report::Continued(rank) => self.rank_table.run(rank),
+            Report::Ended(rank, ending) if self.pace.is_some() => self.rank_table.end(rank, ending),
             Report::Ended(rank, ending) => self.bury(rank, ending),
             Report::Restarted(rank) => {
                 self.injector.note_restart();
-                self.roster.run(rank);
+                self.rank_table.run(rank);
             }
-            Report::Withdrew(rank) => self.roster.withdraw(rank),
+            Report::Withdrew(rank) => self.rank_table.withdraw(rank),
             Report::Excused(ranks) => self.excuse(ranks),
-            Report::FinalizeFailed(rank) => self.roster.note_failed_finalize(rank),
+            Report::FinalizeFailed(rank) => self.rank_table.note_failed_finalize(rank),
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
@@ -392,7 +392,7 @@ impl<'job> Supervisor<'job> {
     }
 
     fn excuse(&mut self, ranks: Vec<Range<Rank>>) {
-        if self.roster.excuse(&ranks) {
+        if self.rank_table.excuse(&ranks) {
             self.tree.flood(&Note::Excused(ranks));
         }
     }
@@ -418,7 +418,7 @@ impl<'job> Supervisor<'job> {
     fn arrive(&mut self, news: Pairs) {
         self.barrier.arrivals += 1;
         self.barrier.news.extend(news);
-        if self.barrier.arrivals == self.crew.size() + self.tree.children() {
+        if self.barrier.arrivals == self.proxies.size() + self.tree.children() {
             let news = std::mem::take(&mut self.barrier.news);
             if self.tree.is_root() { self.release(news) } else { self.tree.send_up(&Note::Arrived(news)) }
         }
@@ -428,7 +428,7 @@ impl<'job> Supervisor<'job> {
         let ends_startup = news.iter().any(|(key, _)| key == STARTED_KEY);
         self.barrier = Barrier::default();
         self.tree.send_down(&Note::Release(news.clone()));
-        self.crew.order_all(&Order::Release(news));
+        self.proxies.order_all(&Order::Release(news));
         if ends_startup {
             self.has_started = true;
             self.injector.start_clock(Origin::Startup);
@@ -445,11 +445,11 @@ impl<'job> Supervisor<'job> {
             self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
         let is_news = self.curfew.is_none()
             && !is_as_asked
-            && !self.roster.has_failure()
-            && !self.roster.is_victim(rank);
-        self.roster.end(rank, ending);
+            && !self.rank_table.has_failure()
+            && !self.rank_table.is_victim(rank);
+        self.rank_table.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
-        let has_company = self.roster.count(State::Ended) < self.job.site.layout.size();
+        let has_company = self.rank_table.count(State::Ended) < self.job.site.layout.size();
         // After a request to end, the others may still be saving their work.
         let is_ending = self.curfew.is_some() || self.request_to_end.is_some();
         if ending.status() != 0 && !self.has_started && has_company && !is_ending {
@@ -469,19 +469,19 @@ impl<'job> Supervisor<'job> {
     /// Ends a job whose ranks wait for one that will not come.
     fn watch_barrier(&mut self) {
         let is_waiting =
-            self.barrier.is_entered && self.curfew.is_none() && self.roster.count(State::Running) > 0;
+            self.barrier.is_entered && self.curfew.is_none() && self.rank_table.count(State::Running) > 0;
         if !self.has_started {
             self.vigil.beat(&self.tree, is_waiting);
         }
         let is_awaited = self.job.timeouts
             && self.curfew.is_none()
             && (is_waiting || !self.has_started && self.vigil.has_waiters());
-        let is_stalled = is_awaited && self.roster.count(State::Stopped) > 0;
+        let is_stalled = is_awaited && self.rank_table.count(State::Stopped) > 0;
         time_while(is_stalled, &mut self.stalled_for);
         let reason = if let Some(absence) = self.absence.as_ref().filter(|_| is_waiting) {
             absence.clone()
         } else if self.stalled_for.is_some_and(|time| time >= STALL) {
-            let rank = self.roster.first(State::Stopped).expect("the roster counted one");
+            let rank = self.rank_table.first(State::Stopped).expect("the roster counted one");
             format!("{} has been stopped for {STALL:?}", self.job.site.describe(rank))
         } else if let Some(link) = self.vigil.silent_link().filter(|_| is_awaited && !self.has_started) {
             format!("{} has been silent for {STALL:?}", self.tree.name(link))
@@ -535,7 +535,7 @@ impl<'job> Supervisor<'job> {
     }
 
     fn signal_all(&self, signal: i32) {
-        self.crew.order_all(&Order::SignalAll(signal));
+        self.proxies.order_all(&Order::SignalAll(signal));
     }
 
     /// Only the first reason is given, since the rest are likely its echoes.
@@ -560,7 +560,7 @@ impl<'job> Supervisor<'job> {
         }
         if self.has_started && self.pace.is_none() {
             // This has a rank save its output, even one that is stopped or cut off and has heard of no abort.
-            self.crew.order_all(&Order::SignalRanks(SIGTERM));
+            self.proxies.order_all(&Order::SignalRanks(SIGTERM));
             self.signal_all(SIGCONT);
         }
         self.set_curfew(if self.has_started { SAVING_GRACE } else { LAST_WORDS });

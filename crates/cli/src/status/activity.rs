@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 
 use serde::Serialize;
-use shoal::recorder::Deed;
-use shoal::status::{Health, Sighting};
+use shoal::diagnose::recorder::CallKind;
+use shoal::diagnose::status::{Health, Sighting};
 use shoal_plan::Rank;
 
 use super::is_long;
@@ -42,7 +42,7 @@ pub fn of(sample: &Sample, ranks: impl Iterator<Item = Rank>) -> Vec<Activity> {
     let mut kinds = HashMap::<_, Vec<Rank>>::new();
     for rank in ranks {
         let sighting = sample.sightings[rank].as_ref();
-        let stalled_in = sighting.filter(|it| is_long(it.for_ns)).map(|it| it.deed.map(likeness));
+        let stalled_in = sighting.filter(|it| is_long(it.for_ns)).map(|it| it.call_kind.map(likeness));
         kinds.entry((state(sighting), stalled_in)).or_default().push(rank);
     }
     let mut kinds: Vec<_> = kinds.into_iter().collect();
@@ -60,16 +60,17 @@ pub fn of(sample: &Sample, ranks: impl Iterator<Item = Rank>) -> Vec<Activity> {
 }
 
 /// What calls must share to be folded together. Peers differ from rank to rank, so they do not count.
-pub fn likeness(deed: Deed) -> impl Copy + Eq + std::hash::Hash {
-    (discriminant(&deed), matches!(deed, Deed::Collective(_)).then_some(deed))
+pub fn likeness(deed: CallKind) -> impl Copy + Eq + std::hash::Hash {
+    (discriminant(&deed), matches!(deed, CallKind::Collective(_)).then_some(deed))
 }
 
 fn activity(sample: &Sample, state: State, ranks: Vec<Rank>) -> Activity {
     let seen: Vec<_> = ranks.iter().filter_map(|&rank| sample.sightings[rank].as_ref()).collect();
     let call = seen.first().map(|first| {
-        let such_as = if seen.iter().all(|it| it.deed == first.deed) { "" } else { "calls such as " };
+        let such_as =
+            if seen.iter().all(|it| it.call_kind == first.call_kind) { "" } else { "calls such as " };
         let wait = if first.is_wait { "a wait for " } else { "" };
-        first.deed.map_or("start-up".into(), |deed| format!("{such_as}{wait}{deed}"))
+        first.call_kind.map_or("start-up".into(), |deed| format!("{such_as}{wait}{deed}"))
     });
     let for_s = seconds(seen.iter().map(|it| it.for_ns).max().unwrap_or(0));
     Activity { ranks: Ranks(ranks), state, call: call.unwrap_or_default(), for_s }
@@ -82,7 +83,9 @@ fn state(sighting: Option<&Sighting>) -> State {
         Some((Health::Stopped, _)) => State::Stopped,
         Some((Health::Running, false)) if sighting.is_some_and(|it| it.is_polling) => State::Polling,
         Some((Health::Running, false)) => State::Computing,
-        Some((Health::Running, true)) if sighting.is_some_and(|it| it.deed == Some(Deed::Standby)) => {
+        Some((Health::Running, true))
+            if sighting.is_some_and(|it| it.call_kind == Some(CallKind::Standby)) =>
+        {
             State::Spare
         }
         Some((Health::Running, true)) => State::InCall,

@@ -7,18 +7,18 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use shoal::control::{Keys, PACKET_BYTES};
-use shoal::status::{Answer, Letter, Query, Question, Survey, open_answer, seal_question};
+use shoal::diagnose::status::{
+    Answer, ControlMessage, JobOverview, Query, Question, open_answer, sign_question,
+};
 use shoal_plan::{Node, Rank};
 
-use super::limits::{
-    ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, QUESTION_PERIOD, RETRY_PAUSE, ROUND_PATIENCE, TRIES,
-};
+use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, QUESTION_PERIOD, RETRY_PAUSE, ROUND_TIMEOUT, TRIES};
 
 /// A question, and whose agent it goes to.
 pub type Inquiry = (Node, Question);
 
 pub struct Asker<'a> {
-    survey: &'a Survey,
+    survey: &'a JobOverview,
     keys: Keys,
     socket: UdpSocket,
     reply_to: SocketAddr,
@@ -36,7 +36,7 @@ struct Attempt {
 }
 
 impl<'a> Asker<'a> {
-    pub fn new(survey: &'a Survey) -> Result<Self> {
+    pub fn new(survey: &'a JobOverview) -> Result<Self> {
         // The process that gave the survey may be in a container, with a network of its own.
         let nodes = survey.directory.nodes();
         let addresses: Vec<_> =
@@ -72,7 +72,7 @@ impl<'a> Asker<'a> {
     pub fn ask(&mut self, inquiries: &[Inquiry]) -> Vec<Option<Answer>> {
         let mut answers = vec![None; inquiries.len()];
         let (mut unasked, mut open) = (0..inquiries.len(), HashMap::new());
-        let (deadline, mut buffer) = (Instant::now() + ROUND_PATIENCE, vec![0; PACKET_BYTES]);
+        let (deadline, mut buffer) = (Instant::now() + ROUND_TIMEOUT, vec![0; PACKET_BYTES]);
         while let now = Instant::now()
             && now < deadline
         {
@@ -104,8 +104,8 @@ impl<'a> Asker<'a> {
         if attempt.tries == TRIES {
             return false;
         }
-        let letter = Letter { serial: self.asked + index as u64, reply_to: self.reply_to, question };
-        let packed = seal_question(&self.keys, node, &letter);
+        let letter = ControlMessage { serial: self.asked + index as u64, reply_to: self.reply_to, question };
+        let packed = sign_question(&self.keys, node, &letter);
         // One that cannot be sent is as good as lost.
         let _ = self.socket.send_to(&packed, self.survey.directory.agent_address(node));
         *attempt = Attempt { tries: attempt.tries + 1, retry_at: Instant::now() + RETRY_PAUSE };

@@ -5,11 +5,11 @@ use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Result, bail, ensure};
-use shoal::status::{CENSUS_NAME, Survey};
+use shoal::diagnose::status::{JobOverview, MODEX_NAME};
 
 /// A job with processes on this machine.
 pub struct Job {
-    pub survey: Survey,
+    pub survey: JobOverview,
     pub program: String,
     /// The first of them that was found on each node.
     pub pids: Vec<u32>,
@@ -65,11 +65,11 @@ fn is_own(pid: u32) -> Option<bool> {
 }
 
 /// `None` unless the process is a rank. The kernel shows its descriptors to no other user.
-fn survey(pid: u32) -> Option<Survey> {
-    let census = format!("/memfd:{CENSUS_NAME} (deleted)");
+fn survey(pid: u32) -> Option<JobOverview> {
+    let modex = format!("/memfd:{MODEX_NAME} (deleted)");
     let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
-    let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*census))?;
-    Survey::read(File::open(path).ok()?)
+    let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*modex))?;
+    JobOverview::read(File::open(path).ok()?)
 }
 
 fn descendants(pid: u32) -> Vec<u32> {

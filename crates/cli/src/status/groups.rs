@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
-use shoal::recorder::Deed;
-use shoal::status::limits::LISTED_GROUPS;
-use shoal::status::{Answer, GroupId, Health, Mark, Query, Sighting, Standing};
+use shoal::diagnose::recorder::CallKind;
+use shoal::diagnose::status::limits::LISTED_COMMS;
+use shoal::diagnose::status::{Answer, CommId, Health, Mark, Query, Sighting, Standing};
 use shoal_plan::Rank;
 
 use super::activity::{self, Activity};
@@ -39,7 +39,7 @@ struct Stall {
 struct Doubt {
     /// Its place among the stalls.
     index: usize,
-    id: GroupId,
+    id: CommId,
     number: u64,
 }
 
@@ -64,22 +64,23 @@ pub fn of(sample: &Sample, asker: &mut Asker) -> Vec<Group> {
     groups
 }
 
-fn stalls(sample: &Sample, asker: &mut Asker) -> BTreeMap<GroupId, Stall> {
+fn stalls(sample: &Sample, asker: &mut Asker) -> BTreeMap<CommId, Stall> {
     // Ranks that are alike in all this probably wait for the same thing, so the one that has waited longest will do.
     let mut alike = HashMap::<_, (u64, Rank, u64)>::new();
     for (rank, it) in sample.seen().filter(|(_, it)| it.health == Health::Running) {
         let mark_ns = it.latest.as_ref().map_or(0, |mark| mark.age_ns);
         let waiting_ns = if it.is_inside && is_long(it.for_ns) { it.for_ns } else { mark_ns };
         if is_long(waiting_ns) {
-            let latest = it.latest.as_ref().map(|mark| (mark.group, mark.signature));
-            let longest = alike.entry((latest, it.deed.map(activity::likeness), it.is_inside)).or_default();
+            let latest = it.latest.as_ref().map(|mark| (mark.comm, mark.signature));
+            let longest =
+                alike.entry((latest, it.call_kind.map(activity::likeness), it.is_inside)).or_default();
             *longest = (waiting_ns, rank, it.collectives).max(*longest);
         }
     }
     let queries = alike.values().map(|&(_, rank, collectives)| (rank, Query::Unfinished { collectives }));
     let mut stalls = BTreeMap::<_, Stall>::new();
     for (&(waiting_ns, witness, _), answer) in alike.values().zip(asker.query(queries)) {
-        for Standing { group, pending, .. } in standings(answer) {
+        for Standing { comm: group, pending, .. } in standings(answer) {
             if let Some((number, collective)) = pending
                 && stalls.get(&group).is_none_or(|it| (number, it.waiting_ns) < (it.number, waiting_ns))
             {
@@ -90,10 +91,10 @@ fn stalls(sample: &Sample, asker: &mut Asker) -> BTreeMap<GroupId, Stall> {
     stalls
 }
 
-fn members(stalls: &BTreeMap<GroupId, Stall>, asker: &mut Asker) -> Vec<Vec<Rank>> {
-    let queries = stalls.iter().map(|(&id, stall)| (stall.witness, Query::Members(id)));
+fn members(stalls: &BTreeMap<CommId, Stall>, asker: &mut Asker) -> Vec<Vec<Rank>> {
+    let queries = stalls.iter().map(|(&id, stall)| (stall.witness, Query::Group(id)));
     let ranks = |answer| match answer {
-        Some(Answer::Members(bits)) => {
+        Some(Answer::Group(bits)) => {
             (0..8 * bits.len()).filter(|rank| bits[rank / 8] & 1 << (rank % 8) != 0).collect()
         }
         _ => Vec::new(),
@@ -102,7 +103,7 @@ fn members(stalls: &BTreeMap<GroupId, Stall>, asker: &mut Asker) -> Vec<Vec<Rank
 }
 
 fn absentees(
-    stalls: &BTreeMap<GroupId, Stall>,
+    stalls: &BTreeMap<CommId, Stall>,
     members: &[Vec<Rank>],
     sample: &Sample,
     asker: &mut Asker,
@@ -116,21 +117,20 @@ fn absentees(
                     absent[index].push(*rank)
                 }
                 Some(Sighting { latest: Some(mark), .. })
-                    if mark.group == id && mark.signature.number() >= stall.number => {}
+                    if mark.comm == id && mark.signature.number() >= stall.number => {}
                 Some(_) => doubts.entry(*rank).or_default().push(Doubt { index, id, number: stall.number }),
             }
         }
     }
     let batches: Vec<_> = (doubts.iter())
-        .flat_map(|(&rank, doubts)| doubts.chunks(LISTED_GROUPS).map(move |batch| (rank, batch)))
+        .flat_map(|(&rank, doubts)| doubts.chunks(LISTED_COMMS).map(move |batch| (rank, batch)))
         .collect();
     let query = |batch: &[Doubt]| Query::Standings(batch.iter().map(|doubt| doubt.id).collect());
     let answers = asker.query(batches.iter().map(|&(rank, batch)| (rank, query(batch))));
     for ((rank, batch), answer) in batches.into_iter().zip(answers) {
         let standings = standings(answer);
         for doubt in batch {
-            if !standings.iter().any(|standing| standing.group == doubt.id && standing.calls >= doubt.number)
-            {
+            if !standings.iter().any(|standing| standing.comm == doubt.id && standing.calls >= doubt.number) {
                 absent[doubt.index].push(rank);
             }
         }
@@ -140,18 +140,18 @@ fn absentees(
 }
 
 /// The groups that have not stalled, the largest first.
-fn others(sample: &Sample, stalls: &BTreeMap<GroupId, Stall>) -> Vec<Group> {
+fn others(sample: &Sample, stalls: &BTreeMap<CommId, Stall>) -> Vec<Group> {
     let mut seen = BTreeMap::<_, (Vec<Rank>, &Mark)>::new();
     for (rank, mark) in sample.seen().filter_map(|(rank, it)| Some((rank, it.latest.as_ref()?))) {
-        if !stalls.contains_key(&mark.group) {
-            let (ranks, furthest) = seen.entry(mark.group).or_insert((Vec::new(), mark));
+        if !stalls.contains_key(&mark.comm) {
+            let (ranks, furthest) = seen.entry(mark.comm).or_insert((Vec::new(), mark));
             ranks.push(rank);
             *furthest = std::cmp::max_by_key(*furthest, mark, |mark| mark.signature.number());
         }
     }
     let group = |(ranks, furthest): (_, &Mark)| Group {
         ranks: Ranks(ranks),
-        collective: Deed::Collective(furthest.signature).to_string(),
+        collective: CallKind::Collective(furthest.signature).to_string(),
         waiting_s: None,
         absent: Vec::new(),
     };

@@ -8,7 +8,7 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The pause after each node has been asked to ping a partner, and how long that may put off the next sample.
 pub const PING_INTERVAL: Duration = Duration::from_millis(70);
-pub const PING_PATIENCE: Duration = Duration::from_secs(2);
+pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A look goes on, up to so many samples, while a job that moves has made fewer collectives than the first of these,
 /// or than the second if a rank seems late.
@@ -28,7 +28,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub const TRIES: u32 = 8;
 
 /// The longest that one round of questions takes, however many go unanswered.
-pub const ROUND_PATIENCE: Duration = Duration::from_secs(5);
+pub const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A collective or any other call has stalled once somebody has waited in it for this long.
 pub const STALL: Duration = Duration::from_secs(1);

@@ -29,7 +29,7 @@ use self::ask::Asker;
 use self::find::Job;
 use self::groups::Group;
 use self::limits::{
-    CONVINCING_COLLECTIVES, MOST_SAMPLES, PING_INTERVAL, PING_PATIENCE, SAMPLE_INTERVAL, SAMPLES, STALL,
+    CONVINCING_COLLECTIVES, MOST_SAMPLES, PING_INTERVAL, PING_TIMEOUT, SAMPLE_INTERVAL, SAMPLES, STALL,
     TELLING_COLLECTIVES,
 };
 use self::nodes::Node;
@@ -135,7 +135,7 @@ fn samples(asker: &mut Asker, sampler: &mut Sampler) -> Vec<Sample> {
     while samples.len() < SAMPLES || samples.len() < MOST_SAMPLES && is_crawling(&samples) {
         let start = Instant::now();
         // A node that has just fallen silent makes each turn long, until a sample finds that out.
-        let in_time = |_: &usize| start.elapsed() < PING_PATIENCE;
+        let in_time = |_: &usize| start.elapsed() < PING_TIMEOUT;
         for turn in turns.by_ref().take(PINGS / (SAMPLES - 1)).take_while(in_time) {
             sampler.paths(asker, Some(turn));
             thread::sleep(PING_INTERVAL);

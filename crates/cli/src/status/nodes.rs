@@ -1,8 +1,8 @@
 //! Each node's traffic and link.
 
 use serde::Serialize;
+use shoal::diagnose::status::Sighting;
 use shoal::directory::Directory;
-use shoal::status::Sighting;
 use shoal_plan::Rank;
 use shoal_report::links::{Links, Speed};
 

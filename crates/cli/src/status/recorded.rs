@@ -7,8 +7,8 @@
 use std::fs;
 use std::time::Instant;
 
+use shoal::diagnose::status::Sighting;
 use shoal::directory::{self, Directory, Listing};
-use shoal::status::Sighting;
 
 use super::*;
 

@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
+use shoal::diagnose::status::limits::PAGE_PROCESSES;
+use shoal::diagnose::status::{Answer, Question, Sighting};
 use shoal::directory::Directory;
-use shoal::status::limits::PAGE_PROCESSES;
-use shoal::status::{Answer, Question, Sighting};
 use shoal_plan::{Node, Rank};
 use shoal_report::links::{Path, partners};
 

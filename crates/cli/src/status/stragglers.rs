@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use serde::Serialize;
-use shoal::status::Sighting;
+use shoal::diagnose::status::Sighting;
 use shoal_plan::Rank;
 
 use super::limits::{
@@ -40,7 +40,7 @@ pub fn of(samples: &[Sample]) -> Vec<Straggler> {
             samples.iter().filter_map(|sample| sample.sightings[rank].as_ref()).collect();
         sightings.dedup_by_key(|sighting| sighting.collectives);
         if let Some(pace) = habit(&sightings) {
-            groups.entry(sighting.latest.as_ref().map(|mark| mark.group)).or_default().push((rank, pace));
+            groups.entry(sighting.latest.as_ref().map(|mark| mark.comm)).or_default().push((rank, pace));
         }
     }
     let mut stragglers: Vec<_> = groups.values().flat_map(|paces| among(paces)).collect();

@@ -126,8 +126,8 @@ fn straggler(findings: &Findings, directory: &Directory) -> Option<String> {
 mod tests {
     use std::time::Instant;
 
+    use shoal::diagnose::status::Sighting;
     use shoal::directory::{self, Listing};
-    use shoal::status::Sighting;
 
     use super::super::activity;
     use super::super::groups::Group;

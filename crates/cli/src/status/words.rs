@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Serialize, Serializer};
-use shoal::recorder::in_ranges;
+use shoal::diagnose::recorder::in_ranges;
 use shoal_plan::Rank;
 
 use super::limits::SHOWN_RANGES;

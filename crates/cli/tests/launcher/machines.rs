@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::Signal;
-use shoal::directory::Seal;
-use shoal::settings::Settings;
-use shoal::startup::{self, host_name};
+use shoal::directory::MacTag;
+use shoal::init::settings::Settings;
+use shoal::init::{self, host_name};
 
 use crate::startup::{members, node_names};
 use crate::support::{Launcher, Outcome, eventually, run, shell};
@@ -332,7 +332,7 @@ fn carry_all_but_the_second(caller: TcpStream, door: SocketAddr, calls: &AtomicU
     };
     let answerer = TcpStream::connect(door)?;
     // The challenges, and then the proofs.
-    for bytes in [32, size_of::<Seal>()] {
+    for bytes in [32, size_of::<MacTag>()] {
         pass(&caller, &answerer, bytes)?;
         pass(&answerer, &caller, bytes)?;
     }
@@ -475,13 +475,13 @@ fn a_fault_is_applied_by_the_machine_that_has_its_rank() {
 #[test]
 fn a_process_listens_where_its_settings_say() {
     let settings = Settings::from_env().unwrap();
-    let joined = startup::join(&settings).unwrap();
+    let joined = init::join(&settings).unwrap();
     let address = joined.endpoint.address();
     assert!(TcpListener::bind(address).is_err());
     let agent = joined.directory.agent_address(joined.directory.node_of(joined.me));
     assert!(UdpSocket::bind(agent).is_err());
     println!("\nlistening {address}");
-    joined.pmi.into_iter().for_each(|mut pmi| startup::conclude(&mut pmi).unwrap());
+    joined.pmi.into_iter().for_each(|mut pmi| init::conclude(&mut pmi).unwrap());
 }
 
 #[test]

@@ -6,13 +6,13 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
-use shoal::settings::Settings;
-use shoal::startup;
+use shoal::init;
+use shoal::init::settings::Settings;
 
 use crate::support::{Outcome, SHOAL, run, shell};
 
 const MEMBER: [&str; 4] =
-    ["--exact", "startup::a_process_joins_its_job_or_is_a_job_of_one", "--nocapture", "-q"];
+    ["--exact", "init::a_process_joins_its_job_or_is_a_job_of_one", "--nocapture", "-q"];
 
 /// Runs `script` for each rank, with `"$@"` as the program that joins.
 pub fn members(options: &str, script: &str) -> Command {
@@ -23,7 +23,7 @@ pub fn members(options: &str, script: &str) -> Command {
 
 #[test]
 fn a_process_joins_its_job_or_is_a_job_of_one() {
-    let joined = startup::join(&Settings::from_env().unwrap()).unwrap_or_else(|error| panic!("{error}"));
+    let joined = init::join(&Settings::from_env().unwrap()).unwrap_or_else(|error| panic!("{error}"));
     let (me, directory) = (joined.me, &joined.directory);
     assert_eq!((directory.address(me), directory.pid(me)), (joined.endpoint.address(), std::process::id()));
 
@@ -37,7 +37,7 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
     match joined.pmi {
         Some(_) if std::env::var("DESERTER") == Ok(me.to_string()) => std::process::exit(0),
         Some(mut pmi) => {
-            startup::conclude(&mut pmi).unwrap();
+            init::conclude(&mut pmi).unwrap();
             // This is how Hydra tells of another rank's failure.
             signal_hook::low_level::raise(signal_hook::consts::SIGUSR1).unwrap();
             pmi.finalize();

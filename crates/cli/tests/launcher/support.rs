@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 pub const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
 
 /// Far more than any of these jobs needs, and far less than the sleeps that they must not wait for.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// `shoal run OPTIONS sh -c SCRIPT sh`, to which arguments for the script can be added.
 pub fn shell(options: &str, script: &str) -> Command {
@@ -96,7 +96,7 @@ fn read_all(stream: Option<impl Read + Send + 'static>) -> JoinHandle<String> {
 
 #[track_caller]
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     while !holds() {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(10));

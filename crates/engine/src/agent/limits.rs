@@ -69,7 +69,7 @@ pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
 /// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
 pub const SUCCESSION: Duration = Duration::from_secs(1);
 /// How long idle spares stay for workers that are silent.
-pub const SPARE_PATIENCE: Duration = Duration::from_secs(60);
+pub const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
 
 // Gossip.
 
@@ -80,7 +80,7 @@ pub const SHORTEST_GOSSIP_BYTES: usize = 160;
 /// A longer packet than this is cut into pieces. With its seal and headers, this passes an MTU of 1,280.
 pub const DATAGRAM_BYTES: usize = 1200;
 /// How many pieces are kept: those of a dozen of the longest ledgers.
-pub const KEPT_PIECES: usize = table(256, 4);
+pub const KEPT_FRAGMENTS: usize = table(256, 4);
 /// How long a packet waits for pieces that it has overtaken. Its heartbeats then count as that much too young.
 pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
@@ -90,7 +90,7 @@ pub const STATUS_PACKETS: usize = table(5, 1);
 pub const PROMPT_STATUS_PACKETS: usize = table(20, 2);
 pub const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 /// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
-pub const ANSWERS_PER_TURN: usize = table(64, 4);
+pub const ANSWERS_PER_TICK: usize = table(64, 4);
 /// The unit in which heartbeats give their age. One byte then holds three seconds.
 pub const AGE_UNIT_MS: u64 = 25;
 /// How many pings a second all nodes together send to one suspect.
@@ -113,23 +113,23 @@ pub const NEWS_WINDOW: usize = table(32, 2);
 /// The finder of a broken link tells up to so many nodes beside its neighbours, which together fit that burst. It does so
 /// only for the first few errors, so that many communicators make no storm.
 pub const FAR_RECEIVERS: usize = 96;
-pub const HURRIED_NOTICES: usize = 4;
+pub const HURRIED_ERROR_BROADCASTS: usize = 4;
 /// Packets of revocations for nodes that are not heard. They take the place of inquiries, of which those nodes get none.
 pub const UNANSWERED_RATE: Rate = Rate { per_second: 10, burst: 20 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
-pub const NOTICE_LIFE: Duration = Duration::from_secs(30);
+pub const ERROR_BROADCAST_LIFE: Duration = Duration::from_secs(30);
 /// The most errors that have their first turn in the view, and how soon one may make way for the next. As many have a later turn.
-pub const NOTICES: usize = table(4096, 4);
-pub const SHORTEST_NOTICE_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
+pub const ERROR_BROADCASTS: usize = table(4096, 4);
+pub const SHORTEST_ERROR_BROADCAST_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
 /// How many more it shows ahead of their turn, because ranks are stalled in their communicators.
-pub const AWAITED_NOTICES: usize = table(256, 2);
+pub const AWAITED_ERROR_BROADCASTS: usize = table(256, 2);
 /// The most that are held, shown or not. The rest wait with whoever has them, until some have been shown and passed on.
-pub const KEPT_NOTICES: usize = 1 << 16;
+pub const KEPT_ERROR_BROADCASTS: usize = 1 << 16;
 
 // Stalls.
 
 /// Packets of inquiries, and link probes. Each rate grows if a round of all that are due would take over two seconds.
-pub const INQUIRY_RATE: Rate = Rate { per_second: 20, burst: 20 };
+pub const STALL_QUERY_RATE: Rate = Rate { per_second: 20, burst: 20 };
 pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
 /// The least time between two inquiries to a node, or two probes of a link that passes.
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
@@ -140,11 +140,11 @@ pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
 /// The same for each link that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
 /// No period of inquiries is longer, so that an error is on time even if one is lost.
-pub const LONGEST_INQUIRY_PERIOD: Duration = Duration::from_secs(4);
+pub const LONGEST_STALL_QUERY_PERIOD: Duration = Duration::from_secs(4);
 /// The first inquiry comes so many times sooner than its turn, since the soundings of a link wait for it.
-pub const FIRST_INQUIRY_HURRY: u32 = 5;
+pub const FIRST_STALL_QUERY_HURRY: u32 = 5;
 /// The most packets in which a node asks another at a time. They hold all that its ranks report about messages.
-pub const INQUIRY_PACKETS: usize = 4;
+pub const STALL_QUERY_PACKETS: usize = 4;
 /// A longer period of probes would find a broken link too late. It is cut to this, but no interface gets over ten times as many.
 pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
 pub const MOST_HURRY: u32 = 10;
@@ -179,13 +179,13 @@ pub const FEW_SOUNDERS: usize = 4;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
 /// How long an inquiry stays in the view after it was last made, beside two of its periods.
-pub const INQUIRY_GRACE: Duration = Duration::from_secs(1);
+pub const STALL_QUERY_GRACE: Duration = Duration::from_secs(1);
 /// The most that the view holds. Those about collectives have as much room again.
-pub const INQUIRIES: usize = table(1024, 4);
+pub const STALL_QUERIES: usize = table(1024, 4);
 /// If there are more, they take turns of this length.
 pub const SHOWING_TURN: Duration = Duration::from_millis(500);
 /// The most that wait for their turn: more than the packets that a node is sent in an inquiry's life can hold.
-pub const KEPT_INQUIRIES: usize = 16 * INQUIRIES;
+pub const KEPT_STALL_QUERIES: usize = 16 * STALL_QUERIES;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);
 /// A link is broken when it has answered none of so many probes in so long. With a tenth of all packets lost, that
@@ -204,15 +204,15 @@ pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
 /// How long the chair keeps a petition, and how long its sender waits before it takes the chair itself. That is longer than
 /// the margin, and too short for a process to come back and fall silent again.
-pub const PETITION_LIFE: Duration = Duration::from_secs(7);
+pub const EVICTION_REQUEST_LIFE: Duration = Duration::from_secs(7);
 /// How long such a node lets another's ballot run before it opens its own. The last node gives twice as long.
-pub const RIVAL_PATIENCE: Duration = Duration::from_secs(1);
+pub const RIVAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an agreement waits for a vote of the job, though a majority is heard, before it counts as having no quorum.
 pub const VOTE_DEADLINE: Duration = Duration::from_secs(15);
 /// How long an agreement goes without any possible quorum before this node's ranks give up.
-pub const QUORUM_PATIENCE: Duration = Duration::from_secs(5);
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for an agreement that was open when the silence began, so that it fails within 10 s like any collective.
-pub const LEAST_QUORUM_PATIENCE: Duration = Duration::from_secs(2);
+pub const LEAST_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
@@ -243,7 +243,7 @@ pub const POLL_BURST: u32 = 8;
 /// The least time between two polls of a node whose members have not all entered.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// What each node of the communicator adds to the time between two reminders that a proposer has answered.
-pub const REMINDER_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
+pub const CREATE_QUERY_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
 /// How long a decision is kept after the node's ranks have taken it. From then on they answer for it.
 pub const DECISION_LIFE: Duration = Duration::from_secs(1);
 /// How long a promise is kept when nobody uses it and nothing has been accepted.

@@ -1,30 +1,31 @@
 //! A node's agent: the one part of a node that sends control traffic, and that judges who has failed.
 //!
-//! It has no I/O, thread or clock. Its driver hands it packets, the ranks' [reports](crate::control) and their vital
-//! signs, and takes packets and a view from each [turn](Agent::turn). All that it must remember can be
+//! It has no I/O, thread or clock. Its driver hands it packets, the ranks' [reports](crate::agent::control) and their vital
+//! signs, and takes packets and a view from each [turn](Agent::tick). All that it must remember can be
 //! [saved](Agent::save), so any process of the node can take it over. docs/design/failures.md describes the protocols.
 //!
 //! | Module | Answers |
 //! |---|---|
-//! | [`membership`] | Who has failed, and for how long has each process been silent? |
+//! | [`detector`] | Who has failed, and for how long has each process been silent? |
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
 //! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
-//! | [`notices`] | Who has yet to be told of which error? |
-//! | [`inquiries`] | Does whoever a rank waits for know that? |
+//! | [`error_broadcasts`] | Who has yet to be told of which error? |
+//! | [`stall_queries`] | Does whoever a rank waits for know that? |
 //! | [`probes`] | Does TCP reach it? |
 //! | [`load`] | Has the node's link room for soundings? |
 //! | [`agreement`] | Who is in the next communicator? |
 
 mod agreement;
+pub(crate) mod control;
+mod error_broadcasts;
+mod failure_detector;
+mod fragments;
 mod gossip;
-mod inquiries;
 mod limits;
 mod load;
-mod membership;
-mod notices;
 mod packet;
-mod pieces;
 mod probes;
+mod stall_queries;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -34,20 +35,20 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_plan::{Layout, Node, Series};
+use shoal_plan::{Layout, Node, RankMap};
 
 use self::agreement::{Agreements, Attendance};
+use self::control::{Abort, FailureLog, Phase, Report, SortedIndex, View, decode, encode};
+use self::failure_detector::FailureDetector;
+use self::fragments::Assembly;
 use self::gossip::Gossip;
-use self::inquiries::Inquiries;
-use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_PATIENCE, START_TICK, START_TICKS, TICK};
-pub(crate) use self::limits::{NOTICE_LIFE, NOTICES};
-use self::membership::Membership;
+pub(crate) use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
+use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_TIMEOUT, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
-use self::pieces::Assembly;
 pub use self::probes::Probe;
 use self::probes::Probes;
-use crate::control::{Abort, Ledger, Phase, Position, Report, View, decode, encode};
+use self::stall_queries::StallQueries;
 use crate::limits::{LEASE, SILENCE};
 use crate::range_set::RangeSet;
 
@@ -57,8 +58,8 @@ pub struct AgentConfig {
     /// Its own node.
     pub node: Node,
     /// The node of each process. Nodes are numbered in the order of their lowest processes.
-    pub nodes: Series,
-    /// How many [network interfaces](crate::Job::rails) each node has.
+    pub nodes: RankMap,
+    /// How many [network interfaces](crate::JobConfig::rails) each node has.
     pub rails: usize,
     /// How many of the last processes are spares.
     pub spares: usize,
@@ -94,7 +95,7 @@ pub struct Actions {
     /// The view to publish to the node's ranks, if it has changed.
     pub view: Option<Vec<u8>>,
     /// When the next turn is due if nothing arrives before.
-    pub next_turn: Duration,
+    pub next_tick: Duration,
 }
 
 /// The protocols of one node. See the [module](self).
@@ -118,9 +119,9 @@ struct State {
     /// blames nobody.
     clock: Duration,
     ticks: u64,
-    membership: Membership,
+    detector: FailureDetector,
     gossip: Gossip,
-    inquiries: Inquiries,
+    stall_queries: StallQueries,
     probes: Probes,
     agreements: Agreements,
 }
@@ -129,7 +130,7 @@ struct State {
 struct JobMap {
     node: Node,
     /// The first position of each node, and then the size of the job.
-    starts: Vec<Position>,
+    starts: Vec<SortedIndex>,
     rails: usize,
     spares: RangeSet,
     timeouts: bool,
@@ -141,7 +142,7 @@ struct Context<'a> {
     clock: Duration,
     reports: &'a [Report],
     attendance: &'a Attendance,
-    membership: &'a mut Membership,
+    detector: &'a mut FailureDetector,
     outbox: Outbox,
 }
 
@@ -159,9 +160,9 @@ impl Agent {
             turned_at: None,
             clock: Duration::ZERO,
             ticks: 0,
-            membership: Membership::new(&job),
+            detector: FailureDetector::new(&job),
             gossip: Gossip::default(),
-            inquiries: Inquiries::default(),
+            stall_queries: StallQueries::default(),
             probes: Probes::default(),
             agreements: Agreements::default(),
         };
@@ -200,9 +201,9 @@ impl Agent {
     /// Among hundreds of nodes a turn is dear, since it saves what is known of each.
     pub fn receive(&mut self, from: Node, bytes: &[u8]) -> bool {
         let Some(packet) = decode::<Packet>(bytes).filter(|_| from < self.job.nodes()) else { return false };
-        let needs_turn = !packet.can_wait(&self.job);
+        let needs_tick = !packet.can_wait(&self.job);
         self.datagrams.push((from, packet));
-        needs_turn
+        needs_tick
     }
 
     /// Notes that TCP has passed to a node and back.
@@ -212,29 +213,30 @@ impl Agent {
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
     pub fn has_told_neighbours(&self) -> bool {
-        self.state.gossip.has_told_neighbours(&self.state.membership)
+        self.state.gossip.has_told_neighbours(&self.state.detector)
     }
 
     /// Whether they have also been told of every process that has ended by these `vitals`.
     pub fn has_told_of_ends(&self, vitals: &[Vitals]) -> bool {
-        let dead = &self.state.membership.ledger().dead;
-        let is_known = |(position, vitals): (_, &Vitals)| *vitals != Vitals::Ended || dead.contains(position);
+        let dead = &self.state.detector.failure_log().dead;
+        let is_known =
+            |(sorted_index, vitals): (_, &Vitals)| *vitals != Vitals::Ended || dead.contains(sorted_index);
         self.job.own().zip(vitals).all(is_known) && self.has_told_neighbours()
     }
 
     /// Whether all processes of a node have failed.
     pub fn has_node_failed(&self, node: Node) -> bool {
-        !self.state.membership.living_nodes().contains(node)
+        !self.state.detector.living_nodes().contains(node)
     }
 
     /// Whether a node has neither failed nor become a suspect.
     pub fn is_node_heard(&self, node: Node) -> bool {
-        let State { membership, clock, .. } = &self.state;
-        !self.has_node_failed(node) && (node == self.job.node || !membership.is_suspect(node, *clock))
+        let State { detector, clock, .. } = &self.state;
+        !self.has_node_failed(node) && (node == self.job.node || !detector.is_suspect(node, *clock))
     }
 
     /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
-    pub fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
+    pub fn tick(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
         let is_tick = self.advance_clock(now);
         let Self { job, state, reports, attendance, datagrams, assembly, .. } = self;
         let mut inbox = VecDeque::new();
@@ -244,29 +246,29 @@ impl Agent {
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
-        let State { clock, membership, gossip, inquiries, probes, agreements, .. } = state;
+        let State { clock, detector, gossip, stall_queries, probes, agreements, .. } = state;
         let mut context =
-            Context { job, clock: *clock, reports, attendance, membership, outbox: Outbox::default() };
+            Context { job, clock: *clock, reports, attendance, detector, outbox: Outbox::default() };
         if context.record_deaths(vitals) | std::mem::take(&mut self.has_new_reports) {
             context.record_reports();
-            gossip.take_notices(&context);
-            inquiries.note_new_reports();
+            gossip.take_error_broadcasts(&context);
+            stall_queries.note_new_reports();
         }
         if is_tick {
-            context.membership.note_load(job, gossip.load.is_swamped());
+            context.detector.note_load(job, gossip.load.is_swamped());
             let failing_links = probes.failing_links(&context);
-            context.membership.beat(job, (now, *clock), vitals, reports, &failing_links);
+            context.detector.beat(job, (now, *clock), vitals, reports, &failing_links);
         }
         let mut pings = Vec::new();
         // The agent's own votes reach it like any others, so a turn lasts until it has nothing more to tell itself.
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
-                    Some((author, Body::Inquiries(news))) => {
+                    Some((author, Body::StallQueries(news))) => {
                         if author.relay.is_none() {
-                            inquiries.note_what_is_known(&context, author.node, &news);
+                            stall_queries.note_what_is_known(&context, author.node, &news);
                         }
-                        inquiries.hear(&context, &news);
+                        stall_queries.hear(&context, &news);
                     }
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
@@ -281,7 +283,7 @@ impl Agent {
                             agreements.hear(&mut context, &author, key, message);
                         }
                     }
-                    Some((_, Body::Piece(_) | Body::Outline(_))) | None => {}
+                    Some((_, Body::Fragment(_) | Body::Outline(_))) | None => {}
                 }
             }
             agreements.advance(&mut context);
@@ -291,24 +293,24 @@ impl Agent {
             }
         }
         context.record_unfinished();
-        if context.membership.is_nobody_working(job, *clock, Duration::MAX) {
-            context.record(&Ledger { is_finished: true, ..Ledger::default() });
+        if context.detector.is_nobody_working(job, *clock, Duration::MAX) {
+            context.record(&FailureLog { is_finished: true, ..FailureLog::default() });
         }
         gossip.answer_all(&mut context, pings);
-        let probed = if is_tick { probes.tick(&context, inquiries.shown()) } else { Vec::new() };
+        let probed = if is_tick { probes.tick(&context, stall_queries.shown()) } else { Vec::new() };
         if is_tick {
-            inquiries.tick(&mut context, agreements.inquiries(*clock));
+            stall_queries.tick(&mut context, agreements.stall_queries(*clock));
             gossip.tick(&mut context);
         }
         gossip.push_news(&mut context);
         let due = context.outbox.due;
         let packets = context.outbox.encode();
-        let next_turn = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
+        let next_tick = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
         Actions {
             packets,
             probes: probed,
             view: self.new_view(),
-            next_turn: next_turn.min(self.next_tick(now)),
+            next_tick: next_tick.min(self.next_tick(now)),
         }
     }
 
@@ -316,17 +318,17 @@ impl Agent {
     fn advance_clock(&mut self, now: Duration) -> bool {
         let last = self.state.turned_at.replace(now);
         let is_tick = last.is_none_or(|last| now >= self.next_tick(last));
-        let State { clock, ticks, membership, .. } = &mut self.state;
+        let State { clock, ticks, detector, .. } = &mut self.state;
         let gap = last.map_or(Duration::ZERO, |last| now.saturating_sub(last));
         *clock += gap.min(LONGEST_GAP);
         *ticks += u64::from(is_tick);
-        membership.note_gap(*clock, gap);
+        detector.note_gap(*clock, gap);
         is_tick
     }
 
     /// Ticks fall on multiples of their period, so that drivers can make all nodes tick at the same instant.
     fn next_tick(&self, after: Duration) -> Duration {
-        let is_starting = self.state.ticks < START_TICKS && !self.state.membership.has_heard_all_nodes();
+        let is_starting = self.state.ticks < START_TICKS && !self.state.detector.has_heard_all_nodes();
         let period_ns = if is_starting { START_TICK } else { TICK }.as_nanos() as u64;
         Duration::from_nanos((after.as_nanos() as u64 / period_ns + 1) * period_ns)
     }
@@ -334,37 +336,37 @@ impl Agent {
     fn new_view(&mut self) -> Option<Vec<u8>> {
         let Self {
             job,
-            state: State { clock, membership, gossip, inquiries, probes, agreements, .. },
+            state: State { clock, detector, gossip, stall_queries, probes, agreements, .. },
             reports,
             attendance,
             ..
         } = self;
-        let is_in_doubt = membership.is_in_doubt(job, *clock);
+        let is_in_doubt = detector.is_in_doubt(job, *clock);
         // Each change of the view wakes the ranks, so the link's load is told only while it matters.
         let is_stalled =
-            !inquiries.shown().is_empty() || reports.iter().any(|it| !it.waits.inquiries.is_empty());
+            !stall_queries.shown().is_empty() || reports.iter().any(|it| !it.waits.stall_queries.is_empty());
         let sounders = reports.iter().filter(|report| report.waits.sounds_many).count();
-        let errors = gossip.notices(reports);
-        let may_finalize = membership.is_nobody_working(job, *clock, SILENCE);
+        let errors = gossip.error_broadcasts(reports);
+        let may_finalize = detector.is_nobody_working(job, *clock, SILENCE);
         let view = View {
-            ledger: membership.ledger().clone(),
-            silent: membership.silent(job, *clock, SILENCE),
+            failure_log: detector.failure_log().clone(),
+            silent: detector.silent(job, *clock, SILENCE),
             broken_links: probes.broken_links().to_vec(),
-            abandoned_links: membership.abandoned_links(job, *clock),
-            distrusted: if errors.is_empty() { RangeSet::EMPTY } else { membership.distrusted(job, *clock) },
+            abandoned_links: detector.abandoned_links(job, *clock),
+            distrusted: if errors.is_empty() { RangeSet::EMPTY } else { detector.distrusted(job, *clock) },
             errors,
-            inquiries: inquiries.shown().to_vec(),
+            stall_queries: stall_queries.shown().to_vec(),
             decisions: agreements.decisions(attendance),
             receipts: reports.iter().map(|report| report.receipt).collect(),
-            has_heard_all_nodes: membership.has_heard_all_nodes(),
+            has_heard_all_nodes: detector.has_heard_all_nodes(),
             link_has_room: (1..=FEW_SOUNDERS).contains(&sounders) && gossip.load.has_room(),
             link_strain: if is_stalled { gossip.load.halvings() } else { 0 },
-            swamped_nodes: if is_stalled { membership.swamped_nodes() } else { RangeSet::EMPTY },
+            swamped_nodes: if is_stalled { detector.swamped_nodes() } else { RangeSet::EMPTY },
             is_in_doubt,
-            unheard: if is_in_doubt { membership.unheard(job, *clock) } else { RangeSet::EMPTY },
+            unheard: if is_in_doubt { detector.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize,
-            lost: if may_finalize { membership.lost(job, *clock) } else { RangeSet::EMPTY },
-            may_dismiss_spares: membership.is_nobody_working(job, *clock, SPARE_PATIENCE),
+            lost: if may_finalize { detector.lost(job, *clock) } else { RangeSet::EMPTY },
+            may_dismiss_spares: detector.is_nobody_working(job, *clock, SPARE_TIMEOUT),
         };
         (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
     }
@@ -372,40 +374,43 @@ impl Agent {
 
 impl<'a> Context<'a> {
     /// The reports of the node's processes that have not failed.
-    fn live_reports(&self) -> impl Iterator<Item = (Position, &'a Report)> {
-        self.job.own().zip(self.reports).filter(|&(position, _)| !self.membership.failed().contains(position))
+    fn live_reports(&self) -> impl Iterator<Item = (SortedIndex, &'a Report)> {
+        self.job
+            .own()
+            .zip(self.reports)
+            .filter(|&(sorted_index, _)| !self.detector.failed().contains(sorted_index))
     }
 
     /// Whether a node is another that is likely to answer. Suspects are left to membership.
     fn is_worth_asking(&self, node: Node) -> bool {
         node != self.job.node
-            && self.membership.living_nodes().contains(node)
-            && !self.membership.is_suspect(node, self.clock)
+            && self.detector.living_nodes().contains(node)
+            && !self.detector.is_suspect(node, self.clock)
     }
 
-    fn record(&mut self, news: &Ledger) {
-        self.membership.record(self.job, self.clock, news);
+    fn record(&mut self, news: &FailureLog) {
+        self.detector.record(self.job, self.clock, news);
     }
 
     /// Returns whether there are new ones.
     fn record_deaths(&mut self, vitals: &[Vitals]) -> bool {
         let ended = self.job.own().zip(vitals).filter(|(_, vitals)| **vitals == Vitals::Ended);
-        let dead = ended.map(|(position, _)| position).collect();
-        let is_news = !self.membership.ledger().dead.covers(&dead);
+        let dead = ended.map(|(sorted_index, _)| sorted_index).collect();
+        let is_news = !self.detector.failure_log().dead.covers(&dead);
         if is_news {
-            self.record(&Ledger { dead, ..Ledger::default() });
+            self.record(&FailureLog { dead, ..FailureLog::default() });
         }
         is_news
     }
 
     /// The dead count too: what a process reported before it ended explains its end.
     fn record_reports(&mut self) {
-        let mut news = Ledger::default();
-        for (position, report) in self.job.own().zip(self.reports) {
+        let mut news = FailureLog::default();
+        for (sorted_index, report) in self.job.own().zip(self.reports) {
             // An abort in doubt is for that doubt, and not for one that comes long after its author has gone.
-            let is_stale = |abort: &Abort| abort.is_in_doubt && self.membership.failed().contains(position);
+            let is_stale = |abort: &Abort| abort.is_in_doubt && self.detector.failed().contains(sorted_index);
             news.abort = news.abort.into_iter().chain(report.abort.filter(|abort| !is_stale(abort))).min();
-            news.recruited.add(&report.is_recruited.then_some(position).into_iter().collect());
+            news.recruited.add(&report.is_recruited.then_some(sorted_index).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
             news.recovered.add(&report.recovered);
         }
@@ -415,13 +420,14 @@ impl<'a> Context<'a> {
 
     /// Must come before any packet tells of a death here, or carries a heartbeat that no longer counts a failed process.
     fn record_unfinished(&mut self) {
-        let failed = self.membership.failed().within(self.job.own());
-        let was_working =
-            |position: &Position| self.reports[position - self.job.own().start].phase == Phase::Working;
+        let failed = self.detector.failed().within(self.job.own());
+        let was_working = |sorted_index: &SortedIndex| {
+            self.reports[sorted_index - self.job.own().start].phase == Phase::ActiveComms
+        };
         let unfinished: RangeSet = failed.below(self.job.size()).filter(was_working).collect();
-        let known = self.membership.ledger();
+        let known = self.detector.failure_log();
         if !known.unfinished.covers(&unfinished.without(&known.recovered)) {
-            self.record(&Ledger { unfinished, ..Ledger::default() });
+            self.record(&FailureLog { unfinished, ..FailureLog::default() });
         }
     }
 
@@ -436,8 +442,8 @@ impl<'a> Context<'a> {
             }
             _ => return None,
         };
-        if let Some(ledger) = &packet.ledger {
-            self.record(ledger);
+        if let Some(failure_log) = &packet.failure_log {
+            self.record(failure_log);
         }
         Some((Author { node, relay }, packet.body))
     }
@@ -449,8 +455,8 @@ impl JobMap {
         let layout = Layout::new(config.nodes.slice(0..size));
         Self {
             node: config.node,
-            starts: (0..layout.nodes()).map(|node| layout.first_seat(node)).chain([size]).collect(),
-            spares: (size - config.spares..size).map(|process| layout.seat_of(process)).collect(),
+            starts: (0..layout.nodes()).map(|node| layout.first_sorted_rank(node)).chain([size]).collect(),
+            spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
             rails: config.rails,
             timeouts: config.timeouts,
         }
@@ -464,7 +470,7 @@ impl JobMap {
         self.starts[self.nodes()]
     }
 
-    fn on(&self, node: Node) -> Range<Position> {
+    fn on(&self, node: Node) -> Range<SortedIndex> {
         self.starts[node]..self.starts[node + 1]
     }
 
@@ -472,15 +478,16 @@ impl JobMap {
         RangeSet::from_ranges(nodes.ranges().map(|nodes| self.starts[nodes.start]..self.starts[nodes.end]))
     }
 
-    fn own(&self) -> Range<Position> {
+    fn own(&self) -> Range<SortedIndex> {
         self.on(self.node)
     }
 
     /// The nodes that have any of these processes, in ascending order.
     fn nodes_of(&self, processes: &RangeSet) -> impl Iterator<Item = Node> {
-        let node_from = |start: Position| {
-            let position = processes.first_from(start).filter(|&position| position < self.size())?;
-            Some(self.starts.partition_point(|&start| start <= position) - 1)
+        let node_from = |start: SortedIndex| {
+            let sorted_index =
+                processes.first_from(start).filter(|&sorted_index| sorted_index < self.size())?;
+            Some(self.starts.partition_point(|&start| start <= sorted_index) - 1)
         };
         std::iter::successors(node_from(0), move |&node| node_from(self.on(node).end))
     }

@@ -8,20 +8,20 @@ use shoal_plan::Node;
 
 use super::JobMap;
 use super::agreement::Message;
+use super::error_broadcasts::Offer;
+use super::fragments::{Outline, cut};
 use super::gossip::{Ping, Pong};
 use super::limits::{
-    BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_INQUIRY_PERIOD, MESSAGE_PERIOD_PER_NODE, MOST_HURRY,
-    PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD,
+    BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_STALL_QUERY_PERIOD, MESSAGE_PERIOD_PER_NODE,
+    MOST_HURRY, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD,
 };
-use super::notices::Offer;
-use super::pieces::{Outline, cut};
-use crate::control::{AgreementKey, Inquiry, Ledger, decode};
+use crate::agent::control::{AgreementKey, FailureLog, StallQuery, decode};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Packet {
     pub route: Route,
     /// Merged before the body is read, so that the body never arrives ahead of what its author knew.
-    pub ledger: Option<Ledger>,
+    pub failure_log: Option<FailureLog>,
     pub body: Body,
 }
 
@@ -30,11 +30,11 @@ impl Packet {
     /// table is followed by its end.
     pub fn can_wait(&self, job: &JobMap) -> bool {
         let is_idle = match &self.body {
-            Body::Inquiries(_) => true,
+            Body::StallQueries(_) => true,
             Body::Pong(pong) => pong.has_sequel(job.nodes()),
             _ => false,
         };
-        is_idle && self.ledger.is_none() && !matches!(self.route, Route::To(_))
+        is_idle && self.failure_log.is_none() && !matches!(self.route, Route::To(_))
     }
 }
 
@@ -52,12 +52,12 @@ pub enum Route {
 pub enum Body {
     Ping(Ping),
     Pong(Pong),
-    Inquiries(Vec<Inquiry>),
+    StallQueries(Vec<StallQuery>),
     Agreement(AgreementKey, Message),
     /// The messages of several agreements.
     Bundle(Vec<(AgreementKey, Message)>),
-    /// The parts of a [long packet](super::pieces).
-    Piece(Vec<u8>),
+    /// The parts of a [long packet](super::fragments).
+    Fragment(Vec<u8>),
     Outline(Outline),
     /// For a node that the sender does not hear, so there is no answer.
     Revocations(Vec<Offer>),
@@ -76,19 +76,19 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Bundle {
-    ledger: Option<Ledger>,
+    failure_log: Option<FailureLog>,
     messages: Vec<(AgreementKey, Message)>,
     bytes: usize,
 }
 
 impl Outbox {
-    pub fn send(&mut self, to: Node, ledger: Option<Ledger>, body: Body) {
-        self.send_by(None, to, ledger, body);
+    pub fn send(&mut self, to: Node, failure_log: Option<FailureLog>, body: Body) {
+        self.send_by(None, to, failure_log, body);
     }
 
-    pub fn send_by(&mut self, relay: Option<Node>, to: Node, ledger: Option<Ledger>, body: Body) {
+    pub fn send_by(&mut self, relay: Option<Node>, to: Node, failure_log: Option<FailureLog>, body: Body) {
         let (next_hop, route) = relay.map_or((to, Route::Direct), |relay| (relay, Route::To(to)));
-        self.push(next_hop, Packet { route, ledger, body });
+        self.push(next_hop, Packet { route, failure_log, body });
     }
 
     /// Whether a message would probably fit in a packet that is leaving anyway.
@@ -102,7 +102,7 @@ impl Outbox {
     pub fn bundle(
         &mut self,
         (relay, to): (Option<Node>, Node),
-        ledger: Option<&Ledger>,
+        failure_log: Option<&FailureLog>,
         (key, message): (AgreementKey, Message),
     ) -> bool {
         let bytes = size_of_encoded(&(key, &message));
@@ -111,8 +111,8 @@ impl Outbox {
             self.close_bundle(relay, to);
         }
         let bundle = self.bundles.entry((relay, to)).or_default();
-        if ledger.is_some() && bundle.ledger.as_ref() != ledger {
-            bundle.ledger = ledger.cloned();
+        if failure_log.is_some() && bundle.failure_log.as_ref() != failure_log {
+            bundle.failure_log = failure_log.cloned();
         }
         bundle.messages.push((key, message));
         bundle.bytes += bytes;
@@ -120,12 +120,12 @@ impl Outbox {
     }
 
     fn close_bundle(&mut self, relay: Option<Node>, to: Node) {
-        let Some(Bundle { ledger, messages, .. }) = self.bundles.remove(&(relay, to)) else { return };
+        let Some(Bundle { failure_log, messages, .. }) = self.bundles.remove(&(relay, to)) else { return };
         let body = match <[_; 1]>::try_from(messages) {
             Ok([(key, message)]) => Body::Agreement(key, message),
             Err(messages) => Body::Bundle(messages),
         };
-        self.send_by(relay, to, ledger, body);
+        self.send_by(relay, to, failure_log, body);
     }
 
     pub fn push(&mut self, to: Node, packet: Packet) {
@@ -192,7 +192,7 @@ impl Pace {
 
     /// Where all the job's nodes may begin to wait for the same one at once, and so take turns.
     pub fn towards_one_node(job: &JobMap) -> Self {
-        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE).at_most(LONGEST_INQUIRY_PERIOD)
+        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE).at_most(LONGEST_STALL_QUERY_PERIOD)
     }
 
     /// The same for probes, of which each node sends one on every rail.
@@ -217,8 +217,8 @@ impl Pace {
         Self { delay: self.delay.mul_f64(period.div_duration_f64(self.period)), period }
     }
 
-    fn in_turns(job: &JobMap, turn: Duration) -> Self {
-        let period = STALL_PERIOD.max(turn * job.nodes() as u32);
+    fn in_turns(job: &JobMap, tick: Duration) -> Self {
+        let period = STALL_PERIOD.max(tick * job.nodes() as u32);
         Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
     }
 

@@ -3,7 +3,7 @@
 //! A channel finds a broken link only once there is something to send across it. If the rank that would send is still
 //! computing, or has yet to get that far in a long call, nothing is. So a stalled wait has the link to its peer probed,
 //! and a stalled collective all links among its nodes, at a bounded rate. A probe is one SYN, which the other kernel answers.
-//! Where nodes have several interfaces, each [rail](crate::Job::rails) between two nodes is a link of its own.
+//! Where nodes have several interfaces, each [rail](crate::JobConfig::rails) between two nodes is a link of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use super::limits::{
     PROBE_TRIES, QUICK_RETRY, QUIET, Rate, SLOW_TRIES, STALL_PERIOD, SUSPICION, TICK, TIMELY_PROBE_PERIOD,
 };
 use super::packet::{Budget, Pace};
-use crate::control::{Inquiry, Topic, longest_by_node};
+use crate::agent::control::{StallQuery, Topic, longest_by_node};
 use crate::limits::{LINK_TIMEOUT, SILENCE};
 use crate::range_set::RangeSet;
 
@@ -77,8 +77,8 @@ impl Probes {
     /// The nodes whose links have been failing probes or data for longest, and for how long. A suspect's silence explains that
     /// better, unless it came later.
     pub fn failing_links(&self, context: &Context) -> Vec<(Node, Duration)> {
-        let Context { job, clock, membership, reports, .. } = context;
-        if membership.is_behind_queue {
+        let Context { job, clock, detector, reports, .. } = context;
+        if detector.is_behind_queue {
             return Vec::new();
         }
         let is_large = job.nodes() > FEW_NODES;
@@ -88,10 +88,12 @@ impl Probes {
             (missed >= FAILING_TRIES + u32::from(is_large)).then_some((probe.node, *clock - first_at))
         });
         // A channel is given longer than a probe. A process that has stopped can no longer say how its own are doing.
-        let pauses = (0..reports.len()).map(|local| membership.pause(local, *clock));
+        let pauses = (0..reports.len()).map(|local| detector.pause(local, *clock));
         let processes = job.own().zip(reports.iter().zip(pauses));
         let stuck = processes
-            .filter(|&(position, (_, pause))| pause < SILENCE && !membership.failed().contains(position))
+            .filter(|&(sorted_index, (_, pause))| {
+                pause < SILENCE && !detector.failed().contains(sorted_index)
+            })
             .flat_map(|(_, (report, pause))| {
                 report.stuck_links.iter().map(move |&(node, time)| (node, time, pause))
             })
@@ -100,7 +102,7 @@ impl Probes {
                 (node, time.saturating_add(pause).saturating_sub(LINK_TIMEOUT - PROBE_TIMEOUT))
             });
         let is_explained = |&(node, time): &(Node, Duration)| {
-            membership.is_suspect(node, *clock) && time < membership.silence(node, *clock) + QUIET
+            detector.is_suspect(node, *clock) && time < detector.silence(node, *clock) + QUIET
         };
         longest_by_node(probed.chain(stuck).filter(|link| !is_explained(link)), LISTED_LINKS)
     }
@@ -115,11 +117,10 @@ impl Probes {
     }
 
     /// Returns the probes to send. `inquiries` are those about this node's processes.
-    pub fn tick(&mut self, context: &Context, inquiries: &[Inquiry]) -> Vec<Probe> {
-        let (wanted, clock, rails) = (Wanted::of(context, inquiries), context.clock, context.job.rails);
+    pub fn tick(&mut self, context: &Context, stall_queries: &[StallQuery]) -> Vec<Probe> {
+        let (wanted, clock, rails) = (Wanted::of(context, stall_queries), context.clock, context.job.rails);
         let all = wanted.awaited.union(&wanted.partners).union(&wanted.in_collectives);
-        let all =
-            all.intersection(context.membership.living_nodes()).without(&RangeSet::of(context.job.node));
+        let all = all.intersection(context.detector.living_nodes()).without(&RangeSet::of(context.job.node));
         self.links.retain(|&Probe { node, .. }, link| {
             // A wait drops out of its report for a moment when an older one ends. That must not restart the count.
             link.unanswered.take_if(|it| !all.contains(node) && clock >= it.latest_at + STALL_PERIOD);
@@ -141,7 +142,7 @@ impl Probes {
             link.due = link.due.min(clock + pace.period);
             // A suspect is probed on, since its kernel would answer if it were only paused. But its silence is the better
             // explanation if both began together.
-            let silence = Some(context.membership.silence(node, clock)).filter(|&it| it >= SUSPICION);
+            let silence = Some(context.detector.silence(node, clock)).filter(|&it| it >= SUSPICION);
             let excuse = silence.map_or(Duration::ZERO, |silence| silence + PROBE_LEAD);
             let is_broken =
                 |it: Unanswered| it.tries >= PROBE_TRIES && clock >= it.first_at + PROBE_TIMEOUT.max(excuse);
@@ -211,7 +212,7 @@ impl Unanswered {
 }
 
 impl Wanted {
-    fn of(context: &Context, inquiries: &[Inquiry]) -> Self {
+    fn of(context: &Context, stall_queries: &[StallQuery]) -> Self {
         let (job, mut wanted) = (context.job, Self::default());
         for (_, report) in context.live_reports().filter(|_| job.timeouts) {
             wanted.awaited.add(&report.waits.awaited_nodes);
@@ -221,11 +222,11 @@ impl Wanted {
         // The kernel may answer a probe by another interface than the one that it came by. So on several rails the node
         // that is waited for tests the way back itself.
         if job.rails > 1 && job.timeouts {
-            for inquiry in inquiries
+            for stall_query in stall_queries
                 .iter()
-                .filter(|inquiry| matches!(inquiry.topic, Topic::Messages { .. } | Topic::Overflow))
+                .filter(|stall_query| matches!(stall_query.topic, Topic::Messages { .. } | Topic::Overflow))
             {
-                wanted.awaited.add(&job.nodes_of(&inquiry.askers).collect());
+                wanted.awaited.add(&job.nodes_of(&stall_query.askers).collect());
             }
         }
         // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.

@@ -1,4 +1,4 @@
-//! What a rank says when it is [asked](Inquiry) why it keeps others waiting.
+//! What a rank says when it is [asked](StallQuery) why it keeps others waiting.
 //!
 //! One that is only computing says nothing. One that will never come to a collective closes the group. The answers to
 //! a wait for messages go by the channel to the asker, so they arrive behind every message that was sent.
@@ -14,58 +14,58 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Lane, Rank};
 
-use super::SurveyName;
-use crate::compound::{Reminder, Roll};
-use crate::control::{AgreementKey, CommKey, Excuse, Inquiry, Topic, decode, digest, encode};
+use super::DeadlockProbeName;
+use crate::agent::control::{AgreementKey, CommKey, Excuse, StallQuery, Topic, decode, digest, encode};
+use crate::comm::create::failed::FailedCreate;
+use crate::comm::peer_table::FrameCounts;
+use crate::comm::{Comm, CommState};
 use crate::error::{Failure, Finding};
-use crate::group::{Group, Tenure};
-use crate::host::Host;
-use crate::limits::{INQUIRY_TURN, REPORTED_STALLS, STUCK_LIFE, TOMBSTONES};
-use crate::miscarriage::Miscarriage;
+use crate::limits::{REPORTED_STALLS, STALL_QUERY_TURN, STUCK_LIFE, TOMBSTONES};
 use crate::range_set::RangeSet;
-use crate::roster::Tally;
+use crate::task::{CreateQuery, RollCall};
 use crate::wire::{Frame, Header};
-use crate::{At, Engine, Fabric, GroupId, Lifetime, Process};
+use crate::worker::Worker;
+use crate::{At, CommId, Engine, Fabric, Lifetime, Process};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     /// It has left the group, and has nothing unfinished with the asker.
     Departed,
     /// It has stopped all traffic with the asker in this group.
-    Severed(Failure),
+    PeerFailed(Failure),
     /// Whether it is in a call that is made of messages, and so may be late through no fault of its own.
     Waiting(bool),
-    /// Have you forgotten this group? If a collective waits, then also a [deserter](crate::group::desertion), and how
+    /// Have you forgotten this group? If a collective waits, then also a [deserter](crate::fault::departure), and how
     /// many collectives the asker has called.
     Question(Option<(Rank, u64)>),
     /// It has forgotten the group, or never had it, so nothing of that will follow on this lane.
     Drained,
-    /// It has left the group with requests that the asker might match, and is [at rest](crate::group::stalemate).
-    AtRest(Tally),
+    /// It has left the group with requests that the asker might match, and is [at rest](crate::fault::stalemate).
+    AtRest(FrameCounts),
     /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
     OnlyListening,
     /// It has long waited for a letter in a call that makes a group.
-    Reminder(Reminder),
+    CreateQuery(CreateQuery),
     /// To the leader that coined this name: the call is likely to end in this failure.
     Forecast(u64, Finding),
-    /// To a leader: the group's [connection](crate::group::joining) with this number has failed for the sender, whose
+    /// To a leader: the group's [connection](crate::comm::create::intercomm_failure) with this number has failed for the sender, whose
     /// arguments may have named the other leader.
     NotJoined(u64, Option<Process>),
     /// That connection is bound to end in this failure.
     Doomed(u64, Finding),
     /// It is about to say that it has left, and this is its last call to make a group that failed.
-    Miscarried(Miscarriage),
+    Miscarried(FailedCreate),
     /// It has rejected this muster of the job.
-    Rejected(Roll),
+    Rejected(RollCall),
     /// It is [stuck](super::deadlocks) waiting for the addressee. Is that stuck too?
-    Query(SurveyName),
+    Query(DeadlockProbeName),
     /// It is, and so are all that it has had to ask.
-    Stuck(SurveyName),
+    Stuck(DeadlockProbeName),
 }
 
 /// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
 struct Tombstone {
-    id: GroupId,
+    id: CommId,
     calls: u64,
     /// How many agreements were decided, and the digest of the last decision.
     agreements: (u64, u32),
@@ -76,28 +76,28 @@ pub(crate) struct Answers {
     /// The latest last.
     tombstones: VecDeque<Tombstone>,
     /// The checksum of each answer that has been given, for as long as its group is asked about.
-    given: FxHashSet<(GroupId, Process, u32)>,
+    given: FxHashSet<(CommId, Process, u32)>,
     /// The same for rejections, but only while the asker's own question stands. A later call may come by the same name.
-    rejections: FxHashSet<(GroupId, Process, u32)>,
+    invalid_creates: FxHashSet<(CommId, Process, u32)>,
     /// Those that are not sent by a channel, because this process lacks the group.
-    replies: Vec<Inquiry>,
+    replies: Vec<StallQuery>,
     /// The peers that are to be told of [stuck frames](Topic::Stuck): whether those are damaged, and until when.
     stuck: BTreeMap<Process, (bool, Duration)>,
 }
 
 impl Answers {
-    pub fn bury<F: Fabric>(&mut self, group: &Group<F>) {
-        if group.roster.size() == 1 {
+    pub fn bury<F: Fabric>(&mut self, comm: &Comm<F>) {
+        if comm.peer_table.size() == 1 {
             return;
         }
         if self.tombstones.len() == TOMBSTONES {
             self.tombstones.pop_front();
         }
-        let (calls, agreements) = (group.collectives.calls, group.agreements.record());
-        self.tombstones.push_back(Tombstone { id: group.roster.id, calls, agreements });
+        let (calls, agreements) = (comm.collectives.calls, comm.agreements.record());
+        self.tombstones.push_back(Tombstone { id: comm.peer_table.id, calls, agreements });
     }
 
-    fn tombstone(&self, id: GroupId) -> Option<&Tombstone> {
+    fn tombstone(&self, id: CommId) -> Option<&Tombstone> {
         self.tombstones.iter().rfind(|tombstone| tombstone.id == id)
     }
 
@@ -112,48 +112,48 @@ impl Answers {
     /// Adds what goes by way of the agents, and what those have no room for.
     pub(super) fn add_replies<F: Fabric>(
         &mut self,
-        host: &Host<F>,
-        inquiries: &mut Vec<Inquiry>,
-        overflow: &mut Vec<Inquiry>,
+        worker: &Worker<F>,
+        stall_queries: &mut Vec<StallQuery>,
+        overflow: &mut Vec<StallQuery>,
     ) {
-        inquiries.extend(self.replies.iter().take(REPORTED_STALLS).cloned());
+        stall_queries.extend(self.replies.iter().take(REPORTED_STALLS).cloned());
         overflow.extend(self.replies.iter().skip(REPORTED_STALLS).cloned());
-        self.stuck.retain(|_, (_, until)| host.clock < *until);
+        self.stuck.retain(|_, (_, until)| worker.clock < *until);
         for is_damaged in [false, true] {
             let peers = self.stuck.iter().filter(|(_, stuck)| stuck.0 == is_damaged);
-            let about: RangeSet = peers.map(|(&peer, _)| host.position(peer)).collect();
+            let about: RangeSet = peers.map(|(&peer, _)| worker.sorted_index(peer)).collect();
             if !about.is_empty() {
-                let comm = CommKey { id: GroupId::JOB, first: host.position(0) };
-                let askers = RangeSet::of(host.position(host.job.me));
-                inquiries.push(Inquiry { comm, topic: Topic::Stuck { is_damaged }, askers, about });
+                let comm = CommKey { id: CommId::JOB, first: worker.sorted_index(0) };
+                let askers = RangeSet::of(worker.sorted_index(worker.config.me));
+                stall_queries.push(StallQuery { comm, topic: Topic::Stuck { is_damaged }, askers, about });
             }
         }
     }
 }
 
-/// All of `items` if there are at most `most`, and otherwise so many, which change with every [`INQUIRY_TURN`].
+/// All of `items` if there are at most `most`, and otherwise so many, which change with every [`STALL_QUERY_TURN`].
 pub(super) fn in_turns<T>(items: &[T], most: usize, now: Duration) -> impl Iterator<Item = &T> {
-    let turn = (now.as_secs() / INQUIRY_TURN.as_secs()) as usize;
+    let turn = (now.as_secs() / STALL_QUERY_TURN.as_secs()) as usize;
     let first = if items.len() > most { turn * most % items.len() } else { 0 };
     items[first..].iter().chain(&items[..first]).take(most)
 }
 
-impl<F: Fabric> Host<F> {
-    pub fn send_answer(&mut self, to: Process, group: GroupId, answer: &Answer) {
-        self.send_answer_on(Lane::Small, to, group, answer);
+impl<F: Fabric> Worker<F> {
+    pub fn send_answer(&mut self, to: Process, comm: CommId, answer: &Answer) {
+        self.send_answer_on(Lane::Small, to, comm, answer);
     }
 
-    fn send_answer_on(&mut self, lane: Lane, to: Process, group: GroupId, answer: &Answer) {
-        if to == self.job.me || self.failed.contains_key(&to) {
+    fn send_answer_on(&mut self, lane: Lane, to: Process, comm: CommId, answer: &Answer) {
+        if to == self.config.me || self.failed.contains_key(&to) {
             return;
         }
-        let bytes = encode(&(group, answer));
+        let bytes = encode(&(comm, answer));
         let memory = self.fabric.allocate(bytes.len());
         self.fabric.write(At(&memory, 0), &bytes);
         self.send_frame(
             to,
             lane,
-            Header::new(GroupId::NONE, Frame::Answer, bytes.len(), 0),
+            Header::new(CommId::NONE, Frame::Answer, bytes.len(), 0),
             At(&memory, 0),
             Lifetime::Call,
         );
@@ -162,58 +162,58 @@ impl<F: Fabric> Host<F> {
 
 impl<F: Fabric> Engine<F> {
     pub(crate) fn is_asked(&self) -> bool {
-        let me = self.host.position(self.host.job.me);
-        self.host.view.inquiries.iter().any(|inquiry| inquiry.about.contains(me))
+        let me = self.worker.sorted_index(self.worker.config.me);
+        self.worker.view.stall_queries.iter().any(|stall_query| stall_query.about.contains(me))
     }
 
     /// Goes through the inquiries about this process. Any of them may have a new answer since the last time.
-    pub(super) fn answer_inquiries(&mut self) {
-        let me = self.host.position(self.host.job.me);
-        let mut inquiries = self.host.view.inquiries.clone();
-        inquiries.retain(|inquiry| inquiry.about.contains(me));
-        inquiries.extend(self.overflow.standing().cloned());
-        let asked_about: FxHashSet<_> = inquiries.iter().map(|inquiry| inquiry.comm.id).collect();
+    pub(super) fn answer_stall_queries(&mut self) {
+        let me = self.worker.sorted_index(self.worker.config.me);
+        let mut stall_queries = self.worker.view.stall_queries.clone();
+        stall_queries.retain(|stall_query| stall_query.about.contains(me));
+        stall_queries.extend(self.overflow.standing().cloned());
+        let asked_about: FxHashSet<_> = stall_queries.iter().map(|stall_query| stall_query.comm.id).collect();
         self.answers.given.retain(|(id, ..)| asked_about.contains(id));
-        self.host.report.excuses.clear();
+        self.worker.report.excuses.clear();
         self.answers.replies.clear();
-        let told = std::mem::take(&mut self.answers.rejections);
-        for inquiry in inquiries {
-            let answers = match inquiry.topic {
-                Topic::Roll(roll) => self.answer_roll(&inquiry, roll),
-                _ if self.groups.contains_key(&inquiry.comm.id) => self.answer_as_member(&inquiry),
-                _ => self.answer_as_stranger(&inquiry),
+        let told = std::mem::take(&mut self.answers.invalid_creates);
+        for stall_query in stall_queries {
+            let answers = match stall_query.topic {
+                Topic::RollCall(roll_call) => self.answer_roll(&stall_query, roll_call),
+                _ if self.comms.contains_key(&stall_query.comm.id) => self.answer_as_member(&stall_query),
+                _ => self.answer_as_stranger(&stall_query),
             };
             for (asker, answer) in answers {
-                let key = (inquiry.comm.id, asker, digest(&answer));
+                let key = (stall_query.comm.id, asker, digest(&answer));
                 let is_new = match answer {
-                    Answer::Rejected(_) => self.answers.rejections.insert(key) && !told.contains(&key),
+                    Answer::Rejected(_) => self.answers.invalid_creates.insert(key) && !told.contains(&key),
                     _ => self.answers.given.insert(key),
                 };
                 if is_new {
-                    self.host.send_answer(asker, inquiry.comm.id, &answer);
+                    self.worker.send_answer(asker, stall_query.comm.id, &answer);
                 }
             }
         }
     }
 
-    fn answer_roll(&mut self, inquiry: &Inquiry, roll: Roll) -> Vec<(Process, Answer)> {
-        let id = inquiry.comm.id;
-        if self.rolls.is_left_over(id, roll, self.host.clock) {
+    fn answer_roll(&mut self, stall_query: &StallQuery, roll_call: RollCall) -> Vec<(Process, Answer)> {
+        let id = stall_query.comm.id;
+        if self.roll_calls.is_left_over(id, roll_call, self.worker.clock) {
             return Vec::new();
         }
-        if id == GroupId::JOB {
-            let owed = self.host.processes(&self.owed_a_rejection(roll, &inquiry.askers));
+        if id == CommId::JOB {
+            let owed = self.worker.processes(&self.owed_an_invalid_create(roll_call, &stall_query.askers));
             if !owed.is_empty() {
-                return owed.into_iter().map(|asker| (asker, Answer::Rejected(roll))).collect();
+                return owed.into_iter().map(|asker| (asker, Answer::Rejected(roll_call))).collect();
             }
         }
-        let as_waiters = || Inquiry { topic: Topic::Messages { is_long: false }, ..inquiry.clone() };
-        match self.groups.get(&id).map(|group| group.has_left(&self.host)) {
+        let as_waiters = || StallQuery { topic: Topic::Messages { is_long: false }, ..stall_query.clone() };
+        match self.comms.get(&id).map(|comm| comm.has_left(&self.worker)) {
             Some(true) => {
                 let mut answers = self.answer_as_member(&as_waiters());
                 // A severed channel ends a wait for messages, but this asker may be waiting for another member's.
-                let severed = answers.iter().filter(|it| matches!(it.1, Answer::Severed(_)));
-                answers.extend(severed.map(|it| (it.0, Answer::Departed)).collect::<Vec<_>>());
+                let failed_peers = answers.iter().filter(|it| matches!(it.1, Answer::PeerFailed(_)));
+                answers.extend(failed_peers.map(|it| (it.0, Answer::Departed)).collect::<Vec<_>>());
                 answers
             }
             Some(false) => Vec::new(),
@@ -221,16 +221,16 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn answer_as_member(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
-        let (host, id) = (&mut self.host, inquiry.comm.id);
-        let group = self.groups.get_mut(&id).expect("this process has the group");
-        match inquiry.topic {
-            Topic::Collective(call) => group.examine(host, call),
+    fn answer_as_member(&mut self, stall_query: &StallQuery) -> Vec<(Process, Answer)> {
+        let (worker, id) = (&mut self.worker, stall_query.comm.id);
+        let comm = self.comms.get_mut(&id).expect("this process has the group");
+        match stall_query.topic {
+            Topic::Collective(call) => comm.examine(worker, call),
             Topic::Messages { is_long } => {
-                group.note_askers(host, inquiry);
-                let answers = group.answer_waiters(host, &inquiry.askers, is_long);
+                comm.note_askers(worker, stall_query);
+                let answers = comm.answer_waiters(worker, &stall_query.askers, is_long);
                 // Or one that still waits in that call would take this process for its cause.
-                let last = self.miscarriages.back().map(|&last| Answer::Miscarried(last));
+                let last = self.failed_creates.back().map(|&last| Answer::Miscarried(last));
                 let explain = |(asker, answer)| {
                     let has_left =
                         matches!(answer, Answer::Departed | Answer::OnlyListening | Answer::AtRest(_));
@@ -239,25 +239,26 @@ impl<F: Fabric> Engine<F> {
                 return answers.into_iter().flat_map(explain).collect();
             }
             Topic::Agreement { number } => {
-                let excuse = group.agreements.excuse(number, group.tenure != Tenure::InUse);
-                host.report
+                let excuse = comm.agreements.excuse(number, comm.state != CommState::InUse);
+                worker
+                    .report
                     .excuses
-                    .extend(excuse.map(|it| (AgreementKey { comm: inquiry.comm, number }, it)));
+                    .extend(excuse.map(|it| (AgreementKey { comm: stall_query.comm, number }, it)));
                 self.keep_agreement_waiting(id, number);
             }
-            Topic::NoSuchComm { expecting, ref miscarriages } => {
-                let mut strangers = host.processes(&inquiry.askers);
-                strangers.retain(|&process| self.hear_of_stranger(id, process, expecting, miscarriages));
+            Topic::NoSuchComm { expecting, ref failed_creates } => {
+                let mut strangers = worker.processes(&stall_query.askers);
+                strangers.retain(|&process| self.hear_of_stranger(id, process, expecting, failed_creates));
                 return strangers.into_iter().map(|process| (process, Answer::Question(None))).collect();
             }
             Topic::Stuck { is_damaged } => {
-                for process in host.processes(&inquiry.askers) {
-                    self.give_up_on_link(process, is_damaged, |group, host, rank| {
-                        group.has_long_awaited(host, rank)
+                for process in worker.processes(&stall_query.askers) {
+                    self.give_up_on_link(process, is_damaged, |comm, worker, rank| {
+                        comm.has_long_awaited(worker, rank)
                     });
                 }
             }
-            Topic::Welcome(_) | Topic::Overflow | Topic::Roll(_) | Topic::Made => {}
+            Topic::Welcome(_) | Topic::Overflow | Topic::RollCall(_) | Topic::Made => {}
         }
         Vec::new()
     }
@@ -265,37 +266,37 @@ impl<F: Fabric> Engine<F> {
     /// Returns whether it is yet to be asked for its last word.
     fn hear_of_stranger(
         &mut self,
-        id: GroupId,
+        id: CommId,
         process: Process,
         expecting: bool,
-        miscarriages: &[Miscarriage],
+        failed_creates: &[FailedCreate],
     ) -> bool {
-        let Some(rank) = self.members(id).rank_of(process) else { return false };
-        let (position, now) = (self.host.position(process), self.host.fabric.now());
-        self.new_groups.note_stranger(id, position, miscarriages.is_empty(), now);
-        !self.hear_miscarriages(id, rank, miscarriages)
+        let Some(rank) = self.group(id).rank_of(process) else { return false };
+        let (sorted_index, now) = (self.worker.sorted_index(process), self.worker.fabric.now());
+        self.new_comms.note_stranger(id, sorted_index, failed_creates.is_empty(), now);
+        !self.hear_failed_creates(id, rank, failed_creates)
             && !expecting
-            && self.with_group(id, |group, host| {
-                group.hear_of_deserter(host, rank, 0);
-                !group.roster.is_spent(rank)
+            && self.with_comm(id, |comm, worker| {
+                comm.hear_of_departed_member(worker, rank, 0);
+                !comm.peer_table.is_spent(rank)
             })
     }
 
     /// Whether this process, which does not have the group, never will. See [`may_yet_make`](Self::may_yet_make).
-    pub(crate) fn is_stranger_for_good(&self, id: GroupId, is_in_first_call: bool) -> bool {
+    pub(crate) fn is_stranger_for_good(&self, id: CommId, is_in_first_call: bool) -> bool {
         !self.may_yet_make(id, is_in_first_call) || self.answers.tombstone(id).is_some()
     }
 
-    fn answer_as_stranger(&mut self, inquiry: &Inquiry) -> Vec<(Process, Answer)> {
-        let (comm, me) = (inquiry.comm, self.host.position(self.host.job.me));
+    fn answer_as_stranger(&mut self, stall_query: &StallQuery) -> Vec<(Process, Answer)> {
+        let (comm, me) = (stall_query.comm, self.worker.sorted_index(self.worker.config.me));
         let is_in_first_call =
-            matches!(inquiry.topic, Topic::Collective(call) if !call.signature.is_beyond(1));
+            matches!(stall_query.topic, Topic::Collective(call) if !call.signature.is_beyond(1));
         let expecting = !self.is_stranger_for_good(comm.id, is_in_first_call);
         let tombstone = self.answers.tombstone(comm.id);
-        let may_have_miscarried = tombstone.is_none() && !self.miscarriages.is_empty();
-        match inquiry.topic {
+        let may_have_miscarried = tombstone.is_none() && !self.failed_creates.is_empty();
+        match stall_query.topic {
             Topic::Messages { .. } if !expecting && !may_have_miscarried => {
-                let askers = self.host.processes(&inquiry.askers);
+                let askers = self.worker.processes(&stall_query.askers);
                 return askers.into_iter().map(|asker| (asker, Answer::Departed)).collect();
             }
             Topic::Collective(call) if tombstone.is_some_and(|it| !call.signature.is_beyond(it.calls)) => {}
@@ -303,17 +304,17 @@ impl<F: Fabric> Engine<F> {
                 if !expecting || may_have_miscarried =>
             {
                 // One that waits for nothing is told of no departure, and of no miscarriage by a member that has had the group.
-                let is_idle = inquiry.topic == Topic::Made;
-                let miscarriages = self.miscarriages.iter().filter(|_| may_have_miscarried || !is_idle);
-                let (expecting, miscarriages) = (expecting || is_idle, miscarriages.copied().collect());
-                let topic = Topic::NoSuchComm { expecting, miscarriages };
-                let about = inquiry.askers.clone();
-                self.answers.replies.push(Inquiry { comm, topic, askers: RangeSet::of(me), about });
+                let is_idle = stall_query.topic == Topic::Made;
+                let failed_creates = self.failed_creates.iter().filter(|_| may_have_miscarried || !is_idle);
+                let (expecting, failed_creates) = (expecting || is_idle, failed_creates.copied().collect());
+                let topic = Topic::NoSuchComm { expecting, failed_creates };
+                let about = stall_query.askers.clone();
+                self.answers.replies.push(StallQuery { comm, topic, askers: RangeSet::of(me), about });
             }
             Topic::Agreement { number } if !expecting => {
                 let decided = tombstone.map(|it| it.agreements).filter(|&(count, _)| number < count);
                 let excuse = decided.map_or(Excuse::Departed, |(_, digest)| Excuse::Decided(digest));
-                self.host.report.excuses.push((AgreementKey { comm, number }, excuse));
+                self.worker.report.excuses.push((AgreementKey { comm, number }, excuse));
             }
             Topic::Welcome(ref list) => self.take_welcome(comm.id, list),
             _ => {}
@@ -324,27 +325,27 @@ impl<F: Fabric> Engine<F> {
     #[cold]
     pub(crate) fn take_answer(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
         let mut bytes = vec![0; header.length()];
-        self.host.fabric.read(payload, &mut bytes);
-        let Some((id, answer)) = decode::<(GroupId, Answer)>(&bytes) else { return };
-        match (self.groups.get(&id).map(|group| group.roster.members.rank_of(from)), answer) {
+        self.worker.fabric.read(payload, &mut bytes);
+        let Some((id, answer)) = decode::<(CommId, Answer)>(&bytes) else { return };
+        match (self.comms.get(&id).map(|comm| comm.peer_table.group.rank_of(from)), answer) {
             (_, Answer::Query(name)) => {
-                self.host.read_clock();
-                self.host.surveys.hear_query(from, name, self.host.clock);
+                self.worker.read_clock();
+                self.worker.deadlock_probes.hear_query(from, name, self.worker.clock);
             }
-            (_, Answer::Stuck(name)) => self.host.surveys.hear_confirmation(from, name),
-            (Some(Some(rank)), Answer::Rejected(roll)) => {
-                self.rolls.hear_of_rejection(roll, rank);
-                self.host.requests.wake_all();
+            (_, Answer::Stuck(name)) => self.worker.deadlock_probes.hear_confirmation(from, name),
+            (Some(Some(rank)), Answer::Rejected(roll_call)) => {
+                self.roll_calls.hear_of_invalid_create(roll_call, rank);
+                self.worker.requests.wake_all();
             }
             (Some(Some(rank)), _) => {
-                self.with_group(id, |group, host| group.hear_answer(host, rank, lane, answer))
+                self.with_comm(id, |comm, worker| comm.hear_answer(worker, rank, lane, answer))
             }
             (None, Answer::Question(None)) if self.is_stranger_for_good(id, false) => {
-                self.host.send_answer(from, id, &Answer::Departed);
+                self.worker.send_answer(from, id, &Answer::Departed);
             }
             (None, Answer::Question(Some((_, calls)))) if self.is_stranger_for_good(id, calls == 1) => {
                 for lane in [Lane::Small, Lane::Bulk] {
-                    self.host.send_answer_on(lane, from, id, &Answer::Drained);
+                    self.worker.send_answer_on(lane, from, id, &Answer::Drained);
                 }
             }
             _ => {}

@@ -9,23 +9,23 @@
 //! A request to a *deserter*, whose leaving has already closed some group, fails at once, however it is waited for and
 //! whatever is beside it. No correct program has a deserter, so there is no cancellation to allow for.
 //!
-//! A wait for a live rank has no deadline, unless the [job](crate::Job::message_deadline) sets one.
+//! A wait for a live rank has no deadline, unless the [job](crate::JobConfig::message_deadline) sets one.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
+use crate::comm::Comm;
 use crate::error::{Cause, Failure};
-use crate::group::Group;
-use crate::host::Host;
 use crate::limits::{LATE_WARNING, STALL};
-use crate::mailbox::Pattern;
-use crate::{Engine, Envelope, Error, Fabric, GroupId, Notice, Request};
+use crate::p2p::Pattern;
+use crate::worker::Worker;
+use crate::{AsyncEvent, CommId, Engine, Envelope, Error, Fabric, Request};
 
 /// Since when the caller has been waiting for what.
 #[derive(Default)]
-pub(crate) struct Vigils {
+pub(crate) struct MessageDeadlines {
     since: FxHashMap<(Subject, Manner), Duration>,
     /// The [history](crate::request::Requests::history) of requests as it was last seen.
     history: u64,
@@ -38,7 +38,7 @@ pub(crate) struct Vigils {
 enum Subject {
     /// The first, if the caller waits for several.
     Request(Request),
-    Probe(GroupId, Option<Rank>),
+    Probe(CommId, Option<Rank>),
 }
 
 /// `Casual` and `Orphan` start again whenever the process sends, or any of its requests starts or ends.
@@ -53,30 +53,32 @@ enum Manner {
     Failed,
 }
 
-impl<F: Fabric> Host<F> {
+impl<F: Fabric> Worker<F> {
     /// Whether any wait could be past a deadline, or part of a deadlock that somebody is looking for.
     #[inline]
-    pub fn keeps_vigils(&self) -> bool {
-        self.anybody_spent || self.job.message_deadline.is_some() || self.surveys.is_any_open()
+    pub fn keeps_message_deadlines(&self) -> bool {
+        self.anybody_spent || self.config.message_deadline.is_some() || self.deadlock_probes.is_any_open()
     }
 
     /// Counts from the first call.
     fn waited(&mut self, subject: Subject, manner: Manner) -> Duration {
-        let Self { vigils, requests, clock, .. } = self;
-        let has_sent = std::mem::take(&mut vigils.has_sent);
-        if std::mem::replace(&mut vigils.history, requests.history()) != vigils.history || has_sent {
-            vigils.since.retain(|&(subject, manner), _| match subject {
+        let Self { message_deadlines, requests, clock, .. } = self;
+        let has_sent = std::mem::take(&mut message_deadlines.has_sent);
+        if std::mem::replace(&mut message_deadlines.history, requests.history()) != message_deadlines.history
+            || has_sent
+        {
+            message_deadlines.since.retain(|&(subject, manner), _| match subject {
                 Subject::Request(request) if manner == Manner::Failed => requests.has_failed(request),
                 Subject::Request(request) => manner == Manner::Sole && requests.pending_in(request).is_some(),
                 Subject::Probe(..) => manner == Manner::Sole,
             });
-            vigils.since.shrink_to(16);
+            message_deadlines.since.shrink_to(16);
         }
-        *clock - *vigils.since.entry((subject, manner)).or_insert(*clock)
+        *clock - *message_deadlines.since.entry((subject, manner)).or_insert(*clock)
     }
 
     fn is_overdue(&mut self, subject: Subject, is_sole: bool) -> bool {
-        let Some(limit) = self.job.message_deadline.filter(|_| self.job.timeouts) else { return false };
+        let Some(limit) = self.config.message_deadline.filter(|_| self.config.timeouts) else { return false };
         self.read_clock();
         self.waited(subject, if is_sole { Manner::Sole } else { Manner::Casual }) >= limit
     }
@@ -88,15 +90,15 @@ impl<F: Fabric> Host<F> {
 
     fn is_orphan_overdue(&mut self, subject: Subject, failure: Failure) -> bool {
         let waited = self.waited(subject, Manner::Orphan);
-        if waited >= LATE_WARNING && !std::mem::replace(&mut self.vigils.has_warned, true) {
+        if waited >= LATE_WARNING && !std::mem::replace(&mut self.message_deadlines.has_warned, true) {
             let (Failure { culprit, witness, .. }, seconds) = (failure, waited.as_secs());
-            let node = &self.job.node_names[self.job.nodes.at(self.job.me)];
-            self.notices.push_back(Notice::Warning(format!(
+            let node = &self.config.node_names[self.config.nodes.at(self.config.me)];
+            self.async_events.push_back(AsyncEvent::Warning(format!(
                 "rank {witness} on node {node} has waited {seconds} s for rank {culprit}, \
                  which has finalized or freed the group"
             )));
         }
-        self.job.timeouts && waited >= self.job.deadline
+        self.config.timeouts && waited >= self.config.deadline
     }
 }
 
@@ -104,46 +106,50 @@ impl<F: Fabric> Engine<F> {
     /// Says that the caller is testing whether any of `requests` has completed, which counts towards their deadlines.
     #[inline]
     pub fn test(&mut self, requests: impl Iterator<Item = Request> + Clone) {
-        if self.host.keeps_vigils() {
-            self.keep_vigil(requests, false);
+        if self.worker.keeps_message_deadlines() {
+            self.keep_message_deadline(requests, false);
         }
     }
 
     /// For a caller that is testing whether all of `requests` have completed. If one has failed, this is the time since
     /// it first found so.
     pub fn failure_age(&mut self, mut requests: impl Iterator<Item = Request> + Clone) -> Option<Duration> {
-        self.give_up_on_deserter(requests.clone());
-        let failed = requests.find(|&request| self.host.requests.has_failed(request))?;
-        self.host.read_clock();
-        Some(self.host.waited(Subject::Request(failed), Manner::Failed))
+        self.give_up_on_departed_member(requests.clone());
+        let failed = requests.find(|&request| self.worker.requests.has_failed(request))?;
+        self.worker.read_clock();
+        Some(self.worker.waited(Subject::Request(failed), Manner::Failed))
     }
 
     /// Fails the first of `requests` that waits for a deserter. Returns whether there was one.
-    fn give_up_on_deserter(&mut self, mut requests: impl Iterator<Item = Request>) -> bool {
-        if !self.host.deserters.is_empty()
-            && let Some((group, request, failure)) =
-                requests.find_map(|request| self.first_if_all([request], Group::betrayal))
+    fn give_up_on_departed_member(&mut self, mut requests: impl Iterator<Item = Request>) -> bool {
+        if !self.worker.departed_members.is_empty()
+            && let Some((comm, request, failure)) =
+                requests.find_map(|request| self.first_if_all([request], Comm::betrayal))
         {
-            self.with_group(group, |group, host| group.give_up(host, request, failure));
+            self.with_comm(comm, |comm, worker| comm.give_up(worker, request, failure));
             return true;
         }
         false
     }
 
     #[cold]
-    pub(crate) fn keep_vigil(&mut self, requests: impl Iterator<Item = Request> + Clone, is_blocking: bool) {
+    pub(crate) fn keep_message_deadline(
+        &mut self,
+        requests: impl Iterator<Item = Request> + Clone,
+        is_blocking: bool,
+    ) {
         let mut listed = requests.clone();
         let Some(first) = listed.next().filter(|&first| !self.is_complete(first)) else { return };
-        if self.give_up_on_deserter(requests.clone()) {
+        if self.give_up_on_departed_member(requests.clone()) {
             return;
         }
         let (subject, is_one_of_several) = (Subject::Request(first), listed.next().is_some());
-        if self.host.is_overdue(subject, is_blocking && !is_one_of_several) {
+        if self.worker.is_overdue(subject, is_blocking && !is_one_of_several) {
             let parts: Vec<_> = requests.clone().flat_map(|request| self.proxies(request)).collect();
             // The library's own messages, in the job's group, are not the program's to limit.
             for part in parts {
-                if let Some(group) = self.host.requests.pending_in(part).filter(|&id| id != GroupId::JOB)
-                    && self.with_group(group, |group, host| group.expire(host, part))
+                if let Some(comm) = self.worker.requests.pending_in(part).filter(|&id| id != CommId::JOB)
+                    && self.with_comm(comm, |comm, worker| comm.expire(worker, part))
                 {
                     return;
                 }
@@ -152,58 +158,61 @@ impl<F: Fabric> Engine<F> {
         if is_blocking {
             self.look_for_deadlock(requests.clone(), None, is_one_of_several);
         }
-        if self.host.is_idle_in(subject)
-            && let Some((group, request, failure)) =
-                self.first_if_all(requests, |group, host, part| group.bereavement(host, part))
-            && self.host.is_orphan_overdue(subject, failure)
+        if self.worker.is_idle_in(subject)
+            && let Some((comm, request, failure)) =
+                self.first_if_all(requests, |comm, worker, part| comm.bereavement(worker, part))
+            && self.worker.is_orphan_overdue(subject, failure)
         {
-            self.with_group(group, |group, host| group.give_up(host, request, failure));
+            self.with_comm(comm, |comm, worker| comm.give_up(worker, request, failure));
         }
     }
 
     /// The same for a probe that has given `found`.
     #[cold]
-    pub(crate) fn keep_vigil_over_probe(
+    pub(crate) fn keep_message_deadline_over_probe(
         &mut self,
-        (id, pattern): (GroupId, Pattern),
+        (id, pattern): (CommId, Pattern),
         is_blocking: bool,
         mut found: Result<Option<Envelope>, Error>,
     ) -> Result<Option<Envelope>, Error> {
         if is_blocking && found == Ok(None) {
             self.look_for_deadlock(std::iter::empty(), Some((id, pattern.source)), false);
         }
-        let (host, group, subject) = (&mut self.host, &self.groups[&id], Subject::Probe(id, pattern.source));
-        let roster = &group.roster;
+        let (worker, comm, subject) =
+            (&mut self.worker, &self.comms[&id], Subject::Probe(id, pattern.source));
+        let peer_table = &comm.peer_table;
         if found == Ok(None) {
-            let failure = if id != GroupId::JOB && host.is_overdue(subject, is_blocking) {
-                Some(roster.blame(pattern.source.unwrap_or(roster.rank), Cause::Overdue))
+            let failure = if id != CommId::JOB && worker.is_overdue(subject, is_blocking) {
+                Some(peer_table.blame(pattern.source.unwrap_or(peer_table.rank), Cause::Overdue))
             } else {
-                let orphan = host.is_idle_in(subject).then(|| group.last_departure(pattern.source)).flatten();
-                orphan.filter(|&failure| host.is_orphan_overdue(subject, failure))
+                let orphan =
+                    worker.is_idle_in(subject).then(|| comm.last_departure(pattern.source)).flatten();
+                orphan.filter(|&failure| worker.is_orphan_overdue(subject, failure))
             };
             let Some(failure) = failure else { return found };
-            found = Err(roster.message_error(host, failure, &pattern.describe()));
+            found = Err(peer_table.message_error(worker, failure, &pattern.describe()));
         }
         for manner in [Manner::Sole, Manner::Casual, Manner::Orphan] {
-            host.vigils.since.remove(&(subject, manner));
+            worker.message_deadlines.since.remove(&(subject, manner));
         }
         found
     }
 
     /// Dismisses an idle spare at the deadline. Returns whether it has yet to come.
     pub(crate) fn is_spare_on_notice(&mut self) -> bool {
-        let host = &mut self.host;
-        let Some(limit) = host.job.message_deadline.filter(|_| self.world.is_none() && host.job.timeouts)
+        let worker = &mut self.worker;
+        let Some(limit) =
+            worker.config.message_deadline.filter(|_| self.world.is_none() && worker.config.timeouts)
         else {
             return false;
         };
-        if host.clock >= limit && !std::mem::replace(&mut host.vigils.has_warned, true) {
-            let (me, seconds) = (host.job.me, limit.as_secs_f64());
+        if worker.clock >= limit && !std::mem::replace(&mut worker.message_deadlines.has_warned, true) {
+            let (me, seconds) = (worker.config.me, limit.as_secs_f64());
             let warning = format!(
                 "spare process {me} exits, as no rebuild took it within SHOAL_MESSAGE_DEADLINE ({seconds} s)"
             );
-            host.notices.extend([Notice::Warning(warning), Notice::Dismissed]);
+            worker.async_events.extend([AsyncEvent::Warning(warning), AsyncEvent::Dismissed]);
         }
-        host.clock < limit
+        worker.clock < limit
     }
 }

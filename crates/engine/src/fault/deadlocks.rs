@@ -20,13 +20,13 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
 use super::Answer;
-use crate::group::{Counterpart, Group};
-use crate::host::Host;
-use crate::limits::{JOINED_SURVEYS, SURVEY_DELAY, SURVEY_LIFE, SURVEYED_PEERS};
-use crate::{Engine, Fabric, GroupId, Process, Request};
+use crate::comm::{Comm, Counterpart};
+use crate::limits::{DEADLOCK_PROBE_DELAY, DEADLOCK_PROBE_LIFE, JOINED_DEADLOCK_PROBES, SURVEYED_PEERS};
+use crate::worker::Worker;
+use crate::{CommId, Engine, Fabric, Process, Request};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct SurveyName {
+pub(crate) struct DeadlockProbeName {
     surveyor: Process,
     number: u64,
 }
@@ -35,10 +35,10 @@ pub(crate) struct SurveyName {
 type Activity = (u64, u64);
 
 /// The group and the source of the probe in which the caller is blocked, if it is.
-type Probe = Option<(GroupId, Option<Rank>)>;
+type Probe = Option<(CommId, Option<Rank>)>;
 
 /// One process's part in a survey.
-struct Survey {
+struct DeadlockProbe {
     number: u64,
     heard_at: Duration,
     /// Whose queries it has yet to confirm, other than its parent's.
@@ -56,9 +56,9 @@ struct Joined {
 }
 
 #[derive(Default)]
-pub(crate) struct Surveys {
+pub(crate) struct DeadlockProbes {
     /// The latest of each surveyor. If there are too many, the lowest surveyors go on.
-    open: BTreeMap<Process, Survey>,
+    open: BTreeMap<Process, DeadlockProbe>,
     begun: u64,
     /// The history of requests at the last beat, since when it has been so, and when to begin a survey if it stays so.
     history: u64,
@@ -66,7 +66,7 @@ pub(crate) struct Surveys {
     next_at: Duration,
 }
 
-impl Surveys {
+impl DeadlockProbes {
     pub fn is_any_open(&self) -> bool {
         !self.open.is_empty()
     }
@@ -75,26 +75,36 @@ impl Surveys {
         if std::mem::replace(&mut self.history, history) != history {
             (self.idle_since, self.next_at) = (now, now);
         }
-        self.open.retain(|_, survey| now < survey.heard_at + SURVEY_LIFE);
+        self.open.retain(|_, deadlock_probe| now < deadlock_probe.heard_at + DEADLOCK_PROBE_LIFE);
     }
 
-    pub fn hear_query(&mut self, from: Process, SurveyName { surveyor, number }: SurveyName, now: Duration) {
-        let fresh = || Survey { number, heard_at: now, askers: Vec::new(), joined: None };
-        let survey = self.open.entry(surveyor).or_insert_with(fresh);
-        if survey.number < number {
-            *survey = fresh();
+    pub fn hear_query(
+        &mut self,
+        from: Process,
+        DeadlockProbeName { surveyor, number }: DeadlockProbeName,
+        now: Duration,
+    ) {
+        let fresh = || DeadlockProbe { number, heard_at: now, askers: Vec::new(), joined: None };
+        let deadlock_probe = self.open.entry(surveyor).or_insert_with(fresh);
+        if deadlock_probe.number < number {
+            *deadlock_probe = fresh();
         }
-        if survey.number == number {
-            survey.askers.push(from);
+        if deadlock_probe.number == number {
+            deadlock_probe.askers.push(from);
         }
-        if self.open.len() > JOINED_SURVEYS {
+        if self.open.len() > JOINED_DEADLOCK_PROBES {
             self.open.pop_last();
         }
     }
 
-    pub fn hear_confirmation(&mut self, from: Process, SurveyName { surveyor, number }: SurveyName) {
-        let survey = self.open.get_mut(&surveyor).filter(|survey| survey.number == number);
-        if let Some(joined) = survey.and_then(|survey| survey.joined.as_mut()) {
+    pub fn hear_confirmation(
+        &mut self,
+        from: Process,
+        DeadlockProbeName { surveyor, number }: DeadlockProbeName,
+    ) {
+        let deadlock_probe =
+            self.open.get_mut(&surveyor).filter(|deadlock_probe| deadlock_probe.number == number);
+        if let Some(joined) = deadlock_probe.and_then(|deadlock_probe| deadlock_probe.joined.as_mut()) {
             joined.unconfirmed.remove(&from);
         }
     }
@@ -112,18 +122,18 @@ struct Impasse {
 
 impl Impasse {
     /// Lists at `most` so many of those that could match a request. Returns whether there are any.
-    fn add<F: Fabric>(&mut self, group: &Group<F>, counterpart: Counterpart, most: usize) -> bool {
-        let peers = group.live_peers(counterpart, most);
+    fn add<F: Fabric>(&mut self, comm: &Comm<F>, counterpart: Counterpart, most: usize) -> bool {
+        let peers = comm.live_peers(counterpart, most);
         self.is_wide |= peers.len() > SURVEYED_PEERS;
-        self.live_peers.extend(peers.iter().map(|&peer| group.roster.members.process(peer)));
+        self.live_peers.extend(peers.iter().map(|&peer| comm.peer_table.group.process(peer)));
         !peers.is_empty()
     }
 }
 
 impl<F: Fabric> Engine<F> {
     /// For a caller that is about to insist, but may return with its requests still pending. It is not stuck.
-    pub fn drop_surveys(&mut self) {
-        self.host.surveys.open.clear();
+    pub fn drop_deadlock_probes(&mut self) {
+        self.worker.deadlock_probes.open.clear();
     }
 
     /// For a caller that is blocked on any of `requests`, or in a `probe`. It begins a survey each time that its idleness has doubled.
@@ -133,44 +143,61 @@ impl<F: Fabric> Engine<F> {
         probe: Probe,
         has_several: bool,
     ) {
-        let Host { surveys, clock, requests: all, job, anybody_spent, .. } = &mut self.host;
-        let (idle_for, me) = (*clock - surveys.idle_since, job.me);
-        if surveys.history != all.history() || idle_for < SURVEY_DELAY {
+        let Worker { deadlock_probes, clock, requests: all, config, anybody_spent, .. } = &mut self.worker;
+        let (idle_for, me) = (*clock - deadlock_probes.idle_since, config.me);
+        if deadlock_probes.history != all.history() || idle_for < DEADLOCK_PROBE_DELAY {
             return;
         }
-        if has_several && *anybody_spent && *clock >= surveys.next_at {
-            surveys.next_at = *clock + idle_for.min(SURVEY_LIFE);
+        if has_several && *anybody_spent && *clock >= deadlock_probes.next_at {
+            deadlock_probes.next_at = *clock + idle_for.min(DEADLOCK_PROBE_LIFE);
             if self.impasse(requests.clone(), probe).is_some_and(|impasse| impasse.orphan.is_some()) {
-                let Host { surveys, clock, .. } = &mut self.host;
-                surveys.begun += 1;
-                surveys.hear_query(me, SurveyName { surveyor: me, number: surveys.begun }, *clock);
+                let Worker { deadlock_probes, clock, .. } = &mut self.worker;
+                deadlock_probes.begun += 1;
+                deadlock_probes.hear_query(
+                    me,
+                    DeadlockProbeName { surveyor: me, number: deadlock_probes.begun },
+                    *clock,
+                );
             }
         }
-        self.take_part_in_surveys(requests, probe);
+        self.take_part_in_deadlock_probes(requests, probe);
     }
 
     /// For a caller that is blocked on any of `requests` or in a `probe`, or with neither for a process that is finalizing.
-    pub(super) fn take_part_in_surveys(&mut self, requests: impl Iterator<Item = Request>, probe: Probe) {
-        let is_due = |survey: &Survey| {
-            !survey.askers.is_empty()
-                || survey.joined.as_ref().is_some_and(|it| it.parent.is_some() && it.unconfirmed.is_empty())
+    pub(super) fn take_part_in_deadlock_probes(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+        probe: Probe,
+    ) {
+        let is_due = |deadlock_probe: &DeadlockProbe| {
+            !deadlock_probe.askers.is_empty()
+                || deadlock_probe
+                    .joined
+                    .as_ref()
+                    .is_some_and(|it| it.parent.is_some() && it.unconfirmed.is_empty())
         };
-        if !self.host.surveys.open.values().any(is_due) {
+        if !self.worker.deadlock_probes.open.values().any(is_due) {
             return;
         }
         let Some(Impasse { live_peers, orphan, is_wide }) = self.impasse(requests, probe) else {
-            return self.drop_surveys();
+            return self.drop_deadlock_probes();
         };
-        let frames = self.groups.values().map(|it| it.roster.posted_frames + it.roster.taken_frames).sum();
-        let (host, mut is_proven) = (&mut self.host, false);
-        let mut open = std::mem::take(&mut host.surveys.open);
-        let (activity, me) = ((host.requests.history(), frames), host.job.me);
-        open.retain(|&surveyor, survey| {
-            let name = SurveyName { surveyor, number: survey.number };
-            let joined = survey.joined.get_or_insert_with(|| {
+        let frames =
+            self.comms.values().map(|it| it.peer_table.posted_frames + it.peer_table.taken_frames).sum();
+        let (worker, mut is_proven) = (&mut self.worker, false);
+        let mut open = std::mem::take(&mut worker.deadlock_probes.open);
+        let (activity, me) = ((worker.requests.history(), frames), worker.config.me);
+        open.retain(|&surveyor, deadlock_probe| {
+            let name = DeadlockProbeName { surveyor, number: deadlock_probe.number };
+            let joined = deadlock_probe.joined.get_or_insert_with(|| {
                 // Each begins with those after itself, or all would query the same ones.
                 let unasked = live_peers.range(me..).chain(live_peers.range(..me)).rev().copied().collect();
-                Joined { activity, parent: survey.askers.pop(), unconfirmed: BTreeSet::new(), unasked }
+                Joined {
+                    activity,
+                    parent: deadlock_probe.askers.pop(),
+                    unconfirmed: BTreeSet::new(),
+                    unasked,
+                }
             });
             if joined.activity != activity || is_wide && surveyor != me {
                 return false;
@@ -178,18 +205,18 @@ impl<F: Fabric> Engine<F> {
             if joined.unconfirmed.is_empty() {
                 let rest = joined.unasked.len().saturating_sub(SURVEYED_PEERS);
                 for peer in joined.unasked.drain(rest..) {
-                    host.send_answer(peer, GroupId::JOB, &Answer::Query(name));
+                    worker.send_answer(peer, CommId::JOB, &Answer::Query(name));
                     joined.unconfirmed.insert(peer);
                 }
             }
             let parent = joined.parent.take_if(|_| joined.unconfirmed.is_empty());
             is_proven |= parent == Some(me);
-            for asker in survey.askers.drain(..).chain(parent) {
-                host.send_answer(asker, GroupId::JOB, &Answer::Stuck(name));
+            for asker in deadlock_probe.askers.drain(..).chain(parent) {
+                worker.send_answer(asker, CommId::JOB, &Answer::Stuck(name));
             }
             true
         });
-        host.surveys.open = open;
+        worker.deadlock_probes.open = open;
         if is_proven {
             self.give_up_if_hopeless(orphan);
         }
@@ -197,38 +224,42 @@ impl<F: Fabric> Engine<F> {
 
     /// `None` unless the process is stuck in its wait for any of `requests`, or in its `probe`.
     fn impasse(&self, requests: impl Iterator<Item = Request>, probe: Probe) -> Option<Impasse> {
-        let host = &self.host;
-        let is_at_rest = host.requests.woken.is_empty()
-            && host.loopback.is_empty()
-            && host.job.message_deadline.is_none()
-            && self.groups.values().all(|group| group.is_at_rest());
+        let worker = &self.worker;
+        let is_at_rest = worker.requests.woken.is_empty()
+            && worker.loopback.is_empty()
+            && worker.config.message_deadline.is_none()
+            && self.comms.values().all(|comm| comm.is_at_rest());
         if !is_at_rest {
             return None;
         }
-        let groups = self.groups.values().filter(|group| group.roster.id != GroupId::JOB);
-        let unmatched: FxHashMap<_, _> = groups.flat_map(|group| group.unmatched()).collect();
+        let comms = self.comms.values().filter(|comm| comm.peer_table.id != CommId::JOB);
+        let unmatched: FxHashMap<_, _> = comms.flat_map(|comm| comm.unmatched()).collect();
         let mut impasse = Impasse::default();
         // Unless it is a surveyor, one more is enough to show that it is wide.
-        let most = if host.surveys.open.contains_key(&host.job.me) { usize::MAX } else { SURVEYED_PEERS + 1 };
+        let most = if worker.deadlock_probes.open.contains_key(&worker.config.me) {
+            usize::MAX
+        } else {
+            SURVEYED_PEERS + 1
+        };
         // Very many requests may be for any rank of one group.
         let mut has_hope = FxHashMap::default();
         for request in requests.filter(|&request| Some(request) != self.finalizing) {
-            let (id, counterpart) = (host.requests.pending_in(request)?, *unmatched.get(&request)?);
+            let (id, counterpart) = (worker.requests.pending_in(request)?, *unmatched.get(&request)?);
             if !*has_hope
                 .entry((id, counterpart))
-                .or_insert_with(|| impasse.add(&self.groups[&id], counterpart, most))
+                .or_insert_with(|| impasse.add(&self.comms[&id], counterpart, most))
             {
                 impasse.orphan.get_or_insert(request);
             }
         }
         if let Some((id, source)) = probe {
             impasse.add(
-                self.groups.get(&id).filter(|_| id != GroupId::JOB)?,
+                self.comms.get(&id).filter(|_| id != CommId::JOB)?,
                 Counterpart::Sender(source),
                 most,
             );
         }
-        impasse.live_peers.remove(&host.job.me);
-        (!host.fabric.has_other_callers()).then_some(impasse)
+        impasse.live_peers.remove(&worker.config.me);
+        (!worker.fabric.has_other_callers()).then_some(impasse)
     }
 }

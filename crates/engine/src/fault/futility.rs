@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use crate::control::Decision;
+use crate::agent::control::Decision;
 use crate::limits::{FUTILE_RECOVERIES, FUTILE_RECOVERY_INTERVALS, LINK_TIMEOUT, SEPARATE_OUTAGES_INTERVAL};
 
 /// The flags of a member that enters a shrink or a rebuild. They are combined by AND.
@@ -20,7 +20,7 @@ const SAW_THE_OUTAGE_END: u32 = 2;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Outages {
     /// How many groups they have closed.
-    pub closed_groups: u64,
+    pub closed_comms: u64,
     /// The first and the last time of the latest spell in which frames were reported as stuck.
     stuck: Option<(Duration, Duration)>,
 }
@@ -42,7 +42,7 @@ pub(crate) struct Futility {
     /// How many in a row came in one outage, and left nobody out.
     rounds: u32,
     /// At the last: how many groups a broken link had closed in this process, and how many members were missing.
-    closed_groups: u64,
+    closed_comms: u64,
     missing: usize,
     /// When that was.
     decided_at: Duration,
@@ -56,7 +56,7 @@ impl Futility {
         let is_still_stuck =
             outages.stuck_since(now).is_some_and(|since| since <= self.decided_at + LINK_TIMEOUT);
         let has_worked = self.has_succeeded || now >= self.decided_at + SEPARATE_OUTAGES_INTERVAL;
-        let link = if outages.closed_groups == self.closed_groups { SAW_NO_BROKEN_LINK } else { 0 };
+        let link = if outages.closed_comms == self.closed_comms { SAW_NO_BROKEN_LINK } else { 0 };
         link | if has_worked && !is_still_stuck { SAW_THE_OUTAGE_END } else { 0 }
     }
 
@@ -94,7 +94,7 @@ impl Futility {
         let rounds = if is_futile { earlier + 1 } else { 0 };
         *self = Self {
             rounds: rounds % (FUTILE_RECOVERIES + 1),
-            closed_groups: outages.closed_groups,
+            closed_comms: outages.closed_comms,
             missing,
             decided_at: now,
             has_succeeded: false,

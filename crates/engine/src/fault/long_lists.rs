@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::group::Group;
+use crate::comm::Comm;
 use crate::limits::BEAT;
 use crate::{Engine, Fabric, Request};
 
@@ -30,22 +30,22 @@ impl<F: Fabric> Engine<F> {
         rest: impl Iterator<Item = Request> + Clone,
         samples: &mut Samples,
     ) -> bool {
-        let is_due = self.host.clock >= *samples.taken_at.get_or_insert(self.host.clock) + BEAT;
-        let seems_hopeless = self.host.anybody_spent
-            && self.first_if_all(watched.clone().chain(samples.hopeful), Group::prognosis).is_some();
+        let is_due = self.worker.clock >= *samples.taken_at.get_or_insert(self.worker.clock) + BEAT;
+        let seems_hopeless = self.worker.anybody_spent
+            && self.first_if_all(watched.clone().chain(samples.hopeful), Comm::prognosis).is_some();
         if is_due || seems_hopeless {
             *samples = self.take_samples(rest.clone());
-            if rest.into_iter().any(|request| self.host.requests.has_failed(request)) {
+            if rest.into_iter().any(|request| self.worker.requests.has_failed(request)) {
                 return true;
             }
             // Reading millions may take a beat, which must not make it due again.
-            self.host.read_clock();
-            samples.taken_at = Some(self.host.clock);
+            self.worker.read_clock();
+            samples.taken_at = Some(self.worker.clock);
         }
         if samples.endings != self.endings() {
             // One of the rest may have failed. A caller that sleeps must be woken until it has read them again.
             self.has_news = true;
-            self.drop_surveys();
+            self.drop_deadlock_probes();
         }
         self.insist_on_all(watched.chain(samples.hopeful).chain(samples.hopeless));
         false
@@ -53,22 +53,24 @@ impl<F: Fabric> Engine<F> {
 
     #[cold]
     fn take_samples(&self, requests: impl Iterator<Item = Request>) -> Samples {
-        let host = &self.host;
+        let worker = &self.worker;
         let mut samples =
-            Samples { taken_at: Some(host.clock), endings: self.endings(), ..Samples::default() };
-        if !host.anybody_spent {
+            Samples { taken_at: Some(worker.clock), endings: self.endings(), ..Samples::default() };
+        if !worker.anybody_spent {
             return samples;
         }
         let mut culprits = FxHashMap::default();
-        for group in self.groups.values() {
-            let hopeless = group.hopeless_requests(host);
-            culprits.extend(hopeless.map(|(part, it)| (part, group.roster.members.process(it.culprit))));
+        for comm in self.comms.values() {
+            let hopeless = comm.hopeless_requests(worker);
+            culprits.extend(hopeless.map(|(part, it)| (part, comm.peer_table.group.process(it.culprit))));
         }
         for request in requests.filter(|&request| !self.is_complete(request)) {
             match self.proxies(request).find_map(|part| culprits.get(&part)) {
                 None => samples.hopeful = samples.hopeful.or(Some(request)),
                 // A deserter's fails even where another thread could cancel it.
-                Some(culprit) if host.deserters.contains(culprit) => samples.hopeless = Some(request),
+                Some(culprit) if worker.departed_members.contains(culprit) => {
+                    samples.hopeless = Some(request)
+                }
                 Some(_) => samples.hopeless = samples.hopeless.or(Some(request)),
             }
         }

@@ -1,5 +1,5 @@
 //! A rank's side of failure handling. It keeps no clock on any peer and sends no control traffic: its node's
-//! [agent](crate::agent) does both, and the rank acts on the agent's [view](crate::control::View).
+//! [agent](crate::agent) does both, and the rank acts on the agent's [view](crate::agent::control::View).
 //! docs/design/failures.md specifies both sides.
 //!
 //! | Module | Does |
@@ -20,7 +20,9 @@
 mod answers;
 mod deadlines;
 mod deadlocks;
+pub(crate) mod departure;
 mod ending;
+pub(crate) mod error_state;
 mod futility;
 mod long_lists;
 mod overflow;
@@ -28,11 +30,13 @@ mod recovery;
 mod revocations;
 mod soundings;
 mod spares;
+pub(crate) mod stalemate;
+pub(crate) mod stalled_waits;
 mod view;
 
 pub(crate) use self::answers::{Answer, Answers};
-pub(crate) use self::deadlines::Vigils;
-pub(crate) use self::deadlocks::{SurveyName, Surveys};
+pub(crate) use self::deadlines::MessageDeadlines;
+pub(crate) use self::deadlocks::{DeadlockProbeName, DeadlockProbes};
 pub(crate) use self::futility::Outages;
 pub use self::long_lists::Samples;
 pub(crate) use self::overflow::Overflow;

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 
 use shoal_plan::Lane;
 
-use crate::control::{CommKey, Inquiry, Topic, decode, encode};
-use crate::host::Host;
+use crate::agent::control::{CommKey, StallQuery, Topic, decode, encode};
 use crate::range_set::RangeSet;
 use crate::wire::{Frame, Header};
-use crate::{At, Fabric, GroupId, Lifetime, Process};
+use crate::worker::Worker;
+use crate::{At, CommId, Fabric, Lifetime, Process};
 
 /// An inquiry's communicator and topic, encoded.
 type Question = Vec<u8>;
@@ -21,60 +21,70 @@ pub(crate) struct Overflow {
     /// Whom this process has asked.
     asked: BTreeMap<Question, RangeSet>,
     /// What others have asked it.
-    standing: BTreeMap<Question, Inquiry>,
+    standing: BTreeMap<Question, StallQuery>,
 }
 
 impl Overflow {
-    pub fn standing(&self) -> impl Iterator<Item = &Inquiry> {
+    pub fn standing(&self) -> impl Iterator<Item = &StallQuery> {
         self.standing.values()
     }
 
     /// From now on just these of this process's inquiries hold. Returns the one that the agents must carry in their place.
-    pub fn ask<F: Fabric>(&mut self, host: &mut Host<F>, inquiries: &[Inquiry]) -> Option<Inquiry> {
+    pub fn ask<F: Fabric>(
+        &mut self,
+        worker: &mut Worker<F>,
+        stall_queries: &[StallQuery],
+    ) -> Option<StallQuery> {
         let mut asked = BTreeMap::<Question, RangeSet>::new();
-        for inquiry in inquiries {
-            asked.entry(encode(&(inquiry.comm, &inquiry.topic))).or_default().add(&inquiry.about);
+        for stall_query in stall_queries {
+            asked.entry(encode(&(stall_query.comm, &stall_query.topic))).or_default().add(&stall_query.about);
         }
         for (holds, these, those) in [(true, &asked, &self.asked), (false, &self.asked, &asked)] {
             for (question, about) in these {
                 let changed = about.without(those.get(question).unwrap_or(&RangeSet::EMPTY));
-                for process in host.processes(&changed) {
-                    send(host, process, question, holds);
+                for process in worker.processes(&changed) {
+                    send(worker, process, question, holds);
                 }
             }
         }
         self.asked = asked;
         // A process that has failed takes nothing back.
         if !self.standing.is_empty() {
-            let failed = host.view.ledger.failed();
-            self.standing.retain(|_, inquiry| {
-                inquiry.askers = inquiry.askers.without(&failed);
-                !inquiry.askers.is_empty()
+            let failed = worker.view.failure_log.failed();
+            self.standing.retain(|_, stall_query| {
+                stall_query.askers = stall_query.askers.without(&failed);
+                !stall_query.askers.is_empty()
             });
         }
         let about = RangeSet::from_ranges(self.asked.values().flat_map(RangeSet::ranges));
-        let comm = CommKey { id: GroupId::JOB, first: host.position(0) };
-        let askers = RangeSet::of(host.position(host.job.me));
-        (!about.is_empty()).then_some(Inquiry { comm, topic: Topic::Overflow, askers, about })
+        let comm = CommKey { id: CommId::JOB, first: worker.sorted_index(0) };
+        let askers = RangeSet::of(worker.sorted_index(worker.config.me));
+        (!about.is_empty()).then_some(StallQuery { comm, topic: Topic::Overflow, askers, about })
     }
 
     #[cold]
-    pub fn hear<F: Fabric>(&mut self, host: &Host<F>, from: Process, holds: bool, question: Question) {
+    pub fn hear<F: Fabric>(&mut self, worker: &Worker<F>, from: Process, holds: bool, question: Question) {
         let Some((comm, topic)) = decode(&question) else { return };
-        let [asker, about] = [from, host.job.me].map(|process| RangeSet::of(host.position(process)));
-        let inquiry =
-            self.standing.entry(question).or_insert(Inquiry { comm, topic, askers: RangeSet::EMPTY, about });
-        inquiry.askers = if holds { inquiry.askers.union(&asker) } else { inquiry.askers.without(&asker) };
+        let [asker, about] =
+            [from, worker.config.me].map(|process| RangeSet::of(worker.sorted_index(process)));
+        let stall_query = self.standing.entry(question).or_insert(StallQuery {
+            comm,
+            topic,
+            askers: RangeSet::EMPTY,
+            about,
+        });
+        stall_query.askers =
+            if holds { stall_query.askers.union(&asker) } else { stall_query.askers.without(&asker) };
     }
 }
 
 /// As with a sounding, no data depends on it, so a peer that has no descriptor left is no broken link.
-fn send<F: Fabric>(host: &mut Host<F>, to: Process, question: &[u8], holds: bool) {
-    if to == host.job.me || host.failed.contains_key(&to) {
+fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: bool) {
+    if to == worker.config.me || worker.failed.contains_key(&to) {
         return;
     }
-    let memory = host.fabric.allocate(question.len());
-    host.fabric.write(At(&memory, 0), question);
-    let header = Header::new(GroupId::SOUNDINGS, Frame::Inquiry { holds }, question.len(), 0);
-    host.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
+    let memory = worker.fabric.allocate(question.len());
+    worker.fabric.write(At(&memory, 0), question);
+    let header = Header::new(CommId::SOUNDINGS, Frame::StallQuery { holds }, question.len(), 0);
+    worker.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
 }

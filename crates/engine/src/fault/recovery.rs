@@ -10,17 +10,17 @@ use std::time::Duration;
 use shoal_plan::Rank;
 
 use super::futility::Futility;
-use crate::control::{
-    AgreementKey, Decision, Entry, Excuse, Participants, Position, Purpose, Verdict, digest,
+use crate::agent::control::{
+    AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
+use crate::comm::CommState;
+use crate::comm::create::PendingCreate;
+use crate::comm::create::failed::Origin;
 use crate::error::Cause;
-use crate::founding::Prospect;
-use crate::group::Tenure;
-use crate::host::Fate;
 use crate::limits::LATE_WARNING;
-use crate::miscarriage::Origin;
 use crate::range_set::RangeSet;
-use crate::{Engine, Error, ErrorKind, Fabric, GroupId, Members, Outcome, Process, Request};
+use crate::worker::Fate;
+use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
 
 /// A group's agreements, which run one after another.
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Agreements {
     }
 
     /// Whether a decision has counted this member as missing. It is then among the group's failed already.
-    pub fn has_done_without(&self, member: Position) -> bool {
+    pub fn has_done_without(&self, member: SortedIndex) -> bool {
         self.excluded.contains(member)
     }
 
@@ -90,147 +90,150 @@ impl Purpose {
         }
     }
 
-    fn makes_group(self) -> bool {
+    fn makes_comm(self) -> bool {
         matches!(self, Self::Shrink | Self::Rebuild)
     }
 
     /// The group that it makes, as the agreement of `parent` with this number.
-    fn prospect(self, parent: GroupId, number: u64) -> Option<Prospect> {
-        self.makes_group().then(|| Prospect::Of(Origin::agreement(parent, number)))
+    fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
+        self.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
     }
 }
 
 impl<F: Fabric> Engine<F> {
     /// Ends every operation on a group, at every member, and refuses all but recovery from now on.
-    pub fn revoke(&mut self, group: GroupId) {
-        self.with_group(group, |group, host| {
-            let failure = group.roster.blame(group.roster.rank, Cause::Revoked);
-            group.raise(host, Verdict { failure, revoked: true });
-            group.roster.is_forewarned.set(true);
+    pub fn revoke(&mut self, comm: CommId) {
+        self.with_comm(comm, |comm, worker| {
+            let failure = comm.peer_table.blame(comm.peer_table.rank, Cause::Revoked);
+            comm.raise(worker, CommError { failure, revoked: true });
+            comm.peer_table.is_forewarned.set(true);
         });
     }
 
     /// A request that has failed, if the group is revoked. Then not even a message to nobody may succeed.
     #[inline]
-    pub fn refuse_if_revoked(&mut self, id: GroupId) -> Option<Request> {
-        let group = &self.groups[&id];
-        let verdict = group.closure.verdict.filter(|verdict| verdict.revoked)?;
-        let error = group.roster.message_error(&self.host, verdict.failure, "a message to or from nobody");
-        let request = self.host.requests.open(id, false);
-        self.host.requests.complete(request, Err(error));
+    pub fn refuse_if_revoked(&mut self, id: CommId) -> Option<Request> {
+        let comm = &self.comms[&id];
+        let comm_error = comm.error_state.comm_error.filter(|comm_error| comm_error.revoked)?;
+        let error =
+            comm.peer_table.message_error(&self.worker, comm_error.failure, "a message to or from nobody");
+        let request = self.worker.requests.open(id, false);
+        self.worker.requests.complete(request, Err(error));
         Some(request)
     }
 
     /// Whether this process knows the group to be revoked.
-    pub fn is_revoked(&self, group: GroupId) -> bool {
-        let roster = &self.groups[&group].roster;
-        roster.is_forewarned.set(roster.is_revoked);
-        roster.is_revoked
+    pub fn is_revoked(&self, comm: CommId) -> bool {
+        let peer_table = &self.comms[&comm].peer_table;
+        peer_table.is_forewarned.set(peer_table.is_revoked);
+        peer_table.is_revoked
     }
 
     /// The members known to be dead or left out, or that an agreement has found to have left, in the order of discovery.
-    pub fn failed(&self, group: GroupId) -> Vec<Rank> {
-        self.groups[&group].failed.clone()
+    pub fn failed(&self, comm: CommId) -> Vec<Rank> {
+        self.comms[&comm].failed.clone()
     }
 
     /// Acknowledges the first `count` of [`failed`](Self::failed). Returns how many are acknowledged in all.
-    pub fn acknowledge(&mut self, group: GroupId, count: usize) -> usize {
-        self.with_group(group, |group, host| {
-            let (before, after) = (group.acknowledged, group.acknowledge(count));
+    pub fn acknowledge(&mut self, comm: CommId, count: usize) -> usize {
+        self.with_comm(comm, |comm, worker| {
+            let (before, after) = (comm.acknowledged, comm.acknowledge(count));
             if after > before {
-                let position = |&rank: &Rank| host.position(group.roster.members.process(rank));
-                let news = group.failed[before..after].iter().map(position).collect();
-                host.report.recovered.add(&news);
-                host.publish_report();
+                let sorted_index = |&rank: &Rank| worker.sorted_index(comm.peer_table.group.process(rank));
+                let news = comm.failed[before..after].iter().map(sorted_index).collect();
+                worker.report.recovered.add(&news);
+                worker.publish_report();
             }
             after
         })
     }
 
     /// Starts agreeing on the AND of the live members' flags, which ends in [`Outcome::Agreed`].
-    pub fn agree(&mut self, group: GroupId, flags: u32) -> Request {
-        self.start_agreement(group, Purpose::Agree, flags)
+    pub fn agree(&mut self, comm: CommId, flags: u32) -> Request {
+        self.start_agreement(comm, Purpose::Agree, flags)
     }
 
     /// Starts making a group of the live members, which ends in [`Outcome::Created`].
-    pub fn shrink(&mut self, group: GroupId) -> Request {
-        self.start_agreement(group, Purpose::Shrink, 0)
+    pub fn shrink(&mut self, comm: CommId) -> Request {
+        self.start_agreement(comm, Purpose::Shrink, 0)
     }
 
     /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks. The group must have no sides.
-    pub fn rebuild(&mut self, group: GroupId) -> Request {
-        self.start_agreement(group, Purpose::Rebuild, 0)
+    pub fn rebuild(&mut self, comm: CommId) -> Request {
+        self.start_agreement(comm, Purpose::Rebuild, 0)
     }
 
-    fn start_agreement(&mut self, id: GroupId, purpose: Purpose, flags: u32) -> Request {
-        let request = self.host.requests.open(id, false);
-        self.queue_agreement(id, Call { request, purpose, flags, made_at: self.host.clock });
+    fn start_agreement(&mut self, id: CommId, purpose: Purpose, flags: u32) -> Request {
+        let request = self.worker.requests.open(id, false);
+        self.queue_agreement(id, Call { request, purpose, flags, made_at: self.worker.clock });
         request
     }
 
-    fn queue_agreement(&mut self, id: GroupId, call @ Call { request, purpose, .. }: Call) {
-        let agreements = &mut self.groups.get_mut(&id).expect("the group exists").agreements;
+    fn queue_agreement(&mut self, id: CommId, call @ Call { request, purpose, .. }: Call) {
+        let agreements = &mut self.comms.get_mut(&id).expect("the group exists").agreements;
         if agreements.calls.front().is_some_and(|call| call.purpose == Purpose::Overdue) {
             return agreements.latecomers.push(call);
         }
         if purpose != Purpose::Overdue && agreements.missed > 0 {
             agreements.missed -= 1;
-            let error = self.own_fault(id, self.ousted.unwrap_or(Cause::Late), purpose.name());
-            return self.host.requests.complete(request, Err(error));
+            let error = self.own_fault(id, self.excluded.unwrap_or(Cause::Late), purpose.name());
+            return self.worker.requests.complete(request, Err(error));
         }
-        self.prospects.extend(purpose.prospect(id, agreements.number + agreements.calls.len() as u64));
-        let is_first = self.with_group(id, |group, _| {
-            group.agreements.calls.push_back(call);
-            group.agreements.calls.len() == 1
+        self.pending_creates
+            .extend(purpose.pending_create(id, agreements.number + agreements.calls.len() as u64));
+        let is_first = self.with_comm(id, |comm, _| {
+            comm.agreements.calls.push_back(call);
+            comm.agreements.calls.len() == 1
         });
-        match self.ousted {
+        match self.excluded {
             Some(cause) => self.refuse_agreements(id, cause),
             None if is_first => self.enter_next_agreement(id),
             None => {}
         }
-        self.host.publish_report();
+        self.worker.publish_report();
     }
 
-    fn admit_latecomers(&mut self, id: GroupId) {
-        for call in self.with_group(id, |group, _| std::mem::take(&mut group.agreements.latecomers)) {
+    fn admit_latecomers(&mut self, id: CommId) {
+        for call in self.with_comm(id, |comm, _| std::mem::take(&mut comm.agreements.latecomers)) {
             self.queue_agreement(id, call);
         }
     }
 
     /// The agreement with this number is waiting for this member. At the deadline it is entered in the program's place,
     /// so as to fail for all alike. To go on without a member that runs is not for the library to decide.
-    pub(super) fn keep_agreement_waiting(&mut self, id: GroupId, number: u64) {
-        let (host, group) = (&mut self.host, self.groups.get_mut(&id).expect("the group exists"));
-        let agreements = &mut group.agreements;
-        if agreements.number != number || agreements.is_pending() || group.tenure != Tenure::InUse {
+    pub(super) fn keep_agreement_waiting(&mut self, id: CommId, number: u64) {
+        let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
+        let agreements = &mut comm.agreements;
+        if agreements.number != number || agreements.is_pending() || comm.state != CommState::InUse {
             return;
         }
-        let lateness = agreements.awaited.get_or_insert(Lateness { since: host.clock, has_warned: false });
-        if host.clock >= lateness.since + LATE_WARNING && !std::mem::replace(&mut lateness.has_warned, true) {
-            host.warn_of_lateness(
-                &group.roster.members,
-                group.roster.rank,
+        let lateness = agreements.awaited.get_or_insert(Lateness { since: worker.clock, has_warned: false });
+        if worker.clock >= lateness.since + LATE_WARNING && !std::mem::replace(&mut lateness.has_warned, true)
+        {
+            worker.warn_of_lateness(
+                &comm.peer_table.group,
+                comm.peer_table.rank,
                 Purpose::Overdue.name(),
                 LATE_WARNING,
             );
         }
-        if host.has_expired(lateness.since, host.job.deadline) {
+        if worker.has_expired(lateness.since, worker.config.deadline) {
             let request = self.start_agreement(id, Purpose::Overdue, 0);
             self.detach(request);
         }
     }
 
     /// Fails a shrink or a rebuild that is one [futile](super::futility) round too many.
-    fn judge_progress(&mut self, id: GroupId, purpose: Purpose, decision: &Decision) -> Result<(), Error> {
-        self.with_group(id, |group, host| {
-            let Agreements { futility, excluded, .. } = &mut group.agreements;
-            if !purpose.makes_group() {
+    fn judge_progress(&mut self, id: CommId, purpose: Purpose, decision: &Decision) -> Result<(), Error> {
+        self.with_comm(id, |comm, worker| {
+            let Agreements { futility, excluded, .. } = &mut comm.agreements;
+            if !purpose.makes_comm() {
                 futility.note_agreement(decision.flags);
-            } else if !futility.admit_recovery(decision, excluded.len(), host.outages, host.clock) {
-                let failure = group.closure.verdict.map(|verdict| verdict.failure);
+            } else if !futility.admit_recovery(decision, excluded.len(), worker.outages, worker.clock) {
+                let failure = comm.error_state.comm_error.map(|comm_error| comm_error.failure);
                 let link = failure.filter(|it| it.cause.breaks_link()).map_or(String::new(), |failure| {
                     let [a, b] = [failure.culprit, failure.witness]
-                        .map(|rank| &host.job.node_names[host.job.nodes.at(group.roster.members.process(rank))]);
+                        .map(|rank| &worker.config.node_names[worker.config.nodes.at(comm.peer_table.group.process(rank))]);
                     format!(" between nodes {a} and {b}")
                 });
                 let reason = format!(
@@ -242,48 +245,48 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    pub(super) fn enter_next_agreement(&mut self, id: GroupId) {
-        let Self { host, groups, .. } = self;
-        let group = groups.get_mut(&id).expect("the group exists");
-        let Agreements { calls, futility, is_put_off, excluded, .. } = &mut group.agreements;
+    pub(super) fn enter_next_agreement(&mut self, id: CommId) {
+        let Self { worker, comms, .. } = self;
+        let comm = comms.get_mut(&id).expect("the group exists");
+        let Agreements { calls, futility, is_put_off, excluded, .. } = &mut comm.agreements;
         // A round that leaves somebody out is not futile, and may need its time for the silent and for spares.
         let has_lost_nobody = || {
-            let members = group.roster.members.positions(&host.everybody).without(excluded);
-            !futility.has_lost_more(group.failed.len()) && members.intersection(&host.view.silent).is_empty()
+            let members = comm.peer_table.group.sorted_indices(&worker.everybody).without(excluded);
+            !futility.has_lost_more(comm.failed.len()) && members.intersection(&worker.view.silent).is_empty()
         };
-        *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_group())
-            && futility.is_too_soon(host.outages, host.clock)
+        *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_comm())
+            && futility.is_too_soon(worker.outages, worker.clock)
             && has_lost_nobody();
         if *is_put_off {
             return;
         }
-        let Agreements { calls, number, excluded, .. } = &group.agreements;
+        let Agreements { calls, number, excluded, .. } = &comm.agreements;
         let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
-        let members = &group.roster.members;
+        let group = &comm.peer_table.group;
         let mut flags = [u32::MAX; 2];
-        let own_flags = if purpose.makes_group() {
-            group.agreements.futility.flags(host.outages, host.clock)
+        let own_flags = if purpose.makes_comm() {
+            comm.agreements.futility.flags(worker.outages, worker.clock)
         } else {
             own_flags
         };
-        flags[usize::from(members.side_of(group.roster.rank).start > 0)] = own_flags;
+        flags[usize::from(group.side_of(comm.peer_table.rank).start > 0)] = own_flags;
         let participants = Participants {
-            members: members.positions(&host.everybody).without(excluded),
+            members: group.sorted_indices(&worker.everybody).without(excluded),
             excluded: excluded.len(),
         };
-        let key = AgreementKey { comm: group.roster.key(host), number: *number };
-        host.report.entries.push(Entry {
+        let key = AgreementKey { comm: comm.peer_table.key(worker), number: *number };
+        worker.report.entries.push(Entry {
             key,
             participants,
             purpose,
             flags,
-            acknowledged: group.acknowledged,
+            acknowledged: comm.acknowledged,
         });
     }
 
     pub(super) fn take_decisions(&mut self) {
-        for (key, decision) in self.host.view.decisions.clone() {
-            if self.host.report.entries.iter().any(|entry| entry.key == key) {
+        for (key, decision) in self.worker.view.decisions.clone() {
+            if self.worker.report.entries.iter().any(|entry| entry.key == key) {
                 self.carry_out(key, &decision);
             }
         }
@@ -291,18 +294,18 @@ impl<F: Fabric> Engine<F> {
 
     fn carry_out(&mut self, key: AgreementKey, decision: &Decision) {
         let (id, missing) = (key.comm.id, decision.failed.union(&decision.departed));
-        if missing.contains(self.host.position(self.host.job.me)) {
-            return self.oust(Cause::LeftOut);
+        if missing.contains(self.worker.sorted_index(self.worker.config.me)) {
+            return self.exclude(Cause::LeftOut);
         }
         self.mark_failed(&decision.failed, Fate::LeftOut);
-        self.host.report.entries.retain(|entry| entry.key != key);
-        let Call { request, purpose, made_at, .. } = self.with_group(id, |group, host| {
+        self.worker.report.entries.retain(|entry| entry.key != key);
+        let Call { request, purpose, made_at, .. } = self.with_comm(id, |comm, worker| {
             // Those that have left live on, but the program must be able to acknowledge them as it does the failed.
-            let members = &group.roster.members;
+            let group = &comm.peer_table.group;
             let departed =
-                host.processes(&decision.departed).into_iter().filter(|it| !host.failed.contains_key(it));
-            group.failed.extend(departed.filter_map(|process| members.rank_of(process)));
-            let agreements = &mut group.agreements;
+                worker.processes(&decision.departed).into_iter().filter(|it| !worker.failed.contains_key(it));
+            comm.failed.extend(departed.filter_map(|process| group.rank_of(process)));
+            let agreements = &mut comm.agreements;
             agreements.awaited = None;
             (agreements.number, agreements.last_digest) = (key.number + 1, digest(decision));
             agreements.excluded.add(&missing);
@@ -315,10 +318,10 @@ impl<F: Fabric> Engine<F> {
             Ok(Outcome::Created(child)) => {
                 self.await_spares(request, child, decision.spares.clone(), made_at)
             }
-            result => self.host.requests.complete(request, result),
+            result => self.worker.requests.complete(request, result),
         }
-        if let Some(prospect) = purpose.prospect(id, key.number) {
-            self.stop_expecting(prospect);
+        if let Some(pending_create) = purpose.pending_create(id, key.number) {
+            self.stop_expecting(pending_create);
         }
         self.enter_next_agreement(id);
         self.admit_latecomers(id);
@@ -333,67 +336,71 @@ impl<F: Fabric> Engine<F> {
         if decision.mismatch.is_none() {
             self.judge_progress(key.comm.id, purpose, decision)?;
         }
-        let (host, group) = (&self.host, &self.groups[&key.comm.id]);
-        let (roster, members) = (&group.roster, &group.roster.members);
-        let ranks = |set: &RangeSet| host.processes(set).into_iter().filter_map(|it| members.rank_of(it));
+        let (worker, comm) = (&self.worker, &self.comms[&key.comm.id]);
+        let (peer_table, group) = (&comm.peer_table, &comm.peer_table.group);
+        let ranks = |set: &RangeSet| worker.processes(set).into_iter().filter_map(|it| group.rank_of(it));
         if let Some(calls) = decision.mismatch {
             if let Some(&(late, _)) = calls.iter().find(|call| call.1 == Purpose::Overdue) {
                 let culprit = ranks(&RangeSet::of(late)).next().unwrap_or_default();
-                let failure = roster.blame(culprit, Cause::Late);
-                return Err(failure.found_among(members).to_error(&host.job, purpose.name()));
+                let failure = peer_table.blame(culprit, Cause::Late);
+                return Err(failure.found_among(group).to_error(&worker.config, purpose.name()));
             }
-            let [a, b] = calls.map(|(position, purpose)| {
+            let [a, b] = calls.map(|(sorted_index, purpose)| {
                 format!(
                     "rank {} called {}",
-                    ranks(&RangeSet::of(position)).next().unwrap_or_default(),
+                    ranks(&RangeSet::of(sorted_index)).next().unwrap_or_default(),
                     purpose.name()
                 )
             });
             return Err(Error::new(ErrorKind::Mismatch, purpose.name(), &format!("{a}, but {b}")));
         }
-        let mut missing: Vec<_> = ranks(&group.agreements.excluded).collect();
+        let mut missing: Vec<_> = ranks(&comm.agreements.excluded).collect();
         missing.sort_unstable();
-        if !purpose.makes_group() {
+        if !purpose.makes_comm() {
             let culprit = missing.last().filter(|_| decision.acknowledged < missing.len());
             // A revocation does not change this error's class.
             let unacknowledged = culprit.map(|&rank| {
-                let failure = roster.broken(rank).unwrap_or(roster.blame(rank, Cause::Departed));
-                failure.found_among(members).to_error(&host.job, purpose.name())
+                let failure = peer_table.broken(rank).unwrap_or(peer_table.blame(rank, Cause::Departed));
+                failure.found_among(group).to_error(&worker.config, purpose.name())
             });
-            let flags = decision.flags[usize::from(members.peers_of(roster.rank).start > 0)];
+            let flags = decision.flags[usize::from(group.peers_of(peer_table.rank).start > 0)];
             return Ok(Outcome::Agreed { flags, unacknowledged });
         }
-        let mut spares = host.processes(&decision.spares);
+        let mut spares = worker.processes(&decision.spares);
         spares.sort_unstable();
         if purpose == Purpose::Rebuild {
-            check_programs(&host.job, members, &missing, &spares)?;
+            check_programs(&worker.config, group, &missing, &spares)?;
         }
-        let members =
-            successor(members, &missing, (purpose == Purpose::Rebuild).then_some(&spares), &host.job.nodes)
-                .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
-        let child = self.found(Origin::agreement(key.comm.id, key.number).name(0), Arc::new(members), &[]);
+        let group = successor(
+            group,
+            &missing,
+            (purpose == Purpose::Rebuild).then_some(&spares),
+            &worker.config.nodes,
+        )
+        .map_err(|(kind, reason)| Error::new(kind, purpose.name(), &reason))?;
+        let child = self.found(Origin::agreement(key.comm.id, key.number).name(0), Arc::new(group), &[]);
         self.welcome(child, &decision.spares);
-        let futility = self.groups[&key.comm.id].agreements.futility.inherited();
-        self.with_group(child, |child, _| child.agreements.futility = futility);
+        let futility = self.comms[&key.comm.id].agreements.futility.inherited();
+        self.with_comm(child, |child, _| child.agreements.futility = futility);
         self.note_recovery(key.comm.id);
         Ok(Outcome::Created(child))
     }
 
     /// The program goes on without the members and the messages that `parent` has lost, so they do not fail finalizing.
-    fn note_recovery(&mut self, parent: GroupId) {
-        self.host.report.recovered.add(&self.groups[&parent].agreements.excluded);
-        self.host.requests.note_recovery(parent);
-        self.host.recoveries += 1;
+    fn note_recovery(&mut self, parent: CommId) {
+        self.worker.report.recovered.add(&self.comms[&parent].agreements.excluded);
+        self.worker.requests.note_recovery(parent);
+        self.worker.recoveries += 1;
     }
 
-    pub(super) fn refuse_agreements(&mut self, id: GroupId, cause: Cause) {
-        self.host.report.entries.retain(|entry| entry.key.comm.id != id);
-        let calls = self.with_group(id, |group, _| std::mem::take(&mut group.agreements.calls));
-        for (number, Call { request, purpose, .. }) in (self.groups[&id].agreements.number..).zip(calls) {
+    pub(super) fn refuse_agreements(&mut self, id: CommId, cause: Cause) {
+        self.worker.report.entries.retain(|entry| entry.key.comm.id != id);
+        let calls = self.with_comm(id, |comm, _| std::mem::take(&mut comm.agreements.calls));
+        for (number, Call { request, purpose, .. }) in (self.comms[&id].agreements.number..).zip(calls) {
             let error = self.own_fault(id, cause, purpose.name());
-            self.host.requests.complete(request, Err(error));
-            if let Some(prospect) = purpose.prospect(id, number) {
-                self.stop_expecting(prospect);
+            self.worker.requests.complete(request, Err(error));
+            if let Some(pending_create) = purpose.pending_create(id, number) {
+                self.stop_expecting(pending_create);
             }
         }
         self.admit_latecomers(id);
@@ -402,13 +409,13 @@ impl<F: Fabric> Engine<F> {
 
 /// Fails unless the `spares` run the program that the `missing` ranks ran.
 fn check_programs(
-    job: &crate::Job,
-    members: &Members,
+    config: &crate::JobConfig,
+    group: &Group,
     missing: &[Rank],
     spares: &[Process],
 ) -> Result<(), Error> {
-    let is_other = |process| job.other_programs.iter().any(|run| run.contains(&process));
-    let reason = if let Some(rank) = missing.iter().find(|&&rank| is_other(members.process(rank))) {
+    let is_other = |process| config.other_programs.iter().any(|run| run.contains(&process));
+    let reason = if let Some(rank) = missing.iter().find(|&&rank| is_other(group.process(rank))) {
         format!(
             "rank {rank} ran another program or had other arguments than the spares, so none can take its place"
         )
@@ -424,11 +431,11 @@ fn check_programs(
 
 /// The members without the `missing` ranks, which ascend, or with `spares` in their places.
 fn successor(
-    members: &Members,
+    group: &Group,
     missing: &[Rank],
     spares: Option<&Vec<Process>>,
-    nodes: &shoal_plan::Series,
-) -> Result<Members, (ErrorKind, String)> {
+    nodes: &shoal_plan::RankMap,
+) -> Result<Group, (ErrorKind, String)> {
     if let Some(spares) = spares.filter(|spares| spares.len() < missing.len()) {
         let reason = format!(
             "{} ranks are missing and {} spares are left; shrink instead",
@@ -439,9 +446,9 @@ fn successor(
     }
     let occupant =
         |(rank, process)| missing.binary_search(&rank).map_or(Some(process), |index| Some(spares?[index]));
-    let rest = Members::new(members.processes().enumerate().filter_map(occupant), nodes);
-    let boundary = members.boundary() - missing.partition_point(|&rank| rank < members.boundary());
-    if members.boundary() > 0 && (boundary == 0 || boundary == rest.size()) {
+    let rest = Group::new(group.processes().enumerate().filter_map(occupant), nodes);
+    let boundary = group.boundary() - missing.partition_point(|&rank| rank < group.boundary());
+    if group.boundary() > 0 && (boundary == 0 || boundary == rest.size()) {
         return Err((ErrorKind::ProcessFailed, "nobody is left on the other side".to_owned()));
     }
     Ok(rest.divided_at(boundary))

@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::Members;
-use crate::agent::{NOTICE_LIFE, NOTICES};
-use crate::control::{ErrorNotice, View};
+use crate::Group;
+use crate::agent::control::{ErrorBroadcast, View};
+use crate::agent::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
 use crate::limits::REVOCATION_GAP;
 
 /// One for each notice of a revocation that the agent is passing on, whether or not its group has been freed.
@@ -17,8 +17,8 @@ use crate::limits::REVOCATION_GAP;
 pub(crate) struct Revocations(Vec<Revocation>);
 
 struct Revocation {
-    notice: ErrorNotice,
-    members: Arc<Members>,
+    error_broadcast: ErrorBroadcast,
+    group: Arc<Group>,
     may_be_missed: bool,
     /// It is not repeated again before then.
     due: Duration,
@@ -27,13 +27,13 @@ struct Revocation {
 }
 
 impl Revocations {
-    pub fn keep(&mut self, notice: ErrorNotice, members: Arc<Members>, now: Duration) {
+    pub fn keep(&mut self, error_broadcast: ErrorBroadcast, group: Arc<Group>, now: Duration) {
         self.0.push(Revocation {
-            notice,
-            members,
+            error_broadcast,
+            group,
             may_be_missed: false,
             due: Duration::ZERO,
-            expiry: now + NOTICE_LIFE,
+            expiry: now + ERROR_BROADCAST_LIFE,
         });
     }
 
@@ -41,29 +41,29 @@ impl Revocations {
     pub(super) fn review(
         &mut self,
         [old, view]: [&View; 2],
-        everybody: &Members,
+        everybody: &Group,
         now: Duration,
-        unreported: &mut Vec<ErrorNotice>,
+        unreported: &mut Vec<ErrorBroadcast>,
     ) {
         if self.0.is_empty() {
             return;
         }
-        let mut shown: Vec<_> = view.errors.iter().chain(&*unreported).map(ErrorNotice::subject).collect();
+        let mut shown: Vec<_> = view.errors.iter().chain(&*unreported).map(ErrorBroadcast::subject).collect();
         shown.sort_unstable();
         let silent = old.silent.union(&view.silent);
-        self.0.retain_mut(|Revocation { notice, members, may_be_missed, due, expiry }| {
+        self.0.retain_mut(|Revocation { error_broadcast, group, may_be_missed, due, expiry }| {
             *may_be_missed |=
-                !silent.is_empty() && !members.positions(everybody).intersection(&silent).is_empty();
-            if shown.binary_search(&notice.subject()).is_ok() || now < *due {
-                *expiry = now + NOTICE_LIFE;
+                !silent.is_empty() && !group.sorted_indices(everybody).intersection(&silent).is_empty();
+            if shown.binary_search(&error_broadcast.subject()).is_ok() || now < *due {
+                *expiry = now + ERROR_BROADCAST_LIFE;
                 return true;
             }
             if !std::mem::take(may_be_missed) {
                 // A member that has missed it may be yet to fall silent.
-                return view.errors.len() >= NOTICES && now < *expiry;
+                return view.errors.len() >= ERROR_BROADCASTS && now < *expiry;
             }
             *due = now + REVOCATION_GAP;
-            unreported.push(notice.clone());
+            unreported.push(error_broadcast.clone());
             true
         });
     }
@@ -72,30 +72,33 @@ impl Revocations {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::GroupId;
-    use crate::control::{CommKey, Verdict};
+    use crate::CommId;
+    use crate::agent::control::{CommError, CommKey};
     use crate::error::{Cause, Failure};
     use crate::range_set::RangeSet;
 
-    fn notice(number: usize) -> ErrorNotice {
+    fn error_broadcast(number: usize) -> ErrorBroadcast {
         let failure = Failure { cause: Cause::InvalidArgument, culprit: 0, witness: 0 };
-        let (comm, verdict) =
-            (CommKey { id: GroupId(number as u64), first: 0 }, Verdict { failure, revoked: true });
-        ErrorNotice { comm, link: None, verdict, author: 0, nodes: RangeSet::of(0) }
+        let (comm, comm_error) =
+            (CommKey { id: CommId(number as u64), first: 0 }, CommError { failure, revoked: true });
+        ErrorBroadcast { comm, link: None, comm_error, author: 0, nodes: RangeSet::of(0) }
     }
 
     /// It has waited behind others for longer than a notice lives, and a member is paused just before its turn.
     #[test]
     fn one_whose_turn_came_late_is_repeated_for_a_member_that_then_falls_silent() {
-        let everybody = Arc::new(Members::new(0..2, &[0, 0].into_iter().collect()));
-        let full = |first| View { errors: (first..first + NOTICES).map(notice).collect(), ..View::default() };
+        let everybody = Arc::new(Group::new(0..2, &[0, 0].into_iter().collect()));
+        let full = |first| View {
+            errors: (first..first + ERROR_BROADCASTS).map(error_broadcast).collect(),
+            ..View::default()
+        };
         let views = [full(1), full(0), full(1), View { silent: RangeSet::of(1), ..full(1) }];
         let (mut revocations, mut unreported) = (Revocations::default(), Vec::new());
-        revocations.keep(notice(0), everybody.clone(), Duration::ZERO);
+        revocations.keep(error_broadcast(0), everybody.clone(), Duration::ZERO);
         for (pair, seconds) in views.windows(2).zip([0, 2, 7]) {
-            let now = NOTICE_LIFE + Duration::from_secs(seconds);
+            let now = ERROR_BROADCAST_LIFE + Duration::from_secs(seconds);
             revocations.review([&pair[0], &pair[1]], &everybody, now, &mut unreported);
         }
-        assert_eq!(unreported, [notice(0)]);
+        assert_eq!(unreported, [error_broadcast(0)]);
     }
 }

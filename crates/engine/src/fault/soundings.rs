@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use shoal_plan::Lane;
 
-use crate::host::Host;
 use crate::limits::{
     BEAT, DISTANT_ECHO, LONGEST_SOUNDING_PERIOD, PROMPT_ECHO, SOUNDING_BYTES, SOUNDING_GAP, SOUNDING_GAPS,
     SOUNDING_HANDOVER, SOUNDING_PERIOD, SOUNDING_PERIOD_PER_LINK, SOUNDING_WINDOW, SOUNDINGS_PER_BEAT,
 };
 use crate::wire::{Frame, Header};
-use crate::{At, Fabric, GroupId, Lifetime, Process};
+use crate::worker::Worker;
+use crate::{At, CommId, Fabric, Lifetime, Process};
 
 #[derive(Default)]
 pub(crate) struct Soundings {
@@ -62,22 +62,22 @@ impl Soundings {
     }
 
     /// Sounds those of `needed` that have been due the longest, and the first among equals. Returns how many links it has to test.
-    pub fn beat<F: Fabric>(&mut self, host: &mut Host<F>, mut needed: Vec<Process>) -> usize {
-        let now = host.clock;
+    pub fn beat<F: Fabric>(&mut self, worker: &mut Worker<F>, mut needed: Vec<Process>) -> usize {
+        let now = worker.clock;
         self.needed.clear();
         needed.retain(|&process| self.needed.insert(process));
         self.peers.retain(|process, peer| {
-            peer.is_adopted &= !host.is_finalizing;
+            peer.is_adopted &= !worker.is_finalizing;
             let matters = peer.is_adopted || peer.sounded_at.is_some() || now < peer.due;
-            (matters || self.needed.contains(process)) && !host.failed.contains_key(process)
+            (matters || self.needed.contains(process)) && !worker.failed.contains_key(process)
         });
         let adopted =
             self.peers.iter().filter(|(process, peer)| peer.is_adopted && !self.needed.contains(process));
         needed.extend(adopted.map(|(&process, _)| process));
         let links = needed.len();
-        self.period = (SOUNDING_PERIOD_PER_LINK * (links * place(host)) as u32)
+        self.period = (SOUNDING_PERIOD_PER_LINK * (links * place(worker)) as u32)
             .clamp(SOUNDING_PERIOD, LONGEST_SOUNDING_PERIOD);
-        needed.retain(|&it| !is_swamped(host, it));
+        needed.retain(|&it| !is_swamped(worker, it));
         // No credits are kept for the rest, or they would all be sounded at once.
         let open_links = needed.len();
         let most_credits = open_links.min(SOUNDING_WINDOW);
@@ -93,15 +93,15 @@ impl Soundings {
         needed.truncate(SOUNDINGS_PER_BEAT);
         needed.reverse();
         self.queue = needed;
-        let has_room = host.view.link_has_room && now >= self.wary_until;
-        if self.credits < most_credits && (has_had_turn(host, since) || has_room) {
+        let has_room = worker.view.link_has_room && now >= self.wary_until;
+        if self.credits < most_credits && (has_had_turn(worker, since) || has_room) {
             self.credits += 1;
         }
         if has_room {
             // Many links may have failed at once, so each that is stuck lets two more be tried.
             self.credits += 2 * self.write_off_stuck(now);
         }
-        self.spend_credits(host);
+        self.spend_credits(worker);
         links
     }
 
@@ -111,27 +111,27 @@ impl Soundings {
         stuck.map(|peer| usize::from(std::mem::take(&mut peer.holds_credit))).sum()
     }
 
-    fn spend_credits<F: Fabric>(&mut self, host: &mut Host<F>) {
+    fn spend_credits<F: Fabric>(&mut self, worker: &mut Worker<F>) {
         while self.credits > 0
             && let Some(process) = self.queue.pop()
         {
-            if !host.failed.contains_key(&process) {
+            if !worker.failed.contains_key(&process) {
                 self.credits -= 1;
                 let peer = self.peers.entry(process).or_default();
-                (peer.due, peer.sounded_at) = (host.clock + self.period, Some(host.clock));
+                (peer.due, peer.sounded_at) = (worker.clock + self.period, Some(worker.clock));
                 peer.holds_credit = true;
-                send(host, process, Frame::Sounding);
+                send(worker, process, Frame::Sounding);
             }
         }
     }
 
     #[cold]
-    pub fn hear<F: Fabric>(&mut self, host: &mut Host<F>, from: Process, frame: Frame) {
-        host.read_clock();
-        if host.failed.contains_key(&from) {
+    pub fn hear<F: Fabric>(&mut self, worker: &mut Worker<F>, from: Process, frame: Frame) {
+        worker.read_clock();
+        if worker.failed.contains_key(&from) {
             return;
         }
-        let (now, is_needed) = (host.clock, self.needed.contains(&from));
+        let (now, is_needed) = (worker.clock, self.needed.contains(&from));
         let period = self.period.max(SOUNDING_PERIOD);
         let peer = self.peers.entry(from).or_default();
         match frame {
@@ -140,12 +140,12 @@ impl Soundings {
                 let has_crossed = peer.sounded_at.is_some();
                 // A crowd cannot tell how fast one process may be sounded, so that one takes over from all but a few.
                 if self.free_at < now + SOUNDING_PERIOD {
-                    self.free_at = self.free_at.max(now) + gap(host);
+                    self.free_at = self.free_at.max(now) + gap(worker);
                 } else {
                     peer.is_adopted = true;
                 }
                 peer.has_taken_over &= is_needed && !peer.is_adopted;
-                let leads = if has_crossed { host.job.me < from } else { peer.is_adopted };
+                let leads = if has_crossed { worker.config.me < from } else { peer.is_adopted };
                 // That tests both ways, so one end is enough.
                 peer.due = now
                     + match () {
@@ -154,7 +154,7 @@ impl Soundings {
                         () => period + 2 * SOUNDING_GAP,
                     };
                 self.queue.retain(|&process| process != from);
-                send(host, from, Frame::Echo { is_needed, takes_over: peer.is_adopted });
+                send(worker, from, Frame::Echo { is_needed, takes_over: peer.is_adopted });
             }
             Frame::Echo { is_needed, takes_over } => {
                 peer.is_adopted &= is_needed;
@@ -164,9 +164,9 @@ impl Soundings {
                 }
                 let Some(delay) = peer.sounded_at.take().map(|at| now.saturating_sub(at)) else { return };
                 // Where the pings meet no queue, a slower one has only had a long way, or has lost a packet.
-                if delay < if host.view.link_has_room { DISTANT_ECHO } else { PROMPT_ECHO } {
+                if delay < if worker.view.link_has_room { DISTANT_ECHO } else { PROMPT_ECHO } {
                     self.credits = SOUNDING_WINDOW.min(self.credits + 1);
-                    self.spend_credits(host);
+                    self.spend_credits(worker);
                 } else {
                     self.wary_until = now + LONGEST_SOUNDING_PERIOD;
                 }
@@ -177,35 +177,35 @@ impl Soundings {
 }
 
 /// Whether the link of either node is swamped. Then `peer` is not sounded, and a sounding that is stuck proves nothing.
-pub(super) fn is_swamped<F: Fabric>(host: &Host<F>, peer: Process) -> bool {
-    [host.job.me, peer].into_iter().any(|end| host.view.swamped_nodes.contains(host.node_of(end)))
+pub(super) fn is_swamped<F: Fabric>(worker: &Worker<F>, peer: Process) -> bool {
+    [worker.config.me, peer].into_iter().any(|end| worker.view.swamped_nodes.contains(worker.node_of(end)))
 }
 
 /// Its place on its node, from 1. A node's first ranks lead most calls, and have most peers.
-fn place<F: Fabric>(host: &Host<F>) -> usize {
-    host.everybody.layout().local_of(host.job.me) + 1
+fn place<F: Fabric>(worker: &Worker<F>) -> usize {
+    worker.everybody.layout().local_of(worker.config.me) + 1
 }
 
 /// The time in which this process earns a credit.
-fn gap<F: Fabric>(host: &Host<F>) -> Duration {
-    let halvings = host.view.link_strain;
-    SOUNDING_GAP * (place(host).min(SOUNDING_GAPS << halvings) << halvings) as u32
+fn gap<F: Fabric>(worker: &Worker<F>) -> Duration {
+    let halvings = worker.view.link_strain;
+    SOUNDING_GAP * (place(worker).min(SOUNDING_GAPS << halvings) << halvings) as u32
 }
 
 /// Whether it has earned one in the last `time`. A node's processes take turns, or their soundings would leave in bursts.
-fn has_had_turn<F: Fabric>(host: &Host<F>, time: Duration) -> bool {
+fn has_had_turn<F: Fabric>(worker: &Worker<F>, time: Duration) -> bool {
     // Steps of the golden ratio spread any number of them evenly.
-    let offset = gap(host).mul_f64((place(host) as f64 * 0.618).fract());
-    (host.clock + offset).as_nanos() % gap(host).as_nanos() < time.as_nanos()
+    let offset = gap(worker).mul_f64((place(worker) as f64 * 0.618).fract());
+    (worker.clock + offset).as_nanos() % gap(worker).as_nanos() < time.as_nanos()
 }
 
-fn send<F: Fabric>(host: &mut Host<F>, to: Process, frame: Frame) {
+fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, frame: Frame) {
     let bytes =
-        host.fabric.mtu().filter(|mtu| SOUNDING_BYTES.contains(mtu)).unwrap_or(*SOUNDING_BYTES.start());
+        worker.fabric.mtu().filter(|mtu| SOUNDING_BYTES.contains(mtu)).unwrap_or(*SOUNDING_BYTES.start());
     // Every value of a byte occurs, so that damage to any shows.
     let padding: Vec<_> = (0..bytes).map(|index| index as u8).collect();
-    let memory = host.fabric.allocate(bytes);
-    host.fabric.write(At(&memory, 0), &padding);
-    let header = Header::new(GroupId::SOUNDINGS, frame, bytes, 0);
-    host.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
+    let memory = worker.fabric.allocate(bytes);
+    worker.fabric.write(At(&memory, 0), &padding);
+    let header = Header::new(CommId::SOUNDINGS, frame, bytes, 0);
+    worker.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
 }

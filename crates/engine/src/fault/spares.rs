@@ -9,25 +9,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::answers::in_turns;
-use crate::control::{Inquiry, MemberList, Phase, Topic};
-use crate::founding::Prospect;
+use crate::agent::control::{MemberList, Phase, StallQuery, Topic};
+use crate::comm::create::PendingCreate;
 use crate::limits::{LONGEST_REBUILD, REPORTED_WELCOMES, SHORTEST_WELCOME, SILENCE, WELCOME_RUNS};
 use crate::range_set::RangeSet;
-use crate::{Engine, Fabric, GroupId, Members, Outcome, Process, Request};
+use crate::{CommId, Engine, Fabric, Group, Outcome, Process, Request};
 
 #[derive(Default)]
 pub(crate) struct Spares {
     /// On a member: what it tells the spares that have yet to join.
-    welcomes: Vec<Inquiry>,
+    welcomes: Vec<StallQuery>,
     /// On an idle spare: the parts of member lists that have come, by group and number.
-    parts: BTreeMap<(GroupId, usize), Vec<(u32, u32)>>,
+    parts: BTreeMap<(CommId, usize), Vec<(u32, u32)>>,
     /// On a member: the rebuilds that have been decided, and have yet to return.
     rebuilds: Vec<Rebuild>,
 }
 
 struct Rebuild {
     request: Request,
-    group: GroupId,
+    comm: CommId,
     spares: RangeSet,
     /// A node may be heard from, and yet get no welcome.
     deadline: Duration,
@@ -46,9 +46,9 @@ impl Spares {
 impl<F: Fabric> Engine<F> {
     /// Whether `process` is a spare that no rebuild has taken.
     pub fn is_idle_spare(&self, process: Process) -> bool {
-        let host = &self.host;
-        process >= host.job.nodes.len() - host.job.spares
-            && !host.view.ledger.recruited.contains(host.position(process))
+        let worker = &self.worker;
+        process >= worker.config.nodes.len() - worker.config.spares
+            && !worker.view.failure_log.recruited.contains(worker.sorted_index(process))
     }
 
     /// Whether this process is in a group whose spares have yet to join.
@@ -56,22 +56,22 @@ impl<F: Fabric> Engine<F> {
         self.spares.is_welcoming()
     }
 
-    pub(super) fn welcome(&mut self, id: GroupId, spares: &RangeSet) {
+    pub(super) fn welcome(&mut self, id: CommId, spares: &RangeSet) {
         if spares.is_empty() {
             return;
         }
-        self.host.summoned.add(spares);
-        let (roster, mut runs) = (&self.groups[&id].roster, Vec::<(u32, u32)>::new());
-        for process in roster.members.processes().map(|process| process as u32) {
+        self.worker.summoned.add(spares);
+        let (peer_table, mut runs) = (&self.comms[&id].peer_table, Vec::<(u32, u32)>::new());
+        for process in peer_table.group.processes().map(|process| process as u32) {
             match runs.last_mut() {
                 Some((first, length)) if *first + *length == process => *length += 1,
                 _ => runs.push((process, 1)),
             }
         }
-        let (comm, parts) = (roster.key(&self.host), runs.len().div_ceil(WELCOME_RUNS));
+        let (comm, parts) = (peer_table.key(&self.worker), runs.len().div_ceil(WELCOME_RUNS));
         for (part, runs) in runs.chunks(WELCOME_RUNS).enumerate() {
             let topic = Topic::Welcome(MemberList { part, parts, runs: runs.to_vec() });
-            self.spares.welcomes.push(Inquiry {
+            self.spares.welcomes.push(StallQuery {
                 comm,
                 topic,
                 askers: RangeSet::EMPTY,
@@ -84,63 +84,63 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn await_spares(
         &mut self,
         request: Request,
-        group: GroupId,
+        comm: CommId,
         spares: RangeSet,
         called_at: Duration,
     ) {
-        let now = self.host.clock;
+        let now = self.worker.clock;
         let deadline = (called_at + LONGEST_REBUILD).clamp(now + SHORTEST_WELCOME, now + SILENCE);
-        self.spares.rebuilds.push(Rebuild { request, group, spares, deadline });
+        self.spares.rebuilds.push(Rebuild { request, comm, spares, deadline });
         self.end_rebuilds();
     }
 
     pub(super) fn end_rebuilds(&mut self) {
-        let (host, is_ousted) = (&mut self.host, self.ousted.is_some());
+        let (worker, is_excluded) = (&mut self.worker, self.excluded.is_some());
         self.spares.rebuilds.retain(|rebuild| {
-            let ledger = &host.view.ledger;
-            let awaited = rebuild.spares.without(&ledger.recruited).without(&ledger.failed());
-            let is_overdue = host.clock >= rebuild.deadline;
-            let is_over = host.view.silent.covers(&awaited) || is_overdue || is_ousted;
+            let failure_log = &worker.view.failure_log;
+            let awaited = rebuild.spares.without(&failure_log.recruited).without(&failure_log.failed());
+            let is_overdue = worker.clock >= rebuild.deadline;
+            let is_over = worker.view.silent.covers(&awaited) || is_overdue || is_excluded;
             if is_over {
-                host.requests.complete(rebuild.request, Ok(Outcome::Created(rebuild.group)));
+                worker.requests.complete(rebuild.request, Ok(Outcome::Created(rebuild.comm)));
             }
             !is_over
         });
     }
 
-    pub(super) fn add_welcomes(&mut self, inquiries: &mut Vec<Inquiry>) {
-        let ledger = &self.host.view.ledger;
+    pub(super) fn add_welcomes(&mut self, stall_queries: &mut Vec<StallQuery>) {
+        let failure_log = &self.worker.view.failure_log;
         self.spares.welcomes.retain_mut(|welcome| {
-            welcome.about = welcome.about.without(&ledger.recruited).without(&ledger.failed());
+            welcome.about = welcome.about.without(&failure_log.recruited).without(&failure_log.failed());
             !welcome.about.is_empty()
         });
-        inquiries.extend(in_turns(&self.spares.welcomes, REPORTED_WELCOMES, self.host.clock).cloned());
+        stall_queries.extend(in_turns(&self.spares.welcomes, REPORTED_WELCOMES, self.worker.clock).cloned());
     }
 
     /// Joins the first group whose list is whole. There is another only if a reservation has lapsed, and that group
     /// will rebuild again.
-    pub(super) fn take_welcome(&mut self, id: GroupId, list: &MemberList) {
+    pub(super) fn take_welcome(&mut self, id: CommId, list: &MemberList) {
         if self.world.is_some() {
             return;
         }
         self.spares.parts.insert((id, list.part), list.runs.clone());
-        let (job, parts) = (&self.host.job, self.spares.parts.range((id, 0)..(id, list.parts)));
+        let (config, parts) = (&self.worker.config, self.spares.parts.range((id, 0)..(id, list.parts)));
         let run = |&(first, length): &(u32, u32)| {
-            first as Process..job.nodes.len().min(first as usize + length as usize)
+            first as Process..config.nodes.len().min(first as usize + length as usize)
         };
         let processes = parts.clone().flat_map(|(_, runs)| runs).flat_map(run);
-        if parts.count() < list.parts || !processes.clone().any(|process| process == job.me) {
+        if parts.count() < list.parts || !processes.clone().any(|process| process == config.me) {
             return;
         }
-        let members = Arc::new(Members::new(processes, &job.nodes));
+        let group = Arc::new(Group::new(processes, &config.nodes));
         self.spares.parts.clear();
-        (self.host.report.phase, self.host.report.is_recruited) = (Phase::Working, true);
+        (self.worker.report.phase, self.worker.report.is_recruited) = (Phase::ActiveComms, true);
         // The survivors may all fail before the other spares have heard from them.
-        let spares = members.processes().filter(|&it| it != self.host.job.me && self.is_idle_spare(it));
-        let spares = spares.map(|process| self.host.position(process)).collect();
-        self.world = Some(self.found(id, members, &[]));
+        let spares = group.processes().filter(|&it| it != self.worker.config.me && self.is_idle_spare(it));
+        let spares = spares.map(|process| self.worker.sorted_index(process)).collect();
+        self.world = Some(self.found(id, group, &[]));
         self.welcome(id, &spares);
         self.has_news = true;
-        self.stop_expecting(Prospect::Welcome);
+        self.stop_expecting(PendingCreate::Welcome);
     }
 }

@@ -7,13 +7,13 @@ use rustc_hash::FxHashSet;
 use shoal_plan::{Node, Rank};
 
 use super::soundings::is_swamped;
-use crate::control::{Abort, Inquiry, Topic, View, Waits, decode, longest_by_node};
+use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode, longest_by_node};
+use crate::comm::Comm;
 use crate::error::Cause;
-use crate::group::Group;
-use crate::host::{Fate, Host};
 use crate::limits::{REPORTED_STALLS, REPORTED_STUCK_LINKS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
-use crate::{Engine, Error, Fabric, GroupId, Notice, Process};
+use crate::worker::{Fate, Worker};
+use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Process};
 
 /// What a process knows of its own place in the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,36 +29,39 @@ pub enum Membership {
 impl<F: Fabric> Engine<F> {
     /// What a process must know before it acts on its own authority. In doubt, make progress and ask again.
     pub fn membership(&mut self) -> Membership {
-        if self.ousted.is_some() {
+        if self.excluded.is_some() {
             return Membership::LeftOut;
         }
-        self.host.read_clock();
+        self.worker.read_clock();
         // The agent may have been suspended too, so only a view that it makes from now on counts.
-        if std::mem::take(&mut self.host.was_away) && self.host.job.timeouts {
-            self.host.request_receipt();
+        if std::mem::take(&mut self.worker.was_away) && self.worker.config.timeouts {
+            self.worker.request_receipt();
         }
-        let is_sure = self.is_report_taken() && !self.host.view.is_in_doubt;
+        let is_sure = self.is_report_taken() && !self.worker.view.is_in_doubt;
         if is_sure { Membership::Member } else { Membership::InDoubt }
     }
 
     /// What a process that is in doubt must know before a collective on `id`. The others' parts may have come long ago, and
     /// they may since have gone on without it. So it waits, with `None`, until it hears them all or the group is closed.
     /// That is done here if one is silent, or is still unheard when the wait `is_overdue`.
-    pub fn confirm(&mut self, id: GroupId, is_overdue: bool) -> Option<Result<(), Error>> {
+    pub fn confirm(&mut self, id: CommId, is_overdue: bool) -> Option<Result<(), Error>> {
         if self.membership() != Membership::InDoubt {
             return Some(Ok(()));
         }
         self.is_report_taken().then_some(())?;
-        self.with_group(id, |group, host| {
-            let members = group.roster.members.clone();
-            let unheard = members.positions(&host.everybody).intersection(&host.view.unheard);
-            let lost = if is_overdue { unheard.clone() } else { unheard.intersection(&host.view.silent) };
-            let lost = lost.first().and_then(|it| members.rank_of(host.everybody.layout().rank_in_seat(it)));
+        self.with_comm(id, |comm, worker| {
+            let group = comm.peer_table.group.clone();
+            let unheard = group.sorted_indices(&worker.everybody).intersection(&worker.view.unheard);
+            let lost = if is_overdue { unheard.clone() } else { unheard.intersection(&worker.view.silent) };
+            let lost =
+                lost.first().and_then(|it| group.rank_of(worker.everybody.layout().rank_at_sorted(it)));
             if let Some(rank) = lost {
-                group.lose_link(host, rank, Cause::LinkDown);
+                comm.lose_link(worker, rank, Cause::LinkDown);
             }
-            match group.closure.verdict {
-                Some(verdict) => Some(Err(group.roster.error(host, verdict.failure, "a collective"))),
+            match comm.error_state.comm_error {
+                Some(comm_error) => {
+                    Some(Err(comm.peer_table.error(worker, comm_error.failure, "a collective")))
+                }
                 None => unheard.is_empty().then_some(Ok(())),
             }
         })
@@ -66,165 +69,176 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether the agent has acted on an abort or on the end of finalizing, so that the process may exit.
     pub fn is_report_taken(&self) -> bool {
-        let receipt = self.host.view.receipts.get(self.host.everybody.layout().local_of(self.host.job.me));
-        self.ousted.is_some() || receipt.copied().unwrap_or(0) == self.host.report.receipt
+        let receipt =
+            self.worker.view.receipts.get(self.worker.everybody.layout().local_of(self.worker.config.me));
+        self.excluded.is_some() || receipt.copied().unwrap_or(0) == self.worker.report.receipt
     }
 
     /// Whether control traffic has arrived from every node.
     pub fn has_heard_all_nodes(&self) -> bool {
-        self.host.view.has_heard_all_nodes
+        self.worker.view.has_heard_all_nodes
     }
 
     /// Whether nothing has been heard of `process` for so long that a wait for it would fail.
     pub fn is_silent(&self, process: Process) -> bool {
-        self.host.view.silent.contains(self.host.position(process))
+        self.worker.view.silent.contains(self.worker.sorted_index(process))
     }
 
     /// Whether this process takes no further part in the job.
-    pub fn is_ousted(&self) -> bool {
-        self.ousted.is_some()
+    pub fn is_excluded(&self) -> bool {
+        self.excluded.is_some()
     }
 
     /// Whether it knows that others have gone on without it. One that is ousted for want of a majority does not.
     pub fn is_evicted(&self) -> bool {
-        self.ousted == Some(Cause::LeftOut)
+        self.excluded == Some(Cause::LeftOut)
     }
 
     /// If a member of `id` is silent, the error of a call that may be waiting for it outside the engine.
-    pub fn check_none_silent(&self, id: GroupId, call: &str) -> Result<(), Error> {
-        if self.host.view.silent.is_empty() {
+    pub fn check_none_silent(&self, id: CommId, call: &str) -> Result<(), Error> {
+        if self.worker.view.silent.is_empty() {
             return Ok(());
         }
-        let roster = &self.groups[&id].roster;
-        match roster.members.processes().position(|process| self.is_silent(process)) {
-            Some(rank) => {
-                Err(roster.error(&self.host, roster.blame(rank, Cause::Silent { whole_node: false }), call))
-            }
+        let peer_table = &self.comms[&id].peer_table;
+        match peer_table.group.processes().position(|process| self.is_silent(process)) {
+            Some(rank) => Err(peer_table.error(
+                &self.worker,
+                peer_table.blame(rank, Cause::Silent { whole_node: false }),
+                call,
+            )),
             None => Ok(()),
         }
     }
 
     /// If this process is ousted, the error of a call on `id`.
-    pub fn check_own_membership(&self, id: GroupId, call: &str) -> Result<(), Error> {
-        self.ousted.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
+    pub fn check_own_membership(&self, id: CommId, call: &str) -> Result<(), Error> {
+        self.excluded.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
     }
 
     /// If it is ousted or a member has failed, the error of a call on `id` that would succeed without anybody's help.
-    pub fn check_members(&self, id: GroupId, call: &str) -> Result<(), Error> {
+    pub fn check_members(&self, id: CommId, call: &str) -> Result<(), Error> {
         self.check_own_membership(id, call)?;
-        let group = &self.groups[&id];
-        let Some(&rank) = group.failed.first() else { return Ok(()) };
-        let is_dead = self.host.failed.get(&group.roster.members.process(rank)) == Some(&Fate::Dead);
-        let failure = group.roster.blame(rank, if is_dead { Cause::Dead } else { Cause::LeftOut });
-        Err(group.roster.error(&self.host, failure, call))
+        let comm = &self.comms[&id];
+        let Some(&rank) = comm.failed.first() else { return Ok(()) };
+        let is_dead = self.worker.failed.get(&comm.peer_table.group.process(rank)) == Some(&Fate::Dead);
+        let failure = comm.peer_table.blame(rank, if is_dead { Cause::Dead } else { Cause::LeftOut });
+        Err(comm.peer_table.error(&self.worker, failure, call))
     }
 
-    pub(super) fn own_fault(&self, id: GroupId, cause: Cause, call: &str) -> Error {
-        let roster = &self.groups[&id].roster;
-        roster.error(&self.host, roster.blame(roster.rank, cause), call)
+    pub(super) fn own_fault(&self, id: CommId, cause: Cause, call: &str) -> Error {
+        let peer_table = &self.comms[&id].peer_table;
+        peer_table.error(&self.worker, peer_table.blame(peer_table.rank, cause), call)
     }
 
     /// Whether any group has been closed for a fault that takes seconds to be sure of.
     pub fn has_met_silence(&self) -> bool {
-        let mut causes = self.groups.values().filter_map(|group| Some(group.closure.verdict?.failure.cause));
+        let mut causes =
+            self.comms.values().filter_map(|comm| Some(comm.error_state.comm_error?.failure.cause));
         causes.any(|cause| cause.loses_messages() && cause != Cause::Dead)
     }
 
     #[inline(never)]
     pub(crate) fn take_view(&mut self, bytes: &[u8]) {
         let Some(view) = decode::<View>(bytes) else { return };
-        let old = std::mem::replace(&mut self.host.view, view);
-        let (me, ledger) = (self.host.position(self.host.job.me), self.host.view.ledger.clone());
+        let old = std::mem::replace(&mut self.worker.view, view);
+        let (me, failure_log) =
+            (self.worker.sorted_index(self.worker.config.me), self.worker.view.failure_log.clone());
         // The deaths that an abort brings about are no news.
-        if let Some(Abort { is_in_doubt, author, code }) = ledger.abort {
-            let is_news = author != me && old.ledger.abort.is_none();
-            return self.host.notices.extend(is_news.then_some(Notice::Abort { code, is_in_doubt }));
+        if let Some(Abort { is_in_doubt, author, code }) = failure_log.abort {
+            let is_news = author != me && old.failure_log.abort.is_none();
+            return self
+                .worker
+                .async_events
+                .extend(is_news.then_some(AsyncEvent::Abort { code, is_in_doubt }));
         }
-        if ledger != old.ledger {
-            let evicted = ledger.evicted();
-            if ledger.failed().contains(me) {
-                return self.oust(if evicted.contains(me) { Cause::LeftOut } else { Cause::NoMajority });
+        if failure_log != old.failure_log {
+            let evicted = failure_log.evicted();
+            if failure_log.failed().contains(me) {
+                return self.exclude(if evicted.contains(me) { Cause::LeftOut } else { Cause::NoMajority });
             }
-            let news = ledger.failed().without(&old.ledger.failed());
-            let dead = news.intersection(&ledger.dead).without(&evicted).without(&ledger.withdrawn);
+            let news = failure_log.failed().without(&old.failure_log.failed());
+            let dead = news.intersection(&failure_log.dead).without(&evicted).without(&failure_log.withdrawn);
             self.mark_failed(&dead, Fate::Dead);
             self.mark_failed(&news.without(&dead), Fate::LeftOut);
         }
-        let (now, has_other_errors) = (self.host.fabric.now(), self.host.view.errors != old.errors);
+        let (now, has_other_errors) = (self.worker.fabric.now(), self.worker.view.errors != old.errors);
         if has_other_errors {
             self.take_errors();
         }
         // Questions that a partition has lost must be put again when it heals.
-        let has_heard_again = !self.host.view.silent.covers(&old.silent);
-        if has_other_errors || has_heard_again || ledger.failed() != old.ledger.failed() {
-            self.new_groups.note_fault(now);
+        let has_heard_again = !self.worker.view.silent.covers(&old.silent);
+        if has_other_errors || has_heard_again || failure_log.failed() != old.failure_log.failed() {
+            self.new_comms.note_fault(now);
         }
-        let Host { revocations, view, everybody, unreported_errors, .. } = &mut self.host;
+        let Worker { revocations, view, everybody, unreported_errors, .. } = &mut self.worker;
         revocations.review([&old, view], everybody, now, unreported_errors);
         self.take_decisions();
         self.end_rebuilds();
-        if self.host.view.inquiries != old.inquiries {
-            self.answer_inquiries();
+        if self.worker.view.stall_queries != old.stall_queries {
+            self.answer_stall_queries();
         }
         self.end_if_job_is_over();
-        self.share_new_verdicts();
-        self.host.publish_report();
+        self.share_new_comm_errors();
+        self.worker.publish_report();
     }
 
     fn take_errors(&mut self) {
-        for notice in self.host.view.errors.clone() {
-            if let Some(group) = self.groups.get_mut(&notice.comm.id) {
-                group.take_notice(&mut self.host, &notice);
+        for error_broadcast in self.worker.view.errors.clone() {
+            if let Some(comm) = self.comms.get_mut(&error_broadcast.comm.id) {
+                comm.take_error_broadcast(&mut self.worker, &error_broadcast);
             }
         }
-        let mut subjects: Vec<_> = self.host.view.errors.iter().map(|notice| notice.subject()).collect();
+        let mut subjects: Vec<_> =
+            self.worker.view.errors.iter().map(|error_broadcast| error_broadcast.subject()).collect();
         subjects.sort_unstable();
-        self.host.unreported_errors.retain(|notice| subjects.binary_search(&notice.subject()).is_err());
+        self.worker
+            .unreported_errors
+            .retain(|error_broadcast| subjects.binary_search(&error_broadcast.subject()).is_err());
     }
 
-    pub(super) fn mark_failed(&mut self, positions: &RangeSet, fate: Fate) {
-        for process in self.host.processes(positions) {
-            if let Entry::Vacant(entry) = self.host.failed.entry(process) {
+    pub(super) fn mark_failed(&mut self, sorted_indices: &RangeSet, fate: Fate) {
+        for process in self.worker.processes(sorted_indices) {
+            if let Entry::Vacant(entry) = self.worker.failed.entry(process) {
                 entry.insert(fate);
-                self.host.fabric.forget(process);
-                self.groups.values_mut().for_each(|group| group.lose(&mut self.host, process, fate));
+                self.worker.fabric.forget(process);
+                self.comms.values_mut().for_each(|comm| comm.lose(&mut self.worker, process, fate));
             }
         }
     }
 
     /// This process takes no further part: every call fails, and it says nothing more to anybody.
-    pub(super) fn oust(&mut self, cause: Cause) {
-        self.ousted = Some(cause);
-        for id in self.group_ids() {
-            self.with_group(id, |group, host| group.seal(host, cause));
+    pub(super) fn exclude(&mut self, cause: Cause) {
+        self.excluded = Some(cause);
+        for id in self.comm_ids() {
+            self.with_comm(id, |comm, worker| comm.guard(worker, cause));
             self.refuse_agreements(id, cause);
         }
         self.end_rebuilds();
         self.end_if_job_is_over();
-        self.run_compounds();
+        self.run_tasks();
     }
 
     /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
     #[cold]
-    pub(crate) fn take_broken_channel(&mut self, peer: Process, groups: &[GroupId], is_damaged: bool) {
+    pub(crate) fn take_broken_channel(&mut self, peer: Process, comms: &[CommId], is_damaged: bool) {
         // Soundings may be what has swamped the link. One that stays stuck is reported again.
         let is_starved =
-            groups.iter().all(|&id| id == GroupId::SOUNDINGS) && !is_damaged && is_swamped(&self.host, peer);
-        if !self.host.job.timeouts || is_starved {
+            comms.iter().all(|&id| id == CommId::SOUNDINGS) && !is_damaged && is_swamped(&self.worker, peer);
+        if !self.worker.config.timeouts || is_starved {
             return;
         }
-        self.host.read_clock();
-        self.host.outages.note_stuck_frames(self.host.clock);
+        self.worker.read_clock();
+        self.worker.outages.note_stuck_frames(self.worker.clock);
         // No group here can speak for such frames, and the peer cannot see that they are missing.
-        let has_strays = groups.iter().any(|id| *id != GroupId::SOUNDINGS && !self.groups.contains_key(id));
+        let has_strays = comms.iter().any(|id| *id != CommId::SOUNDINGS && !self.comms.contains_key(id));
         if has_strays {
-            self.answers.note_stuck_frames(peer, is_damaged, self.host.clock);
+            self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
         }
-        self.give_up_on_link(peer, is_damaged, |group, host, rank| {
-            groups.contains(&group.roster.id)
-                || group.is_held_up_by(host, rank)
-                || groups.contains(&GroupId::SOUNDINGS) && group.has_long_needed_link_to(host, peer)
-                || has_strays && group.has_long_awaited(host, rank)
+        self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
+            comms.contains(&comm.peer_table.id)
+                || comm.is_held_up_by(worker, rank)
+                || comms.contains(&CommId::SOUNDINGS) && comm.has_long_needed_link_to(worker, peer)
+                || has_strays && comm.has_long_awaited(worker, rank)
         });
     }
 
@@ -233,100 +247,104 @@ impl<F: Fabric> Engine<F> {
         &mut self,
         peer: Process,
         is_damaged: bool,
-        affects: impl Fn(&Group<F>, &Host<F>, Rank) -> bool,
+        affects: impl Fn(&Comm<F>, &Worker<F>, Rank) -> bool,
     ) {
-        for group in self.groups.values_mut() {
-            if let Some(rank) = group.roster.members.rank_of(peer)
-                && affects(group, &self.host, rank)
+        for comm in self.comms.values_mut() {
+            if let Some(rank) = comm.peer_table.group.rank_of(peer)
+                && affects(comm, &self.worker, rank)
             {
-                group.lose_link(
-                    &mut self.host,
+                comm.lose_link(
+                    &mut self.worker,
                     rank,
                     if is_damaged { Cause::Damaged } else { Cause::LinkDown },
                 );
             }
         }
-        self.share_new_verdicts();
+        self.share_new_comm_errors();
     }
 
     /// Looks at whatever began before the request numbered `fresh`, and tells the agent what has stalled.
     pub(crate) fn beat(&mut self, fresh: u64) {
-        self.answer_inquiries();
+        self.answer_stall_queries();
         self.enter_barrier_if_drained();
-        self.host.surveys.beat(self.host.requests.history(), self.host.clock);
-        if self.host.is_finalizing {
-            self.take_part_in_surveys(std::iter::empty(), None);
+        self.worker.deadlock_probes.beat(self.worker.requests.history(), self.worker.clock);
+        if self.worker.is_finalizing {
+            self.take_part_in_deadlock_probes(std::iter::empty(), None);
         }
-        self.host.requests.wake_all();
-        let insisted = self.host.requests.insisted.and_then(|request| self.host.requests.pending_in(request));
-        let insisted = insisted.filter(|id| self.groups.contains_key(id)).map(|id| [id, self.side(id)]);
+        self.worker.requests.wake_all();
+        let insisted =
+            self.worker.requests.insisted.and_then(|request| self.worker.requests.pending_in(request));
+        let insisted = insisted.filter(|id| self.comms.contains_key(id)).map(|id| [id, self.side(id)]);
         let (mut waits, mut stalled) = (Waits::default(), Vec::<(_, _, Vec<Rank>)>::new());
         let mut to_sound = Vec::new();
-        for id in self.group_ids() {
-            let Some(group) = self.groups.get_mut(&id) else { continue };
-            if let Some((serial, peers)) = group.beat(&mut self.host, fresh, &mut waits, &mut to_sound) {
+        for id in self.comm_ids() {
+            let Some(comm) = self.comms.get_mut(&id) else { continue };
+            if let Some((serial, peers)) = comm.beat(&mut self.worker, fresh, &mut waits, &mut to_sound) {
                 let is_insisted = insisted.is_some_and(|ids| ids.contains(&id));
-                stalled.push(((!is_insisted, !group.has_open_call(&self.host), serial), id, peers));
+                stalled.push(((!is_insisted, !comm.has_open_call(&self.worker), serial), id, peers));
             }
-            if self.groups[&id].agreements.is_put_off {
+            if self.comms[&id].agreements.is_put_off {
                 self.enter_next_agreement(id);
             }
             self.retire(id);
         }
-        waits.sounds_many = self.soundings.beat(&mut self.host, to_sound) > 1;
+        waits.sounds_many = self.soundings.beat(&mut self.worker, to_sound) > 1;
         stalled.sort_unstable();
         let mut overflow = Vec::new();
-        self.share_out_inquiries(
+        self.share_out_stall_queries(
             stalled.iter().map(|(_, id, peers)| (*id, &peers[..])),
-            &mut waits.inquiries,
+            &mut waits.stall_queries,
             &mut overflow,
         );
-        self.answers.add_replies(&self.host, &mut waits.inquiries, &mut overflow);
-        self.share_out_doubts(&mut waits.inquiries, &mut overflow);
-        waits.inquiries.extend(self.overflow.ask(&mut self.host, &overflow));
-        waits.inquiries.extend(self.rolls.inquiries());
-        self.add_welcomes(&mut waits.inquiries);
+        self.answers.add_replies(&self.worker, &mut waits.stall_queries, &mut overflow);
+        self.share_out_doubts(&mut waits.stall_queries, &mut overflow);
+        waits.stall_queries.extend(self.overflow.ask(&mut self.worker, &overflow));
+        waits.stall_queries.extend(self.roll_calls.stall_queries());
+        self.add_welcomes(&mut waits.stall_queries);
         self.end_rebuilds();
         self.report_if_done();
         let is_needed = waits != Waits::default() || self.is_asked();
-        self.host.report.stuck_links = if is_needed { self.stuck_links() } else { Vec::new() };
-        self.host.report.waits = waits;
-        self.host.is_seeking_afar &= self.groups.values().any(|group| group.is_seeking());
-        self.share_new_verdicts();
-        self.host.publish_report();
+        self.worker.report.stuck_links = if is_needed { self.stuck_links() } else { Vec::new() };
+        self.worker.report.waits = waits;
+        self.worker.is_seeking_afar &= self.comms.values().any(|comm| comm.is_seeking());
+        self.share_new_comm_errors();
+        self.worker.publish_report();
     }
 
     fn stuck_links(&self) -> Vec<(Node, Duration)> {
-        let peers = self.host.fabric.stuck_peers().into_iter().filter(|_| self.host.job.timeouts);
-        longest_by_node(peers.map(|(peer, time)| (self.host.node_of(peer), time)), REPORTED_STUCK_LINKS)
+        let peers = self.worker.fabric.stuck_peers().into_iter().filter(|_| self.worker.config.timeouts);
+        longest_by_node(peers.map(|(peer, time)| (self.worker.node_of(peer), time)), REPORTED_STUCK_LINKS)
     }
 
     /// The agents carry the first of the `stalled` groups' inquiries, and the channels the rest.
-    fn share_out_inquiries<'a>(
+    fn share_out_stall_queries<'a>(
         &self,
-        stalled: impl Iterator<Item = (GroupId, &'a [Rank])>,
-        reported: &mut Vec<Inquiry>,
-        overflow: &mut Vec<Inquiry>,
+        stalled: impl Iterator<Item = (CommId, &'a [Rank])>,
+        reported: &mut Vec<StallQuery>,
+        overflow: &mut Vec<StallQuery>,
     ) {
-        let locals = self.host.positions_on(self.host.node_of(self.host.job.me)).len();
+        let locals = self.worker.sorted_indices_on(self.worker.node_of(self.worker.config.me)).len();
         let (mut calls, mut waits) = (0, 0);
-        let is_about_call = |inquiry: &&Inquiry| matches!(inquiry.topic, Topic::Collective(_));
+        let is_about_call = |stall_query: &&StallQuery| matches!(stall_query.topic, Topic::Collective(_));
         let in_tree: FxHashSet<_> =
             self.overflow.standing().filter(is_about_call).map(|it| it.comm.id).collect();
         for (id, peers) in stalled {
-            let Some(group) = self.groups.get(&id) else { continue };
-            for inquiry in group.inquiries(&self.host, peers) {
-                if is_about_call(&&inquiry) {
+            let Some(comm) = self.comms.get(&id) else { continue };
+            for stall_query in comm.stall_queries(&self.worker, peers) {
+                if is_about_call(&&stall_query) {
                     calls += 1;
                     // A question that has taken to the tree must go on in it, or it might not reach all.
                     if calls > REPORTED_STALLS || in_tree.contains(&id) {
-                        overflow.push(Inquiry { about: group.tree_positions(&self.host), ..inquiry.clone() });
+                        overflow.push(StallQuery {
+                            about: comm.tree_sorted_indices(&self.worker),
+                            ..stall_query.clone()
+                        });
                     }
-                    reported.extend((calls <= REPORTED_STALLS).then_some(inquiry));
+                    reported.extend((calls <= REPORTED_STALLS).then_some(stall_query));
                 } else {
                     waits += 1;
                     let has_room = waits <= (REPORTED_WAITS_PER_NODE / locals).clamp(1, REPORTED_STALLS);
-                    if has_room { reported.push(inquiry) } else { overflow.push(inquiry) }
+                    if has_room { reported.push(stall_query) } else { overflow.push(stall_query) }
                 }
             }
         }

@@ -4,13 +4,13 @@ mod post;
 
 use std::sync::Arc;
 
-use shoal_engine::{Buffer, Engine, Event, GroupId, Members, Outcome, SendMode, Sources, Tag};
-use shoal_plan::{Rank, Series};
+use shoal_engine::{Buffer, CommId, Engine, Event, Group, Outcome, SendMode, Sources, Tag};
+use shoal_plan::{Rank, RankMap};
 
-use self::post::{Memory, Post, job, memory};
+use self::post::{Memory, Post, config, memory};
 
 const SIZE: usize = 512 * 64;
-const WORLD: GroupId = GroupId::WORLD;
+const WORLD: CommId = CommId::WORLD;
 
 /// A rank may hold 4 MiB. Half is left for its connections, its plans and the allocator's waste.
 const HELD_BYTES: i64 = 2 << 20;
@@ -32,10 +32,10 @@ fn contents(sender: Rank, number: usize, bytes: usize) -> Vec<u8> {
 
 impl Flood {
     fn new() -> Self {
-        let nodes: Series = (0..SIZE as u32).map(|process| process / 64).collect();
-        let everybody = Arc::new(Members::new(0..SIZE, &nodes));
+        let nodes: RankMap = (0..SIZE as u32).map(|process| process / 64).collect();
+        let everybody = Arc::new(Group::new(0..SIZE, &nodes));
         let engine =
-            |me| Engine::among(everybody.clone(), Post { me, ..Post::default() }, job(me, nodes.clone()));
+            |me| Engine::among(everybody.clone(), Post { me, ..Post::default() }, config(me, nodes.clone()));
         let mut engines: Vec<_> = (0..SIZE).map(engine).collect();
         // The first rank of each node has told the rest of their room.
         for first in (0..SIZE).step_by(64) {

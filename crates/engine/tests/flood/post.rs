@@ -6,8 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Job, Lifetime, Loan, Process, Sources};
-use shoal_plan::{Lane, Machine, Series};
+use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, JobConfig, Lifetime, Process, Sources};
+use shoal_plan::{Lane, Machine, RankMap};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
 
@@ -29,8 +29,8 @@ pub struct Post {
     pub readings: usize,
 }
 
-pub fn job(me: Process, nodes: Series) -> Job {
-    Job {
+pub fn config(me: Process, nodes: RankMap) -> JobConfig {
+    JobConfig {
         me,
         nodes,
         node_names: Vec::new(),
@@ -100,19 +100,19 @@ impl Fabric for Post {
         !self.sent.is_empty()
     }
 
-    fn reserve_room(&mut self, _: usize, _: usize) -> u64 {
+    fn reserve_segment(&mut self, _: usize, _: usize) -> u64 {
         0
     }
 
-    fn enter_room(&mut self, _: u64, _: usize, _: usize) -> std::io::Result<Memory> {
+    fn attach_segment(&mut self, _: u64, _: usize, _: usize) -> std::io::Result<Memory> {
         Ok(self.allocate(0))
     }
 
-    fn lend(&mut self, _: At<Memory>) -> Option<Loan> {
+    fn expose(&mut self, _: At<Memory>) -> Option<ExposedBuffer> {
         None
     }
 
-    fn fetch(&mut self, _: Process, _: Loan, _: usize, _: At<Memory>, _: usize) -> bool {
+    fn fetch(&mut self, _: Process, _: ExposedBuffer, _: usize, _: At<Memory>, _: usize) -> bool {
         false
     }
 
@@ -127,7 +127,7 @@ impl Fabric for Post {
 
     fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
     fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
-    fn recall_loans(&mut self) {}
+    fn withdraw_exposed(&mut self) {}
     fn publish_report(&mut self, _: &[u8]) {}
     fn forget(&mut self, _: Process) {}
     fn gather(&mut self, _: Sources) {}

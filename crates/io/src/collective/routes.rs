@@ -24,7 +24,7 @@ pub type Messages = Vec<(Rank, Region)>;
 
 impl<'a> Routes<'a> {
     pub fn new(comm: &'a Comm, domains: usize) -> Self {
-        let (layout, rank) = (comm.members().layout(), comm.rank());
+        let (layout, rank) = (comm.group().layout(), comm.rank());
         let (node, leader_of) = (layout.node_of(rank), |node| layout.rank_at(node, 0));
         let aggregators: Vec<_> =
             (0..domains).map(|domain| leader_of(domain * layout.nodes() / domains)).collect();

@@ -5,7 +5,7 @@ use std::ffi::c_int;
 use std::iter::repeat;
 use std::sync::Arc;
 
-use shoal::raw::typemap::{Builder, Cut, Dimension, Typemap};
+use shoal::datatype::{Builder, Cut, Dimension, Typemap};
 
 use super::contents::{Contents, Number};
 pub use super::named::{type_create_f90_complex, type_create_f90_integer, type_create_f90_real};

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use shoal::raw::typemap::Typemap;
+use shoal::datatype::Typemap;
 use shoal_os::{Element, Region};
 
 use self::contents::Contents;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::sync::{Arc, Mutex, OnceLock};
 
-use shoal::raw::typemap::{Encoding, Scalar, Typemap};
+use shoal::datatype::{Encoding, Scalar, Typemap};
 use shoal_os::Element;
 
 use super::{Contents, DERIVED, Definition, Derived};

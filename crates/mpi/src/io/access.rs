@@ -9,11 +9,12 @@ use shoal_io::{Access, Buffer, Position};
 use self::Participants::{All, Alone};
 use super::{OpenFile, get, get_for_collective, unsigned};
 use crate::abi::*;
+use crate::env::init;
 use crate::error::{Result, fail};
 use crate::guard::lock;
-use crate::request::{self, Blocking, Kind, Sequel};
-use crate::status::StatusOut;
-use crate::{comm, datatype, job};
+use crate::p2p::status::StatusOut;
+use crate::request::{self, Blocking, Continuation, Kind};
+use crate::{comm, datatype};
 
 /// Who makes a call.
 #[derive(Clone, Copy, PartialEq)]
@@ -95,14 +96,17 @@ impl FileRequest {
 
 impl Completion for &Cell<Request> {
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result {
-        let (job, moved) = (job::get()?, Arc::<OnceLock<_>>::default());
-        let (pledge, kind) =
-            (job.pledge(), Kind::File(Box::new(FileRequest { file: file.clone(), moved: moved.clone() })));
-        let registered = request::register(comm::get(COMM_SELF)?, Some(pledge), Sequel::Nothing, kind);
+        let (job, moved) = (init::get()?, Arc::<OnceLock<_>>::default());
+        let (start_grequest, kind) = (
+            job.start_grequest(),
+            Kind::File(Box::new(FileRequest { file: file.clone(), moved: moved.clone() })),
+        );
+        let registered =
+            request::register(comm::get(COMM_SELF)?, Some(start_grequest), Continuation::Nothing, kind);
         let result = moved.clone();
         let done = move |moved| {
             result.get_or_init(|| moved);
-            job.fulfil(pledge);
+            job.fulfil(start_grequest);
         };
         self.set(if participants == All { file.or_decline(registered) } else { registered }?);
         let started = match participants {

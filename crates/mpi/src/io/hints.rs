@@ -6,8 +6,9 @@ use shoal_io::Hints;
 
 use super::{get, get_for_collective};
 use crate::abi::*;
+use crate::env;
+use crate::env::info;
 use crate::error::Result;
-use crate::{environment, info};
 
 const AGGREGATORS: &str = "cb_nodes";
 const BLOCK_BYTES: &str = "cb_buffer_size";
@@ -41,7 +42,7 @@ pub fn file_get_info(file: File, used: &Cell<Info>) -> Result {
         (STRIPE_BYTES, hints.stripe_bytes.map(|bytes| bytes.to_string())),
         (AGGREGATES, hints.aggregates.map(|flag| flag.to_string())),
         ("filename", Some(name).filter(|name| name.len() < MAX_INFO_VAL as usize)),
-        (environment::MEMORY_KINDS.0, Some(environment::MEMORY_KINDS.1.into())),
+        (env::MEMORY_KINDS.0, Some(env::MEMORY_KINDS.1.into())),
     ];
     info::give(entries.into_iter().filter_map(|(key, value)| Some((key, value?))), used)
 }

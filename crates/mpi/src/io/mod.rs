@@ -15,10 +15,12 @@ use shoal_io::{ErrorKind, Mode};
 use self::access::Split;
 use self::view::Described;
 use crate::abi::*;
-use crate::errhandler::{Handled, Slot};
+use crate::comm::group;
+use crate::env::info;
+use crate::error::errhandler::{Handled, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
-use crate::{comm, group, guard, info};
+use crate::{comm, guard};
 
 /// ROMIO takes these before a name as a choice of driver, and programs are written for that.
 const DRIVER_PREFIXES: [&str; 4] = ["ufs:", "nfs:", "lustre:", "gpfs:"];
@@ -171,7 +173,7 @@ pub fn file_get_amode(file: File, access_mode: &Cell<c_int>) -> Result {
 }
 
 pub fn file_get_group(file: File, group: &Cell<Group>) -> Result {
-    group.set(group::share(get(file)?.raw.comm().members())?);
+    group.set(group::share(get(file)?.raw.comm().group())?);
     Ok(())
 }
 

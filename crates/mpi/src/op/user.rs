@@ -10,8 +10,8 @@ use shoal_os::unwinding::{Escape, contain};
 
 use crate::abi::*;
 use crate::datatype::{Access, Held};
+use crate::env::init;
 use crate::error::{Result, fail};
-use crate::job;
 use crate::limits::UNCHECKED_SPAN_BYTES;
 
 /// No C type asks for more, and every [`Region::zeroed`] has it.
@@ -108,10 +108,10 @@ impl Bound {
 /// The others see this process fail.
 impl Escape for Bound {
     fn on_unwinding() {
-        job::report(
+        init::report(
             "a user's operation was left by an exception or by the end of its thread; it must return",
         );
-        shoal::runtime::ending::leave(ERR_OP)
+        shoal::progress::ending::leave(ERR_OP)
     }
 }
 

@@ -15,7 +15,7 @@ use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::{attempt, note_progress};
 use super::objects::{Object, wanted};
 use super::stdio::{self, Stream, Unwritten};
-use crate::limits::{CPP_SEARCH_TIME, FLUSH_PATIENCE, SEARCHED_MAPPING_BYTES};
+use crate::limits::{CPP_SEARCH_TIME, FLUSH_TIMEOUT, SEARCHED_MAPPING_BYTES};
 
 /// Lists the members of `std::filebuf` and `std::wfilebuf`, from the pieces of their names around each mention of the character's type.
 macro_rules! members {
@@ -144,11 +144,11 @@ impl Cpp {
                     let until = start + search_time.get();
                     // SAFETY: the process is ending, and only attempts touch its memory. Each goes on after the last.
                     unsafe {
-                        attempt(FLUSH_PATIENCE, &|| found.set(self.find(&next, mapping.end, until)));
+                        attempt(FLUSH_TIMEOUT, &|| found.set(self.find(&next, mapping.end, until)));
                         search_time.set(search_time.get().saturating_sub(start.elapsed()));
                         if let Some([buffer, sync]) = found.get() {
                             let sync = mem::transmute::<usize, unsafe extern "C" fn(usize) -> c_int>(sync);
-                            attempt(FLUSH_PATIENCE, &|| _ = sync(buffer));
+                            attempt(FLUSH_TIMEOUT, &|| _ = sync(buffer));
                         }
                     }
                 }

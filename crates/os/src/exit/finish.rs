@@ -26,7 +26,7 @@ use super::output::Runtimes;
 use super::signals::{self, TICK};
 use super::stdio::{self, Unwritten};
 use super::{stack, warning};
-use crate::limits::{FINISHING_STACK_BYTES, FLUSH_PATIENCE, REST_PATIENCE};
+use crate::limits::{FINISHING_STACK_BYTES, FLUSH_TIMEOUT, REST_TIMEOUT};
 
 const WORD_BYTES: usize = size_of::<usize>();
 
@@ -61,11 +61,11 @@ pub fn interrupted_output(runtimes: &Runtimes, own_signals: usize) -> bool {
     let (call, is_finished) = (Cell::new(None), Cell::new(false));
     // SAFETY: the process is ending. The first step only reads, and the second leaves the stack as it was.
     unsafe {
-        attempt_in_place(FLUSH_PATIENCE, &|| {
+        attempt_in_place(FLUSH_TIMEOUT, &|| {
             call.set(Call::find(runtimes, own_signals).filter(|it| it.is_up_to_date(runtimes)))
         });
         let Some(call) = call.get().filter(|_| !IS_TRIED.swap(true, SeqCst)) else { return false };
-        attempt(FLUSH_PATIENCE, &|| is_finished.set(call.top.is_none_or(|top| call.finish(top))));
+        attempt(FLUSH_TIMEOUT, &|| is_finished.set(call.top.is_none_or(|top| call.finish(top))));
         is_finished.get() && FINISHED.set(call.bottom..call.end).is_ok()
     }
 }
@@ -165,7 +165,7 @@ impl Call {
             };
             frames.copy_to(saved.cast(), bytes);
             signals::block_all_but_faults();
-            let outcome = attempt(REST_PATIENCE, &|| {
+            let outcome = attempt(REST_TIMEOUT, &|| {
                 // The runtime calls `exit` if it meets an error.
                 warning::register();
                 ptr::with_exposed_provenance_mut::<usize>(top - WORD_BYTES)

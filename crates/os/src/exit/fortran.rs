@@ -10,7 +10,7 @@ use super::activity::{Kind, is_unfinished};
 use super::attempt::{Outcome, attempt, awaited_address, note_progress};
 use super::objects::{Object, wanted};
 use crate::limits::{
-    ATTEMPT_TICK, CLOSE_PATIENCE, FLUSH_PATIENCE, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS,
+    ATTEMPT_TICK, CLOSE_TIMEOUT, FLUSH_TIMEOUT, FORTRAN_FLUSH_TIME, FORTRAN_UNITS, HIGH_FORTRAN_UNITS,
 };
 
 const FLUSH: &CStr = wanted!("_gfortran_flush_i4");
@@ -101,7 +101,7 @@ impl Fortran {
     /// miss a unit, crash or stick, but it writes nothing that it should not.
     fn release_own_table(&self) {
         // SAFETY: as in `can_find_units`.
-        let search = || unsafe { attempt(FLUSH_PATIENCE, &|| (self.flush)(&c_int::MIN)) };
+        let search = || unsafe { attempt(FLUSH_TIMEOUT, &|| (self.flush)(&c_int::MIN)) };
         if IS_IN_CALL.get() && search() == Outcome::Locked && self.object.contains(&awaited_address()) {
             // It names no owner just as it is taken or released, and then its holder is not at work on any unit.
             release_awaited_lock(|owner| owner == 0 || owner == super::thread_id());
@@ -123,7 +123,7 @@ impl Fortran {
             !is_unfinished(Kind::Fortran) && !is_unfinished(Kind::Unknown) && !self.is_embedded();
         let flush = |step: &dyn Fn()| {
             // SAFETY: the process is ending, and only attempts touch the units, under their locks.
-            let outcome = unsafe { attempt(FLUSH_PATIENCE, step) };
+            let outcome = unsafe { attempt(FLUSH_TIMEOUT, step) };
             is_any_locked.set(is_any_locked.get() || outcome == Outcome::Locked);
             is_any_half_written.set(is_any_half_written.get() || outcome == Outcome::Stuck);
             outcome
@@ -158,7 +158,7 @@ impl Fortran {
         if is_any_locked.get() && !is_any_half_written.get() && is_at_rest {
             for destructor in self.destructors.iter().rev() {
                 // SAFETY: no thread of the program will run again.
-                unsafe { attempt(CLOSE_PATIENCE, &|| destructor()) };
+                unsafe { attempt(CLOSE_TIMEOUT, &|| destructor()) };
             }
         }
     }
@@ -178,7 +178,7 @@ fn release_awaited_lock(is_abandoned: impl Fn(c_int) -> bool) -> bool {
     };
     if mutex.is_aligned() {
         // SAFETY: the process is ending, and the step takes no lock.
-        unsafe { attempt(FLUSH_PATIENCE, &release) };
+        unsafe { attempt(FLUSH_TIMEOUT, &release) };
     }
     is_released.get()
 }

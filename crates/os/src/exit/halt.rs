@@ -19,7 +19,7 @@ use super::activity::{Activity, Kind, note_unfinished};
 use super::patience::Patience;
 use super::{STATUS, output, signals, stack};
 use crate::descriptor::above_standard;
-use crate::limits::{ANSWER_PATIENCE, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_PATIENCE};
+use crate::limits::{ANSWER_TIMEOUT, HALTED_THREADS, LONGEST_HALT, REST_INTERVAL, REST_TIMEOUT};
 use crate::process::{exit_now, is_library_thread, writer_timeout};
 
 const RUNNING: u8 = 0;
@@ -88,7 +88,7 @@ pub fn halt_others() -> Descriptors {
                     _ = libc::syscall(libc::SYS_tgkill, process::id(), id, signals::HALT)
                 },
                 Some(Err(ANSWERING)) => {}
-                _ if waited >= REST_PATIENCE && is_held_in_kernel(id, &mut in_use) => {
+                _ if waited >= REST_TIMEOUT && is_held_in_kernel(id, &mut in_use) => {
                     held += usize::from(thread.is_none_or(|it| it.sleep.is_spent(waited)))
                 }
                 _ => {}
@@ -99,7 +99,7 @@ pub fn halt_others() -> Descriptors {
             HAS_HALTED_ALL.store(true, SeqCst);
             return Descriptors::default();
         }
-        if running == held || waited >= writer_timeout(ANSWER_PATIENCE) {
+        if running == held || waited >= writer_timeout(ANSWER_TIMEOUT) {
             note_unfinished(Kind::Unknown);
             return in_use;
         }

@@ -13,7 +13,7 @@ use super::cpp::Cpp;
 use super::fortran::{self, Fortran};
 use super::objects::{Executable, Listing};
 use super::{finish, halt, objects, stdio};
-use crate::limits::{FLUSH_PATIENCE, RUNTIME_COPIES};
+use crate::limits::{FLUSH_TIMEOUT, RUNTIME_COPIES};
 
 static RUNTIMES: OnceLock<Runtimes> = OnceLock::new();
 
@@ -86,10 +86,10 @@ pub(super) fn own_activity(has_faulted: bool) -> Option<Activity> {
             .map(|is_thorough| [(Listing::Locked, is_thorough), (Listing::Unlocked, is_thorough)]);
         for &(listing, is_thorough) in ways.as_flattened() {
             if RUNTIMES.get().is_none() {
-                attempt(FLUSH_PATIENCE, &|| _ = RUNTIMES.set(Runtimes::find(listing, is_thorough)));
+                attempt(FLUSH_TIMEOUT, &|| _ = RUNTIMES.set(Runtimes::find(listing, is_thorough)));
             }
         }
-        attempt_in_place(FLUSH_PATIENCE, &|| {
+        attempt_in_place(FLUSH_TIMEOUT, &|| {
             activity.set(Some(Activity::of_this_thread(runtimes(), has_faulted)))
         });
     }
@@ -114,7 +114,7 @@ pub(super) fn abandon(mut activity: Option<Activity>, has_faulted: Option<bool>)
     fortran::IS_IN_CALL.set(activity.is_some_and(|it| it.is_in_fortran_call));
     // SAFETY: the process is ending, and the step only reads the streams.
     let is_noted =
-        |it: Activity| unsafe { attempt(FLUSH_PATIENCE, &|| it.leave_unfinished()) == Outcome::Done };
+        |it: Activity| unsafe { attempt(FLUSH_TIMEOUT, &|| it.leave_unfinished()) == Outcome::Done };
     if !activity.is_some_and(is_noted) {
         note_unfinished(Kind::Unknown);
     }

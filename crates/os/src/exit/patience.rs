@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use crate::limits::{LONGEST_REST_INTERVAL, REST_PATIENCE};
+use crate::limits::{LONGEST_REST_INTERVAL, REST_TIMEOUT};
 
 /// For one that is looked at again and again. A long gap between two looks counts as a short one.
 pub struct Patience {
@@ -22,7 +22,7 @@ impl Patience {
         let now_us = waited.as_micros() as u64;
         let gap_us = now_us.saturating_sub(self.last_look_us.swap(now_us, SeqCst));
         let counted_us = gap_us.min(LONGEST_REST_INTERVAL.as_micros() as u64);
-        Duration::from_micros(self.spent_us.fetch_add(counted_us, SeqCst) + counted_us) >= REST_PATIENCE
+        Duration::from_micros(self.spent_us.fetch_add(counted_us, SeqCst) + counted_us) >= REST_TIMEOUT
     }
 
     pub fn renew(&self) {

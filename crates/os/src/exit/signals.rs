@@ -151,7 +151,7 @@ impl Drop for Timer {
 /// that has gone on for too long.
 fn put_off(signal: c_int, activity: Activity) -> bool {
     static FIRST_REQUEST: Mutex<Option<(Instant, Option<Timer>)>> = Mutex::new(None);
-    static PATIENCE: Patience = Patience::new();
+    static TIMEOUT: Patience = Patience::new();
     let mut first = loop {
         // The thread that is ending the process will halt this one at a better moment, and may have halted the lock's holder.
         if ENDING_THREAD.load(SeqCst) != 0 {
@@ -163,7 +163,7 @@ fn put_off(signal: c_int, activity: Activity) -> bool {
         }
     };
     let (start, timer) = first.get_or_insert_with(|| (Instant::now(), None));
-    let is_early = activity.should_run_on(output::runtimes(), &PATIENCE, start.elapsed());
+    let is_early = activity.should_run_on(output::runtimes(), &TIMEOUT, start.elapsed());
     *timer = is_early.then(|| Timer::start(signal, REST_INTERVAL, Duration::ZERO, None)).flatten();
     timer.is_some()
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use super::activity::{Kind, is_unfinished, may_be_in_use};
 use super::attempt::attempt;
 use super::halt::Descriptors;
-use crate::limits::{FLUSH_PATIENCE, STREAMS};
+use crate::limits::{FLUSH_TIMEOUT, STREAMS};
 
 /// The start of `struct _IO_FILE`, which is part of glibc's ABI.
 #[repr(C)]
@@ -117,7 +117,7 @@ pub(super) fn save(in_use: Descriptors) {
             }
         };
         for _ in (0..STREAMS).take_while(|_| !next.get().is_null()) {
-            attempt(FLUSH_PATIENCE, &flush_next);
+            attempt(FLUSH_TIMEOUT, &flush_next);
         }
     }
 }

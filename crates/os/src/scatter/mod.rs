@@ -69,18 +69,18 @@ impl Region {
 
     /// The parts end to end. It can be written if all of them can, and is dense if they touch in memory.
     pub fn joined(parts: impl IntoIterator<Item = Region>) -> Self {
-        let (mut builder, mut keepers, mut writable) = (ShapeBuilder::default(), Vec::new(), true);
+        let (mut builder, mut owners, mut writable) = (ShapeBuilder::default(), Vec::new(), true);
         for part in parts.into_iter().filter(|part| !part.is_empty()) {
             match part.scatter() {
                 Some(scatter) => scatter.append(&mut builder, part.len()),
                 None => builder.push_run(part.address() as isize, part.len()),
             }
             writable &= part.is_writable();
-            keepers.extend(part.into_keeper());
+            owners.extend(part.into_owner());
         }
         // SAFETY: the runs are those of the parts, whose keepers it takes over.
         let whole = unsafe { Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), writable) };
-        if keepers.is_empty() { whole } else { whole.guarded(keepers) }
+        if owners.is_empty() { whole } else { whole.guarded(owners) }
     }
 
     /// What [`from_shape`](Self::from_shape) would pick if this region's bytes lay end to end, with `origin` an offset

@@ -16,10 +16,10 @@
 
 use std::ops::Range;
 
+use crate::builder::{PlanBuilder, await_one, copy, cut};
+use crate::hierarchical::Hierarchical;
 use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
-use crate::relay::Relay;
-use crate::site::{Site, await_one, copy, cut};
-use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Rows, Space, Step, Strand};
+use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Rows, Space, Step, Strand};
 
 const TREE: usize = 0;
 const BARRIER: usize = 1;
@@ -42,12 +42,12 @@ impl Algorithm for Binomial {
             ((piece_bytes / reduction.element_bytes).max(1) * reduction.element_bytes).min(call.bytes);
         let shape = Shape { batch_bytes, pieces: batch_bytes.div_ceil(piece_bytes) };
         let known = problem.clone();
-        let build = move |site: &mut Site| {
-            let climber = Climber::new(site, shape);
-            let batches = site.call.bytes.div_ceil(batch_bytes);
+        let build = move |builder: &mut PlanBuilder| {
+            let climber = Climber::new(builder, shape);
+            let batches = builder.call.bytes.div_ceil(batch_bytes);
             vec![
                 Strand::repeat(batches, move |batch, steps| climber.write(batch, steps)),
-                Relay::barrier(&known)(site, BARRIER),
+                Hierarchical::barrier(&known)(builder, BARRIER),
             ]
         };
         vec![Candidate::new(self.name().to_owned(), cost(problem, shape), problem, build)]
@@ -66,7 +66,8 @@ fn cost(Problem { layout, call, machine }: &Problem, shape: Shape) -> Cost {
     let hops = Itinerary::new(call.collective, layout.size(), 0).hops.max(1);
     let pieces = call.bytes.div_ceil(shape.batch_bytes) * shape.pieces;
     let link_bytes = is_networked * hops * call.bytes;
-    let waits_ns = 2 * (hops * pieces + 1) * (is_networked * machine.hop_ns + machine.meeting_ns(locals));
+    let waits_ns =
+        2 * (hops * pieces + 1) * (is_networked * machine.hop_ns + machine.node_barrier_ns(locals));
     let copies_ns = machine.together_ns(locals, machine.copy_ns((3 * hops + 2) * call.bytes));
     Cost {
         hops: is_networked * 2 * hops,
@@ -175,7 +176,7 @@ impl Itinerary {
 }
 
 struct Climber {
-    site: Site,
+    builder: PlanBuilder,
     shape: Shape,
     itinerary: Itinerary,
     hands: Rows,
@@ -184,23 +185,23 @@ struct Climber {
 }
 
 impl Climber {
-    fn new(site: &mut Site, shape: Shape) -> Self {
-        let itinerary = Itinerary::new(site.call.collective, site.layout.size(), site.rank);
+    fn new(builder: &mut PlanBuilder, shape: Shape) -> Self {
+        let itinerary = Itinerary::new(builder.call.collective, builder.layout.size(), builder.rank);
         let piece_bytes = shape.batch_bytes.div_ceil(shape.pieces);
-        let slots = site.shared(site.locals * piece_bytes).every(piece_bytes);
-        let hands = site.scratch(2 * shape.batch_bytes).every(shape.batch_bytes);
-        Self { site: site.clone(), shape, itinerary, hands, slots }
+        let slots = builder.shared(builder.locals * piece_bytes).every(piece_bytes);
+        let hands = builder.scratch(2 * shape.batch_bytes).every(shape.batch_bytes);
+        Self { builder: builder.clone(), shape, itinerary, hands, slots }
     }
 
-    fn place(&self, hand: Hand) -> Place {
+    fn place(&self, hand: Hand) -> BufferOffset {
         self.hands.row(hand as usize)
     }
 
     fn write(&self, batch: usize, steps: &mut Vec<Step>) {
-        let Self { site, shape, itinerary, .. } = self;
-        let span = batch * shape.batch_bytes..site.call.bytes.min((batch + 1) * shape.batch_bytes);
+        let Self { builder, shape, itinerary, .. } = self;
+        let span = batch * shape.batch_bytes..builder.call.bytes.min((batch + 1) * shape.batch_bytes);
         let (bytes, own) = (span.len(), self.place(Hand::Own));
-        steps.push(Step::Fold { from: (site.input() + span.start).every(0), count: 1, to: own, bytes });
+        steps.push(Step::Fold { from: (builder.input() + span.start).every(0), count: 1, to: own, bytes });
         // Every piece of every hop has a mark of its own, the same at both ends.
         let pieces = |hop: usize| {
             let first_mark = (batch * itinerary.hops + hop) * shape.pieces + 1;
@@ -224,8 +225,8 @@ impl Climber {
                 }
             }
         }
-        if site.wants_result() {
-            let wanted = site.wanted();
+        if builder.wants_result() {
+            let wanted = builder.wanted();
             let (start, end) = (span.start.max(wanted.start), span.end.min(wanted.end));
             let from = self.place(itinerary.result) + (start - span.start);
             copy(steps, from, Space::Output.at(start - wanted.start), end.saturating_sub(start));
@@ -233,13 +234,13 @@ impl Climber {
     }
 
     fn local_of(&self, rank: Rank) -> Option<usize> {
-        (self.site.layout.node_of(rank) == self.site.node).then(|| self.site.layout.local_of(rank))
+        (self.builder.layout.node_of(rank) == self.builder.node).then(|| self.builder.layout.local_of(rank))
     }
 
     fn give(&self, to: Rank, hand: Hand, (mark, piece): (usize, Range<usize>), steps: &mut Vec<Step>) {
         let (from, bytes) = (self.place(hand) + piece.start, piece.len());
         if let Some(local) = self.local_of(to) {
-            copy(steps, from, self.slots.row(self.site.local), bytes);
+            copy(steps, from, self.slots.row(self.builder.local), bytes);
             steps.extend([Step::Signal { mark }, await_one(local, TREE, mark)]);
         } else {
             steps.push(Step::Receive { from: to, tag: GRANT_TAG, to: from, bytes: 0 });

@@ -16,11 +16,11 @@
 
 use std::iter::successors;
 
+use crate::builder::{PlanBuilder, copy};
 use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
-use crate::meeting::Meeting;
+use crate::node_barrier::NodeBarrier;
 use crate::pattern::radix_choices;
-use crate::site::{Site, copy};
-use crate::{Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Space, Step, Strand};
+use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Node, Problem, Space, Step, Strand};
 
 const TAG: u8 = 0;
 
@@ -40,7 +40,7 @@ impl Algorithm for Bruck {
         radices.dedup();
         let candidate = |radix: usize| {
             let digits = Digits { nodes, radix, leaders: locals.min(radix - 1) };
-            let build = move |site: &mut Site| vec![digits.strand(site)];
+            let build = move |builder: &mut PlanBuilder| vec![digits.strand(builder)];
             Some(
                 Candidate::new(
                     format!("{}:radix={radix}", self.name()),
@@ -85,7 +85,7 @@ impl Digits {
         let locals = layout.most_locals();
         let bundle_bytes = locals * locals * call.bytes;
         let ends_ns = machine.together_ns(locals, machine.copy_ns(2 * layout.size() * call.bytes));
-        let mut cost = Cost { time_ns: 2 * machine.meeting_ns(locals - 1) + ends_ns, ..Cost::default() };
+        let mut cost = Cost { time_ns: 2 * machine.node_barrier_ns(locals - 1) + ends_ns, ..Cost::default() };
         for unit in self.units() {
             let bytes = (self.nodes - self.distances(unit, 0).count()) * bundle_bytes;
             let packing_ns = machine.together_ns(self.leaders, machine.copy_ns(bytes / self.leaders));
@@ -98,104 +98,113 @@ impl Digits {
         (cost.link_bytes <= UNCREDITED_BYTES).then_some(cost)
     }
 
-    fn strand(self, site: &mut Site) -> Strand {
-        let (mut steps, mut meeting) = (Vec::new(), Meeting::new(site, 0));
-        let leaders = self.leaders.min(site.locals);
-        let mut bundles = self.deposit(site, &mut steps);
-        meeting.hold(site.locals, leaders, &mut steps);
+    fn strand(self, builder: &mut PlanBuilder) -> Strand {
+        let (mut steps, mut node_barrier) = (Vec::new(), NodeBarrier::new(builder, 0));
+        let leaders = self.leaders.min(builder.locals);
+        let mut bundles = self.deposit(builder, &mut steps);
+        node_barrier.hold(builder.locals, leaders, &mut steps);
         for unit in self.units() {
             for digit in self.digits(unit) {
-                self.send(site, unit, digit, &bundles, &mut steps);
+                self.send(builder, unit, digit, &bundles, &mut steps);
             }
             for digit in self.digits(unit) {
-                self.receive(site, unit, digit, &mut bundles, &mut steps);
+                self.receive(builder, unit, digit, &mut bundles, &mut steps);
             }
             let is_last = unit * self.radix >= self.nodes;
-            meeting.hold(leaders, if is_last { site.locals } else { leaders }, &mut steps);
+            node_barrier.hold(leaders, if is_last { builder.locals } else { leaders }, &mut steps);
         }
-        self.deliver(site, &bundles, &mut steps);
+        self.deliver(builder, &bundles, &mut steps);
         Strand::once(steps)
     }
 
     /// Writes this rank's row of each of the node's bundles. Returns where they are, by distance.
-    fn deposit(self, site: &mut Site, steps: &mut Vec<Step>) -> Vec<Place> {
-        let (layout, bytes) = (site.layout.clone(), site.call.bytes);
-        let first = site.shared(site.locals * layout.size() * bytes);
-        let place = |node: Node| first + site.locals * layout.first_seat(node) * bytes;
+    fn deposit(self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) -> Vec<BufferOffset> {
+        let (layout, bytes) = (builder.layout.clone(), builder.call.bytes);
+        let first = builder.shared(builder.locals * layout.size() * bytes);
+        let place = |node: Node| first + builder.locals * layout.first_sorted_rank(node) * bytes;
         for node in 0..self.nodes {
-            let row = place(node) + site.local * layout.locals(node) * bytes;
+            let row = place(node) + builder.local * layout.locals(node) * bytes;
             for (column, rank) in layout.ranks_on(node).enumerate() {
-                copy(steps, site.input() + rank * bytes, row + column * bytes, bytes);
+                copy(steps, builder.input() + rank * bytes, row + column * bytes, bytes);
             }
         }
-        (0..self.nodes).map(|distance| place((site.node + distance) % self.nodes)).collect()
+        (0..self.nodes).map(|distance| place((builder.node + distance) % self.nodes)).collect()
     }
 
     /// The size of the bundle for `distance` that `holder` has before the round of `unit`.
-    fn bundle_bytes(self, site: &Site, holder: Node, unit: usize, distance: usize) -> usize {
+    fn bundle_bytes(self, builder: &PlanBuilder, holder: Node, unit: usize, distance: usize) -> usize {
         let from = self.before(holder, distance % unit);
-        site.layout.locals(from) * site.layout.locals((from + distance) % self.nodes) * site.call.bytes
+        builder.layout.locals(from)
+            * builder.layout.locals((from + distance) % self.nodes)
+            * builder.call.bytes
     }
 
-    fn message_bytes(self, site: &Site, sender: Node, unit: usize, digit: usize) -> usize {
-        self.distances(unit, digit).map(|distance| self.bundle_bytes(site, sender, unit, distance)).sum()
+    fn message_bytes(self, builder: &PlanBuilder, sender: Node, unit: usize, digit: usize) -> usize {
+        self.distances(unit, digit).map(|distance| self.bundle_bytes(builder, sender, unit, distance)).sum()
     }
 
     fn before(self, node: Node, distance: usize) -> Node {
         (node + self.nodes - distance) % self.nodes
     }
 
-    fn leader(self, site: &Site, node: Node, digit: usize) -> usize {
-        site.layout.rank_at(node, (digit - 1) % self.leaders.min(site.layout.locals(node)))
+    fn leader(self, builder: &PlanBuilder, node: Node, digit: usize) -> usize {
+        builder.layout.rank_at(node, (digit - 1) % self.leaders.min(builder.layout.locals(node)))
     }
 
-    fn send(self, site: &mut Site, unit: usize, digit: usize, bundles: &[Place], steps: &mut Vec<Step>) {
-        if self.leader(site, site.node, digit) != site.rank {
+    fn send(
+        self,
+        builder: &mut PlanBuilder,
+        unit: usize,
+        digit: usize,
+        bundles: &[BufferOffset],
+        steps: &mut Vec<Step>,
+    ) {
+        if self.leader(builder, builder.node, digit) != builder.rank {
             return;
         }
-        let bytes = self.message_bytes(site, site.node, unit, digit);
+        let bytes = self.message_bytes(builder, builder.node, unit, digit);
         let mut from = bundles[digit * unit];
         if self.distances(unit, digit).count() > 1 {
-            from = site.scratch(bytes);
+            from = builder.scratch(bytes);
             let mut to = from;
             for distance in self.distances(unit, digit) {
-                let bytes = self.bundle_bytes(site, site.node, unit, distance);
+                let bytes = self.bundle_bytes(builder, builder.node, unit, distance);
                 copy(steps, bundles[distance], to, bytes);
                 to = to + bytes;
             }
         }
-        let to = self.leader(site, (site.node + digit * unit) % self.nodes, digit);
+        let to = self.leader(builder, (builder.node + digit * unit) % self.nodes, digit);
         steps.push(Step::Send { to, tag: TAG, from, bytes });
     }
 
     /// The bundles stay where they arrive, which every rank of the node notes.
     fn receive(
         self,
-        site: &mut Site,
+        builder: &mut PlanBuilder,
         unit: usize,
         digit: usize,
-        bundles: &mut [Place],
+        bundles: &mut [BufferOffset],
         steps: &mut Vec<Step>,
     ) {
-        let sender = self.before(site.node, digit * unit);
-        let bytes = self.message_bytes(site, sender, unit, digit);
-        let mut to = site.shared(bytes);
-        if self.leader(site, site.node, digit) == site.rank {
-            steps.push(Step::Receive { from: self.leader(site, sender, digit), tag: TAG, to, bytes });
+        let sender = self.before(builder.node, digit * unit);
+        let bytes = self.message_bytes(builder, sender, unit, digit);
+        let mut to = builder.shared(bytes);
+        if self.leader(builder, builder.node, digit) == builder.rank {
+            steps.push(Step::Receive { from: self.leader(builder, sender, digit), tag: TAG, to, bytes });
         }
         for distance in self.distances(unit, digit) {
             bundles[distance] = to;
-            to = to + self.bundle_bytes(site, sender, unit, distance);
+            to = to + self.bundle_bytes(builder, sender, unit, distance);
         }
     }
 
     /// Reads this rank's column of each bundle.
-    fn deliver(self, site: &Site, bundles: &[Place], steps: &mut Vec<Step>) {
-        let bytes = site.call.bytes;
+    fn deliver(self, builder: &PlanBuilder, bundles: &[BufferOffset], steps: &mut Vec<Step>) {
+        let bytes = builder.call.bytes;
         for node in 0..self.nodes {
-            let column =
-                (bundles[self.before(site.node, node)] + site.local * bytes).every(site.locals * bytes);
-            for (row, rank) in site.layout.ranks_on(node).enumerate() {
+            let column = (bundles[self.before(builder.node, node)] + builder.local * bytes)
+                .every(builder.locals * bytes);
+            for (row, rank) in builder.layout.ranks_on(node).enumerate() {
                 copy(steps, column.row(row), Space::Output.at(rank * bytes), bytes);
             }
         }

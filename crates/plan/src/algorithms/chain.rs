@@ -21,11 +21,11 @@
 
 use std::sync::Arc;
 
-use crate::conveyor::{self, CONVEYOR_STRANDS, Conveyor, Route, Timetable, Visit};
+use crate::builder::{PlanBuilder, cut_bytes};
+use crate::hierarchical::Hierarchical;
 use crate::machine::overlapped_ns;
 use crate::order::{Subtree, coalesce, values};
-use crate::relay::Relay;
-use crate::site::{Site, cut_bytes};
+use crate::pipeline::{self, PIPELINE_STRANDS, Pipeline, PipelineParams, Route, Visit};
 use crate::{Algorithm, Candidate, Collective, Cost, Layout, Node, Problem, Reduction};
 
 /// With more values in a piece, sending each to an owner is always quicker.
@@ -39,23 +39,23 @@ impl Algorithm for Chain {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        let Some((line, timetable)) = Line::new(problem) else { return Vec::new() };
+        let Some((line, params)) = Line::new(problem) else { return Vec::new() };
         let (line, known) = (Arc::new(line), problem.clone());
-        let build = move |site: &mut Site| {
-            let mut strands = Conveyor::strands(site, &known, line.clone(), timetable);
-            strands.push(Relay::barrier(&known)(site, CONVEYOR_STRANDS));
+        let build = move |builder: &mut PlanBuilder| {
+            let mut strands = Pipeline::strands(builder, &known, line.clone(), params);
+            strands.push(Hierarchical::barrier(&known)(builder, PIPELINE_STRANDS));
             strands
         };
-        vec![Candidate::new(self.name().to_owned(), cost(problem, timetable), problem, build)]
+        vec![Candidate::new(self.name().to_owned(), cost(problem, params), problem, build)]
     }
 }
 
-fn cost(problem: &Problem, timetable: Timetable) -> Cost {
+fn cost(problem: &Problem, params: PipelineParams) -> Cost {
     let (call, hops) = (&problem.call, problem.layout.nodes() - 1);
-    let link_bytes = timetable.rows * call.bytes;
+    let link_bytes = params.rows * call.bytes;
     let copied_bytes = call.bytes * if call.collective.reduction().is_some() { 3 } else { 1 };
     let (stage_ns, steady_ns) =
-        (timetable.stage_ns(problem), timetable.steady_ns(problem, link_bytes, copied_bytes));
+        (params.stage_ns(problem), params.steady_ns(problem, link_bytes, copied_bytes));
     // One hop counts in full, since the head has to hear from the others.
     Cost { hops, link_bytes, time_ns: steady_ns + stage_ns + overlapped_ns((hops - 1) * stage_ns) }
 }
@@ -74,7 +74,7 @@ struct Line {
 }
 
 impl Line {
-    fn new(problem: &Problem) -> Option<(Self, Timetable)> {
+    fn new(problem: &Problem) -> Option<(Self, PipelineParams)> {
         let Problem { layout, call, machine } = problem;
         let nodes = layout.nodes();
         let home = match call.collective {
@@ -91,14 +91,14 @@ impl Line {
         // Filling the chain takes a piece's time for each hop, and each piece costs a message: balance the two.
         let message_bytes = machine.message_ns * machine.link_bytes_per_ms / 1_000_000;
         let balanced_bytes = (call.bytes / rows / (nodes - 1)).saturating_mul(message_bytes).isqrt();
-        let part_bytes = balanced_bytes.max(message_bytes).clamp(1, conveyor::most_part_bytes(problem, rows));
+        let part_bytes = balanced_bytes.max(message_bytes).clamp(1, pipeline::most_part_bytes(problem, rows));
         let element_bytes = call.collective.element_bytes();
         let pieces = call.bytes.div_ceil(part_bytes.next_multiple_of(element_bytes));
         let part_bytes = cut_bytes(call.bytes, element_bytes, pieces, 0).len();
-        let timetable = Timetable { visits: pieces, lag: 0, part_bytes, rows };
+        let params = PipelineParams { visits: pieces, lag: 0, part_bytes, rows };
         let is_reduce = matches!(call.collective, Collective::Reduce { .. });
         let line = Self { is_reduce, nodes, head, bytes: call.bytes, element_bytes, pieces, values };
-        timetable.fits(problem).then_some((line, timetable))
+        params.fits(problem).then_some((line, params))
     }
 
     fn position(&self, node: Node) -> usize {

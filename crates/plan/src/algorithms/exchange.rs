@@ -16,7 +16,7 @@
 //! Serves all but all-to-all, while each message fits one frame. Costs a hop a round, and `radix - 1` times
 //! the node's knowledge on the link in each.
 
-use crate::relay::Relay;
+use crate::hierarchical::Hierarchical;
 use crate::{Algorithm, Candidate, Problem, pattern};
 
 pub(super) struct Exchange;
@@ -27,6 +27,6 @@ impl Algorithm for Exchange {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        Relay::candidates(self, pattern::exchange, problem)
+        Hierarchical::candidates(self, pattern::exchange, problem)
     }
 }

@@ -17,13 +17,13 @@
 
 use std::ops::Range;
 
+use crate::builder::{PlanBuilder, copy, cut_bytes};
 use crate::limits::{RING_BYTES, UNCREDITED_BYTES};
-use crate::meeting::Meeting;
+use crate::node_barrier::NodeBarrier;
 use crate::order::{Merger, Operand, Subtree, count_values, values};
 use crate::pattern::{parts, radix_choices};
-use crate::site::{Site, copy, cut_bytes};
 use crate::{
-    Algorithm, Candidate, Collective, Cost, Node, Place, Problem, Rank, Reduction, Space, Step, Strand,
+    Algorithm, BufferOffset, Candidate, Collective, Cost, Node, Problem, Rank, Reduction, Space, Step, Strand,
 };
 
 const TAG: u8 = 0;
@@ -53,8 +53,8 @@ impl Algorithm for Halving {
             let name: Vec<_> = radices.iter().map(usize::to_string).collect();
             let (name, cost) =
                 (format!("{}:radix={}", self.name(), name.join("x")), cost(problem, reduction, &radices));
-            Candidate::new(name, cost, problem, move |site| {
-                vec![Halver::new(site, reduction, &radices).strand()]
+            Candidate::new(name, cost, problem, move |builder| {
+                vec![Halver::new(builder, reduction, &radices).strand()]
             })
         };
         radix_choices(layout.nodes()).into_iter().filter(fits).map(candidate).collect()
@@ -76,7 +76,7 @@ fn cost_along(
 ) -> Cost {
     let (locals, leaders) = (layout.most_locals(), layout.most_locals().min(radices[0]));
     let ends_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
-    let mut cost = Cost { time_ns: ends_ns + 3 * machine.meeting_ns(locals - 1), ..Cost::default() };
+    let mut cost = Cost { time_ns: ends_ns + 3 * machine.node_barrier_ns(locals - 1), ..Cost::default() };
     for team in Team::around(layout.nodes(), radices, node) {
         let (seats, count) = (team.nodes.len(), team.parts().count());
         let rows: Vec<_> = team.parts().map(|part| count_values(layout, part.nodes, reduction)).collect();
@@ -140,51 +140,53 @@ impl<'a> Team<'a> {
 /// The values that a node holds of its segment, a row for each.
 struct Holding {
     segment: Range<usize>,
-    first: Place,
+    first: BufferOffset,
     operands: Vec<Operand<usize>>,
 }
 
 impl Holding {
-    fn place(&self, row: usize, offset: usize) -> Place {
+    fn place(&self, row: usize, offset: usize) -> BufferOffset {
         self.first + row * self.segment.len() + (offset - self.segment.start)
     }
 }
 
 /// Writes one rank's strand.
 struct Halver<'a> {
-    site: &'a mut Site,
+    builder: &'a mut PlanBuilder,
     reduction: Reduction,
     radices: &'a [usize],
     merger: Merger,
-    meeting: Meeting,
+    node_barrier: NodeBarrier,
     steps: Vec<Step>,
 }
 
 impl<'a> Halver<'a> {
-    fn new(site: &'a mut Site, reduction: Reduction, radices: &'a [usize]) -> Self {
-        let (merger, meeting) = (Merger::new(site, reduction, site.call.bytes), Meeting::new(site, 0));
-        Self { site, reduction, radices, merger, meeting, steps: Vec::new() }
+    fn new(builder: &'a mut PlanBuilder, reduction: Reduction, radices: &'a [usize]) -> Self {
+        let (merger, node_barrier) =
+            (Merger::new(builder, reduction, builder.call.bytes), NodeBarrier::new(builder, 0));
+        Self { builder, reduction, radices, merger, node_barrier, steps: Vec::new() }
     }
 
     fn strand(mut self) -> Strand {
-        let (layout, bytes, locals) = (self.site.layout.clone(), self.site.call.bytes, self.site.locals);
-        let teams: Vec<_> = Team::around(layout.nodes(), self.radices, self.site.node).collect();
-        let leaders = self.leaders_on(self.site.node);
+        let (layout, bytes, locals) =
+            (self.builder.layout.clone(), self.builder.call.bytes, self.builder.locals);
+        let teams: Vec<_> = Team::around(layout.nodes(), self.radices, self.builder.node).collect();
+        let leaders = self.leaders_on(self.builder.node);
         let mut holding = self.reduce_within_node();
-        self.meeting.hold(locals, leaders, &mut self.steps);
+        self.node_barrier.hold(locals, leaders, &mut self.steps);
         for team in teams.iter().rev() {
             holding = self.scatter(team, &holding);
-            self.meeting.hold(leaders, leaders, &mut self.steps);
+            self.node_barrier.hold(leaders, leaders, &mut self.steps);
         }
-        let result = self.site.shared(bytes);
-        if self.site.local == 0 {
+        let result = self.builder.shared(bytes);
+        if self.builder.local == 0 {
             let whole = 0..layout.size();
             self.merge(&holding, &holding.segment, &[whole], result + holding.segment.start);
         }
-        self.meeting.hold(1, leaders, &mut self.steps);
+        self.node_barrier.hold(1, leaders, &mut self.steps);
         for (index, team) in teams.iter().enumerate() {
             self.gather(team, result);
-            self.meeting.hold(
+            self.node_barrier.hold(
                 leaders,
                 if index + 1 == teams.len() { locals } else { leaders },
                 &mut self.steps,
@@ -196,21 +198,21 @@ impl<'a> Halver<'a> {
 
     /// Every rank deposits its input, and reduces a share of all the node's.
     fn reduce_within_node(&mut self) -> Holding {
-        let Site { ref layout, node, local, locals, .. } = *self.site;
-        let (layout, bytes) = (layout.clone(), self.site.call.bytes);
+        let PlanBuilder { ref layout, node, local, locals, .. } = *self.builder;
+        let (layout, bytes) = (layout.clone(), self.builder.call.bytes);
         let inputs = self.hold(0..bytes, layout.ranks_on(node).map(|rank| rank..rank + 1).collect());
-        copy(&mut self.steps, self.site.input(), inputs.place(local, 0), bytes);
+        copy(&mut self.steps, self.builder.input(), inputs.place(local, 0), bytes);
         let results = values(&layout, node..node + 1, self.reduction);
         if results.len() == locals {
             return inputs;
         }
-        self.meeting.hold(locals, locals, &mut self.steps);
+        self.node_barrier.hold(locals, locals, &mut self.steps);
         let (reduced, share) = (
             self.hold(0..bytes, results.clone()),
             cut_bytes(bytes, self.reduction.element_bytes, locals, local),
         );
         if !share.is_empty() {
-            let staged = self.site.scratch(results.len() * share.len());
+            let staged = self.builder.scratch(results.len() * share.len());
             self.merge(&inputs, &share, &results, staged);
             self.file(staged, &share, &reduced, 0..results.len());
         }
@@ -219,7 +221,7 @@ impl<'a> Halver<'a> {
 
     /// Passes the node's values to their holders in `team`, and collects each part's values of its new segment.
     fn scatter(&mut self, team: &Team, old: &Holding) -> Holding {
-        let (layout, node) = (self.site.layout.clone(), self.site.node);
+        let (layout, node) = (self.builder.layout.clone(), self.builder.node);
         let known: Vec<_> = team.parts().map(|part| values(&layout, part.nodes, self.reduction)).collect();
         let new = self.hold(self.segment_of(team, node), known.concat());
         let rows = |part: usize| {
@@ -229,7 +231,7 @@ impl<'a> Halver<'a> {
         let (own, mut arrivals) = (team.part_of(node).0, Vec::new());
         for (peer, overlap) in self.holders(team, team, &old.segment) {
             let bytes = known[own].len() * overlap.len();
-            let from = self.site.scratch(bytes);
+            let from = self.builder.scratch(bytes);
             self.merge(old, &overlap, &known[own], from);
             if peer == node {
                 arrivals.push((from, overlap, own));
@@ -242,7 +244,7 @@ impl<'a> Halver<'a> {
                 self.holders(team, &part, &new.segment).into_iter().filter(|(peer, _)| *peer != node)
             {
                 let bytes = known[index].len() * overlap.len();
-                let to = self.site.scratch(bytes);
+                let to = self.builder.scratch(bytes);
                 self.steps.push(Step::Receive { from: self.leader(team, peer, node), tag: TAG, to, bytes });
                 arrivals.push((to, overlap, index));
             }
@@ -252,8 +254,8 @@ impl<'a> Halver<'a> {
     }
 
     /// The way back: results go to the nodes that their values came from.
-    fn gather(&mut self, team: &Team, result: Place) {
-        let node = self.site.node;
+    fn gather(&mut self, team: &Team, result: BufferOffset) {
+        let node = self.builder.node;
         let (new, old) = (self.segment_of(team, node), self.segment_of(&team.part_of(node).1, node));
         let targets: Vec<_> = team.parts().flat_map(|part| self.holders(team, &part, &new)).collect();
         for (peer, overlap) in targets.into_iter().filter(|(peer, _)| *peer != node) {
@@ -274,7 +276,7 @@ impl<'a> Halver<'a> {
     /// Edges are proportional, so that the segments of even parts nest exactly.
     fn segment(&self, seats: usize, seat: usize) -> Range<usize> {
         let element_bytes = self.reduction.element_bytes;
-        let edge = |seat| self.site.call.bytes / element_bytes * seat / seats * element_bytes;
+        let edge = |seat| self.builder.call.bytes / element_bytes * seat / seats * element_bytes;
         edge(seat)..edge(seat + 1)
     }
 
@@ -285,29 +287,29 @@ impl<'a> Halver<'a> {
     /// The nodes of `among` that hold some of `bytes`, and which, if this rank deals with them in `team`'s round.
     fn holders(&self, team: &Team, among: &Team, bytes: &Range<usize>) -> Vec<(Node, Range<usize>)> {
         let seats = among.nodes.len();
-        (bytes.start * seats / self.site.call.bytes..seats)
+        (bytes.start * seats / self.builder.call.bytes..seats)
             .map(|seat| (seat, self.segment(seats, seat)))
             .take_while(|(_, segment)| segment.start < bytes.end)
             .map(|(seat, segment)| {
                 (among.node_in(seat), segment.start.max(bytes.start)..segment.end.min(bytes.end))
             })
             .filter(|(peer, overlap)| {
-                !overlap.is_empty() && self.leader(team, self.site.node, *peer) == self.site.rank
+                !overlap.is_empty() && self.leader(team, self.builder.node, *peer) == self.builder.rank
             })
             .collect()
     }
 
     fn leaders_on(&self, node: Node) -> usize {
-        self.site.layout.locals(node).min(self.radices[0])
+        self.builder.layout.locals(node).min(self.radices[0])
     }
 
     /// The rank of `node` that deals with `peer` in `team`'s round.
     fn leader(&self, team: &Team, node: Node, peer: Node) -> Rank {
-        self.site.layout.rank_at(node, team.part_of(peer).0 % self.leaders_on(node))
+        self.builder.layout.rank_at(node, team.part_of(peer).0 % self.leaders_on(node))
     }
 
     fn hold(&mut self, segment: Range<usize>, values: Vec<Subtree>) -> Holding {
-        let first = self.site.shared(values.len() * segment.len());
+        let first = self.builder.shared(values.len() * segment.len());
         let mut operands: Vec<_> =
             values.into_iter().enumerate().map(|(at, ranks)| Operand { ranks, at }).collect();
         self.merger.arrange(&mut operands);
@@ -315,13 +317,13 @@ impl<'a> Halver<'a> {
     }
 
     /// Reduces `bytes` of a holding to `results`, end to end.
-    fn merge(&mut self, holding: &Holding, bytes: &Range<usize>, results: &[Subtree], to: Place) {
+    fn merge(&mut self, holding: &Holding, bytes: &Range<usize>, results: &[Subtree], to: BufferOffset) {
         let place = |&row: &usize| holding.place(row, bytes.start);
         self.merger.merge(&holding.operands, place, results, to.every(bytes.len()), &mut self.steps);
     }
 
     /// Stores values that lie end to end as `bytes` of some rows of a holding.
-    fn file(&mut self, from: Place, bytes: &Range<usize>, holding: &Holding, rows: Range<usize>) {
+    fn file(&mut self, from: BufferOffset, bytes: &Range<usize>, holding: &Holding, rows: Range<usize>) {
         for (index, row) in rows.enumerate() {
             copy(&mut self.steps, from + index * bytes.len(), holding.place(row, bytes.start), bytes.len());
         }

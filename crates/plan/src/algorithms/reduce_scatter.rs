@@ -17,16 +17,16 @@
 
 use std::sync::Arc;
 
-use crate::collation::{self, COLLATION_STRANDS, Collation, Division, FINISH};
+use crate::builder::PlanBuilder;
+use crate::hierarchical::Hierarchical;
 use crate::limits::MESSAGE_BYTES;
 use crate::machine::overlapped_ns;
 use crate::order::count_values;
-use crate::relay::Relay;
-use crate::site::Site;
+use crate::reduce_scatter_phase::{self, Division, FINISH, REDUCE_SCATTER_PHASE_STRANDS, ReduceScatterPhase};
 use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
 use crate::{Algorithm, Candidate, Collective, Cost, Node, Problem, Reduction, Step, Strand, stream};
 
-const GATHER: usize = COLLATION_STRANDS;
+const GATHER: usize = REDUCE_SCATTER_PHASE_STRANDS;
 const BARRIER: usize = GATHER + GATHERING_STRANDS;
 
 pub(super) struct ReduceScatter;
@@ -45,7 +45,7 @@ impl Algorithm for ReduceScatter {
         let counts: Arc<[usize]> =
             (0..layout.nodes()).map(|node| count_values(layout, node..node + 1, reduction)).collect();
         let (all, most) = (counts.iter().sum::<usize>(), counts.iter().copied().max().unwrap_or(1));
-        if !collation::can_stage(reduction, most, all + layout.most_locals()) {
+        if !reduce_scatter_phase::can_stage(reduction, most, all + layout.most_locals()) {
             return Vec::new();
         }
         let root = call.collective.root().map(|root| layout.node_of(root));
@@ -55,14 +55,14 @@ impl Algorithm for ReduceScatter {
             _ => Some(root),
         });
         let candidate = |slices: Slices| {
-            let barrier = root.map(|_| Relay::barrier(problem));
+            let barrier = root.map(|_| Hierarchical::barrier(problem));
             // In an allreduce, both streams reach every node.
             let window_bytes = machine.window_bytes() / if root.is_some() { 1 } else { 2 };
             let cost = cost(problem, slices, link_shares(slices, &counts, root));
             let counts = counts.clone();
-            let build = move |site: &mut Site| {
-                let mut strands = strands(site, reduction, slices, &counts, window_bytes);
-                strands.extend(barrier.as_ref().map(|barrier| barrier(site, BARRIER)));
+            let build = move |builder: &mut PlanBuilder| {
+                let mut strands = strands(builder, reduction, slices, &counts, window_bytes);
+                strands.extend(barrier.as_ref().map(|barrier| barrier(builder, BARRIER)));
                 strands
             };
             let name = format!("{}:chunks={}", self.name(), slices.rounds);
@@ -107,27 +107,27 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices, link_shares
         let last_ns = machine.link_ns(peers.min(1) * call.bytes / slices.rounds);
         overlapped_ns(hop_ns) + overlapped_ns(last_ns).max(copies_ns / slices.rounds)
     };
-    let start_ns = hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    let start_ns = hop_ns + (2 + hops) * machine.node_barrier_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + between_ns }
 }
 
 fn strands(
-    site: &mut Site,
+    builder: &mut PlanBuilder,
     reduction: Reduction,
     slices: Slices,
     counts: &[usize],
     window_bytes: usize,
 ) -> Vec<Strand> {
-    let (layout, here, node) = (site.layout.clone(), site.clone(), site.node);
-    let root = site.call.collective.root().map(|root| layout.node_of(root));
+    let (layout, here, node) = (builder.layout.clone(), builder.clone(), builder.node);
+    let root = builder.call.collective.root().map(|root| layout.node_of(root));
     let await_own = move |round: usize, steps: &mut Vec<Step>| steps.push(here.await_all(FINISH, round + 1));
     let wants = |node| root.is_none_or(|root| root == node);
-    let gathering = Gathering::new(site, slices, window_bytes, GATHER, wants, await_own);
+    let gathering = Gathering::new(builder, slices, window_bytes, GATHER, wants, await_own);
     let chunks = gathering.clone();
-    let collation = Collation::new(site, reduction, slices, counts, window_bytes, FINISH);
-    let mut strands = collation.strands(move |collation, round, share, steps| {
+    let phase = ReduceScatterPhase::new(builder, reduction, slices, counts, window_bytes, FINISH);
+    let mut strands = phase.strands(move |phase, round, share, steps| {
         chunks.await_vacant(round, steps);
-        collation.reduce(round, share, chunks.place(round, node), steps);
+        phase.reduce(round, share, chunks.place(round, node), steps);
     });
     strands.extend(gathering.strands());
     strands

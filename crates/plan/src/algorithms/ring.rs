@@ -19,9 +19,9 @@
 
 use std::sync::Arc;
 
-use crate::conveyor::{self, Conveyor, LEAST_WINDOW_SLABS, Route, Timetable, Visit};
+use crate::builder::{PlanBuilder, cut_bytes};
 use crate::order::Subtree;
-use crate::site::{Site, cut_bytes};
+use crate::pipeline::{self, LEAST_WINDOW_SLABS, Pipeline, PipelineParams, Route, Visit};
 use crate::{Algorithm, Candidate, Collective, Cost, Layout, Node, Problem};
 
 /// Short data is still cut into pieces that travel abreast, as long as each is worth a message.
@@ -35,9 +35,9 @@ impl Algorithm for Ring {
     }
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
-        let Some((laps, timetable)) = Laps::new(problem) else { return Vec::new() };
-        let (cost, laps, known) = (laps.cost(problem, timetable), Arc::new(laps), problem.clone());
-        let build = move |site: &mut Site| Conveyor::strands(site, &known, laps.clone(), timetable);
+        let Some((laps, params)) = Laps::new(problem) else { return Vec::new() };
+        let (cost, laps, known) = (laps.cost(problem, params), Arc::new(laps), problem.clone());
+        let build = move |builder: &mut PlanBuilder| Pipeline::strands(builder, &known, laps.clone(), params);
         vec![Candidate::new(self.name().to_owned(), cost, problem, build)]
     }
 }
@@ -50,13 +50,13 @@ struct Laps {
     element_bytes: usize,
     /// How many parts the buffer, or each block, is cut into.
     parts: usize,
-    convoys: usize,
+    batches: usize,
     abreast: usize,
     hops: usize,
 }
 
 impl Laps {
-    fn new(problem: &Problem) -> Option<(Self, Timetable)> {
+    fn new(problem: &Problem) -> Option<(Self, PipelineParams)> {
         let (layout, call, nodes) = (problem.layout.clone(), problem.call.clone(), problem.layout.nodes());
         let (reducing, rows, hops, sharers) = match call.collective {
             _ if nodes == 1 => return None,
@@ -64,18 +64,19 @@ impl Laps {
             Collective::Allgather => (false, layout.most_locals(), nodes - 1, 1),
             _ => return None,
         };
-        let pieces = call.bytes.div_ceil(sharers * conveyor::most_part_bytes(problem, rows));
+        let pieces = call.bytes.div_ceil(sharers * pipeline::most_part_bytes(problem, rows));
         let pieces = pieces.max((rows * call.bytes / sharers / LEAST_SLAB_BYTES).min(LEAST_WINDOW_SLABS));
-        let convoys = pieces.div_ceil(LEAST_WINDOW_SLABS);
-        let abreast = pieces.div_ceil(convoys);
-        let (parts, element_bytes) = (convoys * abreast * sharers, call.collective.element_bytes());
+        let batches = pieces.div_ceil(LEAST_WINDOW_SLABS);
+        let abreast = pieces.div_ceil(batches);
+        let (parts, element_bytes) = (batches * abreast * sharers, call.collective.element_bytes());
         let part_bytes = cut_bytes(call.bytes, element_bytes, parts, 0).len();
-        let timetable = Timetable { visits: convoys * (hops + 1) * abreast, lag: abreast, part_bytes, rows };
-        let laps = Self { layout, reducing, bytes: call.bytes, element_bytes, parts, convoys, abreast, hops };
-        timetable.fits(problem).then_some((laps, timetable))
+        let params =
+            PipelineParams { visits: batches * (hops + 1) * abreast, lag: abreast, part_bytes, rows };
+        let laps = Self { layout, reducing, bytes: call.bytes, element_bytes, parts, batches, abreast, hops };
+        params.fits(problem).then_some((laps, params))
     }
 
-    fn cost(&self, problem: &Problem, timetable: Timetable) -> Cost {
+    fn cost(&self, problem: &Problem, params: PipelineParams) -> Cost {
         let (size, nodes) = (self.layout.size(), self.layout.nodes());
         let (link_bytes, copied_bytes) = if self.reducing {
             (self.bytes.div_ceil(nodes) * self.hops, 3 * self.bytes)
@@ -83,12 +84,12 @@ impl Laps {
             let fewest_locals = (0..nodes).map(|node| self.layout.locals(node)).min().unwrap_or(0);
             (self.bytes * (size - fewest_locals), self.bytes * (size + 1))
         };
-        let stage_ns = timetable.stage_ns(problem);
-        let steady_ns = timetable.steady_ns(problem, link_bytes, copied_bytes);
+        let stage_ns = params.stage_ns(problem);
+        let steady_ns = params.steady_ns(problem, link_bytes, copied_bytes);
         Cost {
             hops: self.hops,
             link_bytes,
-            time_ns: stage_ns + steady_ns.max(self.convoys * self.hops * stage_ns),
+            time_ns: stage_ns + steady_ns.max(self.batches * self.hops * stage_ns),
         }
     }
 }
@@ -96,9 +97,9 @@ impl Laps {
 impl Route for Laps {
     fn visit(&self, node: Node, index: usize) -> Visit {
         let (nodes, stops_made) = (self.layout.nodes(), index / self.abreast);
-        let (convoy, stop) = (stops_made / (self.hops + 1), stops_made % (self.hops + 1));
+        let (batch, stop) = (stops_made / (self.hops + 1), stops_made % (self.hops + 1));
         let (origin, piece) =
-            ((node + 2 * nodes - stop) % nodes, convoy * self.abreast + index % self.abreast);
+            ((node + 2 * nodes - stop) % nodes, batch * self.abreast + index % self.abreast);
         let (part, rows, last_loading_stop) = if self.reducing {
             (piece * nodes + origin, 1, nodes - 1)
         } else {

@@ -15,12 +15,12 @@
 
 use std::sync::Arc;
 
+use crate::builder::{PlanBuilder, await_one, copy};
+use crate::hierarchical::Hierarchical;
 use crate::machine::overlapped_ns;
-use crate::relay::Relay;
-use crate::site::{Site, await_one, copy};
 use crate::slices::{GATHERING_STRANDS, Gathering, Slices};
-use crate::stream::{self, Freight, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Step, Strand, direct};
+use crate::stream::{self, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
+use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Step, Strand, single_copy};
 
 const PACK: usize = 0;
 const SCATTER: usize = 1;
@@ -39,10 +39,10 @@ impl Algorithm for ScatterAllgather {
         let Collective::Broadcast { root } = call.collective else { return Vec::new() };
         let exempt = (layout.nodes() > 1).then(|| layout.node_of(root));
         let candidate = |slices: Slices| {
-            let (barrier, window_bytes) = (Relay::barrier(problem), machine.window_bytes());
-            let build = move |site: &mut Site| {
-                let mut strands = Scatter::new(site, root, slices, window_bytes).strands();
-                strands.push(barrier(site, BARRIER));
+            let (barrier, window_bytes) = (Hierarchical::barrier(problem), machine.window_bytes());
+            let build = move |builder: &mut PlanBuilder| {
+                let mut strands = Scatter::new(builder, root, slices, window_bytes).strands();
+                strands.push(barrier(builder, BARRIER));
                 strands
             };
             Candidate::new(
@@ -53,7 +53,7 @@ impl Algorithm for ScatterAllgather {
             )
         };
         let staged = Slices::choices(problem, exempt, machine.slab_bytes(), 1).into_iter().map(candidate);
-        staged.chain(direct::from_root(self, problem)).collect()
+        staged.chain(single_copy::from_root(self, problem)).collect()
     }
 }
 
@@ -68,12 +68,12 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices) -> Cost {
     let drain_ns = overlapped_ns(hops / 2 * machine.hop_ns)
         + overlapped_ns(machine.fan_out_ns(link_bytes / slices.rounds))
             .max((sockets_ns + copies_ns) / slices.rounds);
-    let start_ns = hops.min(1) * machine.hop_ns + (2 + hops) * machine.meeting_ns(locals - 1);
+    let start_ns = hops.min(1) * machine.hop_ns + (2 + hops) * machine.node_barrier_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns + drain_ns }
 }
 
 struct Scatter {
-    site: Site,
+    builder: PlanBuilder,
     root: Rank,
     slices: Slices,
     stream: Stream,
@@ -81,24 +81,24 @@ struct Scatter {
 }
 
 impl Scatter {
-    fn new(site: &mut Site, root: Rank, slices: Slices, window_bytes: usize) -> Arc<Self> {
-        let (home, root_local) = (site.layout.node_of(root), site.layout.local_of(root));
+    fn new(builder: &mut PlanBuilder, root: Rank, slices: Slices, window_bytes: usize) -> Arc<Self> {
+        let (home, root_local) = (builder.layout.node_of(root), builder.layout.local_of(root));
         // A node's window is shared between its own slices and those of all the other owners.
         let window_slabs = (window_bytes / (slices.owners * slices.slice_bytes)).max(2);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources: 1, first_strand: SCATTER };
-        let stream = Stream::new(site, schedule, |from, _| from == home);
-        let (scattered, at_home) = (stream.clone(), site.node == home);
+        let stream = Stream::new(builder, schedule, |from, _| from == home);
+        let (scattered, at_home) = (stream.clone(), builder.node == home);
         let await_own = move |round: usize, steps: &mut Vec<Step>| {
             steps.extend(at_home.then(|| await_one(root_local, PACK, round + 1)));
             steps.extend(scattered.incoming(round).map(|slab| scattered.await_received(slab)));
         };
-        let gathering = Gathering::new(site, slices, window_bytes, GATHER, |node| node != home, await_own);
-        Arc::new(Self { site: site.clone(), root, slices, stream, gathering })
+        let gathering = Gathering::new(builder, slices, window_bytes, GATHER, |node| node != home, await_own);
+        Arc::new(Self { builder: builder.clone(), root, slices, stream, gathering })
     }
 
     fn strands(self: Arc<Self>) -> Vec<Strand> {
         let (packer, rounds) =
-            (self.clone(), if self.site.rank == self.root { self.slices.rounds } else { 0 });
+            (self.clone(), if self.builder.rank == self.root { self.slices.rounds } else { 0 });
         let mut strands = vec![Strand::repeat(rounds, move |round, steps| packer.pack(round, steps))];
         strands.extend(self.stream.strands(self.clone()));
         strands.extend(self.gathering.clone().strands());
@@ -110,22 +110,22 @@ impl Scatter {
             steps.extend(self.stream.outgoing(earlier).map(|slab| self.stream.await_sent(slab)));
         }
         let chunk = self.slices.chunk(round);
-        copy(steps, self.site.input() + chunk.start, self.gathering.chunk(round), chunk.len());
+        copy(steps, self.builder.input() + chunk.start, self.gathering.chunk(round), chunk.len());
         steps.push(Step::Signal { mark: round + 1 });
     }
 }
 
-impl Freight for Scatter {
+impl SlabSource for Scatter {
     fn bytes(&self, slab: Slab) -> usize {
         self.slices.slice(slab.round, slab.to).len()
     }
 
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
-        steps.push(await_one(self.site.layout.local_of(self.root), PACK, slab.round + 1));
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
+        steps.push(await_one(self.builder.layout.local_of(self.root), PACK, slab.round + 1));
         self.gathering.place(slab.round, slab.to)
     }
 
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         self.gathering.await_vacant(slab.round, steps);
         self.gathering.place(slab.round, slab.to)
     }

@@ -15,13 +15,14 @@
 
 use std::sync::Arc;
 
+use crate::builder::{PlanBuilder, Ring, await_one, copy};
+use crate::hierarchical::Hierarchical;
 use crate::limits::PACKED_SLAB_BYTES;
 use crate::portions::{Piece, Portions};
-use crate::relay::Relay;
-use crate::site::{Ring, Site, await_one, copy};
-use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
+use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
-    Algorithm, Candidate, Collective, Cost, Machine, Node, Place, Problem, Rank, Space, Step, Strand, direct,
+    Algorithm, BufferOffset, Candidate, Collective, Cost, Machine, Node, Problem, Rank, Space, Step, Strand,
+    single_copy,
 };
 
 const PACK_OWN: usize = 0;
@@ -47,18 +48,18 @@ impl Algorithm for Straight {
             return Vec::new();
         }
         let portions = Portions::new(problem, machine.slab_bytes().min(PACKED_SLAB_BYTES), 1);
-        let (cost, barrier, machine) = (cost(problem, &portions), Relay::barrier(problem), *machine);
-        let build = move |site: &mut Site| {
-            let staging = Staging::new(site, portions.clone(), &machine);
-            let mut strands = match site.call.collective {
+        let (cost, barrier, machine) = (cost(problem, &portions), Hierarchical::barrier(problem), *machine);
+        let build = move |builder: &mut PlanBuilder| {
+            let staging = Staging::new(builder, portions.clone(), &machine);
+            let mut strands = match builder.call.collective {
                 Collective::Scatter { root } => Dealer { staging, root }.strands(),
                 _ => Collector(staging).strands(),
             };
-            strands.push(barrier(site, BARRIER));
+            strands.push(barrier(builder, BARRIER));
             strands
         };
         let staged = Candidate::new(format!("{}:copies=2", self.name()), cost, problem, build);
-        [staged].into_iter().chain(direct::from_root(self, problem)).collect()
+        [staged].into_iter().chain(single_copy::from_root(self, problem)).collect()
     }
 }
 
@@ -79,7 +80,7 @@ fn cost(Problem { layout, call, machine }: &Problem, portions: &Portions) -> Cos
     let sockets_ns =
         machine.socket_ns(messages + barrier_messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(copiers, machine.copy_ns(whole_bytes + portions.part_bytes));
-    let start_ns = hops * machine.hop_ns + (3 + 2 * hops) * machine.meeting_ns(locals - 1);
+    let start_ns = hops * machine.hop_ns + (3 + 2 * hops) * machine.node_barrier_ns(locals - 1);
     Cost { hops, link_bytes, time_ns: start_ns + machine.link_ns(link_bytes).max(sockets_ns + copies_ns) }
 }
 
@@ -88,7 +89,7 @@ type Write<T> = fn(&T, usize, &mut Vec<Step>);
 
 /// What both directions have in common.
 struct Staging {
-    site: Site,
+    builder: PlanBuilder,
     portions: Portions,
     stream: Stream,
     own: Ring,
@@ -98,33 +99,35 @@ struct Staging {
 }
 
 impl Staging {
-    fn new(site: &mut Site, portions: Portions, machine: &Machine) -> Self {
-        let collective = site.call.collective;
-        let home = collective.root().map(|root| site.layout.node_of(root));
+    fn new(builder: &mut PlanBuilder, portions: Portions, machine: &Machine) -> Self {
+        let collective = builder.call.collective;
+        let home = collective.root().map(|root| builder.layout.node_of(root));
         let is_scatter = matches!(collective, Collective::Scatter { .. });
         let window_slabs = (machine.window_bytes() / portions.part_bytes).max(2);
-        let sources = if is_scatter { 1 } else { site.layout.nodes() - 1 };
+        let sources = if is_scatter { 1 } else { builder.layout.nodes() - 1 };
         let schedule = Schedule { rounds: portions.rounds, window_slabs, sources, first_strand: STREAM };
-        let stream = Stream::new(site, schedule, |from, to| {
+        let stream = Stream::new(builder, schedule, |from, to| {
             home.is_none_or(|home| home == if is_scatter { from } else { to })
         });
-        let own = site.ring(portions.depth, portions.part_bytes);
+        let own = builder.ring(portions.depth, portions.part_bytes);
         let depth = (RING_WINDOWS * window_slabs).min(Ring::most_slots(portions.part_bytes));
-        let others = site.ring(depth.min(stream.turns()), portions.part_bytes);
-        Self { site: site.clone(), portions, stream, own, others, writers: machine.writers() }
+        let others = builder.ring(depth.min(stream.slab_count()), portions.part_bytes);
+        Self { builder: builder.clone(), portions, stream, own, others, writers: machine.writers() }
     }
 
     /// Whether this rank has all the blocks in its buffer.
     fn holds_whole(&self) -> bool {
-        self.site.call.collective.root().is_none_or(|root| root == self.site.rank)
+        self.builder.call.collective.root().is_none_or(|root| root == self.builder.rank)
     }
 
     fn own_pieces(&self, round: usize) -> impl Iterator<Item = Piece> {
-        self.portions.pieces(round, self.site.node)
+        self.portions.pieces(round, self.builder.node)
     }
 
     fn await_vacant(&self, round: usize, steps: &mut Vec<Step>) {
-        steps.extend(self.own.predecessor(round).map(|earlier| self.site.await_all(UNPACK_OWN, earlier + 1)));
+        steps.extend(
+            self.own.predecessor(round).map(|earlier| self.builder.await_all(UNPACK_OWN, earlier + 1)),
+        );
     }
 
     fn part_bytes(&self, slab: Slab, node: Node) -> usize {
@@ -133,13 +136,14 @@ impl Staging {
 
     /// Lets earlier slabs go first, on a node that sends in every turn.
     fn pace(&self, slab: Slab, steps: &mut Vec<Step>) {
-        let earlier = slab.turn.checked_sub(self.writers).map(|turn| self.stream.outgoing_at(turn));
+        let earlier =
+            slab.slab_index.checked_sub(self.writers).map(|slab_index| self.stream.outgoing_at(slab_index));
         steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
     }
 
     /// The strands up to the barrier, given the steps of each of the first three without their signals.
-    fn strands<T: Freight>(&self, this: &Arc<T>, writers: [Write<T>; 3]) -> Vec<Strand> {
-        let turns = if self.holds_whole() { self.stream.turns() } else { 0 };
+    fn strands<T: SlabSource>(&self, this: &Arc<T>, writers: [Write<T>; 3]) -> Vec<Strand> {
+        let slab_count = if self.holds_whole() { self.stream.slab_count() } else { 0 };
         let strand = |(rounds, write): (usize, Write<T>)| {
             let this = this.clone();
             Strand::repeat(rounds, move |round, steps| {
@@ -148,7 +152,7 @@ impl Staging {
             })
         };
         let copying =
-            [self.portions.rounds, self.portions.rounds, turns].into_iter().zip(writers).map(strand);
+            [self.portions.rounds, self.portions.rounds, slab_count].into_iter().zip(writers).map(strand);
         copying.chain(self.stream.strands(this.clone())).collect()
     }
 }
@@ -163,10 +167,10 @@ impl Collector {
     }
 
     fn pack_own(&self, round: usize, steps: &mut Vec<Step>) {
-        let Staging { site, portions, own, .. } = &self.0;
-        let Some(piece) = portions.piece_of(round, site.rank) else { return };
-        let from = site.input() + piece.in_block;
-        if site.call.collective.root() != Some(site.rank) {
+        let Staging { builder, portions, own, .. } = &self.0;
+        let Some(piece) = portions.piece_of(round, builder.rank) else { return };
+        let from = builder.input() + piece.in_block;
+        if builder.call.collective.root() != Some(builder.rank) {
             self.0.await_vacant(round, steps);
             copy(steps, from, own.slot(round) + piece.in_part, piece.bytes);
         }
@@ -182,52 +186,59 @@ impl Collector {
 
     /// Its counter also vouches that the node is done with the slot, for which the first rank answers.
     fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
-        let Staging { site, stream, own, .. } = &self.0;
+        let Staging { builder, stream, own, .. } = &self.0;
         if self.0.holds_whole() {
             self.await_packed(round, steps);
             for Piece { rank, in_block, in_part, in_whole, bytes, .. } in self.0.own_pieces(round) {
-                if rank != site.rank {
+                if rank != builder.rank {
                     copy(steps, own.slot(round) + in_part, Space::Output.at(in_whole), bytes);
-                } else if !site.call.in_place {
-                    copy(steps, site.input() + in_block, Space::Output.at(in_whole), bytes);
+                } else if !builder.call.in_place {
+                    copy(steps, builder.input() + in_block, Space::Output.at(in_whole), bytes);
                 }
             }
         }
-        if site.local == 0 {
+        if builder.local == 0 {
             steps.extend(stream.outgoing(round).map(|slab| stream.await_sent(slab)));
         }
     }
 
-    fn unpack_others(&self, turn: usize, steps: &mut Vec<Step>) {
+    fn unpack_others(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let Staging { portions, stream, others, .. } = &self.0;
-        let slab = stream.incoming_at(turn);
+        let slab = stream.incoming_at(slab_index);
         steps.push(stream.await_received(slab));
         for piece in portions.pieces(slab.round, slab.from) {
-            copy(steps, others.slot(turn) + piece.in_part, Space::Output.at(piece.in_whole), piece.bytes);
+            copy(
+                steps,
+                others.slot(slab_index) + piece.in_part,
+                Space::Output.at(piece.in_whole),
+                piece.bytes,
+            );
         }
     }
 }
 
-impl Freight for Collector {
+impl SlabSource for Collector {
     fn bytes(&self, slab: Slab) -> usize {
         self.0.part_bytes(slab, slab.from)
     }
 
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         self.await_packed(slab.round, steps);
-        if self.0.site.call.collective.root().is_none() {
+        if self.0.builder.call.collective.root().is_none() {
             self.0.pace(slab, steps);
         }
         self.0.own.slot(slab.round)
     }
 
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
-        let Staging { site, others, .. } = &self.0;
-        steps.extend(others.predecessor(slab.turn).map(|earlier| match site.call.collective.root() {
-            Some(root) => await_one(site.layout.local_of(root), OTHERS, earlier + 1),
-            None => site.await_all(OTHERS, earlier + 1),
-        }));
-        others.slot(slab.turn)
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
+        let Staging { builder, others, .. } = &self.0;
+        steps.extend(others.predecessor(slab.slab_index).map(
+            |earlier| match builder.call.collective.root() {
+                Some(root) => await_one(builder.layout.local_of(root), OTHERS, earlier + 1),
+                None => builder.await_all(OTHERS, earlier + 1),
+            },
+        ));
+        others.slot(slab.slab_index)
     }
 }
 
@@ -244,53 +255,62 @@ impl Dealer {
     }
 
     fn await_root(&self, strand: usize, mark: usize) -> Step {
-        await_one(self.staging.site.layout.local_of(self.root), strand, mark)
+        await_one(self.staging.builder.layout.local_of(self.root), strand, mark)
     }
 
     fn pack_own(&self, round: usize, steps: &mut Vec<Step>) {
-        let Staging { site, own, .. } = &self.staging;
-        if site.rank == self.root {
+        let Staging { builder, own, .. } = &self.staging;
+        if builder.rank == self.root {
             self.staging.await_vacant(round, steps);
             for piece in self.staging.own_pieces(round).filter(|piece| piece.rank != self.root) {
-                copy(steps, site.input() + piece.in_whole, own.slot(round) + piece.in_part, piece.bytes);
+                copy(steps, builder.input() + piece.in_whole, own.slot(round) + piece.in_part, piece.bytes);
             }
         }
     }
 
     fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
-        let Staging { site, portions, stream, own, .. } = &self.staging;
-        let Some(piece) = portions.piece_of(round, site.rank).filter(|_| site.wants_result()) else { return };
+        let Staging { builder, portions, stream, own, .. } = &self.staging;
+        let Some(piece) = portions.piece_of(round, builder.rank).filter(|_| builder.wants_result()) else {
+            return;
+        };
         let to = Space::Output.at(piece.in_block);
-        if site.rank == self.root {
-            return copy(steps, site.input() + piece.in_whole, to, piece.bytes);
+        if builder.rank == self.root {
+            return copy(steps, builder.input() + piece.in_whole, to, piece.bytes);
         }
         let received = stream.incoming(round).next().map(|slab| stream.await_received(slab));
         steps.push(received.unwrap_or_else(|| self.await_root(PACK_OWN, round + 1)));
         copy(steps, own.slot(round) + piece.in_part, to, piece.bytes);
     }
 
-    fn pack_others(&self, turn: usize, steps: &mut Vec<Step>) {
-        let Staging { site, portions, stream, others, .. } = &self.staging;
-        let slab = stream.outgoing_at(turn);
-        steps.extend(others.predecessor(turn).map(|earlier| stream.await_sent(stream.outgoing_at(earlier))));
+    fn pack_others(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let Staging { builder, portions, stream, others, .. } = &self.staging;
+        let slab = stream.outgoing_at(slab_index);
+        steps.extend(
+            others.predecessor(slab_index).map(|earlier| stream.await_sent(stream.outgoing_at(earlier))),
+        );
         for piece in portions.pieces(slab.round, slab.to) {
-            copy(steps, site.input() + piece.in_whole, others.slot(turn) + piece.in_part, piece.bytes);
+            copy(
+                steps,
+                builder.input() + piece.in_whole,
+                others.slot(slab_index) + piece.in_part,
+                piece.bytes,
+            );
         }
     }
 }
 
-impl Freight for Dealer {
+impl SlabSource for Dealer {
     fn bytes(&self, slab: Slab) -> usize {
         self.staging.part_bytes(slab, slab.to)
     }
 
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
-        steps.push(self.await_root(OTHERS, slab.turn + 1));
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
+        steps.push(self.await_root(OTHERS, slab.slab_index + 1));
         self.staging.pace(slab, steps);
-        self.staging.others.slot(slab.turn)
+        self.staging.others.slot(slab.slab_index)
     }
 
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         self.staging.await_vacant(slab.round, steps);
         self.staging.own.slot(slab.round)
     }

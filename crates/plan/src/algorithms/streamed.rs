@@ -11,17 +11,19 @@
 //! ```
 //!
 //! Every rank packs and unpacks its own data, through rings whose size does not depend on the buffers'. Ranks of
-//! one node trade their blocks through a third ring meanwhile, or read them [directly](crate::direct).
+//! one node trade their blocks through a third ring meanwhile, or read them [directly](crate::single_copy).
 //!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::builder::{PlanBuilder, Ring, copy, cut, stride};
 use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
-use crate::site::{Ring, Site, copy, cut, stride};
-use crate::stream::{self, Freight, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, Stream};
-use crate::{Algorithm, Candidate, Collective, Cost, Place, Problem, Rank, Space, Step, Strand, direct};
+use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
+use crate::{
+    Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand, single_copy,
+};
 
 const PACK_LOCAL: usize = 0;
 const UNPACK_LOCAL: usize = 1;
@@ -47,10 +49,10 @@ impl Algorithm for Streamed {
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let Some(shape) = Shape::new(problem) else { return Vec::new() };
         let variant = |(copies, local_ns)| {
-            let build = move |site: &mut Site| {
-                let mut strands = Vec::from(shape.local_strands(site, copies));
-                if site.layout.nodes() > 1 {
-                    strands.extend(Remote::new(site, shape).strands());
+            let build = move |builder: &mut PlanBuilder| {
+                let mut strands = Vec::from(shape.local_strands(builder, copies));
+                if builder.layout.nodes() > 1 {
+                    strands.extend(Remote::new(builder, shape).strands());
                 }
                 strands
             };
@@ -107,16 +109,17 @@ impl Shape {
         let Problem { layout, call, machine } = problem;
         let locals = layout.most_locals();
         let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
-        let direct = direct::time_ns(machine, locals, locals - 1, call.bytes);
-        let later_meetings_ns = (self.local_rounds(locals, call.bytes) - 1) * machine.meeting_ns(locals - 1);
+        let direct = single_copy::time_ns(machine, locals, locals - 1, call.bytes);
+        let later_meetings_ns =
+            (self.local_rounds(locals, call.bytes) - 1) * machine.node_barrier_ns(locals - 1);
         // Packing has to take each line back from the core that read it last.
         let staged_ns = blocks_ns(locals) + blocks_ns(self.blocks(locals)) * 3 / 2 + later_meetings_ns;
         [(2, staged_ns)].into_iter().chain(direct.map(|others_ns| (1, blocks_ns(1) + others_ns)))
     }
 
     /// A plan's first strands, which move those blocks.
-    pub fn local_strands(self, site: &mut Site, copies: usize) -> [Strand; LOCAL_STRANDS] {
-        if copies == 1 { direct::strands(site) } else { Local::new(site, self).strands() }
+    pub fn local_strands(self, builder: &mut PlanBuilder, copies: usize) -> [Strand; LOCAL_STRANDS] {
+        if copies == 1 { single_copy::strands(builder) } else { Local::new(builder, self).strands() }
     }
 
     /// How many blocks a rank has for a node of `locals` ranks.
@@ -136,8 +139,8 @@ impl Shape {
     }
 
     /// This rank's block for `rank`.
-    fn source(&self, site: &Site, rank: Rank) -> Place {
-        site.input() + self.block_for(rank) * site.call.bytes
+    fn source(&self, builder: &PlanBuilder, rank: Rank) -> BufferOffset {
+        builder.input() + self.block_for(rank) * builder.call.bytes
     }
 
     /// The whole call, of which the blocks that stay on their node take `local_ns`.
@@ -149,7 +152,7 @@ impl Shape {
             call.bytes * (layout.size() - locals + self.blocks(layout.size()) - self.blocks(locals));
         let copies_ns = local_ns + machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
-        let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.meeting_ns(locals - 1);
+        let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.node_barrier_ns(locals - 1);
         let overlap_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns);
         // Beyond the cache, packing and unpacking compete for memory with the sockets, and no longer hide behind the link.
         let cold_bytes = if self.addressed { copied_bytes.saturating_sub(CORE_CACHE_BYTES) } else { 0 };
@@ -160,7 +163,7 @@ impl Shape {
 
 /// The exchange inside a node: in each round, the same part of every block.
 struct Local {
-    site: Site,
+    builder: PlanBuilder,
     shape: Shape,
     rounds: usize,
     ring: Ring,
@@ -169,18 +172,18 @@ struct Local {
 }
 
 impl Local {
-    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
-        let blocks = shape.blocks(site.locals);
-        let rounds = shape.local_rounds(site.locals, site.call.bytes);
-        let share_bytes = (blocks * site.call.bytes.div_ceil(rounds)).next_multiple_of(LINE_BYTES);
+    fn new(builder: &mut PlanBuilder, shape: Shape) -> Arc<Self> {
+        let blocks = shape.blocks(builder.locals);
+        let rounds = shape.local_rounds(builder.locals, builder.call.bytes);
+        let share_bytes = (blocks * builder.call.bytes.div_ceil(rounds)).next_multiple_of(LINE_BYTES);
         // A slot holds at least a byte of every block, which among thousands of ranks leaves room for fewer slots.
-        let depth = Ring::most_slots(site.locals * blocks).clamp(1, LOCAL_DEPTH);
-        let ring = site.ring(depth.min(rounds), site.locals * share_bytes);
-        Arc::new(Self { site: site.clone(), shape, rounds, ring, share_bytes })
+        let depth = Ring::most_slots(builder.locals * blocks).clamp(1, LOCAL_DEPTH);
+        let ring = builder.ring(depth.min(rounds), builder.locals * share_bytes);
+        Arc::new(Self { builder: builder.clone(), shape, rounds, ring, share_bytes })
     }
 
     fn strands(self: Arc<Self>) -> [Strand; LOCAL_STRANDS] {
-        let (packer, pack_rounds) = (self.clone(), if self.site.locals > 1 { self.rounds } else { 0 });
+        let (packer, pack_rounds) = (self.clone(), if self.builder.locals > 1 { self.rounds } else { 0 });
         [
             Strand::repeat(pack_rounds, move |round, steps| packer.pack(round, steps)),
             Strand::repeat(self.rounds, move |round, steps| self.unpack(round, steps)),
@@ -188,15 +191,17 @@ impl Local {
     }
 
     fn pack(&self, round: usize, steps: &mut Vec<Step>) {
-        let (site, part) = (&self.site, cut(self.site.call.bytes, self.rounds, round));
-        steps.extend(self.ring.predecessor(round).map(|earlier| site.await_all(UNPACK_LOCAL, earlier + 1)));
-        let share = self.ring.slot(round) + site.local * self.share_bytes;
-        for (local, rank) in site.layout.ranks_on(site.node).enumerate().take(self.shape.blocks(site.locals))
+        let (builder, part) = (&self.builder, cut(self.builder.call.bytes, self.rounds, round));
+        steps
+            .extend(self.ring.predecessor(round).map(|earlier| builder.await_all(UNPACK_LOCAL, earlier + 1)));
+        let share = self.ring.slot(round) + builder.local * self.share_bytes;
+        for (local, rank) in
+            builder.layout.ranks_on(builder.node).enumerate().take(self.shape.blocks(builder.locals))
         {
-            if !self.shape.addressed || local != site.local {
+            if !self.shape.addressed || local != builder.local {
                 copy(
                     steps,
-                    self.shape.source(site, rank) + part.start,
+                    self.shape.source(builder, rank) + part.start,
                     share + local * part.len(),
                     part.len(),
                 );
@@ -206,18 +211,23 @@ impl Local {
     }
 
     fn unpack(&self, round: usize, steps: &mut Vec<Step>) {
-        let (site, part) = (&self.site, cut(self.site.call.bytes, self.rounds, round));
-        let output = |rank: Rank| Space::Output.at(rank * site.call.bytes + part.start);
-        if !site.call.in_place {
-            copy(steps, self.shape.source(site, site.rank) + part.start, output(site.rank), part.len());
+        let (builder, part) = (&self.builder, cut(self.builder.call.bytes, self.rounds, round));
+        let output = |rank: Rank| Space::Output.at(rank * builder.call.bytes + part.start);
+        if !builder.call.in_place {
+            copy(
+                steps,
+                self.shape.source(builder, builder.rank) + part.start,
+                output(builder.rank),
+                part.len(),
+            );
         }
-        if site.locals == 1 {
+        if builder.locals == 1 {
             return;
         }
-        steps.push(site.await_all(PACK_LOCAL, round + 1));
-        let column = self.ring.slot(round) + self.shape.block_for(site.local) * part.len();
+        steps.push(builder.await_all(PACK_LOCAL, round + 1));
+        let column = self.ring.slot(round) + self.shape.block_for(builder.local) * part.len();
         for (local, rank) in
-            site.layout.ranks_on(site.node).enumerate().filter(|&(_, rank)| rank != site.rank)
+            builder.layout.ranks_on(builder.node).enumerate().filter(|&(_, rank)| rank != builder.rank)
         {
             copy(steps, column + local * self.share_bytes, output(rank), part.len());
         }
@@ -227,7 +237,7 @@ impl Local {
 
 /// The exchange between nodes.
 struct Remote {
-    site: Site,
+    builder: PlanBuilder,
     shape: Shape,
     stream: Stream,
     outbox: Ring,
@@ -235,89 +245,98 @@ struct Remote {
 }
 
 impl Remote {
-    fn new(site: &mut Site, shape: Shape) -> Arc<Self> {
-        let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, site.layout.nodes() - 1);
+    fn new(builder: &mut PlanBuilder, shape: Shape) -> Arc<Self> {
+        let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, builder.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
-        let stream =
-            Stream::new(site, schedule, |_, _| true).among(shape.carriers).sparing_leaders_of_small_calls();
-        let depth = (RING_WINDOWS * window_slabs).min(Ring::most_slots(shape.slab_bytes)).min(stream.turns());
-        let (outbox, inbox) = (site.ring(depth, shape.slab_bytes), site.ring(depth, shape.slab_bytes));
-        Arc::new(Self { site: site.clone(), shape, stream, outbox, inbox })
+        let stream = Stream::new(builder, schedule, |_, _| true)
+            .among(shape.carriers)
+            .sparing_leaders_of_small_calls();
+        let depth =
+            (RING_WINDOWS * window_slabs).min(Ring::most_slots(shape.slab_bytes)).min(stream.slab_count());
+        let (outbox, inbox) = (builder.ring(depth, shape.slab_bytes), builder.ring(depth, shape.slab_bytes));
+        Arc::new(Self { builder: builder.clone(), shape, stream, outbox, inbox })
     }
 
     fn strands(self: Arc<Self>) -> Vec<Strand> {
-        let (packer, turns) = (self.clone(), self.stream.turns());
-        let mut strands = vec![Strand::repeat(turns, move |turn, steps| packer.pack(turn, steps))];
+        let (packer, slab_count) = (self.clone(), self.stream.slab_count());
+        let mut strands =
+            vec![Strand::repeat(slab_count, move |slab_index, steps| packer.pack(slab_index, steps))];
         strands.extend(self.stream.strands(self.clone()));
-        strands.push(Strand::repeat(turns, move |turn, steps| self.unpack(turn, steps)));
+        strands.push(Strand::repeat(slab_count, move |slab_index, steps| self.unpack(slab_index, steps)));
         strands
     }
 
     /// The part of each sender's run that a slab holds. Each round goes on to another block, and each pair of nodes
     /// starts at another. Otherwise the same few ranks would have to unpack slab after slab while the others idle.
     fn part(&self, slab: Slab) -> Range<usize> {
-        let Site { layout, call, .. } = &self.site;
-        let (rounds, shift) = (self.shape.rounds, slab.turn % (layout.nodes() - 1));
+        let PlanBuilder { layout, call, .. } = &self.builder;
+        let (rounds, shift) = (self.shape.rounds, slab.slab_index % (layout.nodes() - 1));
         let index = (slab.round + shift) * self.shape.stride % rounds;
         cut(self.shape.blocks(layout.locals(slab.to)) * call.bytes, rounds, index)
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.
     fn overlap(&self, part: &Range<usize>, block: usize) -> Option<(usize, usize, usize)> {
-        let block = block * self.site.call.bytes..(block + 1) * self.site.call.bytes;
+        let block = block * self.builder.call.bytes..(block + 1) * self.builder.call.bytes;
         let (start, end) = (part.start.max(block.start), part.end.min(block.end));
         (start < end).then(|| (start - part.start, start - block.start, end - start))
     }
 
-    fn pack(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, slab) = (&self.site, self.stream.outgoing_at(turn));
-        let earlier = self.outbox.predecessor(turn).map(|turn| self.stream.outgoing_at(turn));
+    fn pack(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (builder, slab) = (&self.builder, self.stream.outgoing_at(slab_index));
+        let earlier =
+            self.outbox.predecessor(slab_index).map(|slab_index| self.stream.outgoing_at(slab_index));
         steps.extend(earlier.map(|slab| self.stream.await_sent(slab)));
         let part = self.part(slab);
-        let share = self.outbox.slot(turn) + site.local * part.len();
-        for block in part.start / site.call.bytes..part.end.div_ceil(site.call.bytes) {
+        let share = self.outbox.slot(slab_index) + builder.local * part.len();
+        for block in part.start / builder.call.bytes..part.end.div_ceil(builder.call.bytes) {
             if let Some((in_part, in_block, bytes)) = self.overlap(&part, block) {
-                let source = self.shape.source(site, site.layout.rank_at(slab.to, block));
+                let source = self.shape.source(builder, builder.layout.rank_at(slab.to, block));
                 copy(steps, source + in_block, share + in_part, bytes);
             }
         }
-        steps.push(Step::Signal { mark: turn + 1 });
+        steps.push(Step::Signal { mark: slab_index + 1 });
     }
 
-    fn unpack(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, slab) = (&self.site, self.stream.incoming_at(turn));
+    fn unpack(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (builder, slab) = (&self.builder, self.stream.incoming_at(slab_index));
         let part = self.part(slab);
-        let overlap = self.overlap(&part, self.shape.block_for(site.local));
+        let overlap = self.overlap(&part, self.shape.block_for(builder.local));
         // The first rank sees every slab land, so that its counter orders successive uses of a berth.
-        if overlap.is_some() || site.local == 0 {
+        if overlap.is_some() || builder.local == 0 {
             steps.push(self.stream.await_received(slab));
         }
         if let Some((in_part, in_block, bytes)) = overlap {
-            for (local, rank) in site.layout.ranks_on(slab.from).enumerate() {
-                let output = Space::Output.at(rank * site.call.bytes + in_block);
-                copy(steps, self.inbox.slot(turn) + local * part.len() + in_part, output, bytes);
+            for (local, rank) in builder.layout.ranks_on(slab.from).enumerate() {
+                let output = Space::Output.at(rank * builder.call.bytes + in_block);
+                copy(steps, self.inbox.slot(slab_index) + local * part.len() + in_part, output, bytes);
             }
         }
-        steps.push(Step::Signal { mark: turn + 1 });
+        steps.push(Step::Signal { mark: slab_index + 1 });
     }
 }
 
-impl Freight for Remote {
+impl SlabSource for Remote {
     fn bytes(&self, slab: Slab) -> usize {
-        self.site.layout.locals(slab.from) * self.part(slab).len()
+        self.builder.layout.locals(slab.from) * self.part(slab).len()
     }
 
-    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
-        steps.push(self.site.await_all(PACK, slab.turn + 1));
-        let earlier = slab.turn.checked_sub(self.shape.writers).map(|turn| self.stream.outgoing_at(turn));
+    fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
+        steps.push(self.builder.await_all(PACK, slab.slab_index + 1));
+        let earlier = slab
+            .slab_index
+            .checked_sub(self.shape.writers)
+            .map(|slab_index| self.stream.outgoing_at(slab_index));
         steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
-        self.outbox.slot(slab.turn)
+        self.outbox.slot(slab.slab_index)
     }
 
-    fn berth(&self, slab: Slab, steps: &mut Vec<Step>) -> Place {
+    fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         steps.extend(
-            self.inbox.predecessor(slab.turn).map(|earlier| self.site.await_all(UNPACK, earlier + 1)),
+            self.inbox
+                .predecessor(slab.slab_index)
+                .map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
         );
-        self.inbox.slot(slab.turn)
+        self.inbox.slot(slab.slab_index)
     }
 }

@@ -12,7 +12,7 @@
 //!
 //! Serves what an exchange does, but for allgathers and scans, on several nodes, while each message fits one frame.
 
-use crate::relay::Relay;
+use crate::hierarchical::Hierarchical;
 use crate::{Algorithm, Candidate, Collective, Problem, pattern};
 
 pub(super) struct Tree;
@@ -30,6 +30,6 @@ impl Algorithm for Tree {
         if problem.layout.nodes() == 1 || is_unserved {
             return Vec::new();
         }
-        Relay::candidates(self, pattern::tree, problem)
+        Hierarchical::candidates(self, pattern::tree, problem)
     }
 }

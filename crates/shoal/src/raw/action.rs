@@ -1,13 +1,15 @@
 //! Operations as data.
 
-use shoal_engine::{Buffer, Claim, Crossing, GroupId, Invocation, Leg, Outcome, SendMode, Signature, Tag};
+use shoal_engine::{
+    Buffer, Claim, CommId, IntercommColl, Invocation, Outcome, SendMode, Signature, Subtask, Tag,
+};
 use shoal_os::Region;
 use shoal_plan::{Call, Flow, Rank};
 
 use super::operator::{self, Operator};
 use super::{Receiving, Result, Sending};
-use crate::recorder::Deed;
-use crate::runtime::RealEngine;
+use crate::diagnose::recorder::CallKind;
+use crate::progress::RealEngine;
 
 /// Something to do on a communicator. Its regions are dropped by the time that its result is known.
 #[derive(Clone, Debug)]
@@ -31,7 +33,7 @@ pub enum Action {
     /// another length than its receive, or from another kind of call, closes the communicator.
     Exchange(Trade, Box<[Vec<Transfer>; 2]>),
     /// A collective between the sides of an intercommunicator, with its input and output.
-    Cross(Box<(Crossing, [Region; 2], Option<Operator>)>),
+    Cross(Box<(IntercommColl, [Region; 2], Option<Operator>)>),
     /// Makes a communicator with the same members.
     Duplicate,
     /// Agrees on the bitwise AND of the live members' flags.
@@ -76,9 +78,9 @@ impl Action {
     /// Sends a block to each of the flow's receivers, and receives one from each of its senders. With no `inputs`
     /// the call is in place.
     #[inline]
-    pub fn uneven(flow: Flow, inputs: Option<Vec<Region>>, outputs: Vec<Region>) -> Self {
+    pub fn vector_coll(flow: Flow, inputs: Option<Vec<Region>>, outputs: Vec<Region>) -> Self {
         let counts = inputs.as_ref().unwrap_or(&outputs).iter().chain(&outputs).map(Region::len).collect();
-        let call = Call::uneven(flow, counts).in_place(inputs.is_none());
+        let call = Call::vector_coll(flow, counts).in_place(inputs.is_none());
         let (input, output) = (inputs.map(Region::joined), Some(Region::joined(outputs)));
         Self::Collective { call, input, output, operator: None }
     }
@@ -87,75 +89,84 @@ impl Action {
 /// An [`Action`], or one kind of it.
 pub trait Act: Into<Action> {
     /// What the recorder says of it, if it is the next thing to start.
-    fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed;
+    fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind;
 
     /// Hands it to the engine.
-    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request;
+    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request;
 }
 
 impl Act for Action {
     #[inline(always)]
-    fn deed(&self, engine: &RealEngine, group: GroupId) -> Deed {
-        let number = || engine.collectives_called(group) + 1;
+    fn call_kind(&self, engine: &RealEngine, comm: CommId) -> CallKind {
+        let number = || engine.collectives_called(comm) + 1;
         match self {
-            Self::Nothing => Deed::Nothing,
-            Self::Collective { call, operator, .. } => {
-                Deed::Collective(Signature::new(number(), call, operator.as_ref().map_or(0, operator::code)))
-            }
-            &Self::Send { to, tag, ref data, .. } => Deed::Send { to, tag, bytes: data.len() },
-            &Self::Receive { from, tag, .. } => Deed::Receive { from, tag },
-            Self::ReceiveClaimed { .. } => Deed::Receive { from: None, tag: None },
+            Self::Nothing => CallKind::Nothing,
+            Self::Collective { call, operator, .. } => CallKind::Collective(Signature::new(
+                number(),
+                call,
+                operator.as_ref().map_or(0, operator::code),
+            )),
+            &Self::Send { to, tag, ref data, .. } => CallKind::Send { to, tag, bytes: data.len() },
+            &Self::Receive { from, tag, .. } => CallKind::Receive { from, tag },
+            Self::ReceiveClaimed { .. } => CallKind::Receive { from: None, tag: None },
             Self::Watch(_, requests) => wait_for(requests.iter().copied()),
-            Self::Pair(pair) => deed_of_pair(&pair[0], &pair[1], engine, group),
-            Self::Exchange(..) => Deed::Exchange,
-            Self::Cross(_) => Deed::Cross,
-            Self::Duplicate => Deed::Collective(Signature::duplication(number())),
-            Self::Agree { .. } => Deed::Agree,
-            Self::Shrink => Deed::Shrink,
-            Self::Rebuild => Deed::Rebuild,
+            Self::Pair(pair) => call_kind_of_pair(&pair[0], &pair[1], engine, comm),
+            Self::Exchange(..) => CallKind::Exchange,
+            Self::Cross(_) => CallKind::Cross,
+            Self::Duplicate => CallKind::Collective(Signature::duplication(number())),
+            Self::Agree { .. } => CallKind::Agree,
+            Self::Shrink => CallKind::Shrink,
+            Self::Rebuild => CallKind::Rebuild,
         }
     }
 
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
+    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
         Request(Some(match self {
-            Self::Nothing => return Request(engine.refuse_if_revoked(group)),
+            Self::Nothing => return Request(engine.refuse_if_revoked(comm)),
             Self::Collective { call, mut input, output, operator } => {
                 if let (Some(input), Some(output)) = (&mut input, &output) {
                     set_apart(input, output);
                 }
                 let operator = operator.map(with_code);
-                engine.collective(group, Invocation { call, input, output, operator })
+                engine.collective(comm, Invocation { call, input, output, operator })
             }
             Self::Send { to, tag, data, mode } => {
-                return Sending { to, tag, data, mode }.start(engine, group);
+                return Sending { to, tag, data, mode }.start(engine, comm);
             }
-            Self::Receive { from, tag, space } => return Receiving { from, tag, space }.start(engine, group),
-            Self::ReceiveClaimed { claim, space } => engine.receive_claimed(group, claim, whole(space)),
+            Self::Receive { from, tag, space } => return Receiving { from, tag, space }.start(engine, comm),
+            Self::ReceiveClaimed { claim, space } => engine.receive_claimed(comm, claim, whole(space)),
             Self::Watch(buffer, requests) => {
                 engine.watch(buffer, requests.into_iter().filter_map(|each| each.0).collect())
             }
-            Self::Pair(pair) => start_pair(engine, group, *pair),
-            Self::Exchange(trade, transfers) => start_exchange(engine, group, trade, *transfers),
-            Self::Cross(call) => start_crossing(engine, group, *call),
-            Self::Duplicate => engine.duplicate(group),
-            Self::Agree { flags } => engine.agree(group, flags),
-            Self::Shrink => engine.shrink(group),
-            Self::Rebuild => engine.rebuild(group),
+            Self::Pair(pair) => start_pair(engine, comm, *pair),
+            Self::Exchange(trade, transfers) => start_exchange(engine, comm, trade, *transfers),
+            Self::Cross(call) => start_intercomm_coll(engine, comm, *call),
+            Self::Duplicate => engine.duplicate(comm),
+            Self::Agree { flags } => engine.agree(comm, flags),
+            Self::Shrink => engine.shrink(comm),
+            Self::Rebuild => engine.rebuild(comm),
         }))
     }
 }
 
 /// It is the receive that waits for another rank's program.
 #[inline(never)]
-pub(super) fn deed_of_pair(send: &Action, receive: &Action, engine: &RealEngine, group: GroupId) -> Deed {
-    if matches!(receive, Action::Nothing) { send } else { receive }.deed(engine, group)
+pub(super) fn call_kind_of_pair(
+    send: &Action,
+    receive: &Action,
+    engine: &RealEngine,
+    comm: CommId,
+) -> CallKind {
+    if matches!(receive, Action::Nothing) { send } else { receive }.call_kind(engine, comm)
 }
 
 #[inline]
-pub(super) fn wait_for(mut requests: impl Iterator<Item = Request>) -> Deed {
-    requests.find_map(|each| each.0).map_or(Deed::Nothing, |first| Deed::Wait { request: first.serial() })
+pub(super) fn wait_for(mut requests: impl Iterator<Item = Request>) -> CallKind {
+    requests
+        .find_map(|each| each.0)
+        .map_or(CallKind::Nothing, |first| CallKind::Wait { request: first.serial() })
 }
 
 #[inline(always)]
@@ -178,19 +189,15 @@ fn with_code(operator: Operator) -> (Operator, u16) {
 }
 
 #[inline(never)]
-fn start_pair(
-    engine: &mut RealEngine,
-    group: GroupId,
-    [send, receive]: [Action; 2],
-) -> shoal_engine::Request {
-    let [receive, send] = [receive, send].map(|action| action.start(engine, group).0);
-    engine.pair(group, send, receive)
+fn start_pair(engine: &mut RealEngine, comm: CommId, [send, receive]: [Action; 2]) -> shoal_engine::Request {
+    let [receive, send] = [receive, send].map(|action| action.start(engine, comm).0);
+    engine.pair(comm, send, receive)
 }
 
 #[inline(never)]
 fn start_exchange(
     engine: &mut RealEngine,
-    group: GroupId,
+    comm: CommId,
     trade: Trade,
     [mut sends, receives]: [Vec<Transfer>; 2],
 ) -> shoal_engine::Request {
@@ -199,20 +206,20 @@ fn start_exchange(
             send.region = send.region.snapshot();
         }
     }
-    let leg = |Transfer { peer, label, region }| Leg { peer, label, buffer: whole(region) };
+    let leg = |Transfer { peer, label, region }| Subtask { peer, label, buffer: whole(region) };
     let [sends, receives] = [sends, receives].map(|transfers| transfers.into_iter().map(leg).collect());
-    engine.exchange(group, trade as u8, sends, receives)
+    engine.exchange(comm, trade as u8, sends, receives)
 }
 
 #[inline(never)]
-fn start_crossing(
+fn start_intercomm_coll(
     engine: &mut RealEngine,
-    group: GroupId,
-    (crossing, [mut input, output], operator): (Crossing, [Region; 2], Option<Operator>),
+    comm: CommId,
+    (intercomm_coll, [mut input, output], operator): (IntercommColl, [Region; 2], Option<Operator>),
 ) -> shoal_engine::Request {
     set_apart(&mut input, &output);
     let operator = operator.map(|operator| (operator::reduction(&operator), with_code(operator)));
-    engine.cross(group, crossing, [input, output].map(whole), operator)
+    engine.cross(comm, intercomm_coll, [input, output].map(whole), operator)
 }
 
 impl Request {

@@ -8,7 +8,7 @@ use shoal_os::Region;
 use shoal_plan::Rank;
 
 use super::{Act, Action, Comm, Request, Result};
-use crate::runtime::RealEngine;
+use crate::progress::RealEngine;
 
 /// An allowance for copies of messages that have not left. The copies are on the heap, so it never fragments.
 pub struct SendBuffer {
@@ -52,7 +52,7 @@ impl SendBuffer {
         }
         let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Standard };
         comm.runtime.with(|engine| {
-            let send = send.start(engine, comm.group);
+            let send = send.start(engine, comm.comm);
             if let Some(result) = send.take(engine) {
                 return result.map(|_| true);
             }

@@ -4,14 +4,14 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, Envelope, GroupId, Invocation, Members, Outcome, Purpose, Signature, Tag};
+use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Purpose, Signature, Tag};
 use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::action::deed_of_pair;
+use super::action::call_kind_of_pair;
 use super::{Act, Action, Request, Result};
-use crate::recorder::Deed;
-use crate::runtime::{RealEngine, Runtime};
+use crate::diagnose::recorder::CallKind;
+use crate::progress::{RealEngine, Runtime};
 
 /// One of the engine's groups. Dropping it frees the group, which waits for nobody.
 ///
@@ -19,19 +19,19 @@ use crate::runtime::{RealEngine, Runtime};
 /// process's side, but actions and outcomes count through both: see [`peers`](Self::peers).
 pub struct Comm {
     pub(super) runtime: Arc<Runtime>,
-    pub(super) group: GroupId,
+    pub(super) comm: CommId,
     // Copies of the engine's, so that checking an argument takes no lock.
-    members: Arc<Members>,
+    group: Arc<Group>,
     rank: Rank,
     side: Range<Rank>,
     peers: Range<Rank>,
 }
 
 impl Comm {
-    pub(super) fn new(runtime: Arc<Runtime>, group: GroupId) -> Self {
-        let (rank, members) = runtime.with(|engine| (engine.rank(group), engine.members(group).clone()));
-        let (side, peers) = (members.side_of(rank), members.peers_of(rank));
-        Self { runtime, group, members, rank: rank - side.start, side, peers }
+    pub(super) fn new(runtime: Arc<Runtime>, comm: CommId) -> Self {
+        let (rank, group) = runtime.with(|engine| (engine.rank(comm), engine.group(comm).clone()));
+        let (side, peers) = (group.side_of(rank), group.peers_of(rank));
+        Self { runtime, comm, group, rank: rank - side.start, side, peers }
     }
 
     /// This process's rank.
@@ -53,8 +53,8 @@ impl Comm {
     }
 
     /// The members on both sides.
-    pub fn members(&self) -> &Arc<Members> {
-        &self.members
+    pub fn group(&self) -> &Arc<Group> {
+        &self.group
     }
 
     /// Those of them on this process's side.
@@ -71,38 +71,38 @@ impl Comm {
     /// Carries out an action.
     #[inline(always)]
     pub fn run(&self, action: impl Act) -> Result<Outcome> {
-        let mut turn = self.runtime.turn();
-        let visit = turn.enter(self.group, action.deed(&turn, self.group));
-        let request = turn.sealing(
+        let mut locked = self.runtime.lock_engine();
+        let visit = locked.enter(self.comm, action.call_kind(&locked, self.comm));
+        let request = locked.guarding(
             may_outlast_main(),
             #[inline(always)]
-            |engine| action.start(engine, self.group),
+            |engine| action.start(engine, self.comm),
         );
-        turn.finish(visit, |engine| request.insist(engine))
+        locked.finish(visit, |engine| request.insist(engine))
     }
 
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
     pub fn start(&self, action: impl Act) -> Request {
-        let mut turn = self.runtime.turn();
-        turn.note(self.group, action.deed(&turn, self.group));
-        let request = turn.sealing(
+        let mut locked = self.runtime.lock_engine();
+        locked.note(self.comm, action.call_kind(&locked, self.comm));
+        let request = locked.guarding(
             true,
             #[inline(always)]
-            |engine| action.start(engine, self.group),
+            |engine| action.start(engine, self.comm),
         );
-        turn.end();
+        locked.end();
         request
     }
 
     /// Carries out a send and a receive together, and returns the receive's outcome.
     pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
-        let mut turn = self.runtime.turn();
-        let visit = turn.enter(self.group, deed_of_pair(&send, &receive, &turn, self.group));
-        let receive = receive.start(&mut turn, self.group);
-        let mut send = turn.sealing(may_outlast_main(), |engine| send.start(engine, self.group));
+        let mut locked = self.runtime.lock_engine();
+        let visit = locked.enter(self.comm, call_kind_of_pair(&send, &receive, &locked, self.comm));
+        let receive = receive.start(&mut locked, self.comm);
+        let mut send = locked.guarding(may_outlast_main(), |engine| send.start(engine, self.comm));
         let (mut sent, mut received) = (None, None);
-        turn.finish(visit, |engine| {
+        locked.finish(visit, |engine| {
             if sent.is_none() {
                 sent = send.insist(engine);
             }
@@ -112,7 +112,7 @@ impl Comm {
             if received.is_none() {
                 received = receive.insist(engine);
                 if sent.is_none() && matches!(received, Some(Err(_))) {
-                    send = Request(send.0.map(|send| engine.rest_of_pair(self.group, send)));
+                    send = Request(send.0.map(|send| engine.rest_of_pair(self.comm, send)));
                     sent = send.insist(engine);
                 }
             }
@@ -132,7 +132,7 @@ impl Comm {
     where
         T: Copy + Default + FromBytes + Immutable + IntoBytes + Send + Sync,
     {
-        self.trade(signature, Call::new(Collective::Allgather, size_of::<T>()), &[own], self.members.size())
+        self.trade(signature, Call::new(Collective::Allgather, size_of::<T>()), &[own], self.group.size())
     }
 
     /// Carries out a collective that only moves data, as a step in the call with this signature, and brings `count` values.
@@ -150,7 +150,7 @@ impl Comm {
         shoal_os::scope(|scope| {
             let (input, output) = (Some(scope.borrow(sent)), Some(scope.borrow_mut(&mut received)));
             let invocation = Invocation { call, input, output, operator: None };
-            self.run_as(signature, |engine| engine.collective_as(self.group, signature, invocation))
+            self.run_as(signature, |engine| engine.collective_as(self.comm, signature, invocation))
         })?;
         Ok(received)
     }
@@ -161,44 +161,44 @@ impl Comm {
         signature: Signature,
         start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
     ) -> Result<Outcome> {
-        let mut turn = self.runtime.turn();
-        let number = turn.collectives_called(self.group) + 1;
-        let visit = turn.enter(self.group, Deed::Collective(signature.numbered(number)));
-        let request = Request(Some(start(&mut turn)));
-        turn.finish(visit, |engine| request.insist(engine))
+        let mut locked = self.runtime.lock_engine();
+        let number = locked.collectives_called(self.comm) + 1;
+        let visit = locked.enter(self.comm, CallKind::Collective(signature.numbered(number)));
+        let request = Request(Some(start(&mut locked)));
+        locked.finish(visit, |engine| request.insist(engine))
     }
 
     /// A collective that replaces `SHOAL_ALGORITHM` for this communicator. All ranks must give the same name, with none
     /// of its collectives in flight, or all get an error.
     pub fn set_algorithm(&self, name: Option<&str>) -> Result<()> {
-        let start = |engine: &mut RealEngine| engine.set_algorithm(self.group, name.map(str::to_owned));
+        let start = |engine: &mut RealEngine| engine.set_algorithm(self.comm, name.map(str::to_owned));
         self.run_as(Purpose::SetAlgorithm.signature(), start).map(drop)
     }
 
     /// Waits for a message that a receive would match, and leaves it to be received.
     pub fn probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Envelope> {
-        self.runtime.turn().wait(self.group, Deed::Probe { from, tag }, |engine| {
-            engine.probe_insisting(self.group, from, tag).transpose()
+        self.runtime.lock_engine().wait(self.comm, CallKind::Probe { from, tag }, |engine| {
+            engine.probe_insisting(self.comm, from, tag).transpose()
         })
     }
 
     /// Like [`probe`](Self::probe), without waiting.
     pub fn try_probe(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Envelope>> {
-        self.runtime.poll(|engine| engine.probe(self.group, from, tag))
+        self.runtime.poll(|engine| engine.probe(self.comm, from, tag))
     }
 
     /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`].
     pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
-        self.runtime.turn().wait(self.group, Deed::Probe { from, tag }, |engine| {
-            let found = engine.probe_insisting(self.group, from, tag).transpose()?;
-            Some(found.map(|_| engine.claim(self.group, from, tag)))
+        self.runtime.lock_engine().wait(self.comm, CallKind::Probe { from, tag }, |engine| {
+            let found = engine.probe_insisting(self.comm, from, tag).transpose()?;
+            Some(found.map(|_| engine.claim(self.comm, from, tag)))
         })
     }
 
     /// Like [`claim`](Self::claim), without waiting.
     pub fn try_claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Option<Claim>> {
         self.runtime.poll(|engine| {
-            Ok(engine.probe(self.group, from, tag)?.map(|_| engine.claim(self.group, from, tag)))
+            Ok(engine.probe(self.comm, from, tag)?.map(|_| engine.claim(self.comm, from, tag)))
         })
     }
 
@@ -210,54 +210,54 @@ impl Comm {
             for &request in &requests {
                 engine.cancel(request);
             }
-            engine.buffer_sends(self.group, &requests);
+            engine.buffer_sends(self.comm, &requests);
         });
     }
 
     /// Tells the others that this rank cannot join their next collective, since its arguments were invalid.
     pub fn reject(&self) {
-        self.runtime.with(|engine| engine.reject(self.group));
+        self.runtime.with(|engine| engine.reject(self.comm));
     }
 
     /// Closes the communicator on every rank.
     pub fn revoke(&self) {
-        self.runtime.with(|engine| engine.revoke(self.group));
+        self.runtime.with(|engine| engine.revoke(self.comm));
     }
 
     /// Whether this rank has heard that the communicator is revoked.
     pub fn is_revoked(&self) -> bool {
-        self.runtime.poll(|engine| engine.is_revoked(self.group))
+        self.runtime.poll(|engine| engine.is_revoked(self.comm))
     }
 
     /// Fails if the job may have gone on without this process. It comes before an effect that others cannot ignore, such as
     /// a write to a file. `call` names that in the error.
     pub fn check_own_membership(&self, call: &str) -> Result<()> {
-        let mut turn = self.runtime.turn();
+        let mut locked = self.runtime.lock_engine();
         let result =
-            turn.check_membership(self.group).and_then(|()| turn.check_own_membership(self.group, call));
-        turn.end();
+            locked.check_membership(self.comm).and_then(|()| locked.check_own_membership(self.comm, call));
+        locked.end();
         result
     }
 
     /// The same, but it also fails once any other member is known to have failed.
     pub fn check_members(&self, call: &str) -> Result<()> {
         self.check_own_membership(call)?;
-        self.runtime.with(|engine| engine.check_members(self.group, call))
+        self.runtime.with(|engine| engine.check_members(self.comm, call))
     }
 
     /// Fails if a member is paused or cut off, which does not yet make it one that has failed.
     pub fn check_none_silent(&self, call: &str) -> Result<()> {
-        self.runtime.poll(|engine| engine.check_none_silent(self.group, call))
+        self.runtime.poll(|engine| engine.check_none_silent(self.comm, call))
     }
 
     /// The ranks known here to have failed, in the order of their discovery.
     pub fn failed(&self) -> Vec<Rank> {
-        self.runtime.with(|engine| engine.failed(self.group))
+        self.runtime.with(|engine| engine.failed(self.comm))
     }
 
     /// Acknowledges the first `count` of them, and returns how many are acknowledged in all.
     pub fn acknowledge(&self, count: usize) -> usize {
-        self.runtime.with(|engine| engine.acknowledge(self.group, count))
+        self.runtime.with(|engine| engine.acknowledge(self.comm, count))
     }
 }
 
@@ -276,6 +276,6 @@ fn may_outlast_main() -> bool {
 
 impl Drop for Comm {
     fn drop(&mut self) {
-        self.runtime.with(|engine| engine.free(self.group));
+        self.runtime.with(|engine| engine.free(self.comm));
     }
 }

@@ -10,7 +10,7 @@ use shoal_plan::{Call, Collective};
 
 use super::operator::reduction;
 use super::{Action, Comm, Operator, Result};
-use crate::recorder::Deed;
+use crate::diagnose::recorder::CallKind;
 
 impl Comm {
     /// A collective that returns once every send and receive that has a match is complete, detached or not.
@@ -20,7 +20,9 @@ impl Comm {
             // A sum alone need not take in any frame.
             self.runtime.poll(|_| ());
             let Traffic { is_unfinished, sent, received } =
-                self.runtime.turn().wait(self.group, Deed::Nothing, |engine| engine.traffic(self.group));
+                self.runtime
+                    .lock_engine()
+                    .wait(self.comm, CallKind::Nothing, |engine| engine.traffic(self.comm));
             let [unfinished, sent, received] = self.add_up([is_unfinished.into(), sent, received])?;
             if unfinished == 0 || received_before.replace(received) == Some(sent) {
                 return Ok(());

@@ -3,18 +3,19 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_engine::{GroupId, Outcome, Process, Samples};
+use shoal_engine::{CommId, Outcome, Process, Samples};
 use shoal_os::RaceFreedom;
 use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
 use super::{Comm, Missed, Request, Result};
-use crate::inquest::{self, Complaint};
-use crate::profiler::Profiler;
-use crate::recorder::Deed;
-use crate::runtime::{RealEngine, Runtime, ending};
-use crate::settings::Settings;
-use crate::{Error, Failure, FailureKind, gauge, startup};
+use crate::diagnose::crash_report::{self, Complaint};
+use crate::diagnose::profiler::Profiler;
+use crate::diagnose::recorder::CallKind;
+use crate::init::calibration;
+use crate::init::settings::Settings;
+use crate::progress::{RealEngine, Runtime, ending};
+use crate::{Error, Failure, FailureKind, init};
 
 /// This process's membership of its job. Any thread may use it.
 pub struct Job {
@@ -38,14 +39,14 @@ impl Job {
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
         let settings =
-            Settings::from_env().inspect_err(|_| startup::defer_to_rank_0()).map_err(Error::startup)?;
-        let joined = startup::join(&settings);
-        if let Err(startup::StartupError::ForeignLauncher(_)) = joined {
+            Settings::from_env().inspect_err(|_| init::defer_to_rank_0()).map_err(Error::startup)?;
+        let joined = init::join(&settings);
+        if let Err(init::StartupError::ForeignLauncher(_)) = joined {
             ending::note_foreign_launcher();
         }
         let joined = joined.map_err(Error::startup)?;
         let (process, directory, crowding) = (joined.me, joined.directory.clone(), joined.crowding);
-        let given = settings.machine.with_census(joined.crowding, joined.may_fetch);
+        let given = settings.machine.with_modex(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let is_replacement = process >= directory.size() - joined.spares;
 
@@ -53,8 +54,9 @@ impl Job {
         ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
-        let calibrated = runtime
-            .with_launcher(|pmi| gauge::calibrate(&runtime, pmi, &directory, given, crowding, &settings));
+        let calibrated = runtime.with_launcher(|pmi| {
+            calibration::calibrate(&runtime, pmi, &directory, given, crowding, &settings)
+        });
         calibrated.transpose().map_err(Error::startup)?;
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
@@ -66,8 +68,8 @@ impl Job {
             std::process::exit(0);
         };
         runtime.stand_still_on_exit();
-        let groups = [world, runtime.with(|engine| engine.alone())];
-        let [world, alone] = groups.map(|group| Comm::new(runtime.clone(), group));
+        let comms = [world, runtime.with(|engine| engine.alone())];
+        let [world, alone] = comms.map(|comm| Comm::new(runtime.clone(), comm));
         Ok((Self { runtime, process, node_name, is_replacement, program }, world, alone))
     }
 
@@ -88,7 +90,7 @@ impl Job {
 
     /// The links and cores, as all processes have agreed on them.
     pub fn machine(&self) -> Machine {
-        self.runtime.with(|engine| engine.job().machine)
+        self.runtime.with(|engine| engine.config().machine)
     }
 
     /// Whether this process began as a spare.
@@ -100,7 +102,7 @@ impl Job {
     pub fn layout(&self) -> Arc<Layout> {
         self.runtime.with(|engine| {
             let world = engine.world().expect("joining waits for a world");
-            engine.members(world).layout().clone()
+            engine.group(world).layout().clone()
         })
     }
 
@@ -108,10 +110,10 @@ impl Job {
     #[inline]
     pub fn wait_any<K>(&self, requests: impl Iterator<Item = (K, Request)> + Clone) -> (K, Result<Outcome>) {
         let mut endings = None;
-        let deed = wait_for(requests.clone().map(|(_, request)| request));
-        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).turn().wait(
-            GroupId::JOB,
-            deed,
+        let call_kind = wait_for(requests.clone().map(|(_, request)| request));
+        self.runtime.collecting(requests.clone().filter_map(|(_, request)| request.0)).lock_engine().wait(
+            CommId::JOB,
+            call_kind,
             |engine| {
                 // The list may be long, and is worth reading again only when something has ended.
                 let has_news = endings.replace(engine.endings()) != endings;
@@ -136,7 +138,7 @@ impl Job {
         samples: &mut Samples,
         limit: Option<Instant>,
     ) -> bool {
-        let deed = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
+        let call_kind = wait_for(requests.iter().filter(|entry| entry.2.is_none()).map(|entry| entry.1));
         let mut endings = None;
         let runtime = self.runtime.collecting(requests.iter().filter_map(|entry| entry.1.0));
         let rest = rest.filter_map(|request| request.0);
@@ -165,9 +167,9 @@ impl Job {
             (have_all_ended || has_failed).then_some(false)
         };
         match limit {
-            None => runtime.turn().wait(GroupId::JOB, deed, look),
+            None => runtime.lock_engine().wait(CommId::JOB, call_kind, look),
             Some(limit) => runtime.poll_until(|engine| {
-                engine.drop_surveys();
+                engine.drop_deadlock_probes();
                 look(engine).or((Instant::now() >= limit).then_some(false))
             }),
         }
@@ -244,13 +246,13 @@ impl Job {
     }
 
     /// Opens a request that stands for the caller's own work.
-    pub fn pledge(&self) -> Request {
-        Request(Some(self.runtime.with(|engine| engine.pledge())))
+    pub fn start_grequest(&self) -> Request {
+        Request(Some(self.runtime.with(|engine| engine.start_grequest())))
     }
 
-    /// Ends a [pledge](Self::pledge), which may be done once.
-    pub fn fulfil(&self, pledge: Request) {
-        pledge.0.inspect(|&pledge| self.runtime.with(|engine| engine.fulfil(pledge)));
+    /// Ends a [pledge](Self::start_grequest), which may be done once.
+    pub fn fulfil(&self, start_grequest: Request) {
+        start_grequest.0.inspect(|&start_grequest| self.runtime.with(|engine| engine.fulfil(start_grequest)));
     }
 
     /// Says that any thread may call at any time. While the program has several, a receive from any rank then outlasts
@@ -276,23 +278,24 @@ impl Job {
     /// It fails if a rank or a message was lost, and the program has not recovered from that. `on_failure` hears of that
     /// while this process can still [abort](Self::abort) the job.
     pub fn finalize(&self, on_failure: impl FnOnce(&Failure)) -> Result<()> {
-        let result = self.runtime.finalizing().turn().carry_out(Deed::Finalize, RealEngine::finalize);
+        let result =
+            self.runtime.finalizing().lock_engine().carry_out(CallKind::Finalize, RealEngine::finalize);
         if let Err(failure) = &result {
             on_failure(failure);
         }
-        crate::runtime::ending::report_outcome(&self.runtime, result.is_ok());
+        crate::progress::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
         result.map(drop)
     }
 
     /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).
     pub fn complain(&self, complaint: &Complaint) {
-        inquest::hold(&self.runtime, complaint, false);
+        crash_report::hold(&self.runtime, complaint, false);
     }
 
     /// The same for a process that is about to end alone.
     pub fn complain_as_outcast(&self, complaint: &Complaint) {
-        inquest::hold(&self.runtime, complaint, true);
+        crash_report::hold(&self.runtime, complaint, true);
     }
 
     /// Ends this process alone, which `failure` has put out of the job.

@@ -3,14 +3,14 @@
 //! An [`Action`] is too large for registers, so it is copied from call to call and matched on at each. That was a fifth
 //! of a short message's instructions. A caller that knows what it has passes one of these instead.
 
-use shoal_engine::{GroupId, SendMode, Tag};
+use shoal_engine::{CommId, SendMode, Tag};
 use shoal_os::Region;
 use shoal_plan::Rank;
 
 use super::action::whole;
 use super::{Act, Action, Request};
-use crate::recorder::Deed;
-use crate::runtime::RealEngine;
+use crate::diagnose::recorder::CallKind;
+use crate::progress::RealEngine;
 
 /// An [`Action::Send`].
 #[expect(missing_docs, reason = "the fields' names say it all")]
@@ -31,29 +31,29 @@ pub struct Receiving {
 
 impl Act for Sending {
     #[inline(always)]
-    fn deed(&self, _: &RealEngine, _: GroupId) -> Deed {
-        Deed::Send { to: self.to, tag: self.tag, bytes: self.data.len() }
+    fn call_kind(&self, _: &RealEngine, _: CommId) -> CallKind {
+        CallKind::Send { to: self.to, tag: self.tag, bytes: self.data.len() }
     }
 
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
+    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
         let data = whole(self.data);
-        if self.mode == SendMode::Standard && engine.try_send(group, self.to, self.tag, &data) {
+        if self.mode == SendMode::Standard && engine.try_send(comm, self.to, self.tag, &data) {
             return Request::DONE;
         }
-        Request(Some(engine.send(group, self.to, self.tag, data, self.mode)))
+        Request(Some(engine.send(comm, self.to, self.tag, data, self.mode)))
     }
 }
 
 impl Act for Receiving {
     #[inline(always)]
-    fn deed(&self, _: &RealEngine, _: GroupId) -> Deed {
-        Deed::Receive { from: self.from, tag: self.tag }
+    fn call_kind(&self, _: &RealEngine, _: CommId) -> CallKind {
+        CallKind::Receive { from: self.from, tag: self.tag }
     }
 
     #[inline(always)]
-    fn start(self, engine: &mut RealEngine, group: GroupId) -> Request {
-        Request(Some(engine.receive(group, self.from, self.tag, whole(self.space))))
+    fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
+        Request(Some(engine.receive(comm, self.from, self.tag, whole(self.space))))
     }
 }
 

@@ -18,10 +18,10 @@
 //! ```
 //! Nor can it start any of the layers below:
 //! ```compile_fail,E0624
-//! let start = shoal::runtime::Runtime::start;
+//! let start = shoal::progress::Runtime::start;
 //! ```
 //! ```compile_fail,E0603
-//! use shoal::fabric::RealFabric;
+//! use shoal::shm::RealFabric;
 //! ```
 //! ```compile_fail,E0603
 //! use shoal::net::Network;
@@ -30,19 +30,18 @@
 mod action;
 mod buffered;
 mod comm;
+mod create;
 mod disconnecting;
-mod founding;
 mod job;
 mod message;
 mod operator;
 mod partitioned;
 mod recorded;
 pub mod topology;
-pub mod typemap;
 pub mod window;
 
 pub use shoal_engine::{
-    Claim, Crossing, Form, Members, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
+    Claim, Form, Group, IntercommColl, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
     Tag, UserFunction,
 };
 pub use shoal_plan::{Call, Collective, Counts, Flow};
@@ -55,7 +54,7 @@ pub use self::message::{Receiving, Sending};
 pub(crate) use self::operator::describe_operator;
 pub use self::operator::{Operator, reduction};
 pub use self::partitioned::PartitionedSend;
-pub use crate::inquest::Complaint;
+pub use crate::diagnose::crash_report::Complaint;
 
 /// The result of an action. Only the engine's errors arise at this layer.
 pub type Result<T> = std::result::Result<T, crate::Failure>;

@@ -20,14 +20,14 @@ struct Round {
     is_awaited: Vec<bool>,
     awaited: usize,
     /// Fulfilled when none is.
-    pledge: Request,
+    start_grequest: Request,
 }
 
 impl Comm {
     /// A receive, to be started again and again, for the next [`PartitionedSend`] that `from` makes with this tag.
     /// Its envelope has another tag.
     pub fn partitioned_receive(&self, from: Rank, tag: Tag, space: Region) -> Action {
-        let channel = self.runtime.with(|engine| engine.open_channel(self.group, from, tag));
+        let channel = self.runtime.with(|engine| engine.open_channel(self.comm, from, tag));
         Action::Receive { from: Some(from), tag: Some(channel), space }
     }
 }
@@ -36,9 +36,9 @@ impl PartitionedSend {
     /// Without a receiver, a tag and data, it sends nothing.
     pub fn new(comm: &Comm, message: Option<(Rank, Tag, Region)>, partitions: usize) -> Self {
         let route = message.map(|(to, tag, data)| {
-            (comm.runtime.with(|engine| engine.find_channel(comm.group, to, tag)), data)
+            (comm.runtime.with(|engine| engine.find_channel(comm.comm, to, tag)), data)
         });
-        let round = Round { is_awaited: vec![false; partitions], awaited: 0, pledge: Request(None) };
+        let round = Round { is_awaited: vec![false; partitions], awaited: 0, start_grequest: Request(None) };
         Self { route, round: round.into() }
     }
 
@@ -48,13 +48,13 @@ impl PartitionedSend {
         round.is_awaited.fill(true);
         round.awaited = round.is_awaited.len();
         Request(Some(comm.runtime.with(|engine| {
-            let pledge = engine.pledge();
-            round.pledge = Request(Some(pledge));
+            let start_grequest = engine.start_grequest();
+            round.start_grequest = Request(Some(start_grequest));
             if round.awaited == 0 {
-                engine.fulfil(pledge);
+                engine.fulfil(start_grequest);
             }
-            self.route.clone().map_or(pledge, |(channel, data)| {
-                engine.send_partitioned(comm.group, channel, whole(data), pledge)
+            self.route.clone().map_or(start_grequest, |(channel, data)| {
+                engine.send_partitioned(comm.comm, channel, whole(data), start_grequest)
             })
         })))
     }
@@ -65,7 +65,7 @@ impl PartitionedSend {
         let was_awaited = round.is_awaited.get_mut(partition).is_some_and(std::mem::take);
         round.awaited -= usize::from(was_awaited);
         if was_awaited && round.awaited == 0 {
-            job.fulfil(round.pledge);
+            job.fulfil(round.start_grequest);
         }
         was_awaited
     }

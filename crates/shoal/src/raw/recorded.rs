@@ -1,10 +1,10 @@
-//! Putting calls on [record](crate::recorder), and into the profile if there is one.
+//! Putting calls on [record](crate::diagnose::recorder), and into the profile if there is one.
 
-use shoal_engine::GroupId;
+use shoal_engine::CommId;
 
-use crate::profiler::Entry;
-use crate::recorder::{Deed, Ticket};
-use crate::runtime::{RealEngine, Turn};
+use crate::diagnose::profiler::Entry;
+use crate::diagnose::recorder::{CallKind, Ticket};
+use crate::progress::{EngineGuard, RealEngine};
 
 /// A blocking call that is on record, and has not returned.
 pub(super) struct Visit {
@@ -12,35 +12,38 @@ pub(super) struct Visit {
     entry: Option<Box<Entry>>,
 }
 
-impl Turn<'_> {
+impl EngineGuard<'_> {
     /// Records a call that does not block, and is about to start.
     #[inline(always)]
-    pub(super) fn note(&mut self, group: GroupId, deed: Deed) {
-        self.admit(group, deed);
+    pub(super) fn note(&mut self, comm: CommId, call_kind: CallKind) {
+        self.admit(comm, call_kind);
         let first_request = self.requests_made();
-        self.fabric().recorder().note(deed, group, first_request);
+        self.fabric().recorder().note(call_kind, comm, first_request);
         if let Some(profiler) = self.runtime.profiler.get() {
-            profiler.note(self, group, deed);
+            profiler.note(self, comm, call_kind);
         }
     }
 
     /// The same for one that blocks, and is then [finished](Self::finish).
     #[inline(always)]
-    pub(super) fn enter(&mut self, group: GroupId, deed: Deed) -> Visit {
-        self.admit(group, deed);
+    pub(super) fn enter(&mut self, comm: CommId, call_kind: CallKind) -> Visit {
+        self.admit(comm, call_kind);
         let first_request = self.requests_made();
         Visit {
-            ticket: self.fabric().recorder().enter(deed, group, first_request),
-            entry: self.runtime.profiler.get().map(|profiler| profiler.enter(self, group, deed)),
+            ticket: self.fabric().recorder().enter(call_kind, comm, first_request),
+            entry: self.runtime.profiler.get().map(|profiler| profiler.enter(self, comm, call_kind)),
         }
     }
 
     /// A collective may find that all its inputs came long ago, and must not succeed if the others have since gone on.
     #[inline(always)]
-    fn admit(&mut self, group: GroupId, deed: Deed) {
-        if matches!(deed, Deed::Collective(_) | Deed::Exchange | Deed::Cross | Deed::Found) {
+    fn admit(&mut self, comm: CommId, call_kind: CallKind) {
+        if matches!(
+            call_kind,
+            CallKind::Collective(_) | CallKind::Exchange | CallKind::Cross | CallKind::Found
+        ) {
             // The group is closed then, and so refuses the call under its own name.
-            drop(self.check_membership(group));
+            drop(self.check_membership(comm));
         }
     }
 
@@ -72,21 +75,21 @@ impl Turn<'_> {
     #[inline(always)]
     pub(super) fn wait<T>(
         mut self,
-        group: GroupId,
-        deed: Deed,
+        comm: CommId,
+        call_kind: CallKind,
         look: impl FnMut(&mut RealEngine) -> Option<T>,
     ) -> T {
-        let visit = self.enter(group, deed);
+        let visit = self.enter(comm, call_kind);
         self.finish(visit, look)
     }
 
     /// A blocking call that is one request of the job's.
     pub(super) fn carry_out(
         mut self,
-        deed: Deed,
+        call_kind: CallKind,
         start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
     ) -> super::Result<super::Outcome> {
-        let visit = self.enter(GroupId::JOB, deed);
+        let visit = self.enter(CommId::JOB, call_kind);
         let request = start(&mut self);
         self.finish(visit, |engine| engine.take(request))
     }

@@ -12,15 +12,15 @@ use shoal_plan::{Call, Collective, Layout, Rank};
 use super::algebra::{Algebra, Terms};
 use super::extent::Extent;
 use super::symbol::{Symbol, Term, Value};
-use super::uneven::Uneven;
+use super::vector::VectorColl;
 use super::{Breach, require};
 
 pub struct Meaning<'a> {
     pub layout: &'a Layout,
     call: Call,
     /// Where each rank has counts of its own, it stands in for all that speaks of blocks.
-    uneven: Option<Uneven<'a>>,
-    seats: Vec<usize>,
+    vector_coll: Option<VectorColl<'a>>,
+    sorted_ranks: Vec<usize>,
     terms: Mutex<Terms>,
     /// The reference tree over all ranks.
     reference: Term,
@@ -32,15 +32,23 @@ impl<'a> Meaning<'a> {
     pub fn new(layout: &'a Layout, calls: &'a [Call]) -> Self {
         let call = calls[0].clone();
         let uneven = match call.collective {
-            Collective::Uneven(flow) => Some(Uneven::new(flow, calls)),
+            Collective::VectorColl(flow) => Some(VectorColl::new(flow, calls)),
             _ => None,
         };
         let mut terms = Terms::new(layout.size());
         let reference = terms.reference_tree(0, layout.size());
         let scanned = if matches!(call.collective, Collective::Scan { .. }) { layout.size() } else { 0 };
         let prefixes = (0..scanned).map(|rank| terms.reference_tree(0, rank + 1)).collect();
-        let seats = (0..layout.size()).map(|rank| layout.seat_of(rank)).collect();
-        Self { layout, call, uneven, seats, terms: Mutex::new(terms), reference, prefixes }
+        let sorted_ranks = (0..layout.size()).map(|rank| layout.sorted_rank_of(rank)).collect();
+        Self {
+            layout,
+            call,
+            vector_coll: uneven,
+            sorted_ranks,
+            terms: Mutex::new(terms),
+            reference,
+            prefixes,
+        }
     }
 
     pub fn algebra(&self) -> Algebra<'_> {
@@ -49,14 +57,14 @@ impl<'a> Meaning<'a> {
 
     /// Part of the data that `rank` brings.
     pub fn contribution(&self, rank: Rank, extent: Extent) -> Value {
-        if let Some(uneven) = &self.uneven {
+        if let Some(uneven) = &self.vector_coll {
             return uneven.contribution(rank, extent);
         }
         self.by_blocks(extent, |block| match self.call.collective {
             collective if collective.reduction().is_some() => {
                 Symbol { term: rank as Term, canonical: false, position: 0 }
             }
-            Collective::Alltoall => self.block(rank, self.seats[block]),
+            Collective::Alltoall => self.block(rank, self.sorted_ranks[block]),
             Collective::Scatter { .. } => moved(block * self.call.bytes),
             Collective::Allgatherv => moved(self.call.counts.range(rank).start),
             _ => self.block(rank, 0),
@@ -65,7 +73,7 @@ impl<'a> Meaning<'a> {
 
     /// Part of what `rank`'s output must be.
     pub fn result(&self, rank: Rank, extent: Extent) -> Value {
-        if let Some(uneven) = &self.uneven {
+        if let Some(uneven) = &self.vector_coll {
             return uneven.result(rank, extent);
         }
         let reduced = |term| Symbol { term, canonical: true, position: 0 };
@@ -78,7 +86,7 @@ impl<'a> Meaning<'a> {
                     reduced(self.prefixes[rank - usize::from(is_exclusive)])
                 }
                 Collective::Broadcast { root } => self.block(root, 0),
-                Collective::Alltoall => self.block(block, self.seats[rank]),
+                Collective::Alltoall => self.block(block, self.sorted_ranks[rank]),
                 Collective::Scatter { .. } => moved(rank * self.call.bytes),
                 Collective::Allgatherv => moved(0),
                 _ => self.block(block, 0),
@@ -88,7 +96,7 @@ impl<'a> Meaning<'a> {
 
     /// A rank's block of the reduction. In place, the rest of its input follows, untouched.
     fn scattered_result(&self, rank: Rank, extent: Extent, whole: Symbol) -> Value {
-        let (mut value, block) = (Value::default(), self.call.block(rank, self.seats.len()));
+        let (mut value, block) = (Value::default(), self.call.block(rank, self.sorted_ranks.len()));
         for row in extent.ranges() {
             let edge = block.len().clamp(row.start, row.end);
             value.push(whole + (block.start + row.start), edge - row.start);
@@ -99,8 +107,8 @@ impl<'a> Meaning<'a> {
 
     /// What `rank`'s output holds before its call, and where.
     pub fn preset(&self, rank: Rank, call: &Call) -> Option<(usize, Value)> {
-        let bytes = call.contribution_bytes(rank, self.seats.len());
-        let offset = call.offset_in_output(rank, self.seats.len()).filter(|_| bytes > 0)?;
+        let bytes = call.contribution_bytes(rank, self.sorted_ranks.len());
+        let offset = call.offset_in_output(rank, self.sorted_ranks.len()).filter(|_| bytes > 0)?;
         Some((offset, self.contribution(rank, Extent::run(0, bytes))))
     }
 
@@ -142,15 +150,15 @@ impl<'a> Meaning<'a> {
 
     /// How many blocks a rank brings.
     fn blocks(&self) -> usize {
-        if self.call.collective == Collective::Alltoall { self.seats.len() } else { 1 }
+        if self.call.collective == Collective::Alltoall { self.sorted_ranks.len() } else { 1 }
     }
 
     fn block(&self, from: Rank, index: usize) -> Symbol {
-        moved((self.seats[from] * self.blocks() + index) * self.call.bytes)
+        moved((self.sorted_ranks[from] * self.blocks() + index) * self.call.bytes)
     }
 
     fn name(&self, symbol: Symbol) -> String {
-        if let Some(uneven) = &self.uneven {
+        if let Some(uneven) = &self.vector_coll {
             return uneven.name(symbol);
         }
         if self.call.collective.reduction().is_some() {
@@ -160,8 +168,8 @@ impl<'a> Meaning<'a> {
             return format!("byte {} of all the blocks", symbol.position);
         }
         let (block, within) = (symbol.position / self.call.bytes, symbol.position % self.call.bytes);
-        let [from, to] =
-            [block / self.blocks(), block % self.blocks()].map(|seat| self.layout.rank_in_seat(seat));
+        let [from, to] = [block / self.blocks(), block % self.blocks()]
+            .map(|sorted_rank| self.layout.rank_at_sorted(sorted_rank));
         format!("byte {} of rank {from}'s input", to * self.call.bytes + within)
     }
 }

@@ -6,7 +6,6 @@
 
 mod algebra;
 mod extent;
-mod loan;
 mod meaning;
 mod memory;
 mod node;
@@ -15,9 +14,10 @@ mod output;
 mod overlap;
 mod post;
 mod run;
+mod single_copy;
 mod started;
 mod symbol;
-mod uneven;
+mod vector;
 
 use std::fmt;
 

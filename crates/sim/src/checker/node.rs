@@ -3,19 +3,19 @@
 use std::collections::VecDeque;
 
 use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES, STAMP_BYTES};
-use shoal_plan::{Call, Layout, Node, Place, Plan, Rank, Rows, Space, Step, Strand};
+use shoal_plan::{BufferOffset, Call, Layout, Node, Plan, Rank, Rows, Space, Step, Strand};
 
 use super::algebra::Algebra;
 use super::extent::Extent;
-use super::loan::Loan;
 use super::meaning::Meaning;
 use super::memory::{Memory, Refusal};
 use super::order::{Clock, Counters};
 use super::output::Output;
 use super::post::{Message, Post, Route};
+use super::single_copy::ExposedBuffer;
 use super::started::Started;
 use super::symbol::Value;
-use super::{Breach, Flaw, Rule, Site, overlap, require, uneven};
+use super::{Breach, Flaw, Rule, Site, overlap, require, vector};
 
 /// A strand under way.
 struct Runner<'a> {
@@ -58,7 +58,7 @@ struct RankState<'a> {
     shared_bytes: usize,
     output: Output<'a>,
     scratch: Memory,
-    loan: Loan,
+    exposed_buffer: ExposedBuffer,
 }
 
 pub struct NodeRun<'a> {
@@ -85,7 +85,11 @@ impl<'a> NodeRun<'a> {
     ) -> Self {
         let layout = meaning.layout;
         let strands = layout.ranks_on(node).map(|rank| plans[rank].strands.len()).max().unwrap_or(0);
-        let counters = Counters::new(layout.first_seat(node)..layout.first_seat(node + 1), strands, recall);
+        let counters = Counters::new(
+            layout.first_sorted_rank(node)..layout.first_sorted_rank(node + 1),
+            strands,
+            recall,
+        );
         let (mut runners, mut ranks) = (Vec::new(), Vec::new());
         for (local, rank) in layout.ranks_on(node).enumerate() {
             ranks.push(RankState {
@@ -94,7 +98,7 @@ impl<'a> NodeRun<'a> {
                 shared_bytes: plans[rank].shared_bytes,
                 output: Output::new(meaning, rank, &calls[rank]),
                 scratch: Memory::undefined(plans[rank].scratch_bytes),
-                loan: Loan::default(),
+                exposed_buffer: ExposedBuffer::default(),
             });
             for (number, strand) in plans[rank].strands.iter().enumerate() {
                 let (steps, clock) = (Vec::new(), counters.clock(number, local));
@@ -181,12 +185,12 @@ impl<'a> NodeRun<'a> {
             Step::Pace { local, strand, mark } => {
                 return self.counters.wait(runner, (&(local..local + 1), strand, mark));
             }
-            Step::Stamp { to, digest } => self.write(runner, to, uneven::stamp(digest))?,
+            Step::Stamp { to, digest } => self.write(runner, to, vector::stamp(digest))?,
             Step::Verify { at, digest, .. } => {
                 let stamp = self.read(runner, at.every(0), 1, STAMP_BYTES)?;
-                require!(stamp == uneven::stamp(digest), Unpaired, "it finds another stamp");
+                require!(stamp == vector::stamp(digest), Unpaired, "it finds another stamp");
             }
-            Step::Lend { from, bytes } => self.ranks[local].loan.lend(from, bytes, clock)?,
+            Step::Expose { from, bytes } => self.ranks[local].exposed_buffer.expose(from, bytes, clock)?,
             Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,
             Step::Send { to, tag, from, bytes } => {
                 self.send(runner, Route { from: rank, to, tag }, from, bytes)?
@@ -201,29 +205,39 @@ impl<'a> NodeRun<'a> {
     fn fetch(
         &mut self,
         runner: usize,
-        (lender, offset): (usize, usize),
-        to: Place,
+        (exposer, offset): (usize, usize),
+        to: BufferOffset,
         bytes: usize,
     ) -> Result<(), Breach> {
         let Runner { local, ref clock, .. } = self.runners[runner];
-        require!(lender != local && lender < self.ranks.len(), Malformed, "the node has no such other rank");
-        let from = self.ranks[lender].loan.fetch(offset, bytes, clock)?;
-        let value = self.read_from(runner, lender, from.space, Extent::run(from.offset, bytes))?;
+        require!(
+            exposer != local && exposer < self.ranks.len(),
+            Malformed,
+            "the node has no such other rank"
+        );
+        let from = self.ranks[exposer].exposed_buffer.fetch(offset, bytes, clock)?;
+        let value = self.read_from(runner, exposer, from.space, Extent::run(from.offset, bytes))?;
         self.write(runner, to, value)
     }
 
-    fn send(&mut self, runner: usize, route: Route, from: Place, bytes: usize) -> Result<(), Breach> {
+    fn send(&mut self, runner: usize, route: Route, from: BufferOffset, bytes: usize) -> Result<(), Breach> {
         self.check_route(route)?;
         require!(bytes <= MESSAGE_BYTES, Malformed, "a message holds at most {MESSAGE_BYTES} bytes");
         let value = self.read(runner, from.every(0), 1, bytes)?;
         let sender = &self.runners[runner];
         let sent_at = sender.site().expect("the strand is at a send");
         let mut started = sender.clock.started().clone();
-        started.add(self.layout.first_seat(self.node) + sender.local);
+        started.add(self.layout.first_sorted_rank(self.node) + sender.local);
         self.post.send(runner, Message { route, value, started, sent_at })
     }
 
-    fn receive(&mut self, runner: usize, route: Route, to: Place, bytes: usize) -> Result<bool, Breach> {
+    fn receive(
+        &mut self,
+        runner: usize,
+        route: Route,
+        to: BufferOffset,
+        bytes: usize,
+    ) -> Result<bool, Breach> {
         self.check_route(route)?;
         let Some(message) = self.post.receive(route, runner, bytes)? else { return Ok(false) };
         self.counters.hear(&mut self.runners[runner].clock, &message.started);
@@ -267,7 +281,7 @@ impl<'a> NodeRun<'a> {
         .map_err(|refusal| self.explain(refusal, space))
     }
 
-    fn write(&mut self, runner: usize, to: Place, value: Value) -> Result<(), Breach> {
+    fn write(&mut self, runner: usize, to: BufferOffset, value: Value) -> Result<(), Breach> {
         self.write_rows(runner, to.every(0), Extent::run(to.offset, value.bytes()), value)
     }
 
@@ -311,7 +325,7 @@ impl<'a> NodeRun<'a> {
     }
 
     fn check_outcome(&mut self, local: usize) -> Result<(), Breach> {
-        let RankState { rank, ref output, ref loan, .. } = self.ranks[local];
+        let RankState { rank, ref output, ref exposed_buffer, .. } = self.ranks[local];
         output.check_coverage().map_err(|refusal| self.explain(refusal, Space::Output))?;
         for (offset, value) in output.unverified() {
             self.meaning.verify(rank, offset, value, &mut self.algebra)?;
@@ -319,16 +333,16 @@ impl<'a> NodeRun<'a> {
         let first = self.runners.partition_point(|runner| runner.rank < rank);
         let clocks =
             self.runners[first..].iter().take_while(|runner| runner.rank == rank).map(|runner| &runner.clock);
-        loan.settle(clocks.clone())?;
+        exposed_buffer.settle(clocks.clone())?;
         let mut started = Started::default();
         clocks.for_each(|clock| started.learn(clock.started()));
-        started.add(self.layout.first_seat(self.node) + local);
-        let seat = started.first_missing();
+        started.add(self.layout.first_sorted_rank(self.node) + local);
+        let sorted_rank = started.first_missing();
         require!(
-            seat == self.layout.size(),
+            sorted_rank == self.layout.size(),
             EarlyFinish,
             "it can finish before rank {} has started",
-            self.layout.rank_in_seat(seat)
+            self.layout.rank_at_sorted(sorted_rank)
         );
         Ok(())
     }

@@ -122,7 +122,7 @@ type Wait<'a> = (&'a Range<usize>, usize, usize);
 
 /// The counters of one node.
 pub struct Counters {
-    seats: Range<usize>,
+    sorted_ranks: Range<usize>,
     counters: Vec<Counter>,
     /// The past of a strand that has not begun.
     blank: Arc<Past>,
@@ -137,17 +137,25 @@ pub struct Counters {
 
 impl Counters {
     /// For a node that has these seats.
-    pub fn new(seats: Range<usize>, strands: usize, recall: usize) -> Self {
-        let counters: Vec<_> = (0..seats.len() * strands).map(|_| Counter::default()).collect();
+    pub fn new(sorted_ranks: Range<usize>, strands: usize, recall: usize) -> Self {
+        let counters: Vec<_> = (0..sorted_ranks.len() * strands).map(|_| Counter::default()).collect();
         let blank =
             Arc::new(Past { number: 0, times: smallvec![0; counters.len()], started: Started::default() });
-        Self { seats, counters, blank, merged: FxHashMap::default(), pasts: 0, recall, has_lapsed: false }
+        Self {
+            sorted_ranks,
+            counters,
+            blank,
+            merged: FxHashMap::default(),
+            pasts: 0,
+            recall,
+            has_lapsed: false,
+        }
     }
 
     /// The clock of a strand that has not begun.
     pub fn clock(&self, strand: usize, local: usize) -> Clock {
         Clock {
-            now: Epoch { counter: (strand * self.seats.len() + local) as u32, time: 1 },
+            now: Epoch { counter: (strand * self.sorted_ranks.len() + local) as u32, time: 1 },
             past: self.blank.clone(),
         }
     }
@@ -181,7 +189,12 @@ impl Counters {
 
     /// [`Step::Pace`](shoal_plan::Step::Pace). False if `waiter` must block until it is woken.
     pub fn wait(&mut self, waiter: usize, (locals, strand, mark): Wait) -> Result<bool, Breach> {
-        require!(locals.end <= self.seats.len(), Malformed, "the node has {} ranks", self.seats.len());
+        require!(
+            locals.end <= self.sorted_ranks.len(),
+            Malformed,
+            "the node has {} ranks",
+            self.sorted_ranks.len()
+        );
         if mark == 0 || locals.is_empty() {
             return Ok(true);
         }
@@ -222,7 +235,7 @@ impl Counters {
     }
 
     fn range(&self, locals: &Range<usize>, strand: usize) -> Range<usize> {
-        strand * self.seats.len() + locals.start..strand * self.seats.len() + locals.end
+        strand * self.sorted_ranks.len() + locals.start..strand * self.sorted_ranks.len() + locals.end
     }
 
     /// What `before` becomes once the counters in `range` are seen at `mark`.
@@ -246,7 +259,7 @@ impl Counters {
             past.merge(&all);
             self.register(past)
         };
-        if self.seats.len() > 1 {
+        if self.sorted_ranks.len() > 1 {
             self.merged.insert(key, past.clone());
         }
         past
@@ -263,7 +276,7 @@ impl Counters {
                 past.merge(published);
             }
             past.times[counter] = past.times[counter].max(time);
-            past.started.add(self.seats.start + counter % self.seats.len());
+            past.started.add(self.sorted_ranks.start + counter % self.sorted_ranks.len());
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use shoal_plan::limits::{COUNTER_BYTES, COUNTER_STRIDE_BYTES, STRANDS};
-use shoal_plan::{Place, Space, Step};
+use shoal_plan::{BufferOffset, Space, Step};
 
 use super::extent::Extent;
 use super::{Breach, require};
@@ -33,7 +33,7 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
             let clash = adjacent.any(|other| touch((to, bytes), other));
             require!(!clash, Overlap, "an adjacent receive, which may be served later, writes there too");
         }
-        Step::Lend { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
+        Step::Expose { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
     }
     Ok(())
@@ -47,8 +47,8 @@ pub fn covers_a_counter(range: Range<usize>, locals: usize) -> bool {
 }
 
 fn require_same_or_apart(
-    operands: impl IntoIterator<Item = Place>,
-    to: Place,
+    operands: impl IntoIterator<Item = BufferOffset>,
+    to: BufferOffset,
     bytes: usize,
 ) -> Result<(), Breach> {
     for operand in operands {
@@ -61,6 +61,6 @@ fn require_same_or_apart(
     Ok(())
 }
 
-fn touch((a, a_bytes): (Place, usize), (b, b_bytes): (Place, usize)) -> bool {
+fn touch((a, a_bytes): (BufferOffset, usize), (b, b_bytes): (BufferOffset, usize)) -> bool {
     a.space == b.space && a.offset.max(b.offset) < (a.offset + a_bytes).min(b.offset + b_bytes)
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 pub struct Started(Arc<Vec<Range<usize>>>);
 
 impl Started {
-    pub fn add(&mut self, seat: usize) {
-        let run = seat..seat + 1;
+    pub fn add(&mut self, sorted_rank: usize) {
+        let run = sorted_rank..sorted_rank + 1;
         if !self.covers(&run) {
             self.join(&[run]);
         }
@@ -32,10 +32,10 @@ impl Started {
         self.0.first().filter(|run| run.start == 0).map_or(0, |run| run.end)
     }
 
-    fn covers(&self, seats: &Range<usize>) -> bool {
+    fn covers(&self, sorted_ranks: &Range<usize>) -> bool {
         self.0
-            .get(self.0.partition_point(|run| run.end < seats.end))
-            .is_some_and(|run| run.start <= seats.start)
+            .get(self.0.partition_point(|run| run.end < sorted_ranks.end))
+            .is_some_and(|run| run.start <= sorted_ranks.start)
     }
 
     fn join(&mut self, others: &[Range<usize>]) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::limits::{LEASE, PULSE};
+use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
 use shoal_engine::{Actions, Agent, AgentConfig, Probe, Process, Vitals, describe_packet};
 
 use super::world::{Happening, World};
@@ -12,7 +12,7 @@ const WAKING: Duration = Duration::from_micros(50);
 
 /// From the end of a node's last process until its launcher speaks, and the most that it then does so for.
 const LAUNCHER_DELAY: Duration = Duration::from_millis(1);
-const LAUNCHER_PATIENCE: Duration = Duration::from_secs(2);
+const LAUNCHER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long the answer to a probe still counts.
 const PROBE_LIFE: Duration = Duration::from_secs(6);
@@ -126,7 +126,7 @@ impl Agency {
             }
         }
         self.renewed_at = now;
-        self.agent.turn(now, vitals)
+        self.agent.tick(now, vitals)
     }
 }
 
@@ -148,7 +148,7 @@ impl World {
             return;
         }
         let vitals: Vec<_> = self.nodes[node].processes.iter().map(|&process| self.vitals(process)).collect();
-        let Actions { packets, probes, view, next_turn } = self.agencies[node].turn(now, &vitals);
+        let Actions { packets, probes, view, next_tick: next_turn } = self.agencies[node].turn(now, &vitals);
         assert!(next_turn > now, "the agent of node {node} never comes to rest");
         for (to, bytes) in packets {
             if self.tracing {
@@ -218,7 +218,7 @@ impl World {
             Some((at, first)) => (at, Holder::Process(first)),
             None => {
                 let Some(at) = self.launcher_speaks_at(node) else { return };
-                (now.max(at), Holder::Launcher { until: now + LAUNCHER_PATIENCE })
+                (now.max(at), Holder::Launcher { until: now + LAUNCHER_TIMEOUT })
             }
         };
         if at > now {
@@ -250,7 +250,8 @@ impl World {
 
     /// When a process that runs last beat.
     pub fn last_beat(&self, process: Process) -> Duration {
-        let regular = next_beat(process, self.agenda.now() + Duration::from_nanos(1)).saturating_sub(PULSE);
+        let regular =
+            next_beat(process, self.agenda.now() + Duration::from_nanos(1)).saturating_sub(HEARTBEAT_PERIOD);
         regular.max(self.hosts[process].beat_at)
     }
 
@@ -301,7 +302,7 @@ impl World {
 
 /// The first beat of a process from some time on. Processes are out of step with each other and with the agents.
 fn next_beat(process: Process, from: Duration) -> Duration {
-    let pulse_ns = PULSE.as_nanos() as u64;
+    let pulse_ns = HEARTBEAT_PERIOD.as_nanos() as u64;
     let phase_ns = (process as u64 + 1) * 123_606_797 % pulse_ns;
     from + Duration::from_nanos((phase_ns + pulse_ns - from.as_nanos() as u64 % pulse_ns) % pulse_ns)
 }

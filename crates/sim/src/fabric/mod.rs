@@ -20,7 +20,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
@@ -32,7 +32,7 @@ pub use memory::Memory;
 use network::{Frame, Route};
 pub use packets::Packets;
 pub use world::Damage;
-use world::{Happening, Room};
+use world::{Happening, SharedSegment};
 pub(crate) use world::{Host, World};
 
 use crate::reference::Operator;
@@ -160,24 +160,24 @@ impl Fabric for Port {
         wire::checksum(&from.0.read(from.1, bytes))
     }
 
-    fn reserve_room(&mut self, bytes: usize, occupants: usize) -> u64 {
+    fn reserve_segment(&mut self, bytes: usize, sharers: usize) -> u64 {
         let world = &mut *self.world.borrow_mut();
         let node = &mut world.nodes[world.hosts[self.me].node];
-        node.rooms_reserved += 1;
-        let room = Room { memory: Memory::sparse(bytes), shape: (bytes, occupants), entered: 0 };
-        node.rooms.insert(node.rooms_reserved, room);
-        node.rooms_reserved
+        node.segments_reserved += 1;
+        let segment = SharedSegment { memory: Memory::sparse(bytes), shape: (bytes, sharers), entered: 0 };
+        node.segments.insert(node.segments_reserved, segment);
+        node.segments_reserved
     }
 
-    fn enter_room(&mut self, key: u64, bytes: usize, occupants: usize) -> std::io::Result<Memory> {
+    fn attach_segment(&mut self, key: u64, bytes: usize, sharers: usize) -> std::io::Result<Memory> {
         let world = &mut *self.world.borrow_mut();
-        let rooms = &mut world.nodes[world.hosts[self.me].node].rooms;
-        let room = rooms.get_mut(&key).expect("the room exists, and has space for another occupant");
-        assert_eq!(room.shape, (bytes, occupants), "a room is entered as it was reserved");
-        room.entered += 1;
-        let memory = room.memory.clone();
-        if room.entered == occupants {
-            rooms.remove(&key);
+        let segments = &mut world.nodes[world.hosts[self.me].node].segments;
+        let segment = segments.get_mut(&key).expect("the room exists, and has space for another occupant");
+        assert_eq!(segment.shape, (bytes, sharers), "a room is entered as it was reserved");
+        segment.entered += 1;
+        let memory = segment.memory.clone();
+        if segment.entered == sharers {
+            segments.remove(&key);
         }
         Ok(memory)
     }
@@ -195,36 +195,36 @@ impl Fabric for Port {
         Counter { value, signature: [a, b] }
     }
 
-    fn lend(&mut self, At(memory, offset): At<Memory>) -> Option<Loan> {
+    fn expose(&mut self, At(memory, offset): At<Memory>) -> Option<ExposedBuffer> {
         let world = &mut *self.world.borrow_mut();
         let host = &mut world.hosts[self.me];
         world.hardware.single_copy.then(|| {
-            host.loans.push((memory.clone(), offset));
-            [host.recalls, host.loans.len() as u64 - 1]
+            host.single_copy.push((memory.clone(), offset));
+            [host.recalls, host.single_copy.len() as u64 - 1]
         })
     }
 
-    fn recall_loans(&mut self) {
+    fn withdraw_exposed(&mut self) {
         let host = &mut self.world.borrow_mut().hosts[self.me];
         host.recalls += 1;
-        host.loans.clear();
+        host.single_copy.clear();
     }
 
     fn fetch(
         &mut self,
-        lender: Process,
-        [recalls, loan]: Loan,
+        exposer: Process,
+        [recalls, exposed_buffer]: ExposedBuffer,
         offset: usize,
         to: At<Memory>,
         bytes: usize,
     ) -> bool {
         self.work(bytes);
         let world = self.world.borrow();
-        assert!(world.is_local(self.me, lender), "loans do not leave the node");
-        let host = &world.hosts[lender];
+        assert!(world.is_local(self.me, exposer), "loans do not leave the node");
+        let host = &world.hosts[exposer];
         let stands = host.recalls == recalls && host.ended_at.is_none() && !world.hardware.refuses_reads;
         let read = |(memory, start): &(Memory, usize)| memory.read(start + offset, bytes);
-        let source = if stands { read(&host.loans[loan as usize]) } else { vec![!0; bytes] };
+        let source = if stands { read(&host.single_copy[exposed_buffer as usize]) } else { vec![!0; bytes] };
         to.0.write(to.1, &source);
         stands
     }
@@ -308,10 +308,10 @@ impl Fabric for Port {
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
             Event::View(_) => {}
-            Event::Broken { peer, groups, .. } => self
+            Event::Broken { peer, comms, .. } => self
                 .world
                 .borrow()
-                .trace(self.me, format_args!("its link to {peer} is broken for {groups:x?}")),
+                .trace(self.me, format_args!("its link to {peer} is broken for {comms:x?}")),
         }
         Some(event)
     }

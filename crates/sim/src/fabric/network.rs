@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_engine::limits::{LINK_TIMEOUT, LINK_WARNING};
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{Event, GroupId, Process};
+use shoal_engine::{CommId, Event, Process};
 use shoal_plan::Lane;
 
 use super::packets::Stream;
@@ -56,12 +56,12 @@ impl Frame {
     }
 
     fn receipt(&self) -> Receipt {
-        (self.queued_at, GroupId::from_bits(self.header.group))
+        (self.queued_at, CommId::from_bits(self.header.comm))
     }
 }
 
 /// When a frame was queued, and its group.
-type Receipt = (Duration, GroupId);
+type Receipt = (Duration, CommId);
 
 /// One direction of one lane between two processes.
 #[derive(Default)]
@@ -102,17 +102,17 @@ impl Channel {
     pub fn has_work(&self) -> bool {
         let receipts =
             self.unacknowledged.iter().copied().chain(self.wire.iter().map(|(_, frame)| frame.receipt()));
-        receipts.chain(self.backlog.iter().map(Frame::receipt)).any(|(_, group)| group != GroupId::SOUNDINGS)
+        receipts.chain(self.backlog.iter().map(Frame::receipt)).any(|(_, comm)| comm != CommId::SOUNDINGS)
     }
 
     /// The groups that have had undelivered frames since some time or before.
-    fn groups_since(&self, time: Duration) -> Vec<GroupId> {
+    fn comms_since(&self, time: Duration) -> Vec<CommId> {
         let frames = self.wire.iter().map(|(_, frame)| frame).chain(&self.backlog);
         let receipts = self.unacknowledged.iter().copied().chain(frames.map(Frame::receipt));
-        let mut groups: Vec<_> = receipts.filter(|&(at, _)| at <= time).map(|(_, group)| group).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        groups
+        let mut comms: Vec<_> = receipts.filter(|&(at, _)| at <= time).map(|(_, comm)| comm).collect();
+        comms.sort_unstable();
+        comms.dedup();
+        comms
     }
 }
 
@@ -309,8 +309,8 @@ impl World {
         };
         let left = (since + LINK_TIMEOUT).saturating_sub(now);
         if left.is_zero() && !is_paused {
-            let (groups, is_damaged) = (channel.groups_since(now - LINK_TIMEOUT), channel.is_damaged);
-            self.tell(route.from, Event::Broken { peer: route.to, groups, is_damaged });
+            let (comms, is_damaged) = (channel.comms_since(now - LINK_TIMEOUT), channel.is_damaged);
+            self.tell(route.from, Event::Broken { peer: route.to, comms, is_damaged });
         }
         let delay = if left.is_zero() || is_paused { REMINDER } else { left };
         self.agenda.add(self.agenda.now() + delay, Happening::Watch(route));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_plan::Lane;
 
 use super::network::Route;
-use super::tcp::{Acknowledgement, DIAL_SLACK, Flow, Transmission};
+use super::tcp::{Acknowledgement, CONNECT_SLACK, Flow, Transmission};
 use super::world::{Happening, World};
 
 /// Ethernet's, IP's and TCP's headers. UDP's, with Shoal's seal, come to about the same.
@@ -209,7 +209,7 @@ impl World {
             }
         }
         let stream = self.stream(route);
-        let slack = if stream.flow.is_established() { Duration::ZERO } else { DIAL_SLACK };
+        let slack = if stream.flow.is_established() { Duration::ZERO } else { CONNECT_SLACK };
         if let Some(deadline) = stream.flow.deadline
             && stream.alarm_at.is_none_or(|alarm_at| deadline + slack < alarm_at)
         {

@@ -23,11 +23,11 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(1);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// How often a step of the handshake is tried. A late answer to an earlier try still counts.
-const DIAL_PERIOD: Duration = Duration::from_millis(500);
+const CONNECT_PERIOD: Duration = Duration::from_millis(500);
 
 /// The most that such a try is late. The production channel, which does not run here, spreads its dials over 200 ms.
 /// Without that, a dial that once met a burst of the agents' packets in a full queue would meet one every time.
-pub const DIAL_SLACK: Duration = Duration::from_millis(32);
+pub const CONNECT_SLACK: Duration = Duration::from_millis(32);
 
 /// How long a connection may go without any answer before the channel replaces it.
 const STUCK: Duration = Duration::from_secs(2);
@@ -199,7 +199,7 @@ impl Flow {
     fn next_deadline(&mut self, now: Duration) -> Duration {
         let silent_since = *self.silent_since.get_or_insert(now);
         if !self.is_established() {
-            return now + DIAL_PERIOD;
+            return now + CONNECT_PERIOD;
         }
         let first = self
             .round_trip

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use shoal_engine::limits::{LEASE, LINK_TIMEOUT, PULSE};
+use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE, LINK_TIMEOUT};
 use shoal_engine::wire::Header;
-use shoal_engine::{Event, GroupId};
+use shoal_engine::{CommId, Event};
 use shoal_plan::Lane;
 
 use super::agents::Holder;
@@ -28,19 +28,19 @@ fn run_for(world: &mut World, time: Duration) {
     world.hosts.iter_mut().for_each(|host| host.clock = end);
 }
 
-fn send(world: &mut World, group: u64) {
+fn send(world: &mut World, comm: u64) {
     let mut header = Header::default();
-    header.group = group;
+    header.comm = comm;
     world.send(ROUTE, header, vec![0; 20_000]);
 }
 
 fn arrived(world: &World) -> Vec<u64> {
-    world.hosts[1].inboxes[1].iter().map(|(_, frame)| frame.header.group).collect()
+    world.hosts[1].inboxes[1].iter().map(|(_, frame)| frame.header.comm).collect()
 }
 
-fn complaints(world: &mut World) -> Vec<(Vec<GroupId>, bool)> {
+fn complaints(world: &mut World) -> Vec<(Vec<CommId>, bool)> {
     let complaint = |event| match event {
-        Event::Broken { peer: 1, groups, is_damaged } => (groups, is_damaged),
+        Event::Broken { peer: 1, comms, is_damaged } => (comms, is_damaged),
         _ => panic!("only a broken link to process 1 can be news"),
     };
     world.hosts[0].news.drain(..).map(complaint).collect()
@@ -49,10 +49,10 @@ fn complaints(world: &mut World) -> Vec<(Vec<GroupId>, bool)> {
 #[test]
 fn resets_losses_and_a_damaged_frame_only_cost_time() {
     for mut world in (0..100).flat_map(|seed| worlds(0.1, seed)) {
-        for group in 0..20 {
-            send(&mut world, group);
-            run_for(&mut world, Duration::from_micros(30) * 2u32.pow(group as u32 % 10));
-            match group % 3 {
+        for comm in 0..20 {
+            send(&mut world, comm);
+            run_for(&mut world, Duration::from_micros(30) * 2u32.pow(comm as u32 % 10));
+            match comm % 3 {
                 0 => world.reset(0, 1),
                 1 => world.set_damage(0, Some(Damage::OneFrame)),
                 _ => {}
@@ -77,13 +77,13 @@ fn a_broken_link_is_reported_while_it_lasts_and_loses_nothing() {
             send(&mut world, 0);
             run_for(&mut world, SECOND);
             inflict(&mut world);
-            for (group, time) in [(1, 2 * SECOND), (2, LINK_TIMEOUT - 2 * SECOND - MOMENT)] {
-                send(&mut world, group);
+            for (comm, time) in [(1, 2 * SECOND), (2, LINK_TIMEOUT - 2 * SECOND - MOMENT)] {
+                send(&mut world, comm);
                 run_for(&mut world, time);
             }
             assert_eq!(complaints(&mut world), []);
             run_for(&mut world, SECOND);
-            assert_eq!(complaints(&mut world), vec![(vec![GroupId::from_bits(1)], is_damaged); 2]);
+            assert_eq!(complaints(&mut world), vec![(vec![CommId::from_bits(1)], is_damaged); 2]);
             lift(&mut world);
             run_for(&mut world, SECOND + MOMENT);
             assert_eq!(arrived(&world), [0, 1, 2]);
@@ -98,7 +98,7 @@ fn a_broken_link_is_reported_while_it_lasts_and_loses_nothing() {
 fn a_paused_receiver_is_no_broken_link_but_a_dead_one_is_until_it_is_forgotten() {
     for mut world in worlds(0.0, 1) {
         world.set_paused(1, true);
-        (0..300).for_each(|group| send(&mut world, group));
+        (0..300).for_each(|comm| send(&mut world, comm));
         run_for(&mut world, 60 * SECOND);
         assert_eq!(complaints(&mut world), []);
         world.end(1, world.agenda.now());
@@ -136,12 +136,12 @@ fn the_lease_passes_after_a_pause_and_after_a_death() {
     };
     assert_eq!(holder_after(&mut world, SECOND), Holder::Process(0));
     world.set_paused(0, true);
-    assert_eq!(holder_after(&mut world, LEASE - PULSE), Holder::Process(0));
-    assert_eq!(holder_after(&mut world, 2 * PULSE), Holder::Process(1));
+    assert_eq!(holder_after(&mut world, LEASE - HEARTBEAT_PERIOD), Holder::Process(0));
+    assert_eq!(holder_after(&mut world, 2 * HEARTBEAT_PERIOD), Holder::Process(1));
     world.set_paused(0, false);
     assert_eq!(holder_after(&mut world, SECOND), Holder::Process(1));
     world.end(1, world.agenda.now());
-    assert_eq!(holder_after(&mut world, PULSE + MOMENT), Holder::Process(0));
+    assert_eq!(holder_after(&mut world, HEARTBEAT_PERIOD + MOMENT), Holder::Process(0));
     world.end(0, world.agenda.now());
     assert_ne!(holder_after(&mut world, MOMENT), Holder::Process(0));
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashMap;
-use shoal_engine::{AgentConfig, Event, Members, Process};
-use shoal_plan::Series;
+use shoal_engine::{AgentConfig, Event, Group, Process};
+use shoal_plan::RankMap;
 
 use super::agenda::Agenda;
 use super::agents::{Agency, Control};
@@ -75,7 +75,7 @@ pub struct Host {
     pub transits: Vec<Range<Duration>>,
     /// When its TCP was waiting out a timeout, for such a packet that was lost at random.
     pub timeouts: Vec<Range<Duration>>,
-    pub loans: Vec<(Memory, usize)>,
+    pub single_copy: Vec<(Memory, usize)>,
     pub recalls: u64,
     pub has_new_view: bool,
     pub damage: Option<Damage>,
@@ -92,7 +92,7 @@ pub enum Damage {
     EveryFrameTo(usize),
 }
 
-pub struct Room {
+pub struct SharedSegment {
     pub memory: Memory,
     /// Its size and occupants, as they were reserved.
     pub shape: (usize, usize),
@@ -107,8 +107,8 @@ pub struct Node {
     pub slowness: u32,
     pub link: Link,
     /// Those that not every occupant has entered.
-    pub rooms: FxHashMap<u64, Room>,
-    pub rooms_reserved: u64,
+    pub segments: FxHashMap<u64, SharedSegment>,
+    pub segments_reserved: u64,
 }
 
 pub struct World {
@@ -125,7 +125,7 @@ pub struct World {
     pub streams_opened: u64,
     pub packets: Packets,
     /// The groups that programs have selected, so that all engines share one copy of each.
-    pub selections: FxHashMap<Vec<Process>, Arc<Members>>,
+    pub selections: FxHashMap<Vec<Process>, Arc<Group>>,
     /// How many cuts there are from one node to another.
     pub cuts: FxHashMap<(usize, usize), usize>,
     /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
@@ -147,7 +147,7 @@ impl World {
         for &(node, slowness) in &hardware.slow_nodes {
             nodes[node].slowness = slowness;
         }
-        let series: Series = node_of.iter().copied().collect();
+        let series: RankMap = node_of.iter().copied().collect();
         let agency = |(node, Node { processes, .. }): (usize, &Node)| {
             Agency::new(
                 AgentConfig { node, nodes: series.clone(), rails: 1, spares, timeouts: true },

@@ -65,7 +65,7 @@ fn is_collective(activity: Activity) -> bool {
     match activity {
         Activity::Message(_) | Activity::Wildcard(_) => false,
         Activity::Swap { is_collective, .. } => is_collective,
-        Activity::Collective | Activity::Muster | Activity::Vote | Activity::Finalize => true,
+        Activity::Collective | Activity::CreateFromGroup | Activity::Vote | Activity::Finalize => true,
     }
 }
 

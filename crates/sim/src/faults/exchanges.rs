@@ -1,6 +1,6 @@
 //! The workload's acts that fill the engine's tables: floods of messages, crowds of groups, and exchanges of every kind.
 
-use shoal_engine::{Buffer, Engine, GroupId, Leg, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, CommId, Engine, Outcome, SendMode, Subtask, Tag};
 use shoal_plan::{Call, Rank};
 
 use super::history::{Activity, Meeting, TeamId};
@@ -14,7 +14,7 @@ const FIRST_TAG: Tag = 2;
 impl Application<'_> {
     /// Each rank sends to one peer and receives from another.
     pub async fn swap(&mut self, seat: &mut Seat, Swap { means, distance, bytes }: Swap) -> Result<(), Stop> {
-        let (meeting, group, (to, from)) = (self.enter(seat), seat.group, seat.peers(distance));
+        let (meeting, comm, (to, from)) = (self.enter(seat), seat.comm, seat.peers(distance));
         self.caller.trace(format_args!("starts {meeting:?}: {means:?} of {bytes} bytes to rank {to}"));
         let data = |rank| script::data(self.script.seed, (meeting, rank), bytes);
         let memories = [Memory::from(data(seat.rank)), Memory::undefined(bytes)];
@@ -22,19 +22,19 @@ impl Application<'_> {
         let expected = data(from);
         let (request, send) = self.caller.with(|engine| match means {
             Means::Neighbourhood { kind } => {
-                let legs = |peer, buffer| vec![Leg { peer, label: 0, buffer }];
-                (engine.exchange(group, kind, legs(to, input), legs(from, output)), None)
+                let legs = |peer, buffer| vec![Subtask { peer, label: 0, buffer }];
+                (engine.exchange(comm, kind, legs(to, input), legs(from, output)), None)
             }
             Means::Pair => {
-                let receive = engine.receive(group, Some(from), Some(FIRST_TAG), output);
-                let send = engine.send(group, to, FIRST_TAG, input, SendMode::Standard);
-                (engine.pair(group, Some(send), Some(receive)), None)
+                let receive = engine.receive(comm, Some(from), Some(FIRST_TAG), output);
+                let send = engine.send(comm, to, FIRST_TAG, input, SendMode::Standard);
+                (engine.pair(comm, Some(send), Some(receive)), None)
             }
             Means::Partitioned => {
-                let tag = engine.open_channel(group, from, 0);
-                let receive = engine.receive(group, Some(from), Some(tag), output);
-                let (channel, ready) = (engine.find_channel(group, to, 0), engine.pledge());
-                let send = engine.send_partitioned(group, channel, input, ready);
+                let tag = engine.open_channel(comm, from, 0);
+                let receive = engine.receive(comm, Some(from), Some(tag), output);
+                let (channel, ready) = (engine.find_channel(comm, to, 0), engine.start_grequest());
+                let send = engine.send_partitioned(comm, channel, input, ready);
                 engine.fulfil(ready);
                 (receive, Some(send))
             }
@@ -68,7 +68,7 @@ impl Application<'_> {
             |rank: Rank, index: usize| script::data(seed, (sending, rank, index), flood.letters[index].1);
         let send = |(index, &(distance, _))| {
             let to = seat.peers(distance).0;
-            (to, self.caller.send(seat.group, to, tag(index), data(seat.rank, index), SendMode::Standard))
+            (to, self.caller.send(seat.comm, to, tag(index), data(seat.rank, index), SendMode::Standard))
         };
         let sends: Vec<_> = flood.letters.iter().enumerate().map(send).collect();
         self.compute().await;
@@ -83,7 +83,7 @@ impl Application<'_> {
                 let from = seat.peers(distance).1;
                 let source = Some(from).filter(|_| self.whim.u8(..4) > 0);
                 let kind = if source.is_some() { Activity::Message } else { Activity::Wildcard };
-                let receive = self.caller.receive(seat.group, source, Some(tag(index)), bytes);
+                let receive = self.caller.receive(seat.comm, source, Some(tag(index)), bytes);
                 (index, from, kind(seat.members[from]), receive)
             };
             for (index, from, activity, receive) in batch.iter().map(post).collect::<Vec<_>>() {
@@ -119,7 +119,7 @@ impl Application<'_> {
             if result.is_err() {
                 self.revoke(&seat);
             }
-            self.caller.with(|engine| engine.free(seat.group));
+            self.caller.with(|engine| engine.free(seat.comm));
         }
         result
     }
@@ -135,16 +135,16 @@ impl Application<'_> {
             seats.push(self.copy(parent, crowd.is_mustered).await?);
         }
         self.compute().await;
-        let mut starts: Vec<(Meeting, GroupId, &Call)> = seats
+        let mut starts: Vec<(Meeting, CommId, &Call)> = seats
             .iter_mut()
             .zip(&crowd.calls)
-            .map(|(seat, call)| (seat.next_meeting(), seat.group, call))
+            .map(|(seat, call)| (seat.next_meeting(), seat.comm, call))
             .collect();
         self.whim.shuffle(&mut starts);
         let started = self.start_collectives(parent, starts, None);
         // Pending calls still complete.
         if crowd.shift.is_none() && self.whim.bool() {
-            seats.drain(..).for_each(|seat| self.caller.with(|engine| engine.free(seat.group)));
+            seats.drain(..).for_each(|seat| self.caller.with(|engine| engine.free(seat.comm)));
         }
         self.compute().await;
         let mut result = Ok(());
@@ -158,13 +158,17 @@ impl Application<'_> {
         let meeting = self.enter(parent);
         let id = TeamId { copy: Some(meeting.1), ..parent.id };
         self.history().found(id, parent.members.clone(), self.caller.now());
-        let members = self.caller.select(parent.group, 0..parent.members.len());
+        let group = self.caller.select(parent.comm, 0..parent.members.len());
         let make = |engine: &mut Engine<Port>| {
-            if is_mustered { engine.muster(parent.group, members, 0) } else { engine.duplicate(parent.group) }
+            if is_mustered {
+                engine.create_from_group(parent.comm, group, 0)
+            } else {
+                engine.duplicate(parent.comm)
+            }
         };
-        let activity = if is_mustered { Activity::Muster } else { Activity::Collective };
+        let activity = if is_mustered { Activity::CreateFromGroup } else { Activity::Collective };
         let made = self.observe(meeting, activity, self.caller.run(make)).await;
-        let Ok(Outcome::Created(group)) = made else { return Err(self.miss(id)) };
-        Ok(self.take_seat(id, group))
+        let Ok(Outcome::Created(comm)) = made else { return Err(self.miss(id)) };
+        Ok(self.take_seat(id, comm))
     }
 }

@@ -59,7 +59,7 @@ pub enum Activity {
         is_collective: bool,
     },
     /// Making a group by messages along a tree.
-    Muster,
+    CreateFromGroup,
     /// An agreement, a shrink or a rebuild.
     Vote,
     Finalize,
@@ -82,7 +82,7 @@ impl Wait {
     }
 
     /// Whether it fails once an error of any member has closed its group, whomever it waits for.
-    pub fn fails_with_its_group(&self) -> bool {
+    pub fn fails_with_its_comm(&self) -> bool {
         matches!(self.activity, Activity::Wildcard(_) | Activity::Swap { is_collective: true, .. })
     }
 
@@ -100,7 +100,7 @@ impl Wait {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Decision {
     Flags { flags: u32, reports_failure: bool },
-    Group(Processes),
+    Comm(Processes),
     TooFewSpares,
     BrokenLink,
 }

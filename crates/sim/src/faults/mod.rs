@@ -24,7 +24,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use shoal_plan::{ALGORITHMS, Layout, Machine};
 
-use crate::cases::{LENDERS, Placement, narrow_machine, with_loans};
+use crate::cases::{Placement, SINGLE_COPY_RANKS, narrow_machine, with_single_copy};
 use crate::fabric::{Hardware, pick};
 use crate::{Setup, Simulation};
 pub use budget::BUDGET_PACKETS_PER_SECOND;
@@ -50,7 +50,7 @@ const MOST_TURNS_OF_A_PROCESS: usize = 30_000;
 const GRACE: Duration = Duration::from_secs(15);
 
 /// From this seed on, collectives lend their buffers wherever they can.
-pub const FIRST_LENDING_SEED: u64 = 1 << 32;
+pub const FIRST_SINGLE_COPY_SEED: u64 = 1 << 32;
 
 /// From this seed on, ranks also make the partial, uneven and persistent collectives, matched probes, and sends that
 /// they cancel. One seed in four lends.
@@ -171,12 +171,14 @@ fn trial(seed: u64, tracing: bool) -> Tally {
         setup.hardware.tick = Duration::from_millis(200);
     }
     let has_every_call = seed >= FIRST_WITH_EVERY_CALL;
-    if (FIRST_LENDING_SEED..FIRST_WITH_MANY_NODES).contains(&seed)
+    if (FIRST_SINGLE_COPY_SEED..FIRST_WITH_MANY_NODES).contains(&seed)
         && (!has_every_call || seed.is_multiple_of(4))
     {
-        (setup.hardware.single_copy, setup.machine) = (true, with_loans(setup.machine));
-        setup.algorithm =
-            Some(LENDERS[usize::from(setup.nodes.iter().all(|&node| node == 0) && rng.bool())].to_owned());
+        (setup.hardware.single_copy, setup.machine) = (true, with_single_copy(setup.machine));
+        setup.algorithm = Some(
+            SINGLE_COPY_RANKS[usize::from(setup.nodes.iter().all(|&node| node == 0) && rng.bool())]
+                .to_owned(),
+        );
     }
     if tracing {
         println!("{setup:?}");

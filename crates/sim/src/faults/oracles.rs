@@ -26,7 +26,7 @@ const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 const FUTILE_ROUNDS: usize = 5;
 
 /// "The link has at least 48 seconds to come back."
-const PATIENCE_WITH_A_LINK: Duration = Duration::from_secs(48);
+const TIMEOUT_WITH_A_LINK: Duration = Duration::from_secs(48);
 
 /// A history, and what is worked out from it once because thousands of waits ask for it.
 struct Judge<'a> {
@@ -76,7 +76,7 @@ pub fn judge(
             | Activity::Message(_)
             | Activity::Wildcard(_)
             | Activity::Swap { .. }
-            | Activity::Muster => {
+            | Activity::CreateFromGroup => {
                 let time = judge.time_past_due(wait, *ended_at, result, pace_in_weather.as_ref());
                 assert!(time <= PROMISED, "an answer came {time:?} after it was due: {wait:?}");
                 *if result.is_ok() { &mut tally.successes } else { &mut tally.errors } += 1;
@@ -208,12 +208,12 @@ impl<'a> Judge<'a> {
             | Activity::Message(_)
             | Activity::Wildcard(_)
             | Activity::Swap { .. }
-            | Activity::Muster => {
+            | Activity::CreateFromGroup => {
                 troubles.felt(at).next().is_some()
                     || troubles.first_left_at.is_some_and(|left_at| left_at < at)
                     || team.revocations.iter().any(|&(_, since)| since < at)
                     || team.no_shows.iter().any(|&(member, since)| {
-                        since < at && (wait.needs(member) || wait.fails_with_its_group())
+                        since < at && (wait.needs(member) || wait.fails_with_its_comm())
                     })
             }
         };
@@ -269,7 +269,7 @@ impl<'a> Judge<'a> {
             breaks.map(|it| it.span.start).min()
         };
         (first..=generation).all(|it| members(it) == members(generation) && broken_since(it).is_some())
-            && broken_since(first).is_some_and(|since| since + PATIENCE_WITH_A_LINK <= at)
+            && broken_since(first).is_some_and(|since| since + TIMEOUT_WITH_A_LINK <= at)
     }
 
     /// When the first thing happened that could make a call fail.
@@ -478,7 +478,7 @@ impl<'a> Judge<'a> {
                 let waiting: Vec<_> = members.iter().copied().filter(is_waiting).collect();
                 incident.parts(members, history) || incident.touches(&waiting, history)
             }
-            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::Muster => {
+            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::CreateFromGroup => {
                 incident.parts(members, history)
             }
             _ => incident.breaks_a_link() || !incident.victims().is_empty(),

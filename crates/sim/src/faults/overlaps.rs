@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Process, Request};
+use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request};
 use shoal_plan::{Call, Layout};
 
 use super::schedule::{self, Fault};
@@ -51,7 +51,7 @@ struct Plan {
 #[derive(Clone, Debug, PartialEq)]
 enum Decision {
     Flags(u32),
-    Group(Vec<Process>),
+    Comm(Vec<Process>),
     TooFewSpares,
 }
 
@@ -103,7 +103,7 @@ pub fn trial(seed: u64, tracing: bool) -> Tally {
 
 async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
     let (me, world) = (caller.me(), caller.world().await);
-    let last_group = if me < plan.workers {
+    let last_comm = if me < plan.workers {
         vote_in_teams(&caller, world, plan, record).await;
         caller.compute(plan.last_rebuild().saturating_sub(caller.now())).await;
         rebuild_world(&caller, world, record).await
@@ -111,10 +111,10 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
         // A spare that a team has taken has nothing more to do.
         (caller.now() >= plan.last_rebuild()).then_some(world)
     };
-    if let Some(group) = last_group {
-        let barrier = caller.finish(caller.collective(group, Call::BARRIER, &[])).await;
+    if let Some(comm) = last_comm {
+        let barrier = caller.finish(caller.collective(comm, Call::BARRIER, &[])).await;
         barrier.unwrap_or_else(|error| panic!("the last group does not work for process {me}: {error}"));
-        let members = caller.with(|engine| engine.members(group).processes().collect());
+        let members = caller.with(|engine| engine.group(comm).processes().collect());
         record.borrow_mut().finishers.insert(me, members);
     }
     // One that is out stays too, as one may that goes on with its own files.
@@ -122,24 +122,24 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
 }
 
 /// Agrees and then shrinks or rebuilds in each team, without waiting for the others.
-async fn vote_in_teams(caller: &Caller, world: GroupId, plan: &Plan, record: &RefCell<Record>) {
-    let (me, mut waiting, mut open) = (caller.me(), Vec::new(), Vec::<(_, GroupId, Request)>::new());
+async fn vote_in_teams(caller: &Caller, world: CommId, plan: &Plan, record: &RefCell<Record>) {
+    let (me, mut waiting, mut open) = (caller.me(), Vec::new(), Vec::<(_, CommId, Request)>::new());
     for (index, colours) in plan.colourings.iter().enumerate() {
         waiting.push((index, caller.split(world, colours[me]).await.expect("nothing has failed")));
     }
     while !waiting.is_empty() || !open.is_empty() {
         let is_due = |&mut (index, _): &mut (usize, _)| caller.now() >= plan.turns[index].1[plan.nodes[me]];
-        for (index, group) in waiting.extract_if(.., is_due) {
+        for (index, comm) in waiting.extract_if(.., is_due) {
             let recover = if plan.turns[index].0 { Engine::rebuild } else { Engine::shrink };
-            let requests = caller.with(|engine| [engine.agree(group, !(1 << me)), recover(engine, group)]);
+            let requests = caller.with(|engine| [engine.agree(comm, !(1 << me)), recover(engine, comm)]);
             let team = (index, plan.colourings[index][me]);
-            open.extend(requests.into_iter().enumerate().map(|(number, it)| ((team, number), group, it)));
+            open.extend(requests.into_iter().enumerate().map(|(number, it)| ((team, number), comm, it)));
         }
-        open.retain(|&(vote, group, request)| {
+        open.retain(|&(vote, comm, request)| {
             let Some(result) = caller.with(|engine| engine.take(request)) else { return true };
             let (decision, failed) = caller.with(|engine| {
-                let members: Vec<_> = engine.members(group).processes().collect();
-                (decision(engine, result), engine.failed(group).into_iter().map(|it| members[it]).collect())
+                let members: Vec<_> = engine.group(comm).processes().collect();
+                (decision(engine, result), engine.failed(comm).into_iter().map(|it| members[it]).collect())
             });
             let end = End { process: me, vote, at: caller.now(), decision, failed };
             caller.trace(format_args!("{end:?}"));
@@ -153,22 +153,22 @@ async fn vote_in_teams(caller: &Caller, world: GroupId, plan: &Plan, record: &Re
 fn decision(engine: &Engine<Port>, result: Result<Outcome, Error>) -> Option<Decision> {
     match result {
         Ok(Outcome::Agreed { flags, .. }) => Some(Decision::Flags(flags)),
-        Ok(Outcome::Created(new)) => Some(Decision::Group(engine.members(new).processes().collect())),
+        Ok(Outcome::Created(new)) => Some(Decision::Comm(engine.group(new).processes().collect())),
         Err(error) if error.kind == ErrorKind::TooFewSpares => Some(Decision::TooFewSpares),
         Err(error) if matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority) => None,
         other => panic!("a vote ended in {other:?}"),
     }
 }
 
-async fn rebuild_world(caller: &Caller, world: GroupId, record: &RefCell<Record>) -> Option<GroupId> {
-    caller.with(|engine| !engine.is_ousted()).then_some(())?;
+async fn rebuild_world(caller: &Caller, world: CommId, record: &RefCell<Record>) -> Option<CommId> {
+    caller.with(|engine| !engine.is_excluded()).then_some(())?;
     record.borrow_mut().members.insert(caller.me());
     let mut result = caller.run(|engine| engine.rebuild(world)).await;
     if result.as_ref().is_err_and(|error| error.kind == ErrorKind::TooFewSpares) {
         result = caller.run(|engine| engine.shrink(world)).await;
     }
-    let Ok(Outcome::Created(group)) = result else { return None };
-    Some(group)
+    let Ok(Outcome::Created(comm)) = result else { return None };
+    Some(comm)
 }
 
 impl Plan {
@@ -273,13 +273,13 @@ impl Plan {
                 && record.members.iter().all(|member| members.contains(member));
             assert!(is_whole, "process {process} ended in {members:?}, of {:?}", record.members);
         }
-        let groups = record.ends.iter().filter(|end| matches!(end.decision, Some(Decision::Group(_))));
+        let comms = record.ends.iter().filter(|end| matches!(end.decision, Some(Decision::Comm(_))));
         Tally {
             seeds: 1,
             faults: self.faults.len(),
             successes: record.ends.iter().filter(|end| end.decision.is_some()).count(),
             errors: record.ends.iter().filter(|end| end.decision.is_none()).count(),
-            recoveries: groups.map(|end| end.vote).collect::<BTreeSet<_>>().len(),
+            recoveries: comms.map(|end| end.vote).collect::<BTreeSet<_>>().len(),
             recruits: record.finishers.range(self.workers..).count(),
             outcasts: self.workers - self.ended().range(..self.workers).count() - record.members.len(),
             slowest_vote,
@@ -322,7 +322,7 @@ impl Plan {
             assert_eq!(first, decision, "{:?} was decided in two ways", end.vote);
             let is_missing = |member: &Process| match decision {
                 Decision::Flags(flags) => flags & (1 << member) != 0,
-                Decision::Group(members) => !members.contains(member),
+                Decision::Comm(members) => !members.contains(member),
                 Decision::TooFewSpares => false,
             };
             for member in self.members(end.vote.0).filter(is_missing) {

@@ -27,7 +27,7 @@ impl Reckoning {
     pub fn traffic(&mut self, seed: u64, meeting: Meeting, call: &Call, size: usize) -> Option<Rc<Traffic>> {
         let draw =
             || script::traffic(call, size, &mut script::rng_for(seed, ("traffic", meeting))).map(Rc::new);
-        matches!(call.collective, Collective::Uneven(_)).then(|| self.traffic.get(meeting, draw))?
+        matches!(call.collective, Collective::VectorColl(_)).then(|| self.traffic.get(meeting, draw))?
     }
 
     /// What `rank` must get from its `call`.
@@ -35,7 +35,7 @@ impl Reckoning {
         let input = |call: &Call, rank: Rank| {
             script::data(seed, (meeting, rank), call.contribution_bytes(rank, size))
         };
-        if let Collective::Uneven(_) = call.collective {
+        if let Collective::VectorColl(_) = call.collective {
             let traffic = self.traffic(seed, meeting, &script::UNEVEN, size).expect("the call is uneven");
             let inputs = || (0..size).map(|rank| input(&traffic.call(rank), rank)).collect();
             return traffic.output(&self.inputs.get((meeting, script::UNEVEN), inputs), rank);

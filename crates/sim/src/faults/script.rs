@@ -136,7 +136,7 @@ pub struct Shift {
 }
 
 /// Stands for any uneven collective. Its flow and counts come from [`traffic`].
-pub const UNEVEN: Call = Call::new(Collective::Uneven(Flow::AllToAll), 0);
+pub const UNEVEN: Call = Call::new(Collective::VectorColl(Flow::AllToAll), 0);
 
 /// A generator that depends on a seed and a purpose, and on nothing else.
 pub fn rng_for(seed: u64, purpose: impl Hash) -> Rng {

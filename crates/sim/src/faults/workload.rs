@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rustc_hash::FxHashSet;
-use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Process, Request, SendMode};
+use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request, SendMode};
 use shoal_plan::{Call, Rank};
 
 use super::history::{Activity, Decision, History, Incident, Meeting, Processes, TeamId, Verdict, Wait};
@@ -43,7 +43,7 @@ type Started = (Meeting, Call, Pending);
 /// One process's handle on a group.
 pub struct Seat {
     pub id: TeamId,
-    pub group: GroupId,
+    pub comm: CommId,
     pub members: Processes,
     pub rank: Rank,
     meetings: usize,
@@ -82,21 +82,21 @@ impl<'a> Application<'a> {
                 Err(Stop::Recover) => {}
             }
             let Ok(next) = self.recover(&mut whole).await else { return };
-            self.caller.with(|engine| engine.free(whole.group));
+            self.caller.with(|engine| engine.free(whole.comm));
             whole = next;
         }
     }
 
     /// A spare belongs to the first generation that has it, which is a new one if nobody has seen it yet.
     async fn join(&self) -> Seat {
-        let (group, me) = (self.caller.world().await, self.caller.me());
+        let (comm, me) = (self.caller.world().await, self.caller.me());
         self.history().has_worked[me] = true;
         let generation = self.history().generations().take_while(|team| !team.members.contains(&me)).count();
-        self.take_seat(TeamId::whole(generation), group)
+        self.take_seat(TeamId::whole(generation), comm)
     }
 
-    pub fn take_seat(&self, id: TeamId, group: GroupId) -> Seat {
-        let (members, rank) = (self.members(group), self.caller.place_in(group).0);
+    pub fn take_seat(&self, id: TeamId, comm: CommId) -> Seat {
+        let (members, rank) = (self.members(comm), self.caller.place_in(comm).0);
         self.caller.trace(format_args!("joins {id:?}: {members:?}"));
         assert_eq!(members[rank], self.caller.me());
         let mut history = self.history();
@@ -105,7 +105,7 @@ impl<'a> Application<'a> {
             None => history.latest_meeting_began(TeamId::whole(id.generation.saturating_sub(1))),
         };
         history.found(id, members.clone(), begun_at);
-        Seat { id, group, members, rank, meetings: 0, votes: 0 }
+        Seat { id, comm, members, rank, meetings: 0, votes: 0 }
     }
 
     async fn work(&mut self, whole: &mut Seat) -> Result<(), Stop> {
@@ -118,7 +118,7 @@ impl<'a> Application<'a> {
             if result.is_err() {
                 part.iter().chain([&*whole]).for_each(|seat| self.revoke(seat));
             }
-            part.inspect(|seat| self.caller.with(|engine| engine.free(seat.group)));
+            part.inspect(|seat| self.caller.with(|engine| engine.free(seat.comm)));
             // Some applications rebuild without asking whether they need to.
             let skips_agreement = script::rng_for(self.script.seed, ("skip", whole.id, lap)).u8(..10) == 0;
             if skips_agreement || !self.agree(whole, result.is_ok()).await? {
@@ -135,18 +135,18 @@ impl<'a> Application<'a> {
         }
         for _ in 0..rng.usize(1..6) {
             self.compute().await;
-            let groups: Vec<_> = part.iter().chain([&*whole]).map(|seat| seat.group).collect();
+            let comms: Vec<_> = part.iter().chain([&*whole]).map(|seat| seat.comm).collect();
             let seat = part.as_mut().filter(|_| rng.bool()).unwrap_or(whole);
             match self.script.act(&mut rng.fork(), seat.members.len()) {
                 Act::Collectives(calls) => {
-                    let misdeed = self.misbehave(seat, &groups).await?;
-                    let started = calls.iter().map(|call| (seat.next_meeting(), seat.group, call)).collect();
+                    let misdeed = self.misbehave(seat, &comms).await?;
+                    let started = calls.iter().map(|call| (seat.next_meeting(), seat.comm, call)).collect();
                     self.collectives(seat, started, misdeed).await?;
                 }
                 Act::Persistent(calls) => {
-                    let (misdeed, mut annexes) = (self.misbehave(seat, &groups).await?, Vec::new());
-                    let result = self.persistent(seat, &calls, misdeed, &mut annexes).await;
-                    annexes.into_iter().for_each(|annex| self.caller.with(|engine| engine.free(annex)));
+                    let (misdeed, mut shadows) = (self.misbehave(seat, &comms).await?, Vec::new());
+                    let result = self.persistent(seat, &calls, misdeed, &mut shadows).await;
+                    shadows.into_iter().for_each(|shadow| self.caller.with(|engine| engine.free(shadow)));
                     result?;
                 }
                 Act::Shift(shift) => self.shift(seat, shift).await?,
@@ -167,8 +167,8 @@ impl<'a> Application<'a> {
         drop(colours);
         self.history().found(id, members, self.caller.now());
         let meeting = self.enter(whole);
-        match self.observe(meeting, Activity::Collective, self.caller.split(whole.group, colour)).await {
-            Ok(group) => Ok(self.take_seat(id, group)),
+        match self.observe(meeting, Activity::Collective, self.caller.split(whole.comm, colour)).await {
+            Ok(comm) => Ok(self.take_seat(id, comm)),
             Err(_) => Err(self.miss(id)),
         }
     }
@@ -185,20 +185,20 @@ impl<'a> Application<'a> {
         seat: &mut Seat,
         calls: &[Call],
         mut misdeed: Option<Misdeed>,
-        annexes: &mut Vec<GroupId>,
+        shadows: &mut Vec<CommId>,
     ) -> Result<(), Stop> {
         for _ in calls {
-            let (meeting, making) = (self.enter(seat), self.caller.run(|engine| engine.annex(seat.group)));
+            let (meeting, making) = (self.enter(seat), self.caller.run(|engine| engine.shadow(seat.comm)));
             match self.observe(meeting, Activity::Collective, making).await {
-                Ok(Outcome::Created(annex)) => annexes.push(annex),
+                Ok(Outcome::Created(shadow)) => shadows.push(shadow),
                 _ => return Err(self.insist_on_refusal(seat)),
             }
         }
         for _ in 0..2 {
             let mut starts: Vec<_> = calls
                 .iter()
-                .zip(&*annexes)
-                .map(|(call, &annex)| (seat.next_meeting(), annex, call))
+                .zip(&*shadows)
+                .map(|(call, &shadow)| (seat.next_meeting(), shadow, call))
                 .collect();
             self.whim.shuffle(&mut starts);
             self.collectives(seat, starts, misdeed.take()).await?;
@@ -209,7 +209,7 @@ impl<'a> Application<'a> {
     async fn collectives(
         &mut self,
         seat: &Seat,
-        calls: Vec<(Meeting, GroupId, &Call)>,
+        calls: Vec<(Meeting, CommId, &Call)>,
         misdeed: Option<Misdeed>,
     ) -> Result<(), Stop> {
         let started = self.start_collectives(seat, calls, misdeed);
@@ -227,12 +227,12 @@ impl<'a> Application<'a> {
     pub fn start_collectives(
         &mut self,
         seat: &Seat,
-        calls: Vec<(Meeting, GroupId, &Call)>,
+        calls: Vec<(Meeting, CommId, &Call)>,
         mut misdeed: Option<Misdeed>,
     ) -> Vec<Started> {
         let size = seat.members.len();
         let mut started = Vec::new();
-        for (meeting, group, right) in calls {
+        for (meeting, comm, right) in calls {
             let traffic = self.reckoning.borrow_mut().traffic(self.script.seed, meeting, right, size);
             // A wrong call does not count as entering, so nobody may succeed in this meeting.
             let call = if misdeed.take().is_some() {
@@ -248,7 +248,7 @@ impl<'a> Application<'a> {
                 (meeting, seat.rank),
                 call.contribution_bytes(seat.rank, size),
             );
-            started.push((meeting, call.clone(), self.caller.collective(group, call, &contribution)));
+            started.push((meeting, call.clone(), self.caller.collective(comm, call, &contribution)));
         }
         started
     }
@@ -278,7 +278,7 @@ impl<'a> Application<'a> {
 
     fn insist_on_refusal(&self, seat: &Seat) -> Stop {
         let barrier = Call::BARRIER;
-        let Pending { request, .. } = self.caller.collective(seat.group, barrier, &[]);
+        let Pending { request, .. } = self.caller.collective(seat.comm, barrier, &[]);
         let outcome = self.caller.with(|engine| engine.take(request));
         assert!(
             matches!(outcome, Some(Err(_))),
@@ -291,7 +291,7 @@ impl<'a> Application<'a> {
     /// Sends a message that nobody will receive, and takes it back.
     async fn cancel_decoy(&mut self, seat: &mut Seat, shift: Shift) -> Result<(), Stop> {
         let (meeting, to) = (self.enter(seat), (seat.rank + shift.distance) % seat.members.len());
-        let send = self.caller.send(seat.group, to, 1, vec![0; shift.bytes], SendMode::Synchronous);
+        let send = self.caller.send(seat.comm, to, 1, vec![0; shift.bytes], SendMode::Synchronous);
         self.compute().await;
         self.caller.with(|engine| engine.retract(send.request));
         let ended =
@@ -314,7 +314,7 @@ impl<'a> Application<'a> {
             .trace(format_args!("starts {meeting:?}: {bytes} bytes to rank {to} and from rank {from}"));
         // One tag for all, so that a message that is lost or repeated shows up in the next shift.
         let send = self.caller.send(
-            seat.group,
+            seat.comm,
             to,
             0,
             script::data(self.script.seed, (meeting, seat.rank), bytes),
@@ -322,14 +322,14 @@ impl<'a> Application<'a> {
         );
         // A decoy that outlives its cancellation shows up in a later shift.
         let tag = (self.whim.bool() || has_decoy).then_some(0);
-        let posted = (!is_claimed).then(|| self.caller.receive(seat.group, Some(from), tag, bytes));
+        let posted = (!is_claimed).then(|| self.caller.receive(seat.comm, Some(from), tag, bytes));
         if !is_claimed {
             self.compute().await;
         }
         let receiving = async {
             let receive = match posted {
                 Some(receive) => receive,
-                None => self.caller.claim(seat.group, Some(from), tag).await?,
+                None => self.caller.claim(seat.comm, Some(from), tag).await?,
             };
             self.caller.finish(receive).await
         };
@@ -347,7 +347,7 @@ impl<'a> Application<'a> {
     }
 
     /// Does what the schedule has tempted this process to do. A mismatch is left to the next call.
-    async fn misbehave(&mut self, seat: &Seat, groups: &[GroupId]) -> Result<Option<Misdeed>, Stop> {
+    async fn misbehave(&mut self, seat: &Seat, comms: &[CommId]) -> Result<Option<Misdeed>, Stop> {
         let (me, now) = (self.caller.me(), self.caller.turn_began());
         let Some(misdeed) = self.history().temptations[me].take_if(|_| seat.members.len() > 1) else {
             return Ok(None);
@@ -359,13 +359,13 @@ impl<'a> Application<'a> {
         match misdeed {
             Misdeed::Mismatch => return Ok(Some(misdeed)),
             Misdeed::InvalidArgument => {
-                self.caller.with(|engine| engine.reject(seat.group));
+                self.caller.with(|engine| engine.reject(seat.comm));
                 return Err(self.insist_on_refusal(seat));
             }
             Misdeed::Exit => {}
             Misdeed::Finalize => self.finalize(seat).await,
             Misdeed::Free => {
-                groups.iter().for_each(|&group| self.caller.with(|engine| engine.free(group)));
+                comms.iter().for_each(|&comm| self.caller.with(|engine| engine.free(comm)));
                 self.caller.compute(LONG_COMPUTATION).await;
             }
         }
@@ -380,7 +380,7 @@ impl<'a> Application<'a> {
         let meeting = whole.next_vote();
         self.history().ballots.entry(meeting).or_default().insert(me, ballot);
         let Outcome::Agreed { flags, unacknowledged } =
-            self.vote(meeting, |engine| engine.agree(whole.group, ballot)).await?
+            self.vote(meeting, |engine| engine.agree(whole.comm, ballot)).await?
         else {
             panic!("an agreement gives flags");
         };
@@ -411,21 +411,18 @@ impl<'a> Application<'a> {
     }
 
     async fn recover(&mut self, old: &mut Seat) -> Result<Seat, Stop> {
-        let (group, mut with_spares) =
-            (old.group, script::rng_for(self.script.seed, ("spares", old.id)).u8(..3) > 0);
+        let (comm, mut with_spares) =
+            (old.comm, script::rng_for(self.script.seed, ("spares", old.id)).u8(..3) > 0);
         let mut has_insisted = false;
         loop {
             let meeting = old.next_vote();
             match self
-                .vote(
-                    meeting,
-                    |engine| if with_spares { engine.rebuild(group) } else { engine.shrink(group) },
-                )
+                .vote(meeting, |engine| if with_spares { engine.rebuild(comm) } else { engine.shrink(comm) })
                 .await
             {
-                Ok(Outcome::Created(group)) => {
-                    self.decide(meeting, Decision::Group(self.members(group)));
-                    let new = self.take_seat(TeamId::whole(old.id.generation + 1), group);
+                Ok(Outcome::Created(comm)) => {
+                    self.decide(meeting, Decision::Comm(self.members(comm)));
+                    let new = self.take_seat(TeamId::whole(old.id.generation + 1), comm);
                     let known = self.history().left_out.get(&old.id).cloned();
                     self.note_verdict(
                         old,
@@ -516,8 +513,8 @@ impl<'a> Application<'a> {
         let revocation = (self.caller.me(), self.caller.turn_began());
         self.history().teams.entry(seat.id).and_modify(|team| team.revocations.push(revocation));
         let failed = self.caller.with(|engine| {
-            engine.revoke(seat.group);
-            engine.failed(seat.group)
+            engine.revoke(seat.comm);
+            engine.failed(seat.comm)
         });
         let failed = self.history().share(failed.into_iter().map(|rank| seat.members[rank]).collect());
         self.note_verdict(seat, failed);
@@ -560,7 +557,7 @@ impl<'a> Application<'a> {
         let mut history = self.history();
         history.waits[index].end = Some((self.caller.now(), result.as_ref().map(drop).map_err(Error::clone)));
         match &result {
-            Ok(_) if matches!(activity, Activity::Collective | Activity::Muster) => {
+            Ok(_) if matches!(activity, Activity::Collective | Activity::CreateFromGroup) => {
                 let entered = history.entries.get(&meeting).map_or(0, |entries| entries.len());
                 let size = history.teams[&meeting.0].members.len();
                 assert_eq!(
@@ -577,9 +574,9 @@ impl<'a> Application<'a> {
         result
     }
 
-    fn members(&self, group: GroupId) -> Processes {
-        let members = self.caller.with(|engine| engine.members(group).clone());
-        self.history().share(members.processes().collect())
+    fn members(&self, comm: CommId) -> Processes {
+        let group = self.caller.with(|engine| engine.group(comm).clone());
+        self.history().share(group.processes().collect())
     }
 
     pub fn history(&self) -> RefMut<'a, History> {

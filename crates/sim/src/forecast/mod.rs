@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Barrier, Mutex};
 use std::time::Duration;
 
-use shoal_engine::{Engine, Job, Members};
+use shoal_engine::{Engine, Group, JobConfig};
 use shoal_plan::{Call, Layout};
 
 pub use self::hardware::{Hardware, Network};
@@ -83,7 +83,7 @@ impl Trial {
             ..Setup::new(&self.layout, 0)
         };
         let job = setup.job(0, &vec![String::new(); self.layout.nodes()]);
-        let everybody = Arc::new(Members::new(0..job.nodes.len(), &job.nodes));
+        let everybody = Arc::new(Group::new(0..job.nodes.len(), &job.nodes));
         let mut crews: Vec<_> = numbers.map(|number| Crew::new(self, number, &job, &everybody)).collect();
         let (mut record, mut now) =
             (Record::new(crews.iter().map(|crew| crew.ranks.len()).sum()), Duration::ZERO);
@@ -114,12 +114,12 @@ struct Crew {
 }
 
 impl Crew {
-    fn new(trial: &Trial, number: usize, job: &Job, everybody: &Arc<Members>) -> Self {
+    fn new(trial: &Trial, number: usize, job: &JobConfig, everybody: &Arc<Group>) -> Self {
         let node = Node::new(trial.layout.clone(), trial.hardware, trial.layout.locals(number));
         let node = Rc::new(RefCell::new(node));
         let start = |(local, me)| {
             let port = Port::new(me, local, node.clone());
-            Rank::new(Engine::among(everybody.clone(), port, Job { me, ..job.clone() }), trial)
+            Rank::new(Engine::among(everybody.clone(), port, JobConfig { me, ..job.clone() }), trial)
         };
         let ranks = trial.layout.ranks_on(number).enumerate().map(start).collect();
         Self { number, node, ranks, tick_due: TICK }

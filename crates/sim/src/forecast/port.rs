@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{At, Counter, Event, Fabric, Lifetime, Loan, Process, Sources};
+use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
 use shoal_plan::Lane;
-use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, loan_offset};
+use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
 
 use super::hardware::{
     COLD_CHECKSUM, COPY, JITTER_PERCENT, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
@@ -43,7 +43,7 @@ pub struct Port {
 impl Port {
     pub fn new(me: Process, local: usize, node: Rc<RefCell<Node>>) -> Self {
         let (rng, locals) = (Rng::with_seed(me as u64), node.borrow().cores.len());
-        let lines_per_space = loan_offset(locals, locals) / COUNTER_STRIDE_BYTES;
+        let lines_per_space = exposed_buffer_offset(locals, locals) / COUNTER_STRIDE_BYTES;
         Self {
             me,
             local,
@@ -163,11 +163,11 @@ impl Fabric for Port {
         0
     }
 
-    fn reserve_room(&mut self, bytes: usize, _: usize) -> u64 {
+    fn reserve_segment(&mut self, bytes: usize, _: usize) -> u64 {
         self.node.borrow_mut().add_lines(bytes.div_ceil(SHARED_BYTES) * self.lines_per_space) as u64
     }
 
-    fn enter_room(&mut self, key: u64, _: usize, _: usize) -> std::io::Result<Memory> {
+    fn attach_segment(&mut self, key: u64, _: usize, _: usize) -> std::io::Result<Memory> {
         Ok(key as Memory)
     }
 
@@ -183,13 +183,13 @@ impl Fabric for Port {
     }
 
     /// Ranks may not read each other's memory here, so every byte takes the slower way.
-    fn lend(&mut self, _: At<Memory>) -> Option<Loan> {
+    fn expose(&mut self, _: At<Memory>) -> Option<ExposedBuffer> {
         None
     }
 
-    fn recall_loans(&mut self) {}
+    fn withdraw_exposed(&mut self) {}
 
-    fn fetch(&mut self, _: Process, _: Loan, _: usize, _: At<Memory>, _: usize) -> bool {
+    fn fetch(&mut self, _: Process, _: ExposedBuffer, _: usize, _: At<Memory>, _: usize) -> bool {
         false
     }
 

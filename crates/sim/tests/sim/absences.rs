@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_engine::{
-    Bridge, Buffer, Engine, Error, ErrorKind, GroupId, Leg, Outcome, PartialBridge, SendMode,
+    Buffer, CommId, Engine, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode, Subtask,
 };
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
@@ -18,7 +18,7 @@ fn setup(seed: u64) -> Setup {
     Setup::new(&Layout::cyclic(&[5, 1, 4, 2]), seed)
 }
 
-fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync) {
+fn simulate(program: impl AsyncFn(&Caller, CommId) + Sync) {
     (0..4).into_par_iter().for_each(|seed| {
         let program = async |caller: Caller| {
             program(&caller, caller.world().await).await;
@@ -29,25 +29,26 @@ fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync) {
 }
 
 /// Makes a group, and shows that it works.
-async fn muster(
+async fn create_from_group(
     caller: &Caller,
-    parent: GroupId,
+    parent: CommId,
     ranks: impl IntoIterator<Item = Rank>,
 ) -> Result<(), Error> {
-    let members = caller.select(parent, ranks);
-    let Outcome::Created(group) = caller.run(|engine| engine.muster(parent, members, 0)).await? else {
+    let group = caller.select(parent, ranks);
+    let Outcome::Created(comm) = caller.run(|engine| engine.create_from_group(parent, group, 0)).await?
+    else {
         panic!("a muster gives a group");
     };
-    barrier(caller, group).await
+    barrier(caller, comm).await
 }
 
-async fn barrier(caller: &Caller, group: GroupId) -> Result<(), Error> {
-    caller.finish(caller.collective(group, Call::BARRIER, &[])).await.map(drop)
+async fn barrier(caller: &Caller, comm: CommId) -> Result<(), Error> {
+    caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.map(drop)
 }
 
 /// `absentee` lives but stays away. All others must fail at the deadline, and name it.
 async fn expect_deadline(caller: &Caller, absentee: Rank, call: impl Future<Output = Error>) {
-    let deadline = caller.with(|engine| engine.job().deadline);
+    let deadline = caller.with(|engine| engine.config().deadline);
     if caller.me() == absentee {
         return caller.compute(deadline + 3 * PROMISED).await;
     }
@@ -61,9 +62,10 @@ async fn expect_deadline(caller: &Caller, absentee: Rank, call: impl Future<Outp
 
 #[test]
 fn a_muster_fails_at_the_deadline_and_names_who_never_came() {
-    for parent in [None, Some(GroupId::JOB)] {
+    for parent in [None, Some(CommId::JOB)] {
         simulate(async |caller, world| {
-            let call = async { muster(caller, parent.unwrap_or(world), 0..SIZE).await.unwrap_err() };
+            let call =
+                async { create_from_group(caller, parent.unwrap_or(world), 0..SIZE).await.unwrap_err() };
             expect_deadline(caller, SIZE - 1, call).await;
         });
     }
@@ -74,7 +76,7 @@ fn a_neighbourhood_collective_fails_at_the_deadline_and_names_who_never_came() {
     simulate(async |caller, world| {
         let leg = |distance: usize| {
             let buffer = Buffer { memory: Memory::from(vec![0; 8]), bytes: 8 };
-            vec![Leg { peer: (caller.me() + distance) % SIZE, label: 0, buffer }]
+            vec![Subtask { peer: (caller.me() + distance) % SIZE, label: 0, buffer }]
         };
         let call = async {
             loop {
@@ -90,22 +92,22 @@ fn a_neighbourhood_collective_fails_at_the_deadline_and_names_who_never_came() {
 }
 
 /// Joins the even ranks to the odd. If rank 1 `errs`, that stands for its call, which has invalid arguments.
-async fn connect(caller: &Caller, world: GroupId, errs: impl FnOnce(GroupId)) -> ErrorKind {
+async fn connect(caller: &Caller, world: CommId, errs: impl FnOnce(CommId)) -> ErrorKind {
     let own = caller.split(world, caller.me() as u8 % 2).await.unwrap();
     caller.compute(SECOND).await;
     if caller.me() == 1 {
         errs(own);
         return ErrorKind::InvalidArgument;
     }
-    let bridge = (caller.me() == 0).then_some(Bridge { group: world, peer: 1, tag: 7 });
-    caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err().kind
+    let peer_comm = (caller.me() == 0).then_some(PeerComm { comm: world, peer: 1, tag: 7 });
+    caller.run(|engine| engine.connect(own, 0, peer_comm)).await.unwrap_err().kind
 }
 
 #[test]
 fn a_leader_with_invalid_arguments_fails_the_other_group_at_once() {
     simulate(async |caller, world| {
         let errs = |own| {
-            caller.with(|engine| engine.reject_connection(PartialBridge::default()));
+            caller.with(|engine| engine.reject_connection(PartialPeerComm::default()));
             caller.with(|engine| engine.reject(own));
         };
         assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
@@ -118,8 +120,7 @@ fn a_leader_with_invalid_arguments_fails_the_other_group_at_once() {
 #[test]
 fn a_leader_that_knows_only_the_bridge_fails_the_other_group_at_once() {
     simulate(async |caller, world| {
-        let errs =
-            |own| caller.with(|engine| [own, world].into_iter().for_each(|group| engine.reject(group)));
+        let errs = |own| caller.with(|engine| [own, world].into_iter().for_each(|comm| engine.reject(comm)));
         assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
         assert!(caller.now() < PROMISED);
         caller.compute(2 * PROMISED).await;
@@ -141,15 +142,15 @@ fn a_leader_that_knows_no_bridge_fails_the_other_group_in_time() {
 fn whatever_a_leader_knows_of_its_bridge_its_rejection_fails_both_groups_in_time() {
     for known in 0..8 {
         simulate(async |caller, world| {
-            let [group, peer, tag] = [1, 2, 4].map(|bit| known & bit != 0);
-            let bridge = PartialBridge {
-                group: group.then_some(world),
+            let [comm, peer, tag] = [1, 2, 4].map(|bit| known & bit != 0);
+            let peer_comm = PartialPeerComm {
+                comm: comm.then_some(world),
                 peer: peer.then_some(0),
                 tag: tag.then_some(7),
             };
             let errs = |own| {
                 caller.with(|engine| engine.decline_connection(own, Some(0)));
-                caller.with(|engine| engine.reject_connection(bridge));
+                caller.with(|engine| engine.reject_connection(peer_comm));
             };
             assert_eq!(connect(caller, world, errs).await, ErrorKind::InvalidArgument);
             assert!(caller.now() < PROMISED);
@@ -164,10 +165,10 @@ fn a_leader_that_never_comes_fails_the_other_group_at_the_deadline() {
     simulate(async |caller, world| {
         let own = caller.split(world, caller.me() as u8 % 2).await.unwrap();
         if caller.me() % 2 == 1 {
-            return caller.compute(caller.with(|engine| engine.job().deadline) + 3 * PROMISED).await;
+            return caller.compute(caller.with(|engine| engine.config().deadline) + 3 * PROMISED).await;
         }
-        let bridge = (caller.me() == 0).then_some(Bridge { group: world, peer: 1, tag: 7 });
-        let call = async { caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err() };
+        let peer_comm = (caller.me() == 0).then_some(PeerComm { comm: world, peer: 1, tag: 7 });
+        let call = async { caller.run(|engine| engine.connect(own, 0, peer_comm)).await.unwrap_err() };
         expect_deadline(caller, 1, call).await;
     });
 }
@@ -177,9 +178,11 @@ fn a_group_without_a_parent_does_not_wait_for_a_member_that_has_finalized() {
     for absentee in [0, 1, SIZE - 1] {
         simulate(async |caller, _| {
             if caller.me() != absentee {
-                let error = muster(caller, GroupId::JOB, 0..SIZE).await.unwrap_err();
+                let error = create_from_group(caller, CommId::JOB, 0..SIZE).await.unwrap_err();
                 assert!(error.to_string().contains("finalized") && caller.now() < PROMISED, "{error}");
-                muster(caller, GroupId::JOB, (0..SIZE).filter(|&rank| rank != absentee)).await.unwrap();
+                create_from_group(caller, CommId::JOB, (0..SIZE).filter(|&rank| rank != absentee))
+                    .await
+                    .unwrap();
             }
         });
     }
@@ -194,9 +197,9 @@ fn groups_without_a_parent_are_made_after_failures_and_fail_only_for_their_own()
             for count in 1..=2 {
                 let start = 2 * PROMISED * count as u32;
                 caller.compute(start - caller.now()).await;
-                let error = muster(&caller, GroupId::JOB, all_but(count - 1)).await.unwrap_err();
+                let error = create_from_group(&caller, CommId::JOB, all_but(count - 1)).await.unwrap_err();
                 assert!(error.kind == ErrorKind::ProcessFailed && caller.now() < start + PROMISED, "{error}");
-                muster(&caller, GroupId::JOB, all_but(count)).await.unwrap();
+                create_from_group(&caller, CommId::JOB, all_but(count)).await.unwrap();
             }
             caller.compute(PROMISED).await;
         };

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use shoal_engine::limits::{EARLY_BYTES, OVERDRAFTS, SEND_BUFFER_BYTES};
-use shoal_engine::{Bridge, Buffer, Error, ErrorKind, GroupId, Leg, Outcome, SendMode};
+use shoal_engine::limits::{OVERDRAFTS, SEND_BUFFER_BYTES, UNEXPECTED_BYTES};
+use shoal_engine::{Buffer, CommId, Error, ErrorKind, Outcome, PeerComm, SendMode, Subtask};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -11,7 +11,7 @@ use shoal_sim::{Caller, Setup, Simulation};
 const SIZE: usize = 6;
 const PROMISED: Duration = Duration::from_secs(10);
 
-fn simulate(program: impl AsyncFn(Caller, GroupId)) {
+fn simulate(program: impl AsyncFn(Caller, CommId)) {
     for seed in 0..4 {
         let program = async |caller: Caller| {
             let world = caller.world().await;
@@ -23,19 +23,19 @@ fn simulate(program: impl AsyncFn(Caller, GroupId)) {
 }
 
 /// Swaps `bytes` with both neighbours on a ring, and takes the buffers back.
-async fn swap(caller: &Caller, group: GroupId, bytes: usize) -> Result<(), Error> {
+async fn swap(caller: &Caller, comm: CommId, bytes: usize) -> Result<(), Error> {
     let me = caller.me();
     let [left, right] = [(me + SIZE - 1) % SIZE, (me + 1) % SIZE];
-    let leg = |peer, label, fill: Rank| Leg {
+    let leg = |peer, label, fill: Rank| Subtask {
         peer,
         label,
         buffer: Buffer { memory: Memory::from(vec![fill as u8; bytes]), bytes },
     };
     let (sends, receives) =
         (vec![leg(left, 0, me), leg(right, 1, me)], vec![leg(left, 1, me), leg(right, 0, me)]);
-    let result = caller.run(|engine| engine.exchange(group, 0, sends.clone(), receives.clone())).await;
+    let result = caller.run(|engine| engine.exchange(comm, 0, sends.clone(), receives.clone())).await;
     sends.into_iter().for_each(|leg| drop(leg.buffer.memory.withdraw()));
-    for Leg { peer, buffer, .. } in receives {
+    for Subtask { peer, buffer, .. } in receives {
         assert!(buffer.memory.withdraw() == vec![peer as u8; bytes] || result.is_err());
     }
     result.map(drop)
@@ -62,7 +62,8 @@ fn no_compound_waits_for_a_beat() {
             caller.run(|_| watch).await.unwrap();
         }
 
-        let (channel, ready) = caller.with(|engine| (engine.find_channel(world, right, 0), engine.pledge()));
+        let (channel, ready) =
+            caller.with(|engine| (engine.find_channel(world, right, 0), engine.start_grequest()));
         let sending = caller.with(|engine| engine.send_partitioned(world, channel, buffer(), ready));
         let receiving = receive(caller.with(|engine| engine.open_channel(world, left, 0)));
         caller.compute(Duration::from_millis(me as u64 % 2)).await;
@@ -72,12 +73,13 @@ fn no_compound_waits_for_a_beat() {
         }
 
         caller.run(|engine| engine.duplicate(world)).await.unwrap();
-        let members = caller.select(world, (me % 2..SIZE).step_by(2));
-        let Ok(Outcome::Created(half)) = caller.run(|engine| engine.muster(world, members, 0)).await else {
+        let group = caller.select(world, (me % 2..SIZE).step_by(2));
+        let Ok(Outcome::Created(half)) = caller.run(|engine| engine.create_from_group(world, group, 0)).await
+        else {
             panic!("nothing has failed")
         };
-        let bridge = (me < 2).then(|| Bridge { group: world, peer: 1 - me, tag: 0 });
-        caller.run(|engine| engine.connect(half, 0, bridge)).await.unwrap();
+        let peer_comm = (me < 2).then(|| PeerComm { comm: world, peer: 1 - me, tag: 0 });
+        caller.run(|engine| engine.connect(half, 0, peer_comm)).await.unwrap();
         assert!(caller.now() - start < PROMPTLY, "{:?}", caller.now() - start);
     });
 }
@@ -100,7 +102,7 @@ fn no_wildcard_matches_an_exchange() {
 fn an_exchange_passes_messages_that_wait_for_credit() {
     const BYTES: usize = 4096;
     simulate(async |caller, world| {
-        let (count, next) = (EARLY_BYTES / BYTES, (caller.me() + 1) % SIZE);
+        let (count, next) = (UNEXPECTED_BYTES / BYTES, (caller.me() + 1) % SIZE);
         let send = |tag| caller.send(world, next, tag as u64, vec![0; BYTES], SendMode::Standard);
         let sends: Vec<_> = (0..count).map(send).collect();
         swap(&caller, world, 64).await.unwrap();
@@ -293,7 +295,7 @@ fn a_partitioned_send_to_a_rank_that_has_left_names_its_node() {
     simulate(async |caller, world| {
         if caller.me() == 0 {
             let send = |engine: &mut shoal_engine::Engine<_>| {
-                let (channel, ready) = (engine.find_channel(world, 1, 0), engine.pledge());
+                let (channel, ready) = (engine.find_channel(world, 1, 0), engine.start_grequest());
                 let data = Buffer { memory: Memory::from(vec![0; 8]), bytes: 8 };
                 let send = engine.send_partitioned(world, channel, data, ready);
                 engine.fulfil(ready);
@@ -311,8 +313,8 @@ fn a_muster_fails_in_time_for_a_member_that_has_left_behind_a_late_one() {
     simulate(async |caller, world| {
         if caller.me() < 2 {
             caller.compute(if caller.me() == 0 { 2 * PROMISED } else { Duration::ZERO }).await;
-            let members = caller.select(world, 0..3);
-            caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err();
+            let group = caller.select(world, 0..3);
+            caller.run(|engine| engine.create_from_group(world, group, 0)).await.unwrap_err();
             assert!(caller.me() == 0 || caller.now() < PROMISED, "it waited for the rank between");
         }
     });
@@ -324,8 +326,9 @@ fn very_many_exchanges_fail_when_a_neighbour_finalizes() {
     let start = std::time::Instant::now();
     let program = async |caller: Caller| {
         let world = caller.world().await;
-        let legs =
-            || vec![Leg { peer: 1, label: 0, buffer: Buffer { memory: Memory::from(Vec::new()), bytes: 0 } }];
+        let legs = || {
+            vec![Subtask { peer: 1, label: 0, buffer: Buffer { memory: Memory::from(Vec::new()), bytes: 0 } }]
+        };
         let count = if caller.me() == 0 { 200_000 } else { 0 };
         let exchanges: Vec<_> =
             caller.with(|engine| (0..count).map(|_| engine.exchange(world, 0, legs(), legs())).collect());

@@ -8,7 +8,8 @@ use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind, Outcome};
 use shoal_plan::{ALGORITHMS, Call, Collective, Layout, Machine};
 use shoal_sim::cases::{
-    Case, LENDERS, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
+    Case, Placement, SINGLE_COPY_RANKS, call_of_about, narrow_machine, partial, rooted_at, rootless,
+    with_single_copy,
 };
 use shoal_sim::fabric::Hardware;
 use shoal_sim::reference::{self, Operator};
@@ -100,31 +101,35 @@ fn every_algorithm_gives_the_reference_through_the_engine() {
 
 #[test]
 fn reading_lent_buffers_gives_the_reference() {
-    read_lent_buffers(false);
+    read_exposed_buffers(false);
 }
 
 #[test]
 fn so_it_does_when_the_system_refuses_every_read() {
-    read_lent_buffers(true);
+    read_exposed_buffers(true);
 }
 
-fn read_lent_buffers(refuses_reads: bool) {
+fn read_exposed_buffers(refuses_reads: bool) {
     (0..200u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
-        let (collective, lender, layout) = match seed % 3 {
-            0 => (Collective::Alltoall, LENDERS[0], Placement::Random.layout(size, rng)),
-            1 => (Collective::Allgather, LENDERS[0], Placement::Random.layout(size, rng)),
-            _ => (Collective::Broadcast { root: rng.usize(..size) }, LENDERS[1], Layout::block(&[size])),
+        let (size, machine) = (rng.usize(2..10), with_single_copy(random_machine(rng)));
+        let (collective, exposer, layout) = match seed % 3 {
+            0 => (Collective::Alltoall, SINGLE_COPY_RANKS[0], Placement::Random.layout(size, rng)),
+            1 => (Collective::Allgather, SINGLE_COPY_RANKS[0], Placement::Random.layout(size, rng)),
+            _ => (
+                Collective::Broadcast { root: rng.usize(..size) },
+                SINGLE_COPY_RANKS[1],
+                Layout::block(&[size]),
+            ),
         };
         // The largest is read in several pieces.
         let bytes = if seed < 12 { 600_001 } else { rng.usize(1..5000) };
         let case = Case::new(layout.clone(), collective, bytes).on(machine).in_place(|| rng.bool());
-        assert_eq!(case.candidates().any(|(name, _)| name == lender), layout.most_locals() > 1);
+        assert_eq!(case.candidates().any(|(name, _)| name == exposer), layout.most_locals() > 1);
         let jobs = [(); 3].map(|()| Job::new(case.clone(), rng));
         let hardware = Hardware { single_copy: true, refuses_reads, ..Hardware::random(rng) };
         let setup =
-            Setup { hardware, algorithm: Some(lender.to_owned()), machine, ..Setup::new(&layout, seed) };
+            Setup { hardware, algorithm: Some(exposer.to_owned()), machine, ..Setup::new(&layout, seed) };
         let program = async |caller: Caller| {
             Job::run_together(&caller, &jobs).await;
             caller.run(Engine::finalize).await.unwrap();
@@ -170,7 +175,7 @@ fn with_every_algorithm(program: impl AsyncFn(Caller, &[Job; 2], Rng) + Sync) {
         let rng = &mut Rng::with_seed(seed);
         let layout = Placement::ALL[seed as usize % 4].layout(1 + seed as usize / 4 % 8, rng);
         for collective in every_collective(rng.usize(..layout.size())) {
-            let case = random_case(&layout, collective, with_loans(random_machine(rng)), rng);
+            let case = random_case(&layout, collective, with_single_copy(random_machine(rng)), rng);
             let jobs = [(); 2].map(|()| Job::new(case.clone(), rng));
             for (name, _) in case.candidates() {
                 let hardware =
@@ -196,7 +201,7 @@ fn every_algorithm_gives_the_reference_whichever_ranks_seal_their_data() {
         let (rank, size) = caller.place_in(world);
         let at_risk = whim.u64(..) >> rank & 3 > 0;
         let start =
-            |job: &Job| caller.sealing(at_risk, world, job.case.calls[rank].clone(), &job.inputs[rank]);
+            |job: &Job| caller.guarding(at_risk, world, job.case.calls[rank].clone(), &job.inputs[rank]);
         let (calls, Job { case, .. }) = (jobs.each_ref().map(start), &jobs[1]);
         let call = &case.calls[rank];
         if call.in_place && call.collective == (Collective::Scatter { root: rank }) {
@@ -220,7 +225,7 @@ fn no_algorithm_passes_on_a_byte_that_has_changed_under_its_seal() {
         let world = caller.world().await;
         let (rank, size) = caller.place_in(world);
         let (culprit, Job { case, inputs }) = (whim.usize(..size), &jobs[1]);
-        let start = |job: &Job| caller.sealing(true, world, job.case.calls[rank].clone(), &job.inputs[rank]);
+        let start = |job: &Job| caller.guarding(true, world, job.case.calls[rank].clone(), &job.inputs[rank]);
         if rank != culprit {
             caller.compute(Duration::from_millis(100)).await;
         }
@@ -250,7 +255,7 @@ fn a_sealed_transpose_has_no_copies_kept_of_what_it_sends() {
         if caller.me() == 1 {
             caller.compute(Duration::from_secs(2)).await;
         }
-        let pending = caller.sealing(
+        let pending = caller.guarding(
             true,
             world,
             Call::new(Collective::Alltoall, block_bytes),
@@ -258,7 +263,7 @@ fn a_sealed_transpose_has_no_copies_kept_of_what_it_sends() {
         );
         if caller.me() == 0 {
             caller.compute(Duration::from_secs(1)).await;
-            assert!(pending.has_lent_its_input(&caller));
+            assert!(pending.has_exposed_its_input(&caller));
         }
         caller.finish(pending).await.unwrap();
         caller.run(Engine::finalize).await.unwrap();

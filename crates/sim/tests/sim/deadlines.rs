@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::iter::once;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, Error, ErrorKind, Fabric, GroupId, Outcome, Request, SendMode};
+use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Request, SendMode};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -25,7 +25,7 @@ fn test(caller: &Caller, request: Request) -> Option<Result<Outcome, Error>> {
 #[test]
 fn a_receive_from_a_finalized_rank_that_is_tested_fails_only_once_the_process_is_idle() {
     let program = async |caller: Caller| {
-        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.config().deadline));
         if caller.me() == 0 {
             let listener = caller.receive(world, Some(1), None, 0);
             let error = loop {
@@ -33,7 +33,7 @@ fn a_receive_from_a_finalized_rank_that_is_tested_fails_only_once_the_process_is
                     break result.unwrap_err();
                 }
                 if caller.now() < 2 * deadline {
-                    caller.finish(caller.collective(GroupId::ALONE, Call::BARRIER, &[])).await.unwrap();
+                    caller.finish(caller.collective(CommId::ALONE, Call::BARRIER, &[])).await.unwrap();
                 }
                 caller.compute(SECOND).await;
             };
@@ -106,7 +106,7 @@ fn an_idle_spare_exits_at_the_deadline_for_messages() {
         caller.world().await;
         for (pause, failed) in [(LIMIT - SECOND, 0), (3 * SECOND, 1)] {
             caller.compute(pause).await;
-            assert_eq!(caller.with(|engine| engine.failed(GroupId::JOB)).len(), failed);
+            assert_eq!(caller.with(|engine| engine.failed(CommId::JOB)).len(), failed);
         }
     };
     Simulation::new(&Setup { spares: 1, ..setup(Some(LIMIT)) }, program).run(2 * LIMIT);
@@ -116,7 +116,7 @@ fn an_idle_spare_exits_at_the_deadline_for_messages() {
 #[test]
 fn a_process_that_sends_is_not_idle_though_it_probes_for_a_finalized_rank() {
     let program = async |caller: Caller| {
-        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.config().deadline));
         for _ in 0..(deadline + LIMIT).as_secs() {
             if caller.me() == 1 {
                 assert_eq!(caller.with(|engine| engine.probe(world, Some(0), None)), Ok(None));
@@ -219,7 +219,7 @@ fn a_deserter_that_has_joined_a_new_group_is_one_no_longer() {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         let duplicate = async || match caller.run(|engine| engine.duplicate(world)).await {
-            Ok(Outcome::Created(group)) => group,
+            Ok(Outcome::Created(comm)) => comm,
             other => panic!("{other:?}"),
         };
         let deserted = duplicate().await;

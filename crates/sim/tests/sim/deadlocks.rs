@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, GroupId, SendMode};
+use shoal_engine::{Buffer, CommId, Engine, SendMode};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -12,7 +12,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Waits for a message from rank 0, which has finalized, or for one from `live`. Returns whether the former failed.
 /// If not, it is cancelled. The latter is then waited for after `meanwhile`.
-async fn listen(caller: &Caller, world: GroupId, live: Option<Rank>, meanwhile: impl AsyncFnOnce()) -> bool {
+async fn listen(caller: &Caller, world: CommId, live: Option<Rank>, meanwhile: impl AsyncFnOnce()) -> bool {
     let (live, orphan) = (caller.receive(world, live, None, 1), caller.receive(world, Some(0), None, 0));
     let requests = [live.request, orphan.request];
     let any_has_ended = |engine: &mut Engine<_>| {
@@ -28,11 +28,11 @@ async fn listen(caller: &Caller, world: GroupId, live: Option<Rank>, meanwhile: 
     culprit.is_some()
 }
 
-async fn send(caller: &Caller, world: GroupId, to: Rank, mode: SendMode) {
+async fn send(caller: &Caller, world: CommId, to: Rank, mode: SendMode) {
     caller.finish(caller.send(world, to, 0, vec![7], mode)).await.unwrap();
 }
 
-async fn receive(caller: &Caller, world: GroupId, from: Option<Rank>) {
+async fn receive(caller: &Caller, world: CommId, from: Option<Rank>) {
     caller.finish(caller.receive(world, from, None, 1)).await.unwrap();
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{ErrorKind, GroupId, Outcome};
+use shoal_engine::{CommId, ErrorKind, Outcome};
 use shoal_plan::{Call, Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -34,8 +34,8 @@ fn for_each_link(trial: impl Fn(&[[Node; 2]], u64) + Sync) {
     }
 }
 
-async fn size_after_shrinking(caller: &Caller, group: GroupId) -> Result<usize, ErrorKind> {
-    match caller.run(|engine| engine.shrink(group)).await.map_err(|error| error.kind)? {
+async fn size_after_shrinking(caller: &Caller, comm: CommId) -> Result<usize, ErrorKind> {
+    match caller.run(|engine| engine.shrink(comm)).await.map_err(|error| error.kind)? {
         Outcome::Created(rest) => Ok(caller.place_in(rest).1),
         other => panic!("a shrink ended in {other:?}"),
     }

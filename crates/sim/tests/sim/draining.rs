@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, ErrorKind, GroupId, SendMode, Tag};
+use shoal_engine::{Buffer, CommId, Engine, ErrorKind, SendMode, Tag};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -13,18 +13,18 @@ const LIMIT: Duration = Duration::from_secs(60);
 const LAYOUTS: [&[usize]; 5] = [&[1], &[2], &[1, 1], &[3, 1], &[2, 2, 1]];
 
 /// Returns the buffer.
-fn receive_freed(caller: &Caller, group: GroupId, from: Option<Rank>, tag: Tag, bytes: usize) -> Memory {
+fn receive_freed(caller: &Caller, comm: CommId, from: Option<Rank>, tag: Tag, bytes: usize) -> Memory {
     let buffer = Buffer { bytes, memory: Memory::from(vec![!0; bytes]) };
-    let receive = caller.with(|engine| engine.receive(group, from, Some(tag), buffer.clone()));
+    let receive = caller.with(|engine| engine.receive(comm, from, Some(tag), buffer.clone()));
     // Every other one is half of an `MPI_Isendrecv`.
-    let whole = |engine: &mut Engine<_>| engine.pair(group, None, Some(receive));
+    let whole = |engine: &mut Engine<_>| engine.pair(comm, None, Some(receive));
     let request = if tag % 2 == 1 { caller.with(whole) } else { receive };
     caller.with(|engine| engine.detach(request));
     buffer.memory
 }
 
-fn send_freed(caller: &Caller, group: GroupId, to: Rank, tag: Tag, bytes: usize) {
-    let send = caller.send(group, to, tag, vec![tag as u8; bytes], SendMode::Standard);
+fn send_freed(caller: &Caller, comm: CommId, to: Rank, tag: Tag, bytes: usize) {
+    let send = caller.send(comm, to, tag, vec![tag as u8; bytes], SendMode::Standard);
     caller.with(|engine| engine.detach(send.request));
 }
 
@@ -138,16 +138,16 @@ fn a_pending_receive_does_not_hide_that_a_rank_has_finalized() {
 }
 
 /// Rank 0 leaves with these requests, none of which rank 1 matches by the wait that is tried.
-fn leave_strays(caller: &Caller, group: GroupId, strays: u64) {
+fn leave_strays(caller: &Caller, comm: CommId, strays: u64) {
     if strays & 1 != 0 {
-        send_freed(caller, group, 1, 2, 2 << 20);
+        send_freed(caller, comm, 1, 2, 2 << 20);
     }
     if strays & 2 != 0 {
-        receive_freed(caller, group, Some(1).filter(|_| strays & 1 != 0), 4, 8);
+        receive_freed(caller, comm, Some(1).filter(|_| strays & 1 != 0), 4, 8);
     }
     if strays & 4 != 0 {
         // More than the credit allows, so that some are held.
-        (0..400).for_each(|_| send_freed(caller, group, 1, 6, 32 << 10));
+        (0..400).for_each(|_| send_freed(caller, comm, 1, 6, 32 << 10));
     }
 }
 
@@ -156,27 +156,27 @@ fn no_leftover_request_hides_that_a_rank_has_left() {
     let run = |sizes: &[usize], strays: u64, wait: u64, only_frees: bool| {
         let finished = Cell::new(0);
         let program = async |caller: Caller| {
-            let group = caller.split(caller.world().await, 0).await.unwrap();
+            let comm = caller.split(caller.world().await, 0).await.unwrap();
             if caller.me() == 0 {
-                leave_strays(&caller, group, strays);
+                leave_strays(&caller, comm, strays);
             }
             if caller.me() == 1 {
                 let from = Some(0).filter(|_| wait != 1);
                 let error = match wait {
-                    0 | 1 => caller.finish(caller.receive(group, from, Some(7), 8)).await.unwrap_err(),
+                    0 | 1 => caller.finish(caller.receive(comm, from, Some(7), 8)).await.unwrap_err(),
                     2 => caller
-                        .finish(caller.send(group, 0, 7, vec![7], SendMode::Synchronous))
+                        .finish(caller.send(comm, 0, 7, vec![7], SendMode::Synchronous))
                         .await
                         .unwrap_err(),
                     _ => {
-                        (0..400).for_each(|_| send_freed(&caller, group, 0, 9, 32 << 10));
-                        let send = caller.send(group, 0, 7, vec![7; 2 << 20], SendMode::Standard);
+                        (0..400).for_each(|_| send_freed(&caller, comm, 0, 9, 32 << 10));
+                        let send = caller.send(comm, 0, 7, vec![7; 2 << 20], SendMode::Standard);
                         caller.finish(send).await.unwrap_err()
                     }
                 };
                 assert!(error.kind == ErrorKind::ProcessFailed && caller.now() < 5 * SECOND, "{error}");
             } else if only_frees {
-                caller.with(|engine| engine.free(group));
+                caller.with(|engine| engine.free(comm));
                 caller.compute(6 * SECOND).await;
             }
             caller.run(Engine::finalize).await.unwrap();

@@ -14,10 +14,10 @@ fn a_partitioned_send_is_abandoned_though_its_receive_has_yet_to_be_made() {
         if caller.me() == 0 {
             let data = Buffer { memory: Memory::from(vec![7]), bytes: 1 };
             caller.with(|engine| {
-                let (channel, ready) = (engine.find_channel(world, 1, 0), engine.pledge());
+                let (channel, ready) = (engine.find_channel(world, 1, 0), engine.start_grequest());
                 engine.send_partitioned(world, channel, data.clone(), ready);
                 engine.fulfil(ready);
-                engine.close_unfinished_groups();
+                engine.close_unfinished_comms();
                 engine.abandon_requests();
             });
             data.memory.withdraw();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{GroupId, Membership, Outcome};
+use shoal_engine::{CommId, Membership, Outcome};
 use shoal_plan::{Call, Layout, Node};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -20,20 +20,20 @@ async fn compute_until(caller: &Caller, time: Duration) {
     caller.compute(time.saturating_sub(caller.now())).await;
 }
 
-async fn shrink(caller: &Caller, group: GroupId) -> Option<GroupId> {
-    let Ok(Outcome::Created(new)) = caller.run(|engine| engine.shrink(group)).await else { return None };
+async fn shrink(caller: &Caller, comm: CommId) -> Option<CommId> {
+    let Ok(Outcome::Created(new)) = caller.run(|engine| engine.shrink(comm)).await else { return None };
     Some(new)
 }
 
-async fn duplicates(caller: &Caller, count: usize) -> Vec<GroupId> {
-    let (world, mut groups) = (caller.world().await, Vec::new());
-    while groups.len() < count {
-        let Ok(Outcome::Created(group)) = caller.run(|engine| engine.duplicate(world)).await else {
+async fn duplicates(caller: &Caller, count: usize) -> Vec<CommId> {
+    let (world, mut comms) = (caller.world().await, Vec::new());
+    while comms.len() < count {
+        let Ok(Outcome::Created(comm)) = caller.run(|engine| engine.duplicate(world)).await else {
             panic!("nothing has failed")
         };
-        groups.push(group);
+        comms.push(comm);
     }
-    groups
+    comms
 }
 
 /// Two of five nodes are cut off, and shrink a team in which they outnumber the first of the other three. Those shrink
@@ -49,8 +49,7 @@ fn a_minority_evicts_the_majoritys_first_rank(minority: [Node; 2], first_of_majo
             compute_until(&caller, HEAL_AT + PROMISED).await;
         }
         let new = shrink(&caller, whole).await;
-        let members =
-            new.map(|new| caller.with(|engine| engine.members(new).processes().collect::<Vec<_>>()));
+        let members = new.map(|new| caller.with(|engine| engine.group(new).processes().collect::<Vec<_>>()));
         ends.borrow_mut()[me] = Some(members);
         caller.with(|engine| engine.free(whole));
         // A freed group is remembered until enough others have been freed.
@@ -71,8 +70,8 @@ fn a_minority_evicts_the_majoritys_first_rank(minority: [Node; 2], first_of_majo
     while simulation.step(HEAL_AT + PROMISED + PROMISED_FOR_VOTES) {}
     let ends = ends.borrow();
     assert!(ends.iter().all(Option::is_some), "a shrink hangs: {ends:?}");
-    let groups: Vec<_> = ends.iter().flatten().flatten().collect();
-    assert!(groups.iter().all(|group| *group == groups[0]), "two sides went on: {ends:?}");
+    let comms: Vec<_> = ends.iter().flatten().flatten().collect();
+    assert!(comms.iter().all(|comm| *comm == comms[0]), "two sides went on: {ends:?}");
 }
 
 #[test]
@@ -119,7 +118,7 @@ fn teams_shrink_across_a_partition(seed: u64) {
             let time = caller.now().saturating_sub(last_entry_at);
             assert!(time <= PROMISED_FOR_VOTES, "seed {seed}: a shrink took {time:?} from the last entry");
             if let Some(new) = new {
-                let members = caller.with(|engine| engine.members(new).processes().collect::<Vec<_>>());
+                let members = caller.with(|engine| engine.group(new).processes().collect::<Vec<_>>());
                 let mut results = results.borrow_mut();
                 let first = results.entry(team).or_insert(members.clone());
                 assert_eq!(*first, members, "seed {seed}: two sides went on from team {index}");
@@ -204,11 +203,11 @@ fn a_receive_from_a_rank_that_has_finalized_fails_in_time_on_512_nodes() {
 #[test]
 fn a_collective_of_a_rank_that_has_forgotten_it_fails_in_time_on_512_nodes() {
     let time = time_taken(&Layout::block(&[1; 512]), async |caller| {
-        let group = duplicates(caller, 1).await[0];
+        let comm = duplicates(caller, 1).await[0];
         if caller.me() == 511 {
-            caller.with(|engine| engine.free(group));
+            caller.with(|engine| engine.free(comm));
             for _ in 0..100 {
-                let Ok(Outcome::Created(own)) = caller.run(|engine| engine.duplicate(GroupId::ALONE)).await
+                let Ok(Outcome::Created(own)) = caller.run(|engine| engine.duplicate(CommId::ALONE)).await
                 else {
                     panic!("nothing has failed")
                 };
@@ -218,7 +217,7 @@ fn a_collective_of_a_rank_that_has_forgotten_it_fails_in_time_on_512_nodes() {
             return None;
         }
         compute_until(caller, FAULT_AT).await;
-        caller.finish(caller.collective(group, Call::BARRIER, &[])).await.unwrap_err();
+        caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.unwrap_err();
         Some(caller.now() - FAULT_AT)
     });
     assert!(time < PROMISED, "{time:?}");
@@ -233,15 +232,16 @@ fn a_large_shuffled_group_reaches_its_spare() {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         if caller.me() == SIZE {
-            *seen.borrow_mut() = Some(caller.with(|engine| engine.members(world).processes().collect()));
+            *seen.borrow_mut() = Some(caller.with(|engine| engine.group(world).processes().collect()));
         } else {
-            let members = caller.select(world, order());
-            let Ok(Outcome::Created(group)) = caller.run(|engine| engine.muster(world, members, 0)).await
+            let group = caller.select(world, order());
+            let Ok(Outcome::Created(comm)) =
+                caller.run(|engine| engine.create_from_group(world, group, 0)).await
             else {
                 panic!("nothing has failed")
             };
             compute_until(&caller, 2 * FAULT_AT).await;
-            caller.run(|engine| engine.rebuild(group)).await.unwrap();
+            caller.run(|engine| engine.rebuild(comm)).await.unwrap();
         }
         caller.compute(LIMIT).await;
     };
@@ -262,14 +262,14 @@ fn idle_receives_put_no_error_off() {
     const LOCALS: usize = 64;
     for entry_at in [2, 8, 14, 20].map(Duration::from_secs) {
         let time = time_taken(&Layout::block(&[LOCALS; 2]), async |caller| {
-            let (me, groups) = (caller.me(), duplicates(caller, 32).await);
-            let pair = caller.split(groups[0], (me % LOCALS) as u8).await.unwrap();
+            let (me, comms) = (caller.me(), duplicates(caller, 32).await);
+            let pair = caller.split(comms[0], (me % LOCALS) as u8).await.unwrap();
             if me >= LOCALS {
                 caller.with(|engine| engine.free(pair));
                 return None;
             }
             let _posted: Vec<_> =
-                groups.iter().map(|&it| caller.receive(it, Some(me + LOCALS), None, 0)).collect();
+                comms.iter().map(|&it| caller.receive(it, Some(me + LOCALS), None, 0)).collect();
             compute_until(caller, if me == 0 { entry_at } else { LIMIT }).await;
             caller.finish(caller.collective(pair, Call::BARRIER, &[])).await.unwrap_err();
             Some(caller.now() - entry_at)
@@ -281,13 +281,13 @@ fn idle_receives_put_no_error_off() {
 #[test]
 fn thousands_of_revocations_all_arrive_in_time() {
     let time = time_taken(&Layout::block(&[1; 2]), async |caller| {
-        let groups = duplicates(caller, 4200).await;
+        let comms = duplicates(caller, 4200).await;
         let since = caller.now();
         if caller.me() == 0 {
-            groups.iter().for_each(|&group| caller.with(|engine| engine.revoke(group)));
+            comms.iter().for_each(|&comm| caller.with(|engine| engine.revoke(comm)));
             return None;
         }
-        caller.finish(caller.collective(groups[4199], Call::BARRIER, &[])).await.unwrap_err();
+        caller.finish(caller.collective(comms[4199], Call::BARRIER, &[])).await.unwrap_err();
         Some(caller.now() - since)
     });
     assert!(time < PROMISED, "{time:?}");
@@ -371,9 +371,9 @@ fn nor_does_it_while_that_rank_is_still_cut_off() {
 #[ignore = "large"]
 fn agreements_with_one_proposer_all_end_in_time() {
     let time = time_taken(&Layout::block(&[1; 128]), async |caller| {
-        let groups = duplicates(caller, 170).await;
+        let comms = duplicates(caller, 170).await;
         let since = caller.now();
-        let requests: Vec<_> = groups.iter().map(|&it| caller.with(|engine| engine.agree(it, 1))).collect();
+        let requests: Vec<_> = comms.iter().map(|&it| caller.with(|engine| engine.agree(it, 1))).collect();
         for request in requests {
             caller.run(|_| request).await.unwrap();
         }

@@ -33,7 +33,8 @@ fn links_that_swallow_tcp_alone_break_no_promise() {
 #[test]
 fn every_promise_holds_while_collectives_lend_their_buffers() {
     (0..SEEDS).into_par_iter().for_each(|seed| {
-        faults::run(faults::FIRST_LENDING_SEED + seed, false).unwrap_or_else(|failure| panic!("{failure}"));
+        faults::run(faults::FIRST_SINGLE_COPY_SEED + seed, false)
+            .unwrap_or_else(|failure| panic!("{failure}"));
     });
 }
 

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Engine, Error, ErrorKind, GroupId, Outcome, Request, SendMode};
+use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Request, SendMode};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -18,36 +18,36 @@ const START: Duration = Duration::from_secs(2);
 const BURIED: usize = 100;
 const FORGOTTEN: usize = 4200;
 
-async fn create(caller: &Caller, start: impl FnOnce(&mut Engine<Port>) -> Request) -> GroupId {
-    let Outcome::Created(group) = caller.run(start).await.unwrap() else { panic!("there is no group") };
-    group
+async fn create(caller: &Caller, start: impl FnOnce(&mut Engine<Port>) -> Request) -> CommId {
+    let Outcome::Created(comm) = caller.run(start).await.unwrap() else { panic!("there is no group") };
+    comm
 }
 
 /// A duplicate of the world, and for the two processes of `pair` a group of their own.
-async fn groups(caller: &Caller, pair: [Rank; 2]) -> (GroupId, GroupId) {
+async fn comms(caller: &Caller, pair: [Rank; 2]) -> (CommId, CommId) {
     let world = caller.world().await;
     let own = caller.split(world, u8::from(pair.contains(&caller.me()))).await.unwrap();
-    let group = create(caller, |engine| engine.duplicate(world)).await;
+    let comm = create(caller, |engine| engine.duplicate(world)).await;
     caller.compute(START - caller.now()).await;
-    (group, own)
+    (comm, own)
 }
 
-async fn churn(caller: &Caller, parent: GroupId, count: usize) {
+async fn churn(caller: &Caller, parent: CommId, count: usize) {
     for _ in 0..count {
-        let group = create(caller, |engine| engine.duplicate(parent)).await;
-        caller.with(|engine| engine.free(group));
+        let comm = create(caller, |engine| engine.duplicate(parent)).await;
+        caller.with(|engine| engine.free(comm));
     }
 }
 
 /// Processes 0 and 1 do this together.
-async fn forget(caller: &Caller, (group, pair): (GroupId, GroupId), frees: usize) {
-    caller.with(|engine| engine.free(group));
+async fn forget(caller: &Caller, (comm, pair): (CommId, CommId), frees: usize) {
+    caller.with(|engine| engine.free(comm));
     churn(caller, pair, frees).await;
 }
 
-async fn call(caller: &Caller, group: GroupId, call: &Call) -> Result<Vec<u8>, Error> {
-    let bytes = vec![caller.me() as u8; call.bytes * caller.place_in(group).1];
-    Ok(caller.finish(caller.collective(group, call.clone(), &bytes)).await?.1)
+async fn call(caller: &Caller, comm: CommId, call: &Call) -> Result<Vec<u8>, Error> {
+    let bytes = vec![caller.me() as u8; call.bytes * caller.place_in(comm).1];
+    Ok(caller.finish(caller.collective(comm, call.clone(), &bytes)).await?.1)
 }
 
 /// Node 0's frames are held up for 5 s from half a second after the start. Its agent's packets are not.
@@ -67,17 +67,17 @@ fn run_with_a_delay(layout: &Layout, program: impl AsyncFn(&Caller)) {
 #[test]
 fn a_message_that_is_held_up_arrives_and_only_the_next_receive_fails() {
     run_with_a_delay(&Layout::block(&[2, 1]), async |caller| {
-        let groups @ (group, _) = groups(caller, [0, 1]).await;
+        let comms @ (comm, _) = comms(caller, [0, 1]).await;
         if caller.me() == 2 {
-            assert_eq!(caller.finish(caller.receive(group, Some(0), None, 1)).await.unwrap().1, [7]);
-            let error = caller.finish(caller.receive(group, Some(0), None, 1)).await.unwrap_err();
+            assert_eq!(caller.finish(caller.receive(comm, Some(0), None, 1)).await.unwrap().1, [7]);
+            let error = caller.finish(caller.receive(comm, Some(0), None, 1)).await.unwrap_err();
             return assert!(error.to_string().contains("rank 0 on node node0 finalized or freed"), "{error}");
         }
         caller.compute(SECOND).await;
         if caller.me() == 0 {
-            caller.finish(caller.send(group, 2, 0, vec![7], SendMode::Standard)).await.unwrap();
+            caller.finish(caller.send(comm, 2, 0, vec![7], SendMode::Standard)).await.unwrap();
         }
-        forget(caller, groups, FORGOTTEN).await;
+        forget(caller, comms, FORGOTTEN).await;
     });
 }
 
@@ -91,13 +91,13 @@ fn a_collective_that_the_member_took_part_in_succeeds() {
     calls.into_par_iter().for_each(|each| {
         let finished_early = Cell::new(false);
         run_with_a_delay(&Layout::block(&[2, 3]), async |caller| {
-            let groups @ (group, _) = groups(caller, [0, 1]).await;
+            let comms @ (comm, _) = comms(caller, [0, 1]).await;
             if caller.me() < 2 {
                 caller.compute(SECOND).await;
             }
-            call(caller, group, &each).await.unwrap();
+            call(caller, comm, &each).await.unwrap();
             if caller.me() < 2 {
-                forget(caller, groups, FORGOTTEN).await;
+                forget(caller, comms, FORGOTTEN).await;
                 finished_early.set(caller.now() < START + 2 * SECOND);
             }
         });
@@ -112,9 +112,9 @@ fn a_collective_succeeds_that_has_what_it_needs_of_the_member_and_waits_for_anot
     (1..6).into_par_iter().for_each(|from| {
         let program = async |caller: Caller| {
             let own = caller.split(caller.world().await, caller.me() as u8 / 2).await.unwrap();
-            let (group, _) = groups(&caller, [0, 1]).await;
-            call(&caller, group, &Call::BARRIER).await.unwrap();
-            forget(&caller, (group, own), FORGOTTEN).await;
+            let (comm, _) = comms(&caller, [0, 1]).await;
+            call(&caller, comm, &Call::BARRIER).await.unwrap();
+            forget(&caller, (comm, own), FORGOTTEN).await;
             caller.run(Engine::finalize).await.unwrap();
         };
         let setup =
@@ -132,16 +132,16 @@ fn a_collective_succeeds_that_has_what_it_needs_of_the_member_and_waits_for_anot
 fn desert(layout: &Layout, pair: [Rank; 2], late: Option<Rank>, each: Call) {
     let errors = Cell::new(0);
     let program = async |caller: Caller| {
-        let groups @ (group, own) = groups(&caller, pair).await;
+        let comms @ (comm, own) = comms(&caller, pair).await;
         if pair.contains(&caller.me()) {
-            forget(&caller, groups, FORGOTTEN).await;
+            forget(&caller, comms, FORGOTTEN).await;
             // A process that is making one group must still answer for another.
             if caller.me() == pair[0] {
                 caller.run(|engine| engine.duplicate(own)).await.unwrap_err();
             }
         } else if Some(caller.me()) != late {
             caller.compute(SECOND).await;
-            let error = call(&caller, group, &each).await.unwrap_err();
+            let error = call(&caller, comm, &each).await.unwrap_err();
             assert!(error.culprit().is_some_and(|culprit| pair.contains(&culprit)), "{error}");
             errors.set(errors.get() + 1);
         }
@@ -174,16 +174,16 @@ fn a_send_is_cancelled_however_its_receiver_has_left() {
     let cases = [(BURIED, false), (FORGOTTEN, false), (BURIED, true)];
     cases.into_par_iter().for_each(|(frees, finalizes)| {
         let program = async |caller: Caller| {
-            let groups @ (group, _) = groups(&caller, [0, 1]).await;
+            let comms @ (comm, _) = comms(&caller, [0, 1]).await;
             if caller.me() == 2 {
-                let send = caller.send(group, 0, 0, vec![7], SendMode::Synchronous);
+                let send = caller.send(comm, 0, 0, vec![7], SendMode::Synchronous);
                 caller.compute(SECOND / 5).await;
                 caller.with(|engine| engine.retract(send.request));
                 // As a loop of tests does, which never insists.
                 let outcome = caller.wait(|engine| engine.take(send.request)).await;
                 assert_eq!(outcome, Ok(Outcome::Cancelled));
             } else {
-                forget(&caller, groups, frees).await;
+                forget(&caller, comms, frees).await;
                 caller.compute(if finalizes { Duration::ZERO } else { 2 * PROMISED }).await;
             }
             caller.run(Engine::finalize).await.unwrap();
@@ -195,9 +195,9 @@ fn a_send_is_cancelled_however_its_receiver_has_left() {
 #[test]
 fn a_send_on_a_group_that_both_have_freed_can_still_be_cancelled_much_later() {
     let program = async |caller: Caller| {
-        let (group, _) = groups(&caller, [0, 1]).await;
-        let send = (caller.me() == 1).then(|| caller.send(group, 0, 0, vec![7], SendMode::Synchronous));
-        caller.with(|engine| engine.free(group));
+        let (comm, _) = comms(&caller, [0, 1]).await;
+        let send = (caller.me() == 1).then(|| caller.send(comm, 0, 0, vec![7], SendMode::Synchronous));
+        caller.with(|engine| engine.free(comm));
         caller.compute(PROMISED).await;
         if let Some(send) = send {
             caller.with(|engine| engine.retract(send.request));
@@ -215,19 +215,19 @@ fn a_wait_fails_in_time_if_the_forgotten_groups_frames_or_the_answer_are_stuck()
         [(BURIED, Some(0), true), (FORGOTTEN, None, true), (0, Some(0), false), (FORGOTTEN, Some(0), false)];
     cases.into_par_iter().for_each(|(frees, source, sends)| {
         let program = async |caller: Caller| {
-            let groups @ (group, _) = groups(&caller, [0, 1]).await;
+            let comms @ (comm, _) = comms(&caller, [0, 1]).await;
             caller.compute(SECOND).await;
             if caller.me() == 2 {
-                let error = caller.finish(caller.receive(group, source, None, 1)).await.unwrap_err();
+                let error = caller.finish(caller.receive(comm, source, None, 1)).await.unwrap_err();
                 assert!(
                     error.kind == ErrorKind::Damaged && caller.now() < START + SECOND + PROMISED,
                     "{error}"
                 );
             } else {
                 if caller.me() == 0 && sends {
-                    caller.finish(caller.send(group, 2, 0, vec![7], SendMode::Standard)).await.unwrap();
+                    caller.finish(caller.send(comm, 2, 0, vec![7], SendMode::Standard)).await.unwrap();
                 }
-                forget(&caller, groups, frees).await;
+                forget(&caller, comms, frees).await;
             }
             caller.run(Engine::finalize).await.unwrap();
         };
@@ -250,7 +250,7 @@ fn try_to_miss(frees: usize, cut_at: Duration) -> Option<Vec<Rank>> {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         let rest = caller.split(world, u8::from(caller.me() > 0)).await.unwrap();
-        let (_, pair) = groups(&caller, [1, 2]).await;
+        let (_, pair) = comms(&caller, [1, 2]).await;
         let agreed = caller.run(|engine| engine.agree(world, 5)).await;
         assert_eq!(agreed, Ok(Outcome::Agreed { flags: 5, unacknowledged: None }));
         decided.borrow_mut().push(caller.me());
@@ -261,7 +261,7 @@ fn try_to_miss(frees: usize, cut_at: Duration) -> Option<Vec<Rank>> {
             _ => forget(&caller, (world, pair), frees).await,
         }
         create(&caller, |engine| engine.duplicate(rest)).await;
-        *failed.borrow_mut() = Some(caller.with(|engine| engine.failed(GroupId::JOB)));
+        *failed.borrow_mut() = Some(caller.with(|engine| engine.failed(CommId::JOB)));
         caller.compute(10 * PROMISED).await;
     };
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1, 2, 1]), 0), program);

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{ErrorKind, GroupId, Outcome};
+use shoal_engine::{CommId, ErrorKind, Outcome};
 use shoal_plan::{Call, Collective, Layout};
 use shoal_sim::{Caller, Setup, Simulation, faults};
 
@@ -33,17 +33,17 @@ fn run(program: Program, seconds: u32, is_cut: impl Fn(u32) -> bool) -> Vec<(usi
     let endings = RefCell::new(Vec::new());
     let setup = Setup::new(&Layout::block(&[1; RANKS]), 1);
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        let (mut group, mut rounds, mut error) = (caller.world().await, 0, None);
+        let (mut comm, mut rounds, mut error) = (caller.world().await, 0, None);
         while rounds < MOST_ROUNDS && error.is_none() {
             caller.compute(leg).await;
             let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
             let has_worked =
-                caller.finish(caller.collective(group, call, &[0; RANKS * BLOCK_BYTES])).await.is_ok();
+                caller.finish(caller.collective(comm, call, &[0; RANKS * BLOCK_BYTES])).await.is_ok();
             if !has_worked {
-                caller.with(|engine| engine.revoke(group));
+                caller.with(|engine| engine.revoke(comm));
             }
             if let Some(votes) = votes {
-                let vote = caller.run(|engine| engine.agree(group, votes[usize::from(has_worked)])).await;
+                let vote = caller.run(|engine| engine.agree(comm, votes[usize::from(has_worked)])).await;
                 if matches!(vote, Ok(Outcome::Agreed { flags, .. }) if flags == votes[1]) {
                     continue;
                 }
@@ -51,10 +51,10 @@ fn run(program: Program, seconds: u32, is_cut: impl Fn(u32) -> bool) -> Vec<(usi
                 continue;
             }
             match caller
-                .run(|engine| if is_rebuilt { engine.rebuild(group) } else { engine.shrink(group) })
+                .run(|engine| if is_rebuilt { engine.rebuild(comm) } else { engine.shrink(comm) })
                 .await
             {
-                Ok(Outcome::Created(next)) => (group, rounds) = (next, rounds + 1),
+                Ok(Outcome::Created(next)) => (comm, rounds) = (next, rounds + 1),
                 other => error = Some(other.expect_err("a recovery gives a group").kind),
             }
         }
@@ -127,13 +127,13 @@ fn a_death_ends_the_wait_for_a_broken_link() {
     let (rounds, shrunk_at) = (Cell::new(0), Cell::new(None));
     let setup = Setup::new(&Layout::block(&[1; 4]), 1);
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        let mut group = caller.world().await;
-        while caller.place_in(group).1 == 4 {
+        let mut comm = caller.world().await;
+        while caller.place_in(comm).1 == 4 {
             let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
-            let _ = caller.finish(caller.collective(group, call, &[0; 4 * BLOCK_BYTES])).await;
-            let shrunk = caller.run(|engine| engine.shrink(group)).await;
+            let _ = caller.finish(caller.collective(comm, call, &[0; 4 * BLOCK_BYTES])).await;
+            let shrunk = caller.run(|engine| engine.shrink(comm)).await;
             let Ok(Outcome::Created(next)) = shrunk else { panic!("{shrunk:?}") };
-            group = next;
+            comm = next;
             rounds.set(rounds.get() + usize::from(caller.me() == 0));
         }
         shrunk_at.set(Some(caller.now()));
@@ -147,9 +147,9 @@ fn a_death_ends_the_wait_for_a_broken_link() {
     assert!(shrunk_at.get().is_some_and(|at| at < 36 * SECOND), "{shrunk_at:?}");
 }
 
-async fn exchange(caller: &Caller, group: GroupId) {
+async fn exchange(caller: &Caller, comm: CommId) {
     let call = Call::new(Collective::Alltoall, BLOCK_BYTES);
-    let _ = caller.finish(caller.collective(group, call, &[0; 4 * BLOCK_BYTES])).await;
+    let _ = caller.finish(caller.collective(comm, call, &[0; 4 * BLOCK_BYTES])).await;
 }
 
 /// In the documented loop it is the agreement before the shrink that first does without the dead.
@@ -158,17 +158,17 @@ fn so_does_one_that_an_agreement_has_already_counted() {
     let longest = Cell::new(None);
     let setup = Setup::new(&Layout::block(&[1; 4]), 1);
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        let (mut group, mut rounds, mut entered_at) = (caller.world().await, 0, Duration::ZERO);
-        while caller.place_in(group).1 == 4 {
-            exchange(&caller, group).await;
+        let (mut comm, mut rounds, mut entered_at) = (caller.world().await, 0, Duration::ZERO);
+        while caller.place_in(comm).1 == 4 {
+            exchange(&caller, comm).await;
             if (caller.me(), rounds) == (3, 2) {
                 return caller.compute(8 * SECOND).await;
             }
-            caller.run(|engine| engine.agree(group, 0)).await.unwrap();
+            caller.run(|engine| engine.agree(comm, 0)).await.unwrap();
             entered_at = caller.now();
-            let shrunk = caller.run(|engine| engine.shrink(group)).await;
+            let shrunk = caller.run(|engine| engine.shrink(comm)).await;
             let Ok(Outcome::Created(next)) = shrunk else { panic!("{shrunk:?}") };
-            (group, rounds) = (next, rounds + 1);
+            (comm, rounds) = (next, rounds + 1);
         }
         longest.set(longest.get().max(Some(caller.now() - entered_at)));
         caller.compute(20 * SECOND).await;
@@ -185,24 +185,24 @@ fn a_spare_gets_the_error_from_the_same_shrink_as_the_others() {
     let setup = Setup { spares: 2, ..Setup::new(&Layout::block(&[1; 6]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
         let world = caller.world().await;
-        let mut group = world;
+        let mut comm = world;
         for _ in (0..2).filter(|_| caller.me() < 3) {
             let rebuilt = caller.run(|engine| engine.rebuild(world)).await;
             let Ok(Outcome::Created(next)) = rebuilt else { panic!("{rebuilt:?}") };
-            group = next;
-            exchange(&caller, group).await;
+            comm = next;
+            exchange(&caller, comm).await;
         }
         match caller.me() {
             3 => return,
-            4 => exchange(&caller, group).await,
+            4 => exchange(&caller, comm).await,
             _ => {
                 let mut rounds = 0;
-                exchange(&caller, group).await;
+                exchange(&caller, comm).await;
                 while rounds < MOST_ROUNDS
-                    && let Ok(Outcome::Created(next)) = caller.run(|engine| engine.shrink(group)).await
+                    && let Ok(Outcome::Created(next)) = caller.run(|engine| engine.shrink(comm)).await
                 {
-                    (group, rounds) = (next, rounds + 1);
-                    exchange(&caller, group).await;
+                    (comm, rounds) = (next, rounds + 1);
+                    exchange(&caller, comm).await;
                 }
                 endings.borrow_mut().push(rounds);
             }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{GroupId, Outcome};
+use shoal_engine::{CommId, Outcome};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Damage, Setup, Simulation};
 
@@ -122,9 +122,9 @@ fn when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken() {
     for delay_ms in (500..8000).step_by(250) {
         let program = async |caller: Caller| {
             let world = caller.world().await;
-            let members = caller.select(world, 0..5);
+            let group = caller.select(world, 0..5);
             caller.compute(FIRST_FAULT).await;
-            caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err();
+            caller.run(|engine| engine.create_from_group(world, group, 0)).await.unwrap_err();
             assert!(caller.now() <= FIRST_FAULT + PROMISED, "with the last fault after {delay_ms} ms");
             caller.compute(PROMISED).await;
         };
@@ -142,9 +142,9 @@ fn when_a_member_of_a_muster_is_cut_off_while_a_link_elsewhere_is_broken() {
 fn also_if_the_muster_has_no_parent() {
     for delay_ms in (500..8000).step_by(250) {
         let program = async |caller: Caller| {
-            let members = caller.select(GroupId::JOB, 0..5);
+            let group = caller.select(CommId::JOB, 0..5);
             caller.compute(FIRST_FAULT).await;
-            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap_err();
+            caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await.unwrap_err();
             assert!(caller.now() <= FIRST_FAULT + PROMISED, "with the last fault after {delay_ms} ms");
             caller.compute(PROMISED).await;
         };
@@ -169,8 +169,8 @@ fn but_a_link_to_an_outsider_is_none_of_its_concern() {
             if caller.me() == 4 {
                 caller.finish(caller.receive(world, Some(0), None, 0)).await.unwrap_err();
             } else {
-                let members = caller.select(GroupId::JOB, 0..4);
-                caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+                let group = caller.select(CommId::JOB, 0..4);
+                caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await.unwrap();
             }
             caller.compute(PROMISED).await;
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shoal_engine::{Buffer, Engine, ErrorKind, Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout};
-use shoal_sim::cases::{LENDERS, with_loans};
+use shoal_sim::cases::{SINGLE_COPY_RANKS, with_single_copy};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -18,7 +18,11 @@ const MIDWAY: Duration = Duration::from_millis(5);
 fn setup() -> Setup {
     let mut setup = Setup::new(&Layout::block(&[2]), 0);
     setup.hardware.copy_bytes_per_second = 1e8;
-    Setup { machine: with_loans(setup.machine), algorithm: Some(LENDERS[1].to_owned()), ..setup }
+    Setup {
+        machine: with_single_copy(setup.machine),
+        algorithm: Some(SINGLE_COPY_RANKS[1].to_owned()),
+        ..setup
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{GroupId, Outcome, SendMode};
+use shoal_engine::{CommId, Outcome, SendMode};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -24,14 +24,14 @@ enum Fault {
     CallsAnother,
 }
 
-async fn duplicates(caller: &Caller, count: usize) -> Vec<GroupId> {
-    let (world, mut groups) = (caller.world().await, Vec::new());
+async fn duplicates(caller: &Caller, count: usize) -> Vec<CommId> {
+    let (world, mut comms) = (caller.world().await, Vec::new());
     for _ in 0..count {
         let made = caller.run(|engine| engine.duplicate(world)).await;
-        let Ok(Outcome::Created(group)) = made else { panic!("there is no group") };
-        groups.push(group);
+        let Ok(Outcome::Created(comm)) = made else { panic!("there is no group") };
+        comms.push(comm);
     }
-    groups
+    comms
 }
 
 /// Rank 0 enters a barrier on every group, and only tests those in which `culprit` is at fault. The others compute.
@@ -40,8 +40,8 @@ fn beside_a_crowd(layout: &Layout, culprit: Rank, fault: Fault) {
     let program = async |caller: Caller| {
         let (healthy, faulty) = (duplicates(&caller, HEALTHY).await, duplicates(&caller, FAULTY).await);
         caller.compute(START - caller.now()).await;
-        let enter = |groups: &[GroupId], call: Call| -> Vec<_> {
-            groups.iter().map(|&group| caller.collective(group, call.clone(), &[])).collect()
+        let enter = |comms: &[CommId], call: Call| -> Vec<_> {
+            comms.iter().map(|&comm| caller.collective(comm, call.clone(), &[])).collect()
         };
         let mut early = None;
         if caller.me() == 0 {
@@ -54,7 +54,7 @@ fn beside_a_crowd(layout: &Layout, culprit: Rank, fault: Fault) {
             caller.compute(delay).await;
             match fault {
                 Fault::CallsAnother => drop(enter(&faulty, Call::new(Collective::Allgather, 0))),
-                _ => faulty.iter().for_each(|&group| caller.with(|engine| engine.free(group))),
+                _ => faulty.iter().for_each(|&comm| caller.with(|engine| engine.free(comm))),
             }
         }
         caller.compute(START + delay + PROMISED - caller.now()).await;
@@ -84,8 +84,8 @@ fn receive_beside_a_crowd(layout: &Layout, delay: Duration) {
         let (healthy, faulty) = (duplicates(&caller, HEALTHY).await, duplicates(&caller, FAULTY).await);
         caller.compute(START - caller.now()).await;
         if caller.me() == 0 {
-            let post = |groups: &[GroupId]| -> Vec<_> {
-                groups.iter().map(|&group| caller.receive(group, Some(peer), None, 1)).collect()
+            let post = |comms: &[CommId]| -> Vec<_> {
+                comms.iter().map(|&comm| caller.receive(comm, Some(peer), None, 1)).collect()
             };
             let (served, deserted) = (post(&healthy), post(&faulty));
             for receive in deserted {
@@ -97,10 +97,10 @@ fn receive_beside_a_crowd(layout: &Layout, delay: Duration) {
             }
         } else if caller.me() == peer {
             caller.compute(delay).await;
-            faulty.iter().for_each(|&group| caller.with(|engine| engine.free(group)));
+            faulty.iter().for_each(|&comm| caller.with(|engine| engine.free(comm)));
             caller.compute(PROMISED).await;
-            for &group in &healthy {
-                caller.finish(caller.send(group, 0, 0, vec![7], SendMode::Standard)).await.unwrap();
+            for &comm in &healthy {
+                caller.finish(caller.send(comm, 0, 0, vec![7], SendMode::Standard)).await.unwrap();
             }
         }
         finished.set(finished.get() + 1);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Buffer, Engine, Leg, Outcome, SendMode, Tag};
+use shoal_engine::{Buffer, Engine, Outcome, SendMode, Subtask, Tag};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -30,7 +30,7 @@ fn exchanges_of_any_kind_pass_the_messages_that_a_neighbour_holds() {
             let sends: Vec<_> = (0..BACKLOG).map(send).collect();
             for kind in [0, 0, 2, 2, 2, 4, 1] {
                 let [sent, received] = [vec![kind], vec![!0]].map(buffer);
-                let legs = |buffer| vec![Leg { peer, label: 0, buffer }];
+                let legs = |buffer| vec![Subtask { peer, label: 0, buffer }];
                 let (sends, receives) = (legs(sent), legs(received.clone()));
                 caller.run(|engine| engine.exchange(world, kind, sends, receives)).await.unwrap();
                 assert_eq!(received.memory.withdraw(), [kind]);
@@ -120,7 +120,7 @@ fn partitioned_messages_match_by_all_the_bits_of_their_tags() {
             for (value, channel) in
                 (0..).zip(tags.map(|tag| caller.with(|it| it.find_channel(world, 1, tag))))
             {
-                let ready = caller.with(Engine::pledge);
+                let ready = caller.with(Engine::start_grequest);
                 let send = caller.with(|it| it.send_partitioned(world, channel, buffer(vec![value]), ready));
                 caller.with(|engine| engine.fulfil(ready));
                 caller.run(|_| send).await.unwrap();

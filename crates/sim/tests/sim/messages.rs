@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::limits::{EAGER_BYTES, EARLY_BYTES};
-use shoal_engine::{Engine, Envelope, GroupId, Outcome, SendMode, Tag};
+use shoal_engine::limits::{EAGER_BYTES, UNEXPECTED_BYTES};
+use shoal_engine::{CommId, Engine, Envelope, Outcome, SendMode, Tag};
 use shoal_plan::{Layout, Rank};
 use shoal_sim::cases::Placement;
 use shoal_sim::fabric::Hardware;
@@ -51,7 +51,7 @@ type Pattern = (Option<Rank>, Option<Tag>);
 
 struct Receiver<'a> {
     caller: &'a Caller,
-    world: GroupId,
+    world: CommId,
     /// In the order of sending.
     owed: Vec<Message>,
     rng: Rng,
@@ -184,7 +184,7 @@ fn a_flood_far_beyond_the_credit_arrives_in_order() {
         let size = rng.usize(2..12);
         let layout = Placement::Random.layout(size, rng);
         let message = |_| Message::random(rng.usize(..size), 0, rng.usize(..2 * MEAN_BYTES), rng);
-        exchange(seed, &layout, &(0..4 * EARLY_BYTES / MEAN_BYTES).map(message).collect::<Vec<_>>());
+        exchange(seed, &layout, &(0..4 * UNEXPECTED_BYTES / MEAN_BYTES).map(message).collect::<Vec<_>>());
     });
 }
 

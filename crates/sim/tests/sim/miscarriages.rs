@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Engine, Error, GroupId, Outcome, Request};
+use shoal_engine::{CommId, Engine, Error, Outcome, PeerComm, Request};
 use shoal_plan::{Call, Layout};
 use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
@@ -18,26 +18,26 @@ const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);
 const SPAN: Duration = Duration::from_micros(400);
 
-type Made = Result<GroupId, Error>;
+type Made = Result<CommId, Error>;
 
 /// All make a group and hold a barrier in it. Those who get no group free nothing, and try again at once, which the
 /// others will never join. Nobody may wait for long, or be told of anything but the damage. If only one
 /// frame is damaged, nobody may have an error at all.
-fn with_damage(make: impl AsyncFn(&Caller, [GroupId; 2]) -> Made + Sync) {
+fn with_damage(make: impl AsyncFn(&Caller, [CommId; 2]) -> Made + Sync) {
     let is_divided = |seed: u64, damage: Damage| {
         let (ends, made) = (RefCell::new(vec![None; SIZE]), Cell::new(0));
         let program = async |caller: Caller| {
             let world = caller.world().await;
             let parents = [world, caller.split(world, u8::from(is_in_minority(&caller))).await.unwrap()];
             caller.compute(ENTRY_AT - caller.now()).await;
-            let group = make(&caller, parents).await;
-            made.set(made.get() + usize::from(group.is_ok()));
-            let error = match group.clone() {
-                Ok(group) => caller.finish(caller.collective(group, Call::BARRIER, &[])).await.err(),
+            let comm = make(&caller, parents).await;
+            made.set(made.get() + usize::from(comm.is_ok()));
+            let error = match comm.clone() {
+                Ok(comm) => caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.err(),
                 Err(error) => Some(error),
             };
             ends.borrow_mut()[caller.me()] = Some(error);
-            if group.is_err() {
+            if comm.is_err() {
                 let _ = make(&caller, parents).await;
             }
             caller.compute(100 * PROMISED).await;
@@ -70,16 +70,16 @@ fn is_in_minority(caller: &Caller) -> bool {
 }
 
 async fn create(caller: &Caller, start: impl FnOnce(&mut Engine<Port>) -> Request) -> Made {
-    let Outcome::Created(group) = caller.run(start).await? else { panic!("there is no group") };
-    Ok(group)
+    let Outcome::Created(comm) = caller.run(start).await? else { panic!("there is no group") };
+    Ok(comm)
 }
 
 #[test]
 fn when_two_groups_are_joined() {
     with_damage(async |caller, [world, own]| {
         let is_leader = [2, 3].contains(&caller.me());
-        let bridge = is_leader.then(|| Bridge { group: world, peer: 5 - caller.me(), tag: 7 });
-        create(caller, |engine| engine.connect(own, 1, bridge)).await
+        let peer_comm = is_leader.then(|| PeerComm { comm: world, peer: 5 - caller.me(), tag: 7 });
+        create(caller, |engine| engine.connect(own, 1, peer_comm)).await
     });
 }
 
@@ -90,7 +90,7 @@ fn when_a_group_is_duplicated() {
 
 #[test]
 fn when_an_annex_is_made() {
-    with_damage(async |caller, [world, _]| create(caller, |engine| engine.annex(world)).await);
+    with_damage(async |caller, [world, _]| create(caller, |engine| engine.shadow(world)).await);
 }
 
 #[test]
@@ -101,33 +101,33 @@ fn when_a_group_is_split() {
 #[test]
 fn when_a_group_is_mustered() {
     with_damage(async |caller, [world, _]| {
-        let members = caller.select(world, 0..SIZE);
-        create(caller, |engine| engine.muster(world, members, 0)).await
+        let group = caller.select(world, 0..SIZE);
+        create(caller, |engine| engine.create_from_group(world, group, 0)).await
     });
 }
 
 #[test]
 fn when_a_group_is_mustered_from_the_whole_job() {
     with_damage(async |caller, [world, _]| {
-        let members = caller.select(world, 0..SIZE);
-        create(caller, |engine| engine.muster(GroupId::JOB, members, 0)).await
+        let group = caller.select(world, 0..SIZE);
+        create(caller, |engine| engine.create_from_group(CommId::JOB, group, 0)).await
     });
 }
 
 /// Rank 2 never gets the group. Rank 0 waits for any rank, and rank 1 for rank 0, so neither names rank 2.
-fn a_receive_from_any_rank_fails_within(limit: Duration, make: impl AsyncFn(&Caller, GroupId) -> Made) {
+fn a_receive_from_any_rank_fails_within(limit: Duration, make: impl AsyncFn(&Caller, CommId) -> Made) {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         caller.compute(ENTRY_AT).await;
         let made = make(&caller, world).await;
         assert_eq!(made.is_ok(), caller.me() < 2);
         caller.compute(2 * PROMISED - caller.now()).await;
-        if let Ok(group) = made {
-            let receive = caller.receive(group, (caller.me() == 1).then_some(0), None, 0);
+        if let Ok(comm) = made {
+            let receive = caller.receive(comm, (caller.me() == 1).then_some(0), None, 0);
             let error = caller.finish(receive).await.unwrap_err();
             assert!(error.to_string().contains("damaged"), "{error}");
             assert!(caller.now() <= 2 * PROMISED + limit, "the error is late");
-            caller.with(|engine| engine.revoke(group));
+            caller.with(|engine| engine.revoke(comm));
         }
         caller.compute(10 * PROMISED).await;
     };
@@ -152,7 +152,7 @@ fn it_does_so_in_ten_seconds_in_a_duplicate() {
     });
 }
 
-async fn split(caller: &Caller, world: GroupId) -> Made {
+async fn split(caller: &Caller, world: CommId) -> Made {
     caller.split(world, 0).await
 }
 
@@ -165,11 +165,11 @@ fn it_does_so_in_ten_seconds_after_a_split() {
 #[test]
 fn it_does_so_though_many_more_groups_are_made_meanwhile() {
     a_receive_from_any_rank_fails_within(PROMISED, async |caller, world| {
-        let group = split(caller, world).await?;
+        let comm = split(caller, world).await?;
         for _ in 0..8 {
-            split(caller, GroupId::ALONE).await?;
+            split(caller, CommId::ALONE).await?;
         }
-        Ok(group)
+        Ok(comm)
     });
 }
 
@@ -179,23 +179,23 @@ fn assert_it_is_heard_behind_a_broken_link(others: &[usize]) {
     let is_divided = |cut_us| {
         let (made, has_failed) = (Cell::new(0), Cell::new(false));
         let program = async |caller: Caller| {
-            let (world, mut group) = (caller.world().await, None);
+            let (world, mut comm) = (caller.world().await, None);
             caller.compute(ENTRY_AT - caller.now()).await;
             if caller.me() < 3 {
-                let members = caller.select(world, [1, 2, 0]);
-                group = create(&caller, |engine| engine.muster(world, members, 0)).await.ok();
-                made.set(made.get() | usize::from(group.is_some()) << caller.me());
+                let group = caller.select(world, [1, 2, 0]);
+                comm = create(&caller, |engine| engine.create_from_group(world, group, 0)).await.ok();
+                made.set(made.get() | usize::from(comm.is_some()) << caller.me());
             }
             if caller.me() == 3 || others.contains(&caller.me()) {
-                let members = caller.select(world, [3].iter().chain(others).copied());
+                let group = caller.select(world, [3].iter().chain(others).copied());
                 for tag in 0..8 {
-                    create(&caller, |engine| engine.muster(GroupId::JOB, members.clone(), tag))
+                    create(&caller, |engine| engine.create_from_group(CommId::JOB, group.clone(), tag))
                         .await
                         .unwrap();
                 }
             }
-            if let Some(group) = group.filter(|_| caller.me() == 0) {
-                has_failed.set(wait_in_vain(&caller, group, 2 * PROMISED).await);
+            if let Some(comm) = comm.filter(|_| caller.me() == 0) {
+                has_failed.set(wait_in_vain(&caller, comm, 2 * PROMISED).await);
             }
             caller.compute(10 * PROMISED).await;
         };
@@ -232,8 +232,8 @@ fn it_does_so_though_the_member_before_has_freed_the_group() {
         let made = split(&caller, world).await;
         assert_eq!(made.is_ok(), caller.me() < 3);
         match made {
-            Ok(group) if caller.me() == 2 => forget(&caller, group).await,
-            Ok(group) => has_failed.set(wait_in_vain(&caller, group, 2 * PROMISED).await || has_failed.get()),
+            Ok(comm) if caller.me() == 2 => forget(&caller, comm).await,
+            Ok(comm) => has_failed.set(wait_in_vain(&caller, comm, 2 * PROMISED).await || has_failed.get()),
             Err(_) => {}
         }
         caller.compute(10 * PROMISED).await;
@@ -265,19 +265,19 @@ fn time_to_hear_from_behind(
         let _receive = is_waiting.then(|| caller.receive(other, Some(0), None, 0));
         caller.compute(PROMISED - caller.now()).await;
         if caller.me() <= last {
-            let members = caller.select(world, 0..=last);
-            let request = caller.with(|engine| engine.muster(world, members, 0));
+            let group = caller.select(world, 0..=last);
+            let request = caller.with(|engine| engine.create_from_group(world, group, 0));
             if caller.me() == last {
                 caller.compute(Duration::from_micros(revocation_us)).await;
                 caller.with(|engine| engine.revoke(world));
             }
-            if let Ok(group) = create(&caller, |_| request).await {
+            if let Ok(comm) = create(&caller, |_| request).await {
                 made.borrow_mut().push(caller.me());
                 if caller.me() == 0 {
-                    caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                    caller.finish(caller.receive(comm, None, None, 0)).await.unwrap_err();
                     failed_at.set(Some(caller.now()));
                 } else {
-                    forget(&caller, group).await;
+                    forget(&caller, comm).await;
                 }
             }
         }
@@ -313,18 +313,18 @@ fn it_does_so_though_hundreds_of_nodes_have_freed_it_and_wait_for_the_receiver()
 }
 
 /// Frees the group, and so many more that it is not kept.
-async fn forget(caller: &Caller, group: GroupId) {
-    caller.with(|engine| engine.free(group));
+async fn forget(caller: &Caller, comm: CommId) {
+    caller.with(|engine| engine.free(comm));
     for _ in 0..100 {
-        let copy = create(caller, |engine| engine.duplicate(GroupId::ALONE)).await.unwrap();
+        let copy = create(caller, |engine| engine.duplicate(CommId::ALONE)).await.unwrap();
         caller.with(|engine| engine.free(copy));
     }
 }
 
 /// From `start` on, rank 0 waits for any rank, and the others for rank 0. Returns whether this is rank 0.
-async fn wait_in_vain(caller: &Caller, group: GroupId, start: Duration) -> bool {
+async fn wait_in_vain(caller: &Caller, comm: CommId, start: Duration) -> bool {
     caller.compute(start - caller.now()).await;
-    caller.finish(caller.receive(group, (caller.me() > 0).then_some(0), None, 0)).await.unwrap_err();
+    caller.finish(caller.receive(comm, (caller.me() > 0).then_some(0), None, 0)).await.unwrap_err();
     caller.me() == 0
 }
 
@@ -337,11 +337,11 @@ fn it_does_so_after_a_long_partition_has_divided_the_call() {
         let program = async |caller: Caller| {
             let world = caller.world().await;
             caller.compute(ENTRY_AT - caller.now()).await;
-            let members = caller.select(world, 0..3);
-            if let Ok(group) = create(&caller, |engine| engine.muster(world, members, 0)).await {
+            let group = caller.select(world, 0..3);
+            if let Ok(comm) = create(&caller, |engine| engine.create_from_group(world, group, 0)).await {
                 made.set(made.get() | 1 << caller.me());
                 caller.finish(caller.collective(world, Call::BARRIER, &[])).await.ok();
-                if wait_in_vain(&caller, group, healed_at + PROMISED / 2).await {
+                if wait_in_vain(&caller, comm, healed_at + PROMISED / 2).await {
                     has_failed.set(true);
                 }
             }
@@ -373,9 +373,9 @@ fn it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided() {
                 caller.compute(Duration::from_micros(revocation_us)).await;
                 caller.with(|engine| engine.revoke(world));
             }
-            if let Ok(group) = create(&caller, |_| request).await {
+            if let Ok(comm) = create(&caller, |_| request).await {
                 made.set(made.get() + 1);
-                caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                caller.finish(caller.receive(comm, None, None, 0)).await.unwrap_err();
                 failed.set(failed.get() + 1);
             }
             caller.compute(10 * PROMISED).await;
@@ -403,11 +403,11 @@ fn it_does_so_though_a_later_duplication_fails_first() {
                 caller.with(|engine| engine.revoke(world));
                 create(&caller, |engine| engine.duplicate(world)).await.unwrap_err();
             }
-            if let Ok(group) = create(&caller, |_| request).await {
+            if let Ok(comm) = create(&caller, |_| request).await {
                 made.borrow_mut().push(caller.me());
                 if caller.me() == 0 {
                     is_waiting.set(true);
-                    caller.finish(caller.receive(group, None, None, 0)).await.unwrap_err();
+                    caller.finish(caller.receive(comm, None, None, 0)).await.unwrap_err();
                     is_waiting.set(false);
                 }
             }
@@ -427,13 +427,13 @@ fn it_does_so_though_a_later_duplication_fails_first() {
 fn an_idle_server_asks_no_further_where_all_are_known_to_have_the_group() {
     for is_duplicate in [false, true] {
         let program = async |caller: Caller| {
-            let mut group = caller.world().await;
+            let mut comm = caller.world().await;
             if is_duplicate {
-                group = create(&caller, |engine| engine.duplicate(group)).await.unwrap();
-                caller.finish(caller.collective(group, Call::BARRIER, &[])).await.unwrap();
+                comm = create(&caller, |engine| engine.duplicate(comm)).await.unwrap();
+                caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.unwrap();
             }
             if caller.me() == 0 {
-                caller.finish(caller.receive(group, None, None, 0)).await.unwrap();
+                caller.finish(caller.receive(comm, None, None, 0)).await.unwrap();
             }
             caller.compute(100 * PROMISED).await;
         };
@@ -469,10 +469,10 @@ fn of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks() {
             rng.shuffle(&mut requests);
             let mut receives = Vec::new();
             for (index, request) in requests {
-                if let Ok(group) = create(&caller, |_| request).await {
+                if let Ok(comm) = create(&caller, |_| request).await {
                     ends.borrow_mut()[index].0 += 1;
                     if caller.me() == waiter {
-                        receives.push((index, caller.receive(group, None, None, 0)));
+                        receives.push((index, caller.receive(comm, None, None, 0)));
                     }
                 }
             }
@@ -500,12 +500,12 @@ fn of_many_pending_duplicates_just_those_are_closed_that_somebody_lacks() {
 fn members_that_have_forgotten_the_group_say_so_in_a_few_packets_each() {
     const NODES: usize = 120;
     const PACKETS_PER_NODE: u64 = 6;
-    let packets_to_rank_0 = |keeps_the_group: bool| {
+    let packets_to_rank_0 = |keeps_the_comm: bool| {
         let program = async |caller: Caller| {
             let world = caller.world().await;
-            let group = split(&caller, world).await.unwrap();
-            if caller.me() > 0 || !keeps_the_group {
-                forget(&caller, group).await;
+            let comm = split(&caller, world).await.unwrap();
+            if caller.me() > 0 || !keeps_the_comm {
+                forget(&caller, comm).await;
             }
             caller.compute(ENTRY_AT).await;
             if caller.me() == 1 {
@@ -526,7 +526,7 @@ fn assert_few_answers_long_after(has_miscarried: bool) {
     const NODES: usize = 12;
     const PACKETS_PER_NODE: u64 = 6;
     const TOMBSTONES: usize = 4096;
-    let packets_to_rank_0 = |keeps_the_group: bool| {
+    let packets_to_rank_0 = |keeps_the_comm: bool| {
         let program = async |caller: Caller| {
             let world = caller.world().await;
             let pair = caller.split(world, (caller.me() / 2) as u8).await.unwrap();
@@ -537,9 +537,9 @@ fn assert_few_answers_long_after(has_miscarried: bool) {
                 split(&caller, revoked).await.unwrap_err();
             }
             caller.compute(10 * PROMISED).await;
-            let group = split(&caller, world).await.unwrap();
-            if caller.me() > 0 || !keeps_the_group {
-                caller.with(|engine| engine.free(group));
+            let comm = split(&caller, world).await.unwrap();
+            if caller.me() > 0 || !keeps_the_comm {
+                caller.with(|engine| engine.free(comm));
             }
             for _ in 0..TOMBSTONES + 100 {
                 let copy = create(&caller, |engine| engine.duplicate(pair)).await.unwrap();
@@ -580,9 +580,9 @@ fn one_forgetful_rank_on_each_node_does_not_have_all_ask_the_whole_job() {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         for _ in 0..12 {
-            let group = split(&caller, world).await.unwrap();
+            let comm = split(&caller, world).await.unwrap();
             if caller.me().is_multiple_of(RANKS_PER_NODE) {
-                forget(&caller, group).await;
+                forget(&caller, comm).await;
             }
         }
         caller.compute(PROMISED - caller.now()).await;

@@ -3,12 +3,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use shoal_engine::{Buffer, Engine, Error, ErrorKind, GroupId, Leg};
+use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Subtask};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Memory;
 use shoal_sim::{Caller, Setup, Simulation};
 
-fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync) {
+fn simulate(program: impl AsyncFn(&Caller, CommId) + Sync) {
     for seed in 0..4 {
         let program = async |caller: Caller| {
             program(&caller, caller.world().await).await;
@@ -46,13 +46,16 @@ fn an_exchange_that_has_ended_still_contradicts_a_collective_in_its_place() {
 /// Trades a byte with each neighbour, and returns those that came.
 async fn exchange(
     caller: &Caller,
-    world: GroupId,
+    world: CommId,
     kind: u8,
     byte: u8,
     [destinations, sources]: [&[Rank]; 2],
 ) -> Result<Vec<u8>, Error> {
-    let leg =
-        |&peer: &Rank| Leg { peer, label: 0, buffer: Buffer { memory: Memory::from(vec![byte]), bytes: 1 } };
+    let leg = |&peer: &Rank| Subtask {
+        peer,
+        label: 0,
+        buffer: Buffer { memory: Memory::from(vec![byte]), bytes: 1 },
+    };
     let [sends, receives] = [destinations, sources].map(|peers| Vec::from_iter(peers.iter().map(leg)));
     caller.run(|engine| engine.exchange(world, kind, sends, receives.clone())).await?;
     Ok(receives.into_iter().flat_map(|leg| leg.buffer.memory.withdraw()).collect())

@@ -29,7 +29,7 @@ async fn live(caller: Caller, stories: &RefCell<Vec<Story>>) {
         stories.borrow_mut()[caller.me()].failed_at = Some(caller.now());
     }
     let size = match caller.run(|engine| engine.shrink(world)).await {
-        Ok(Outcome::Created(group)) => Some(caller.place_in(group).1),
+        Ok(Outcome::Created(comm)) => Some(caller.place_in(comm).1),
         _ => None,
     };
     stories.borrow_mut()[caller.me()].shrunk = Some((caller.now(), size));

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use shoal_plan::limits::NODE_RANKS;
 use shoal_plan::{ALGORITHMS, Collective, Layout, Machine, Plan, Reduction, Step, candidates};
 use shoal_sim::cases::{
-    Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_loans,
+    Case, Placement, call_of_about, narrow_machine, partial, rooted_at, rootless, with_single_copy,
 };
 use shoal_sim::reference::Operator;
 
@@ -51,7 +51,8 @@ impl Size {
                 (rng.usize(100..200) * layout.nodes(), narrow_machine(32 * layout.most_locals()))
             }
         };
-        Case::new(layout.clone(), collective, bytes.next_multiple_of(unit_bytes)).on(with_loans(machine))
+        Case::new(layout.clone(), collective, bytes.next_multiple_of(unit_bytes))
+            .on(with_single_copy(machine))
     }
 }
 
@@ -169,7 +170,7 @@ fn buffers_over_4_gib_are_exact() {
     let layout = Arc::new(Layout::block(&[2, 1, 2]));
     let collectives: Vec<_> = rootless().into_iter().chain(rooted_at(3)).collect();
     collectives.into_par_iter().for_each(|collective| {
-        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_loans(fast)));
+        prove(&Case::new(layout.clone(), collective, (4 << 30) + 24).on(with_single_copy(fast)));
     });
 }
 

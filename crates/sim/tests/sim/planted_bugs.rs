@@ -2,8 +2,8 @@
 
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::limits::SHARED_BYTES;
-use shoal_plan::{Collective, Lane, Layout, Place, Plan, Rank, Space, Step, Strand, candidates};
-use shoal_sim::cases::{Case, narrow_machine, with_loans};
+use shoal_plan::{BufferOffset, Collective, Lane, Layout, Plan, Rank, Space, Step, Strand, candidates};
+use shoal_sim::cases::{Case, narrow_machine, with_single_copy};
 use shoal_sim::checker::Rule;
 use shoal_sim::reference::Operator;
 
@@ -230,9 +230,9 @@ fn ranks_on_different_lanes_are_caught() {
 
 /// Spoils only the plans that lend.
 #[track_caller]
-fn assert_loan_caught(rule: Rule, edit: impl Fn(&Step) -> Option<Vec<Step>>) {
+fn assert_exposed_buffer_caught(rule: Rule, edit: impl Fn(&Step) -> Option<Vec<Step>>) {
     for collective in [Collective::Alltoall, Collective::Allgather, Collective::Broadcast { root: 1 }] {
-        let case = Case::new(Layout::block(&[3]), collective, 1000).on(with_loans(Default::default()));
+        let case = Case::new(Layout::block(&[3]), collective, 1000).on(with_single_copy(Default::default()));
         let (_, plans) = case.candidates().find(|(name, _)| name.ends_with("copies=1")).unwrap();
         case.check(&plans).expect("the plans are right before they are spoilt");
         let flaw =
@@ -243,7 +243,7 @@ fn assert_loan_caught(rule: Rule, edit: impl Fn(&Step) -> Option<Vec<Step>>) {
 
 #[test]
 fn a_lender_that_leaves_before_its_readers_is_caught() {
-    assert_loan_caught(Rule::EarlyFinish, |step| match step {
+    assert_exposed_buffer_caught(Rule::EarlyFinish, |step| match step {
         Step::Await { locals, strand: 1, mark } => {
             Some(vec![Step::Await { locals: locals.clone(), strand: 0, mark: *mark }])
         }
@@ -253,13 +253,15 @@ fn a_lender_that_leaves_before_its_readers_is_caught() {
 
 #[test]
 fn a_fetch_that_does_not_await_the_loan_is_caught() {
-    assert_loan_caught(Rule::Race, |step| matches!(step, Step::Await { strand: 0, .. }).then(Vec::new));
+    assert_exposed_buffer_caught(Rule::Race, |step| {
+        matches!(step, Step::Await { strand: 0, .. }).then(Vec::new)
+    });
 }
 
 #[test]
 fn a_fetch_beyond_the_loan_is_caught() {
-    assert_loan_caught(Rule::OutOfBounds, |step| match *step {
-        Step::Lend { from, bytes } => Some(vec![Step::Lend { from, bytes: bytes - 1 }]),
+    assert_exposed_buffer_caught(Rule::OutOfBounds, |step| match *step {
+        Step::Expose { from, bytes } => Some(vec![Step::Expose { from, bytes: bytes - 1 }]),
         _ => None,
     });
 }
@@ -267,7 +269,7 @@ fn a_fetch_beyond_the_loan_is_caught() {
 #[test]
 fn a_write_to_a_buffer_that_is_being_read_is_caught() {
     let case = Case::new(Layout::block(&[3]), Collective::Broadcast { root: 0 }, 1000);
-    assert_caught(case.on(with_loans(Default::default())), &[Rule::Race], |rank, step| {
+    assert_caught(case.on(with_single_copy(Default::default())), &[Rule::Race], |rank, step| {
         let Step::Await { strand: 1, mark: 1, locals } = step else { return None };
         let (from, to) = (Space::Output.at(0).every(0), Space::Output.at(8).every(0));
         (rank == 0 && locals.len() == 3)
@@ -286,7 +288,7 @@ fn verdict(case: &Case, ranks: Vec<Vec<Vec<Step>>>) -> Result<(), Rule> {
     case.check(&ranks.into_iter().map(plan).collect::<Vec<_>>()).map(drop).map_err(|flaw| flaw.rule)
 }
 
-fn copy(from: Place, to: Place, bytes: usize) -> Step {
+fn copy(from: BufferOffset, to: BufferOffset, bytes: usize) -> Step {
     Step::Copy { from: from.every(0), to: to.every(0), count: 1, bytes }
 }
 
@@ -294,9 +296,9 @@ fn await_own(strand: usize, mark: usize) -> Step {
     Step::Await { locals: 0..1, strand, mark }
 }
 
-const INPUT: Place = Space::Input.at(0);
-const OUTPUT: Place = Space::Output.at(0);
-const SCRATCH: Place = Space::Scratch.at(0);
+const INPUT: BufferOffset = Space::Input.at(0);
+const OUTPUT: BufferOffset = Space::Output.at(0);
+const SCRATCH: BufferOffset = Space::Scratch.at(0);
 
 fn lone_allgather() -> Case {
     Case::new(Layout::block(&[1]), Collective::Allgather, 32)
@@ -359,14 +361,14 @@ fn blocks_that_are_stored_by_seat_instead_of_by_rank_are_caught() {
         let cyclic = Layout::cyclic(&[3, 3]);
         let mut moved = rewrite(&plans, &mut |_, mut step| {
             if let Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } = &mut step {
-                *peer = cyclic.rank_in_seat(*peer);
+                *peer = cyclic.rank_at_sorted(*peer);
             }
             vec![step]
         })
         .into_iter()
         .enumerate()
         .collect::<Vec<_>>();
-        moved.sort_by_key(|&(seat, _)| cyclic.rank_in_seat(seat));
+        moved.sort_by_key(|&(seat, _)| cyclic.rank_at_sorted(seat));
         let plans: Vec<_> = moved.into_iter().map(|(_, plan)| plan).collect();
         assert_eq!(Case::new(cyclic, collective, 8).check(&plans).unwrap_err().rule, Rule::WrongResult);
     }

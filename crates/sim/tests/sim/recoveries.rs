@@ -4,16 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Engine, ErrorKind, GroupId, Outcome};
+use shoal_engine::{CommId, Engine, ErrorKind, Outcome, PeerComm};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(30);
 
-fn created(outcome: Outcome) -> GroupId {
-    let Outcome::Created(group) = outcome else { panic!("there is no group") };
-    group
+fn created(outcome: Outcome) -> CommId {
+    let Outcome::Created(comm) = outcome else { panic!("there is no group") };
+    comm
 }
 
 /// Process 2 never gets a group in which the others agree. It waits for them meanwhile, in a call that makes another.
@@ -23,22 +23,22 @@ fn an_agreement_does_not_wait_for_a_member_that_is_making_another_group() {
         let program = async |caller: Caller| {
             let (world, me) = (caller.world().await, caller.me());
             let own = caller.split(world, u8::from(me == 2)).await.unwrap();
-            let (expected, members) =
-                (caller.with(|engine| engine.expect_group(world)), caller.select(world, 0..3));
+            let (expected, group) =
+                (caller.with(|engine| engine.expect_comm(world)), caller.select(world, 0..3));
             caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
             if me == 2 {
-                caller.with(|engine| engine.forgo_group(expected, None));
+                caller.with(|engine| engine.forgo_comm(expected, None));
             } else {
-                let group = caller.with(|engine| engine.create_group(expected, 0, members.clone()));
-                let agreed = caller.run(|engine| engine.agree(group, 1)).await;
+                let comm = caller.with(|engine| engine.create_comm(expected, 0, group.clone()));
+                let agreed = caller.run(|engine| engine.agree(comm, 1)).await;
                 assert!(matches!(agreed, Ok(Outcome::Agreed { unacknowledged: Some(_), .. })), "{agreed:?}");
             }
-            let bridge = (me != 1).then(|| Bridge { group: world, peer: 2 - me, tag: 7 });
+            let peer_comm = (me != 1).then(|| PeerComm { comm: world, peer: 2 - me, tag: 7 });
             match kind {
                 0 => caller.run(|engine| engine.duplicate(world)).await.map(drop),
                 1 => caller.split(world, 3).await.map(drop),
-                2 => caller.run(|engine| engine.muster(world, members, 0)).await.map(drop),
-                _ => caller.run(|engine| engine.connect(own, 0, bridge)).await.map(drop),
+                2 => caller.run(|engine| engine.create_from_group(world, group, 0)).await.map(drop),
+                _ => caller.run(|engine| engine.connect(own, 0, peer_comm)).await.map(drop),
             }
             .unwrap();
             caller.run(Engine::finalize).await.unwrap();
@@ -68,8 +68,8 @@ fn a_spare_that_missed_its_welcome_gets_it_from_one_that_did_not() {
             3 | 4 => return caller.compute(SECOND).await,
             5 | 6 => {
                 caller.compute(2 * SECOND).await;
-                let group = created(caller.run(|engine| engine.rebuild(world)).await.unwrap());
-                caller.finish(caller.collective(group, Call::BARRIER, &[])).await.unwrap();
+                let comm = created(caller.run(|engine| engine.rebuild(world)).await.unwrap());
+                caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.unwrap();
             }
             _ => drop(caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap()),
         }
@@ -153,7 +153,7 @@ fn a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes() {
                 caller.compute(SECOND).await;
                 caller.with(|engine| engine.free(world));
                 for _ in 0..100 {
-                    let own = created(caller.run(|engine| engine.duplicate(GroupId::ALONE)).await.unwrap());
+                    let own = created(caller.run(|engine| engine.duplicate(CommId::ALONE)).await.unwrap());
                     caller.with(|engine| engine.free(own));
                 }
             }
@@ -179,7 +179,7 @@ fn a_revocation_reaches_members_that_were_cut_off_or_paused_for_minutes() {
 #[test]
 fn agreements_fail_at_the_deadline_and_leave_nobody_out() {
     let program = async |caller: Caller| {
-        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+        let (world, deadline) = (caller.world().await, caller.with(|engine| engine.config().deadline));
         if caller.me() == 2 {
             caller.compute(2 * deadline + PROMISED).await;
         }
@@ -196,8 +196,8 @@ fn agreements_fail_at_the_deadline_and_leave_nobody_out() {
                 caller.now()
             );
         }
-        let group = created(caller.run(|engine| engine.shrink(world)).await.unwrap());
-        assert_eq!(caller.place_in(group).1, 4);
+        let comm = created(caller.run(|engine| engine.shrink(world)).await.unwrap());
+        assert_eq!(caller.place_in(comm).1, 4);
         caller.run(Engine::finalize).await.unwrap();
     };
     Simulation::new(&Setup::new(&Layout::block(&[1, 2, 1]), 0), program).run(8000 * SECOND);
@@ -209,7 +209,7 @@ fn an_agreement_whose_only_caller_has_died_fails_for_all_or_for_none() {
     (0..12).into_par_iter().for_each(|tenths| {
         let sizes = RefCell::new(Vec::new());
         let program = async |caller: Caller| {
-            let (world, deadline) = (caller.world().await, caller.with(|engine| engine.job().deadline));
+            let (world, deadline) = (caller.world().await, caller.with(|engine| engine.config().deadline));
             if caller.me() == 3 {
                 caller.with(|engine| engine.agree(world, 1));
                 return caller.compute(5 * SECOND).await;
@@ -231,23 +231,21 @@ fn thousands_of_revocations_beside_a_silent_member_reach_it_and_put_off_no_other
     let told = Cell::new(0);
     let program = async |caller: Caller| {
         let world = caller.world().await;
-        let mut groups = Vec::new();
+        let mut comms = Vec::new();
         for _ in 0..3000 {
-            groups.push(created(caller.run(|engine| engine.duplicate(world)).await.unwrap()));
+            comms.push(created(caller.run(|engine| engine.duplicate(world)).await.unwrap()));
         }
         let last = caller.split(world, u8::from(caller.me() == 3)).await.unwrap();
         caller.compute(10 * SECOND - caller.now()).await;
         if caller.me() == 0 {
-            groups.iter().for_each(|&group| caller.with(|engine| engine.revoke(group)));
+            comms.iter().for_each(|&comm| caller.with(|engine| engine.revoke(comm)));
         }
         caller.compute(60 * SECOND).await;
         match caller.me() {
             0 => caller.with(|engine| engine.free(last)),
             3 => {
                 caller.compute(100 * SECOND).await;
-                told.set(
-                    groups.iter().filter(|&&group| caller.with(|engine| engine.is_revoked(group))).count(),
-                );
+                told.set(comms.iter().filter(|&&comm| caller.with(|engine| engine.is_revoked(comm))).count());
             }
             _ => {
                 caller.finish(caller.collective(last, Call::BARRIER, &[])).await.unwrap_err();

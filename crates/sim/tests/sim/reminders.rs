@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge, SendMode};
+use shoal_engine::{CommId, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, SendMode};
 use shoal_plan::{Call, Layout, Rank};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -13,7 +13,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const PROMISED: Duration = Duration::from_secs(10);
 
 /// `fault` strikes at 2 s, and again at 4 s. Its victims are killed at the end.
-fn simulate(program: impl AsyncFn(&Caller, GroupId) + Sync, fault: impl Fn(&mut Simulation, usize) + Sync) {
+fn simulate(program: impl AsyncFn(&Caller, CommId) + Sync, fault: impl Fn(&mut Simulation, usize) + Sync) {
     (0..4).into_par_iter().for_each(|seed| {
         let program = async |caller: Caller| {
             program(&caller, caller.world().await).await;
@@ -33,39 +33,39 @@ async fn until(caller: &Caller, seconds: u32) {
 }
 
 async fn prove(caller: &Caller, made: Result<Outcome, Error>) -> Result<(), Error> {
-    let Outcome::Created(group) = made? else { panic!("the call gives a group") };
-    caller.finish(caller.collective(group, Call::BARRIER, &[])).await.map(drop)
+    let Outcome::Created(comm) = made? else { panic!("the call gives a group") };
+    caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.map(drop)
 }
 
-async fn muster(caller: &Caller, size: usize, tag: u64) -> Result<(), Error> {
-    let members = caller.select(GroupId::JOB, 0..size);
-    prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await).await
+async fn create_from_group(caller: &Caller, size: usize, tag: u64) -> Result<(), Error> {
+    let group = caller.select(CommId::JOB, 0..size);
+    prove(caller, caller.run(|engine| engine.create_from_group(CommId::JOB, group, tag)).await).await
 }
 
-fn reject_muster(caller: &Caller, size: Option<usize>, tag: Option<u64>) {
-    let members = size.map(|size| caller.select(GroupId::JOB, 0..size));
-    caller.with(|engine| engine.reject_muster(members.as_deref(), tag));
+fn reject_create_from_group(caller: &Caller, size: Option<usize>, tag: Option<u64>) {
+    let group = size.map(|size| caller.select(CommId::JOB, 0..size));
+    caller.with(|engine| engine.reject_create_from_group(group.as_deref(), tag));
 }
 
 /// Rank 1 rejects its part in [`connect`].
-fn reject_connection(caller: &Caller, world: GroupId) {
-    let bridge = PartialBridge { group: Some(world), peer: Some(0), tag: Some(7) };
-    caller.with(|engine| engine.reject_connection(bridge));
+fn reject_connection(caller: &Caller, world: CommId) {
+    let peer_comm = PartialPeerComm { comm: Some(world), peer: Some(0), tag: Some(7) };
+    caller.with(|engine| engine.reject_connection(peer_comm));
 }
 
 /// Joins the even ranks to the odd.
-async fn connect(caller: &Caller, own: GroupId, world: GroupId) -> Result<(), Error> {
-    let bridge = (caller.me() < 2).then(|| Bridge { group: world, peer: 1 - caller.me(), tag: 7 });
-    prove(caller, caller.run(|engine| engine.connect(own, 0, bridge)).await).await
+async fn connect(caller: &Caller, own: CommId, world: CommId) -> Result<(), Error> {
+    let peer_comm = (caller.me() < 2).then(|| PeerComm { comm: world, peer: 1 - caller.me(), tag: 7 });
+    prove(caller, caller.run(|engine| engine.connect(own, 0, peer_comm)).await).await
 }
 
-async fn half(caller: &Caller, world: GroupId) -> GroupId {
+async fn half(caller: &Caller, world: CommId) -> CommId {
     caller.split(world, caller.me() as u8 % 2).await.unwrap()
 }
 
-async fn shrunk(caller: &Caller, group: GroupId) -> GroupId {
-    let Ok(Outcome::Created(group)) = caller.run(|engine| engine.shrink(group)).await else { panic!() };
-    group
+async fn shrunk(caller: &Caller, comm: CommId) -> CommId {
+    let Ok(Outcome::Created(comm)) = caller.run(|engine| engine.shrink(comm)).await else { panic!() };
+    comm
 }
 
 fn kill_first(simulation: &mut Simulation, round: usize, victim: Rank) {
@@ -86,16 +86,16 @@ fn a_muster_that_some_reject_fails_for_the_rest_and_the_next_succeeds_though_the
             let program = async |caller: &Caller, _| {
                 if culprits.contains(&caller.me()) {
                     until(caller, 3).await;
-                    reject_muster(caller, (next_tag == 0).then_some(SIZE), Some(0));
+                    reject_create_from_group(caller, (next_tag == 0).then_some(SIZE), Some(0));
                 } else {
                     assert_blames(
-                        muster(caller, SIZE, 0).await.unwrap_err(),
+                        create_from_group(caller, SIZE, 0).await.unwrap_err(),
                         ErrorKind::InvalidArgument,
                         culprits,
                     );
                 }
                 until(caller, if caller.me() == culprits[0] { 30 } else { 13 }).await;
-                muster(caller, SIZE, next_tag).await.unwrap();
+                create_from_group(caller, SIZE, next_tag).await.unwrap();
             };
             simulate(program, |_, _| {});
         }
@@ -108,16 +108,16 @@ fn a_muster_that_is_rejected_again_after_the_rest_have_given_up_leaves_no_letter
         let program = async |caller: &Caller, _| {
             if caller.me() == 3 || caller.me() == late {
                 until(caller, if caller.me() == late { 20 } else { 1 }).await;
-                reject_muster(caller, Some(SIZE), Some(0));
+                reject_create_from_group(caller, Some(SIZE), Some(0));
             } else {
                 assert_blames(
-                    muster(caller, SIZE, 0).await.unwrap_err(),
+                    create_from_group(caller, SIZE, 0).await.unwrap_err(),
                     ErrorKind::InvalidArgument,
                     &[3, late],
                 );
             }
             until(caller, 30).await;
-            muster(caller, SIZE, 0).await.unwrap();
+            create_from_group(caller, SIZE, 0).await.unwrap();
         };
         simulate(program, |_, _| {});
     }
@@ -149,13 +149,17 @@ fn a_muster_that_is_made_again_at_once_does_not_stand_in_for_the_rejected_one() 
             let program = async |caller: &Caller, _| {
                 for _ in 0..1 + u8::from(is_twice) {
                     if culprits.contains(&caller.me()) {
-                        reject_muster(caller, knows_members.then_some(SIZE), knows_tag.then_some(0));
+                        reject_create_from_group(
+                            caller,
+                            knows_members.then_some(SIZE),
+                            knows_tag.then_some(0),
+                        );
                     } else {
-                        let error = muster(caller, SIZE, 0).await.unwrap_err();
+                        let error = create_from_group(caller, SIZE, 0).await.unwrap_err();
                         assert_blames(error, ErrorKind::InvalidArgument, culprits);
                     }
                 }
-                let refusal = muster(caller, SIZE, 0).await.err().map(|error| error.kind);
+                let refusal = create_from_group(caller, SIZE, 0).await.err().map(|error| error.kind);
                 assert_eq!(refusal, (!knows_members || !knows_tag).then_some(ErrorKind::InvalidArgument));
                 assert!(caller.now() < PROMISED);
             };
@@ -169,26 +173,34 @@ fn a_muster_that_is_made_again_at_once_does_not_stand_in_for_the_rejected_one() 
 fn a_rejected_muster_is_not_taken_for_one_of_other_members() {
     let program = async |caller: &Caller, _| {
         if caller.me() == 0 {
-            reject_muster(caller, None, Some(1));
+            reject_create_from_group(caller, None, Some(1));
         } else {
-            assert_blames(muster(caller, SIZE, 1).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+            assert_blames(
+                create_from_group(caller, SIZE, 1).await.unwrap_err(),
+                ErrorKind::InvalidArgument,
+                &[0],
+            );
         }
         if caller.me() < 2 {
-            muster(caller, 2, 0).await.unwrap();
+            create_from_group(caller, 2, 0).await.unwrap();
         }
         until(caller, 10).await;
         match caller.me() {
-            0 => reject_muster(caller, None, Some(2)),
+            0 => reject_create_from_group(caller, None, Some(2)),
             1 => {
                 until(caller, 15).await;
-                assert_blames(muster(caller, 2, 2).await.unwrap_err(), ErrorKind::InvalidArgument, &[0]);
+                assert_blames(
+                    create_from_group(caller, 2, 2).await.unwrap_err(),
+                    ErrorKind::InvalidArgument,
+                    &[0],
+                );
             }
             _ => until(caller, 20).await,
         }
         if caller.me() < 2 {
-            muster(caller, 2, 0).await.unwrap();
+            create_from_group(caller, 2, 0).await.unwrap();
         }
-        muster(caller, SIZE, 0).await.unwrap();
+        create_from_group(caller, SIZE, 0).await.unwrap();
     };
     simulate(program, |_, _| {});
 }
@@ -355,7 +367,11 @@ fn a_pause_behind_a_member_that_computes_reaches_the_rest_of_a_muster() {
     let program = async |caller: &Caller, _| {
         until(caller, if caller.me() == 1 { 40 } else { 5 }).await;
         let entered = caller.now();
-        assert_blames(muster(caller, SIZE - 1, 0).await.unwrap_err(), ErrorKind::ProcessFailed, &[9]);
+        assert_blames(
+            create_from_group(caller, SIZE - 1, 0).await.unwrap_err(),
+            ErrorKind::ProcessFailed,
+            &[9],
+        );
         assert!(caller.now() < entered + PROMISED);
     };
     simulate(program, |simulation, round| match round {
@@ -371,9 +387,9 @@ fn a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds()
     for (odd_one, late) in [(0, 0), (1, 1), (1, 0), (SIZE - 1, 0), (SIZE - 1, 1)] {
         let program = async |caller: &Caller, _| {
             until(caller, if caller.me() == late { 3 } else { 1 }).await;
-            muster(caller, SIZE, u64::from(caller.me() == odd_one)).await.unwrap_err();
+            create_from_group(caller, SIZE, u64::from(caller.me() == odd_one)).await.unwrap_err();
             assert!(caller.now() < 3 * SECOND + PROMISED);
-            muster(caller, SIZE, 0).await.unwrap();
+            create_from_group(caller, SIZE, 0).await.unwrap();
         };
         simulate(program, |_, _| {});
     }
@@ -382,8 +398,8 @@ fn a_muster_in_which_one_gives_another_tag_fails_for_all_and_the_next_succeeds()
 #[test]
 fn so_does_one_that_has_a_parent() {
     let program = async |caller: &Caller, world| {
-        let (members, tag) = (caller.select(world, 0..SIZE), u64::from(caller.me() == 9));
-        let error = caller.run(|engine| engine.muster(world, members, tag)).await.unwrap_err();
+        let (group, tag) = (caller.select(world, 0..SIZE), u64::from(caller.me() == 9));
+        let error = caller.run(|engine| engine.create_from_group(world, group, tag)).await.unwrap_err();
         assert!(error.kind == ErrorKind::Mismatch && caller.now() < PROMISED, "{error}");
     };
     simulate(program, |_, _| {});
@@ -396,10 +412,10 @@ fn a_muster_that_meets_a_split_of_its_parent_fails_both() {
     {
         let program = async |caller: &Caller, world| {
             until(caller, if caller.me() == late { 3 } else { 1 }).await;
-            let members = caller.select(world, 0..SIZE);
+            let group = caller.select(world, 0..SIZE);
             let error = match (caller.me() == odd_one) == is_split_odd {
                 true => caller.split(world, 0).await.unwrap_err(),
-                false => caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err(),
+                false => caller.run(|engine| engine.create_from_group(world, group, 0)).await.unwrap_err(),
             };
             assert!(error.kind == ErrorKind::Mismatch && caller.now() < 3 * SECOND + PROMISED, "{error}");
         };
@@ -412,7 +428,7 @@ fn a_muster_that_meets_a_split_of_its_parent_fails_both() {
 fn a_muster_may_wait_for_a_member_that_is_making_a_duplicate() {
     for is_waited_for in [false, true] {
         let program = async |caller: &Caller, world| {
-            let (me, members) = (caller.me(), caller.select(world, 0..2));
+            let (me, group) = (caller.me(), caller.select(world, 0..2));
             let start = || caller.with(|engine| engine.duplicate(world));
             until(caller, if me == SIZE - 1 { 30 } else { 1 }).await;
             let early = (me != 1 || is_waited_for).then(start);
@@ -422,7 +438,9 @@ fn a_muster_may_wait_for_a_member_that_is_making_a_duplicate() {
                 until(caller, 20).await;
             }
             if me < 2 {
-                prove(caller, caller.run(|engine| engine.muster(world, members, 0)).await).await.unwrap();
+                prove(caller, caller.run(|engine| engine.create_from_group(world, group, 0)).await)
+                    .await
+                    .unwrap();
             }
             let duplicate = early.unwrap_or_else(start);
             prove(caller, caller.run(|_| duplicate).await).await.unwrap();
@@ -436,10 +454,10 @@ fn a_muster_that_meets_a_duplication_of_its_parent_fails_both() {
     let endings = std::cell::Cell::new(0);
     let program = async |caller: Caller| {
         let world = caller.world().await;
-        let members = caller.select(world, 0..2);
+        let group = caller.select(world, 0..2);
         let call = |engine: &mut shoal_engine::Engine<_>| match caller.me() {
             0 => engine.duplicate(world),
-            _ => engine.muster(world, members, 0),
+            _ => engine.create_from_group(world, group, 0),
         };
         caller.run(call).await.unwrap_err();
         endings.set(endings.get() + 1);
@@ -453,9 +471,9 @@ fn a_muster_that_meets_a_duplication_of_its_parent_fails_both() {
 fn so_does_one_that_meets_any_blocking_collective() {
     let program = async |caller: &Caller, world| {
         until(caller, 1).await;
-        let members = caller.select(world, 0..SIZE);
+        let group = caller.select(world, 0..SIZE);
         let error = match caller.me() {
-            9 => caller.run(|engine| engine.muster(world, members, 0)).await.unwrap_err(),
+            9 => caller.run(|engine| engine.create_from_group(world, group, 0)).await.unwrap_err(),
             _ => caller.finish(caller.collective(world, shoal_plan::Call::BARRIER, &[])).await.unwrap_err(),
         };
         assert!(error.kind == ErrorKind::Mismatch && caller.now() < SECOND + PROMISED, "{error}");
@@ -470,10 +488,10 @@ fn so_does_one_that_meets_a_wait_for_a_nonblocking_collective() {
     let endings = std::cell::Cell::new(0);
     let program = async |caller: Caller| {
         let world = caller.world().await;
-        let members = caller.select(world, 0..2);
+        let group = caller.select(world, 0..2);
         let request = caller.with(|engine| match caller.me() {
             0 => engine.duplicate(world),
-            _ => engine.muster(world, members, 0),
+            _ => engine.create_from_group(world, group, 0),
         });
         let look = |engine: &mut shoal_engine::Engine<_>| {
             engine.insist([request]);
@@ -494,8 +512,8 @@ fn leaders_that_give_different_tags_fail_both_groups_and_the_next_connection_suc
             let own = half(caller, world).await;
             until(caller, if caller.me() == late { 3 + 20 * u32::from(late == 2) } else { 1 }).await;
             let (entered, tag) = (caller.now(), 7 + u64::from(caller.me() == odd_one));
-            let bridge = (caller.me() < 2).then(|| Bridge { group: world, peer: 1 - caller.me(), tag });
-            let error = caller.run(|engine| engine.connect(own, 0, bridge)).await.unwrap_err();
+            let peer_comm = (caller.me() < 2).then(|| PeerComm { comm: world, peer: 1 - caller.me(), tag });
+            let error = caller.run(|engine| engine.connect(own, 0, peer_comm)).await.unwrap_err();
             assert!(error.kind == ErrorKind::Mismatch && caller.now() < entered + PROMISED, "{error}");
             connect(caller, own, world).await.unwrap();
         };
@@ -509,10 +527,12 @@ fn musters_that_wait_for_each_other_in_a_chain_are_no_deadlock() {
     let program = async |caller: &Caller, _| {
         until(caller, if caller.me() == SIZE - 1 { 30 } else { 1 }).await;
         if caller.me() > 0 {
-            let members = caller.select(GroupId::JOB, 1..SIZE);
-            prove(caller, caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await).await.unwrap();
+            let group = caller.select(CommId::JOB, 1..SIZE);
+            prove(caller, caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await)
+                .await
+                .unwrap();
         }
-        muster(caller, SIZE, 0).await.unwrap();
+        create_from_group(caller, SIZE, 0).await.unwrap();
     };
     simulate(program, |_, _| {});
 }
@@ -524,11 +544,12 @@ fn a_member_that_has_left_fails_a_muster_though_those_next_to_it_compute() {
         for (has_parent, only_frees) in [(false, false), (true, false), (true, true)] {
             let program = async |caller: Caller| {
                 let duplicate = caller.split(caller.world().await, 0).await.unwrap();
-                let parent = if has_parent { duplicate } else { GroupId::JOB };
+                let parent = if has_parent { duplicate } else { CommId::JOB };
                 if caller.me() != deserter {
                     until(&caller, if late.contains(&caller.me()) { 20 } else { 1 }).await;
-                    let (entered, members) = (caller.now(), caller.select(parent, 0..SIZE));
-                    let error = caller.run(|engine| engine.muster(parent, members, 0)).await.unwrap_err();
+                    let (entered, group) = (caller.now(), caller.select(parent, 0..SIZE));
+                    let error =
+                        caller.run(|engine| engine.create_from_group(parent, group, 0)).await.unwrap_err();
                     assert_blames(error, ErrorKind::ProcessFailed, &[deserter]);
                     assert!(caller.now() < entered + PROMISED);
                 } else if only_frees {
@@ -553,7 +574,7 @@ fn so_it_does_on_many_nodes() {
             caller.run(|engine| engine.finalize()).await.unwrap();
         } else if caller.me() >= NODES / 8 {
             assert_blames(
-                muster(&caller, NODES, 0).await.unwrap_err(),
+                create_from_group(&caller, NODES, 0).await.unwrap_err(),
                 ErrorKind::ProcessFailed,
                 &[NODES - 1],
             );
@@ -572,8 +593,8 @@ fn so_it_does_on_many_nodes() {
 fn one_that_has_left_after_taking_part_does_not() {
     let program = async |caller: Caller| {
         until(&caller, if caller.me() == 2 { 3 } else { 1 }).await;
-        let members = caller.select(GroupId::JOB, 0..SIZE);
-        caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+        let group = caller.select(CommId::JOB, 0..SIZE);
+        caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await.unwrap();
         assert_eq!(caller.now() > 6 * SECOND, caller.me() == 9);
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -655,8 +676,8 @@ fn a_late_leader_foretells_a_failure_only_to_the_leader_that_its_members_name() 
         let me = caller.me();
         let own = caller.split(world, if me == 2 { 2 } else { me as u8 % 2 }).await.unwrap();
         let connect_to = async |own, peer| {
-            let bridge = Some(Bridge { group: world, peer, tag: 7 });
-            prove(caller, caller.run(|engine| engine.connect(own, 0, bridge)).await).await
+            let peer_comm = Some(PeerComm { comm: world, peer, tag: 7 });
+            prove(caller, caller.run(|engine| engine.connect(own, 0, peer_comm)).await).await
         };
         until(caller, if me == 1 { 40 } else { 3 }).await;
         if me == 1 || me == 2 {
@@ -687,14 +708,14 @@ fn nor_to_anybody_else_if_they_name_none() {
 }
 
 /// What has been said after 70 s, if each of 3 ranks makes a group with the one that `partner` gives, or else computes.
-fn warnings(is_muster: bool, partner: impl Fn(Rank) -> Option<Rank>) -> Vec<String> {
+fn warnings(is_create_from_group: bool, partner: impl Fn(Rank) -> Option<Rank>) -> Vec<String> {
     let program = async |caller: Caller| {
         let (world, me) = (caller.world().await, caller.me());
         let Some(peer) = partner(me) else { return until(&caller, 100).await };
-        let (own, members) = (caller.with(|engine| engine.alone()), caller.select(world, [me, peer]));
-        let call = caller.run(|engine| match is_muster {
-            true => engine.muster(GroupId::JOB, members, 0),
-            false => engine.connect(own, 0, Some(Bridge { group: world, peer, tag: 0 })),
+        let (own, group) = (caller.with(|engine| engine.alone()), caller.select(world, [me, peer]));
+        let call = caller.run(|engine| match is_create_from_group {
+            true => engine.create_from_group(CommId::JOB, group, 0),
+            false => engine.connect(own, 0, Some(PeerComm { comm: world, peer, tag: 0 })),
         });
         panic!("{:?}", call.await);
     };
@@ -705,9 +726,9 @@ fn warnings(is_muster: bool, partner: impl Fn(Rank) -> Option<Rank>) -> Vec<Stri
 
 #[test]
 fn three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute() {
-    for is_muster in [false, true] {
-        assert_eq!(warnings(is_muster, |me| Some((me + 1) % 3)), ["rank 0", "rank 1", "rank 2"]);
-        assert_eq!(warnings(is_muster, |me| (me == 0).then_some(1)), ["rank 1"]);
+    for is_create_from_group in [false, true] {
+        assert_eq!(warnings(is_create_from_group, |me| Some((me + 1) % 3)), ["rank 0", "rank 1", "rank 2"]);
+        assert_eq!(warnings(is_create_from_group, |me| (me == 0).then_some(1)), ["rank 1"]);
     }
 }
 
@@ -716,7 +737,7 @@ fn three_that_wait_for_each_other_in_a_ring_are_named_after_a_minute() {
 fn but_those_who_wait_in_the_same_muster_are_not() {
     let program = async |caller: Caller| {
         until(&caller, if caller.me() == SIZE - 1 { 100 } else { 1 }).await;
-        muster(&caller, SIZE, 0).await.unwrap();
+        create_from_group(&caller, SIZE, 0).await.unwrap();
     };
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[4; 3]), 0), program);
     while simulation.step(70 * SECOND) {}

@@ -15,14 +15,14 @@ const REVOKED_AT: Duration = Duration::from_secs(14);
 /// The news has reached everybody else well before this second.
 const SETTLED_S: u64 = 17;
 /// A view shows 4,096. With 4,000 groups the budget holds.
-const GROUPS: usize = 4200;
+const COMMS: usize = 4200;
 
 /// Rank 0 revokes all the groups while the last rank is paused.
 #[test]
 fn more_revocations_than_a_view_shows_die_down_beside_a_pause() {
     let program = async |caller: Caller| {
         let (world, mut copies) = (caller.world().await, Vec::new());
-        while copies.len() < GROUPS {
+        while copies.len() < COMMS {
             let made = caller.run(|engine| engine.duplicate(world)).await;
             let Ok(Outcome::Created(copy)) = made else { panic!("there is no group") };
             copies.push(copy);
@@ -42,11 +42,11 @@ fn more_revocations_than_a_view_shows_die_down_beside_a_pause() {
 }
 
 /// The last node's two ranks share its agent. One of them sleeps through every first turn in the view, and waits for nothing.
-fn assert_a_sleeper_learns(groups: usize, paused_at: Duration, woken_s: u64) {
+fn assert_a_sleeper_learns(comms: usize, paused_at: Duration, woken_s: u64) {
     let (woken_at, unknown) = (Duration::from_secs(woken_s), Cell::new(None));
     let program = async |caller: Caller| {
         let (world, mut copies) = (caller.world().await, Vec::new());
-        while copies.len() < groups {
+        while copies.len() < comms {
             let made = caller.run(|engine| engine.duplicate(world)).await;
             let Ok(Outcome::Created(copy)) = made else { panic!("there is no group") };
             copies.push(copy);
@@ -73,7 +73,7 @@ fn assert_a_sleeper_learns(groups: usize, paused_at: Duration, woken_s: u64) {
 #[test]
 fn a_rank_that_wakes_learns_of_them_all() {
     for woken_s in [25, 50] {
-        assert_a_sleeper_learns(GROUPS, PAUSE_AT, woken_s);
+        assert_a_sleeper_learns(COMMS, PAUSE_AT, woken_s);
     }
 }
 

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Bridge, Error, ErrorKind, GroupId, Outcome, PartialBridge, Tag};
+use shoal_engine::{CommId, Error, ErrorKind, Outcome, PartialPeerComm, PeerComm, Tag};
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -25,7 +25,7 @@ const NEITHER: Clues = [false, false];
 struct Kind {
     clues: &'static [Clues],
     /// How many different lists of members, up to 4.
-    groups: usize,
+    comms: usize,
     tags: Tag,
 }
 
@@ -37,7 +37,7 @@ struct Part {
 }
 
 fn draw(kind: &Kind, dice: &mut fastrand::Rng, longest_delay_ms: u64) -> (Tag, Vec<Part>) {
-    let ranks: Vec<_> = match dice.usize(..kind.groups) {
+    let ranks: Vec<_> = match dice.usize(..kind.comms) {
         0 => (0..SIZE).collect(),
         1 => (0..SIZE).rev().collect(),
         2 => (1..SIZE).collect(),
@@ -62,8 +62,8 @@ fn ranks(parts: &[Part]) -> Vec<Rank> {
 
 async fn judge(caller: &Caller, made: Result<Outcome, Error>, must_fail: bool, (seed, number): (u64, u8)) {
     assert_eq!(made.is_err(), must_fail, "seed {seed}: call {number} was taken for another");
-    if let Ok(Outcome::Created(group)) = made {
-        let gather = caller.collective(group, Call::new(Collective::Allgather, 1), &[number]);
+    if let Ok(Outcome::Created(comm)) = made {
+        let gather = caller.collective(comm, Call::new(Collective::Allgather, 1), &[number]);
         let (_, numbers) = caller.finish(gather).await.unwrap();
         assert!(numbers.iter().all(|&it| it == number), "seed {seed}: call {number} was taken for another");
     }
@@ -88,17 +88,17 @@ fn check(kind: &Kind, seed: u64) {
     let program = async |caller: Caller| {
         for (number, (tag, parts)) in (0..CALLS).zip(&calls) {
             let Some(part) = parts.iter().find(|part| part.rank == caller.me()) else { continue };
-            let members = caller.select(GroupId::JOB, parts.iter().map(|part| part.rank));
+            let group = caller.select(CommId::JOB, parts.iter().map(|part| part.rank));
             let rejected_at = &rejected_at[usize::from(number)];
             caller.compute(part.delay).await;
             if let Some([knows_members, knows_tag]) = part.rejection {
-                let (members, tag) = (knows_members.then_some(&*members), knows_tag.then_some(*tag));
-                caller.with(|engine| engine.reject_muster(members, tag));
+                let (group, tag) = (knows_members.then_some(&*group), knows_tag.then_some(*tag));
+                caller.with(|engine| engine.reject_create_from_group(group, tag));
                 rejected_at.set(rejected_at.get().or(Some(caller.now())));
                 continue;
             }
             let entered = caller.now();
-            let made = caller.run(|engine| engine.muster(GroupId::JOB, members, *tag)).await;
+            let made = caller.run(|engine| engine.create_from_group(CommId::JOB, group, *tag)).await;
             let is_late = rejected_at.get().is_some_and(|at| caller.now() > entered.max(at) + PROMISED);
             assert!(!is_late, "seed {seed}: the error of call {number} is late");
             judge(&caller, made, is_rejected(parts) || is_barred(number), (seed, number)).await;
@@ -114,53 +114,53 @@ fn check_all(kind: &Kind) {
 
 #[test]
 fn any_calls_stay_apart_if_members_and_tag_are_valid() {
-    check_all(&Kind { clues: &[BOTH], groups: 4, tags: 2 });
+    check_all(&Kind { clues: &[BOTH], comms: 4, tags: 2 });
 }
 
 #[test]
 fn so_do_calls_that_differ_only_in_what_is_valid() {
-    check_all(&Kind { clues: &[BOTH, MEMBERS], groups: 4, tags: 1 });
-    check_all(&Kind { clues: &[BOTH, TAG], groups: 1, tags: 2 });
-    check_all(&Kind { clues: &[BOTH, TAG], groups: 4, tags: Tag::MAX });
+    check_all(&Kind { clues: &[BOTH, MEMBERS], comms: 4, tags: 1 });
+    check_all(&Kind { clues: &[BOTH, TAG], comms: 1, tags: 2 });
+    check_all(&Kind { clues: &[BOTH, TAG], comms: 4, tags: Tag::MAX });
 }
 
 #[test]
 fn and_calls_that_are_all_alike() {
-    check_all(&Kind { clues: &[BOTH, MEMBERS, TAG, NEITHER], groups: 1, tags: 1 });
+    check_all(&Kind { clues: &[BOTH, MEMBERS, TAG, NEITHER], comms: 1, tags: 1 });
 }
 
 #[test]
 fn calls_stay_apart_though_they_differ_only_in_what_was_invalid() {
-    check_all(&Kind { clues: &[MEMBERS], groups: 1, tags: 2 });
-    check_all(&Kind { clues: &[TAG], groups: 4, tags: 1 });
-    check_all(&Kind { clues: &[BOTH, BOTH, MEMBERS, TAG], groups: 4, tags: 3 });
+    check_all(&Kind { clues: &[MEMBERS], comms: 1, tags: 2 });
+    check_all(&Kind { clues: &[TAG], comms: 4, tags: 1 });
+    check_all(&Kind { clues: &[BOTH, BOTH, MEMBERS, TAG], comms: 4, tags: 3 });
 }
 
 /// Rank 0 rejects a call with rank 1, which computes, and does not know with whom. It then makes two alike with rank 2.
 /// To ranks 0 and 2 that looks like a retry, in which the first call of the one would match the second of the other.
-fn no_call_succeeds_out_of_step(is_muster: bool) {
+fn no_call_succeeds_out_of_step(is_create_from_group: bool) {
     let program = async |caller: Caller| {
         let world = caller.world().await;
         match caller.me() {
-            0 if is_muster => caller.with(|engine| engine.reject_muster(None, Some(0))),
+            0 if is_create_from_group => caller.with(|engine| engine.reject_create_from_group(None, Some(0))),
             0 => {
-                let bridge = PartialBridge { group: Some(world), peer: None, tag: Some(0) };
-                caller.with(|engine| engine.reject_connection(bridge));
+                let peer_comm = PartialPeerComm { comm: Some(world), peer: None, tag: Some(0) };
+                caller.with(|engine| engine.reject_connection(peer_comm));
             }
             1 => caller.compute(2 * PROMISED).await,
             _ => {}
         }
         for _ in 0..if caller.me() == 1 { 1 } else { 2 } {
             let peer = if caller.me() == 0 { 2 } else { 0 };
-            let (own, bridge) = (
+            let (own, peer_comm) = (
                 caller.split(caller.with(|engine| engine.alone()), 0).await.unwrap(),
-                Bridge { group: world, peer, tag: 0 },
+                PeerComm { comm: world, peer, tag: 0 },
             );
-            let members = caller.select(GroupId::JOB, [0, peer.max(caller.me())]);
+            let group = caller.select(CommId::JOB, [0, peer.max(caller.me())]);
             let entered = caller.now();
-            let made = match is_muster {
-                true => caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await,
-                false => caller.run(|engine| engine.connect(own, 0, Some(bridge))).await,
+            let made = match is_create_from_group {
+                true => caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await,
+                false => caller.run(|engine| engine.connect(own, 0, Some(peer_comm))).await,
             };
             let error = made.expect_err("a call succeeded out of step");
             assert!(error.kind == ErrorKind::InvalidArgument && caller.now() < entered + PROMISED, "{error}");
@@ -185,12 +185,12 @@ fn nor_does_a_connection_without_a_peer() {
 fn nor_does_a_rejection_that_has_been_forgotten() {
     const REJECTED: usize = 1025;
     let program = async |caller: Caller| {
-        let members = caller.select(GroupId::JOB, 0..2);
+        let group = caller.select(CommId::JOB, 0..2);
         for number in 0..=REJECTED {
             if caller.me() == 0 && number < REJECTED {
-                caller.with(|engine| engine.reject_muster(Some(&members), Some(0)));
+                caller.with(|engine| engine.reject_create_from_group(Some(&group), Some(0)));
             } else {
-                let made = caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), 0)).await;
+                let made = caller.run(|engine| engine.create_from_group(CommId::JOB, group.clone(), 0)).await;
                 assert!(made.is_err(), "call {number} succeeded out of step");
             }
         }
@@ -203,17 +203,18 @@ fn nor_does_a_rejection_that_has_been_forgotten() {
 #[test]
 fn nor_does_a_letter_that_went_unnoticed() {
     let program = async |caller: Caller| {
-        let members = caller.select(GroupId::JOB, 0..3);
-        let muster = async |tag| caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
+        let group = caller.select(CommId::JOB, 0..3);
+        let create_from_group =
+            async |tag| caller.run(|engine| engine.create_from_group(CommId::JOB, group.clone(), tag)).await;
         caller.compute(if caller.me() == 2 { 6 * PROMISED } else { Duration::ZERO }).await;
         for tag in 0..70 {
             match caller.me() {
-                0 => drop(muster(tag).await.unwrap_err()),
-                _ => caller.with(|engine| engine.reject_muster(Some(&members), Some(tag))),
+                0 => drop(create_from_group(tag).await.unwrap_err()),
+                _ => caller.with(|engine| engine.reject_create_from_group(Some(&group), Some(tag))),
             }
         }
         for tag in [70, 0] {
-            muster(tag).await.unwrap();
+            create_from_group(tag).await.unwrap();
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -225,13 +226,14 @@ fn nor_does_a_letter_that_went_unnoticed() {
 fn nor_do_calls_that_were_crossed() {
     for (odd, late) in [0, 1, 5, 9].into_iter().flat_map(|odd| [0, 1, 5, SIZE].map(|late| (odd, late))) {
         let program = async |caller: Caller| {
-            let members = caller.select(GroupId::JOB, 0..SIZE);
-            let muster =
-                async |tag| caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
-            muster(Tag::from(caller.me() == odd)).await.unwrap_err();
+            let group = caller.select(CommId::JOB, 0..SIZE);
+            let create_from_group = async |tag| {
+                caller.run(|engine| engine.create_from_group(CommId::JOB, group.clone(), tag)).await
+            };
+            create_from_group(Tag::from(caller.me() == odd)).await.unwrap_err();
             caller.compute(if caller.me() == late { PROMISED } else { Duration::ZERO }).await;
             for number in 0..3 {
-                let made = muster(1).await;
+                let made = create_from_group(1).await;
                 if made.is_ok() {
                     judge(&caller, made, false, (odd as u64, number)).await;
                 }
@@ -249,17 +251,17 @@ fn nor_do_calls_that_were_crossed() {
 #[should_panic(expected = "the call is refused for good")]
 fn a_call_that_was_crossed_succeeds_when_it_is_tried_again() {
     let program = async |caller: Caller| {
-        let muster = async |size| {
-            let members = caller.select(GroupId::JOB, 0..size);
-            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await
+        let create_from_group = async |size| {
+            let group = caller.select(CommId::JOB, 0..size);
+            caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await
         };
         match caller.me() {
-            0 => drop(muster(2).await.unwrap_err()),
+            0 => drop(create_from_group(2).await.unwrap_err()),
             1 => {}
             _ => caller.compute(PROMISED).await,
         }
         for _ in 0..10 {
-            if muster(3).await.is_ok() {
+            if create_from_group(3).await.is_ok() {
                 return caller.compute(PROMISED).await;
             }
         }
@@ -271,12 +273,12 @@ fn a_call_that_was_crossed_succeeds_when_it_is_tried_again() {
 #[test]
 fn an_invalid_group_bars_no_other_tag() {
     let program = async |caller: Caller| {
-        let members = caller.select(GroupId::JOB, [0]);
-        (0..256).for_each(|tag| caller.with(|engine| engine.reject_muster(None, Some(tag))));
+        let group = caller.select(CommId::JOB, [0]);
+        (0..256).for_each(|tag| caller.with(|engine| engine.reject_create_from_group(None, Some(tag))));
         for tag in 256..4096 {
-            let made = caller.run(|engine| engine.muster(GroupId::JOB, members.clone(), tag)).await;
-            let Ok(Outcome::Created(group)) = made else { panic!("tag {tag} is refused too") };
-            caller.with(|engine| engine.free(group));
+            let made = caller.run(|engine| engine.create_from_group(CommId::JOB, group.clone(), tag)).await;
+            let Ok(Outcome::Created(comm)) = made else { panic!("tag {tag} is refused too") };
+            caller.with(|engine| engine.free(comm));
         }
     };
     Simulation::new(&Setup::new(&Layout::block(&[1]), 0), program).run(Duration::from_secs(200));
@@ -291,14 +293,14 @@ fn nor_does_an_invalid_tag_bar_other_members() {
         for (index, [a, b]) in
             pairs.enumerate().filter(|(_, pair)| caller.me() == 0 || pair.contains(&caller.me()))
         {
-            let members = caller.select(GroupId::JOB, [0, a, b]);
+            let group = caller.select(CommId::JOB, [0, a, b]);
             if index < 512 {
-                caller.with(|engine| engine.reject_muster(Some(&members), None));
+                caller.with(|engine| engine.reject_create_from_group(Some(&group), None));
                 continue;
             }
-            let made = caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await;
-            let Ok(Outcome::Created(group)) = made else { panic!("ranks {a} and {b} are refused too") };
-            caller.with(|engine| engine.free(group));
+            let made = caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await;
+            let Ok(Outcome::Created(comm)) = made else { panic!("ranks {a} and {b} are refused too") };
+            caller.with(|engine| engine.free(comm));
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
     };
@@ -334,13 +336,13 @@ fn check_connections(seed: u64, hidden: u8, pairs: usize, tags: Tag) {
             caller.compute(parts[side].delay).await;
             if let Some([knows_all, _]) = parts[side].rejection {
                 let knows = |bit: u8| knows_all || hidden & bit == 0;
-                let (group, peer, tag) =
+                let (comm, peer, tag) =
                     (knows(1).then_some(world), knows(2).then_some(peer), knows(4).then_some(*tag));
-                caller.with(|engine| engine.reject_connection(PartialBridge { group, peer, tag }));
+                caller.with(|engine| engine.reject_connection(PartialPeerComm { comm, peer, tag }));
                 continue;
             }
-            let bridge = Some(Bridge { group: world, peer, tag: *tag });
-            let made = caller.run(|engine| engine.connect(own, 0, bridge)).await;
+            let peer_comm = Some(PeerComm { comm: world, peer, tag: *tag });
+            let made = caller.run(|engine| engine.connect(own, 0, peer_comm)).await;
             judge(&caller, made, is_rejected(parts) || is_barred(number), (seed, number)).await;
         }
         caller.run(|engine| engine.finalize()).await.unwrap();

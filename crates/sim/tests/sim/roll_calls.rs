@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use fastrand::Rng;
-use shoal_engine::{Error, ErrorKind, GroupId};
+use shoal_engine::{CommId, Error, ErrorKind};
 use shoal_plan::Layout;
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
@@ -18,18 +18,18 @@ async fn until(caller: &Caller, seconds: u32) {
     caller.compute((seconds * SECOND).checked_sub(caller.now()).expect("the call ended in time")).await;
 }
 
-async fn muster(caller: &Caller, parent: GroupId, size: usize) -> Result<(), Error> {
-    let members = caller.select(parent, 0..size);
-    caller.run(|engine| engine.muster(parent, members, 0)).await.map(drop)
+async fn create_from_group(caller: &Caller, parent: CommId, size: usize) -> Result<(), Error> {
+    let group = caller.select(parent, 0..size);
+    caller.run(|engine| engine.create_from_group(parent, group, 0)).await.map(drop)
 }
 
 /// Rank 0 comes after `late` seconds. Then all leave the parent, while the questions about them still stand.
 fn a_late_member_causes_no_storm(nodes: usize, each: usize, late: u32, has_parent: bool) {
     let size = nodes * each;
     let program = async |caller: Caller| {
-        let parent = if has_parent { caller.world().await } else { GroupId::JOB };
+        let parent = if has_parent { caller.world().await } else { CommId::JOB };
         until(&caller, if caller.me() == 0 { late } else { 1 }).await;
-        muster(&caller, parent, size).await.unwrap();
+        create_from_group(&caller, parent, size).await.unwrap();
         if has_parent {
             caller.with(|engine| engine.free(parent));
             until(&caller, late + 10).await;
@@ -83,14 +83,16 @@ fn simulate(program: impl AsyncFn(&Caller)) {
 }
 
 fn reject(caller: &Caller, [knows_members, knows_tag]: [bool; 2]) {
-    let members = caller.select(GroupId::JOB, 0..SIZE);
-    caller.with(|engine| engine.reject_muster(knows_members.then_some(&*members), knows_tag.then_some(0)));
+    let group = caller.select(CommId::JOB, 0..SIZE);
+    caller.with(|engine| {
+        engine.reject_create_from_group(knows_members.then_some(&*group), knows_tag.then_some(0))
+    });
 }
 
 /// It succeeds only if the rejected call was known for certain. Otherwise it fails in time.
 async fn retry(caller: &Caller, clues: [bool; 2]) {
     let entered = caller.now();
-    match muster(caller, GroupId::JOB, SIZE).await {
+    match create_from_group(caller, CommId::JOB, SIZE).await {
         Ok(()) => assert_eq!(clues, [true; 2]),
         Err(error) => {
             assert!(clues != [true; 2] && error.kind == ErrorKind::InvalidArgument, "{error}");
@@ -114,7 +116,7 @@ fn a_rejection_reaches_members_behind_those_that_compute() {
                         continue;
                     }
                     let entered = caller.now();
-                    let error = muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+                    let error = create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
                     assert!(error.kind == ErrorKind::InvalidArgument && error.culprit() == Some(culprit));
                     assert!(caller.now() < entered + PROMISED);
                 }
@@ -134,7 +136,7 @@ fn it_fails_the_next_call_only_if_that_is_barred() {
                 if culprits.contains(&caller.me()) {
                     reject(caller, clues);
                 } else {
-                    muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+                    create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
                 }
                 for start in [20, 40] {
                     if caller.me() == late {
@@ -156,10 +158,10 @@ fn it_does_not_fail_one_with_another_tag() {
             reject(caller, [false, true]);
             until(caller, 20).await;
         } else {
-            muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+            create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
         }
-        let members = caller.select(GroupId::JOB, 0..SIZE);
-        caller.run(|engine| engine.muster(GroupId::JOB, members, 1)).await.unwrap();
+        let group = caller.select(CommId::JOB, 0..SIZE);
+        caller.run(|engine| engine.create_from_group(CommId::JOB, group, 1)).await.unwrap();
     });
 }
 
@@ -168,10 +170,10 @@ fn it_does_not_fail_one_with_another_tag() {
 fn a_member_is_found_though_hundreds_of_other_groups_have_been_made_since_the_last_such_call() {
     for [is_rejected, culprit_forgets] in CLUES {
         simulate(async |caller| {
-            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            create_from_group(caller, CommId::JOB, SIZE).await.unwrap();
             for tag in (0..300).filter(|_| (caller.me() == 9) == culprit_forgets) {
-                let members = caller.select(GroupId::JOB, [caller.me()]);
-                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+                let group = caller.select(CommId::JOB, [caller.me()]);
+                caller.run(|engine| engine.create_from_group(CommId::JOB, group, tag)).await.unwrap();
             }
             if caller.me() == 9 {
                 if is_rejected {
@@ -182,7 +184,7 @@ fn a_member_is_found_though_hundreds_of_other_groups_have_been_made_since_the_la
             }
             until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
             let entered = caller.now();
-            assert_eq!(muster(caller, GroupId::JOB, SIZE).await.unwrap_err().culprit(), Some(9));
+            assert_eq!(create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err().culprit(), Some(9));
             assert!(caller.now() < entered + PROMISED, "the error is late");
         });
     }
@@ -194,14 +196,14 @@ fn or_though_it_has_counted_a_failure_that_the_others_have_not() {
     simulate(async |caller| {
         match caller.me() {
             1 => reject(caller, [true; 2]),
-            9 => return drop(muster(caller, GroupId::JOB, SIZE).await.unwrap_err()),
+            9 => return drop(create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err()),
             _ => {}
         }
-        let members = caller.select(GroupId::JOB, (0..SIZE).filter(|&rank| rank != 9));
-        caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+        let group = caller.select(CommId::JOB, (0..SIZE).filter(|&rank| rank != 9));
+        caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await.unwrap();
         until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
         let entered = caller.now();
-        muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
         assert!(caller.now() < entered + PROMISED, "the error is late");
     });
 }
@@ -212,13 +214,13 @@ fn or_though_it_has_gone_on_to_make_another_group() {
     simulate(async |caller| {
         if caller.me() == 9 {
             reject(caller, [true; 2]);
-            let members = caller.select(GroupId::JOB, [9]);
-            caller.run(|engine| engine.muster(GroupId::JOB, members, 0)).await.unwrap();
+            let group = caller.select(CommId::JOB, [9]);
+            caller.run(|engine| engine.create_from_group(CommId::JOB, group, 0)).await.unwrap();
             return until(caller, 40).await;
         }
         until(caller, if caller.me() < 2 { 30 } else { 1 }).await;
         let entered = caller.now();
-        muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+        create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
         assert!(caller.now() < entered + PROMISED, "the error is late");
     });
 }
@@ -227,15 +229,15 @@ fn or_though_it_has_gone_on_to_make_another_group() {
 #[test]
 fn one_that_has_left_is_found_likewise_among_many_nodes() {
     let program = async |caller: Caller| {
-        muster(&caller, GroupId::JOB, 33).await.unwrap();
+        create_from_group(&caller, CommId::JOB, 33).await.unwrap();
         if caller.me() != 9 {
             for tag in 0..300 {
-                let members = caller.select(GroupId::JOB, [caller.me()]);
-                caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+                let group = caller.select(CommId::JOB, [caller.me()]);
+                caller.run(|engine| engine.create_from_group(CommId::JOB, group, tag)).await.unwrap();
             }
             until(&caller, if caller.me() < 2 { 30 } else { 1 }).await;
             let entered = caller.now();
-            muster(&caller, GroupId::JOB, 33).await.unwrap_err();
+            create_from_group(&caller, CommId::JOB, 33).await.unwrap_err();
             assert!(caller.now() < entered + PROMISED, "the error is late");
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
@@ -245,8 +247,8 @@ fn one_that_has_left_is_found_likewise_among_many_nodes() {
 
 async fn forget(caller: &Caller) {
     for tag in 0..300 {
-        let members = caller.select(GroupId::JOB, [caller.me()]);
-        caller.run(|engine| engine.muster(GroupId::JOB, members, tag)).await.unwrap();
+        let group = caller.select(CommId::JOB, [caller.me()]);
+        caller.run(|engine| engine.create_from_group(CommId::JOB, group, tag)).await.unwrap();
     }
 }
 
@@ -255,7 +257,7 @@ async fn call_rejected_by(caller: &Caller, culprits: &[usize]) {
         return reject(caller, [true; 2]);
     }
     let entered = caller.now();
-    let error = muster(caller, GroupId::JOB, SIZE).await.unwrap_err();
+    let error = create_from_group(caller, CommId::JOB, SIZE).await.unwrap_err();
     assert!(caller.now() < entered + PROMISED, "the error is late at rank {}: {error}", caller.me());
 }
 
@@ -263,7 +265,7 @@ async fn call_rejected_by(caller: &Caller, culprits: &[usize]) {
 fn after_forgetting(program: impl AsyncFn(&Caller)) {
     for [has_failed, culprit_forgets] in CLUES {
         simulate(async |caller| {
-            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            create_from_group(caller, CommId::JOB, SIZE).await.unwrap();
             if has_failed {
                 call_rejected_by(caller, &[5]).await;
             }
@@ -283,7 +285,7 @@ fn a_retry_waits_for_the_rejecter_though_hundreds_of_other_groups_have_been_made
             if caller.me() == 9 {
                 until(caller, 30).await;
             }
-            muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+            create_from_group(caller, CommId::JOB, SIZE).await.expect("a false alarm");
         });
     }
 }
@@ -305,13 +307,13 @@ fn a_rejection_is_heard_in_time_though_a_stalled_call_has_just_been_forgotten() 
     for late in [8, 14, 21] {
         simulate(async |caller| {
             until(caller, if caller.me() == 5 { late } else { 1 }).await;
-            muster(caller, GroupId::JOB, SIZE).await.unwrap();
+            create_from_group(caller, CommId::JOB, SIZE).await.unwrap();
             forget(caller).await;
             if [0, 3, 9].contains(&caller.me()) {
                 until(caller, 50).await;
             }
             call_rejected_by(caller, &[1]).await;
-            muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+            create_from_group(caller, CommId::JOB, SIZE).await.expect("a false alarm");
         });
     }
 }
@@ -329,7 +331,7 @@ fn around_a_divided_call(nodes: &[usize], before: impl AsyncFn(&Caller), after: 
         if caller.me() < SIZE {
             before(&caller).await;
             until(&caller, if caller.me() == 0 { 7 } else { 1 }).await;
-            let is_made = muster(&caller, GroupId::JOB, SIZE).await.is_ok();
+            let is_made = create_from_group(&caller, CommId::JOB, SIZE).await.is_ok();
             assert!(caller.me() != if is_made { 9 } else { 4 }, "the call was not divided");
             until(&caller, 20).await;
             after(&caller).await;
@@ -361,7 +363,7 @@ async fn retry_with_a_late_rejecter(caller: &Caller, culprit: usize) {
     if caller.me() == culprit {
         until(caller, 50).await;
     }
-    muster(caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+    create_from_group(caller, CommId::JOB, SIZE).await.expect("a false alarm");
 }
 
 fn retry_after_a_divided_call(culprit: usize) {
@@ -396,9 +398,9 @@ fn calls_among_pauses(seed: u64) {
             if culprits.contains(&caller.me()) {
                 reject(&caller, [true; 2]);
             } else if culprits.is_empty() {
-                muster(&caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+                create_from_group(&caller, CommId::JOB, SIZE).await.expect("a false alarm");
             } else {
-                muster(&caller, GroupId::JOB, SIZE).await.unwrap_err();
+                create_from_group(&caller, CommId::JOB, SIZE).await.unwrap_err();
             }
         }
         caller.run(|engine| engine.finalize()).await.unwrap();
@@ -438,7 +440,7 @@ fn news_is_held_up(seconds: u32, [forgets_before, forgets_after]: [bool; 2]) {
             forget(&caller).await;
         }
         until(&caller, if caller.me() == 0 { 5 } else { 1 }).await;
-        muster(&caller, GroupId::JOB, SIZE).await.expect("a false alarm");
+        create_from_group(&caller, CommId::JOB, SIZE).await.expect("a false alarm");
         if caller.me() == 4 && forgets_after {
             forget(&caller).await;
         }

@@ -44,9 +44,9 @@ impl Trial {
     fn run_with_joins(self, fault: impl FnOnce(&mut Simulation)) -> (Vec<Option<Rebuilt>>, Vec<usize>) {
         let (results, joins) = (RefCell::new(vec![None; self.teams]), RefCell::new(Vec::new()));
         let program = async |caller: Caller| {
-            let (mut group, me) = (caller.world().await, caller.me());
+            let (mut comm, me) = (caller.world().await, caller.me());
             if me < WORKERS {
-                let team = caller.split(group, (me % self.teams) as u8).await.unwrap();
+                let team = caller.split(comm, (me % self.teams) as u8).await.unwrap();
                 if me >= WORKERS - self.teams * self.losses {
                     return caller.compute(SECOND).await;
                 }
@@ -54,16 +54,16 @@ impl Trial {
                 let rebuilt = caller.run(|engine| engine.rebuild(team)).await.map_err(|error| error.kind);
                 let rebuilt = rebuilt.map(|outcome| {
                     let Outcome::Created(child) = outcome else { panic!("a rebuild ended in {outcome:?}") };
-                    group = child;
-                    caller.with(|engine| engine.members(child).processes().collect())
+                    comm = child;
+                    caller.with(|engine| engine.group(child).processes().collect())
                 });
                 let first = results.borrow_mut()[me % self.teams].get_or_insert(rebuilt.clone()).clone();
                 assert_eq!(first, rebuilt, "{self:?}");
             } else {
-                joins.borrow_mut().push(caller.with(|engine| engine.members(group).process(0)) % self.teams);
+                joins.borrow_mut().push(caller.with(|engine| engine.group(comm).process(0)) % self.teams);
             }
             caller.compute(20 * SECOND).await;
-            drop(caller.finish(caller.collective(group, Call::BARRIER, &[])).await);
+            drop(caller.finish(caller.collective(comm, Call::BARRIER, &[])).await);
             caller.compute(100 * SECOND).await;
         };
         let nodes = (0..WORKERS + self.spares).map(|process| process as u32 % 5);

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind};
 use shoal_plan::{Call, Collective, Flow, Layout, Machine};
-use shoal_sim::cases::{Placement, narrow_machine, with_loans};
+use shoal_sim::cases::{Placement, narrow_machine, with_single_copy};
 use shoal_sim::checker::{self, Proof};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::traffic::{self, Traffic};
@@ -49,14 +49,16 @@ fn plans_are_right_for_any_counts_on_any_layout() {
 
 #[test]
 fn plans_that_lend_are_right_too() {
-    let lends = |seed: u64| {
+    let exposes = |seed: u64| {
         let rng = &mut Rng::with_seed(seed);
-        let (layout, machine) =
-            (Placement::ALL[seed as usize % 4].layout(rng.usize(3..20), rng), with_loans(Machine::default()));
+        let (layout, machine) = (
+            Placement::ALL[seed as usize % 4].layout(rng.usize(3..20), rng),
+            with_single_copy(Machine::default()),
+        );
         let traffic = Traffic::random(layout.size(), 2 << 20, rng);
         prove(layout.clone(), &traffic, &machine) != prove(layout, &traffic, &Machine::default())
     };
-    assert!((0..600u64).into_par_iter().filter(|&seed| lends(seed)).count() > 50);
+    assert!((0..600u64).into_par_iter().filter(|&seed| exposes(seed)).count() > 50);
 }
 
 #[test]
@@ -69,7 +71,7 @@ fn a_small_call_is_one_message_for_each_pair_of_nodes() {
 fn the_engine_gives_the_reference_as_counts_change_and_recur() {
     (0..400u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (1 + seed as usize / 4 % 16, with_loans(random_machine(rng)));
+        let (size, machine) = (1 + seed as usize / 4 % 16, with_single_copy(random_machine(rng)));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
         // Some runs have more kinds of call than there are kept plans.
         let (kinds, rank_bytes) = if seed % 16 == 0 { (70, 100) } else { (3, machine.link_bytes_per_ms / 2) };
@@ -182,7 +184,7 @@ fn a_rank_that_makes_another_call_fails_it_everywhere() {
 fn after_a_fault_every_survivor_gets_exact_results_and_then_an_error_in_time() {
     (0..300u64).into_par_iter().for_each(|seed| {
         let rng = &mut Rng::with_seed(seed);
-        let (size, machine) = (rng.usize(2..10), with_loans(random_machine(rng)));
+        let (size, machine) = (rng.usize(2..10), with_single_copy(random_machine(rng)));
         let layout = Placement::ALL[seed as usize % 4].layout(size, rng);
         let traffics = [(); 4].map(|()| Traffic::random(size, machine.link_bytes_per_ms, rng));
         let jobs = traffics.map(|traffic| (random_inputs(&traffic, rng), traffic));

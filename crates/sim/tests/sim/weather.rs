@@ -74,12 +74,12 @@ fn rebuild(layout: &Layout, hardware: Hardware, block_bytes: usize) {
         drop(caller.finish(transpose).await);
         last_entry.set(last_entry.get().max(caller.now()));
         let outcome = caller.run(|engine| engine.shrink(world)).await.map_err(|error| error.to_string())?;
-        let Outcome::Created(group) = outcome else { panic!("a shrink gives a group") };
-        let (kept, time) = (caller.place_in(group).1, caller.now() - last_entry.get());
+        let Outcome::Created(comm) = outcome else { panic!("a shrink gives a group") };
+        let (kept, time) = (caller.place_in(comm).1, caller.now() - last_entry.get());
         if kept < size || time > PROMISED_FOR_A_SHRINK {
             return Err(format!("the shrink kept {kept} ranks and took {time:?}"));
         }
-        let barrier = caller.finish(caller.collective(group, Call::BARRIER, &[])).await;
+        let barrier = caller.finish(caller.collective(comm, Call::BARRIER, &[])).await;
         barrier.map(drop).map_err(|error| error.to_string())
     });
 }

@@ -8,11 +8,11 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use super::handshake::{Awaited, Hello};
-use super::limits::{ACCEPT_BATCH, HELLO_PATIENCE, RELAYED_YIELD_TIME};
-use super::{Channels, Route, VISITOR_TAG};
+use super::limits::{ACCEPT_BATCH, HELLO_TIMEOUT, RELAYED_YIELD_TIME};
+use super::{Channels, PENDING_ACCEPT_TAG, Route};
 use crate::link::{Clock, Ending, Ends, Interest, Link};
 
-pub(super) struct Visitor<S> {
+pub(super) struct PendingAccept<S> {
     stream: S,
     hello: Awaited<Hello>,
     age: Duration,
@@ -31,7 +31,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                     self.visits += 1;
                     self.interview(
                         self.visits,
-                        Visitor { stream, hello: Awaited::new(), age: Duration::ZERO },
+                        PendingAccept { stream, hello: Awaited::new(), age: Duration::ZERO },
                     );
                 }
                 Err(error)
@@ -50,53 +50,56 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// The program has run out of files or memory. A visitor or a connection makes way, if there is one.
     #[cold]
     fn fail_to_accept(&mut self) {
-        if let Some((_, oldest)) = self.visitors.pop_first() {
+        if let Some((_, oldest)) = self.pending_accepts.pop_first() {
             return self.cx.link.close(oldest.stream, Ending::Abort);
         }
         self.listen(false);
         self.note_shortage();
-        self.expect_sweep(true);
+        self.expect_tick(true);
         self.allot();
     }
 
-    pub(super) fn advance_visitor(&mut self, number: u64) {
-        if let Some(visitor) = self.visitors.remove(&number) {
-            self.interview(number, visitor);
+    pub(super) fn advance_pending_accept(&mut self, number: u64) {
+        if let Some(pending_accept) = self.pending_accepts.remove(&number) {
+            self.interview(number, pending_accept);
         }
     }
 
-    pub(super) fn age_visitors(&mut self, step: Duration) {
-        self.visitors.values_mut().for_each(|visitor| visitor.age += step);
-        while let Some(oldest) = self.visitors.first_entry().filter(|it| it.get().age >= HELLO_PATIENCE) {
+    pub(super) fn age_pending_accepts(&mut self, step: Duration) {
+        self.pending_accepts.values_mut().for_each(|pending_accept| pending_accept.age += step);
+        while let Some(oldest) = self.pending_accepts.first_entry().filter(|it| it.get().age >= HELLO_TIMEOUT)
+        {
             self.cx.link.close(oldest.remove().stream, Ending::Abort);
         }
     }
 
     /// Whatever goes wrong, hanging up is the answer. A peer will dial again.
-    fn interview(&mut self, number: u64, mut visitor: Visitor<L::Stream>) {
-        match visitor.hello.read(&mut self.cx.link, &mut visitor.stream) {
-            Ok(hello) => self.admit(visitor.stream, &hello),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.seat(number, visitor),
-            Err(_) => self.cx.link.close(visitor.stream, Ending::Abort),
+    fn interview(&mut self, number: u64, mut pending_accept: PendingAccept<L::Stream>) {
+        match pending_accept.hello.read(&mut self.cx.link, &mut pending_accept.stream) {
+            Ok(hello) => self.admit(pending_accept.stream, &hello),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.seat(number, pending_accept),
+            Err(_) => self.cx.link.close(pending_accept.stream, Ending::Abort),
         }
     }
 
-    fn seat(&mut self, number: u64, mut visitor: Visitor<L::Stream>) {
+    fn seat(&mut self, number: u64, mut pending_accept: PendingAccept<L::Stream>) {
         let interest = Interest { write: false, is_urgent: true };
-        if self.cx.link.watch(&mut visitor.stream, number << 2 | VISITOR_TAG, interest).is_err() {
-            return self.cx.link.close(visitor.stream, Ending::Abort);
+        if self.cx.link.watch(&mut pending_accept.stream, number << 2 | PENDING_ACCEPT_TAG, interest).is_err()
+        {
+            return self.cx.link.close(pending_accept.stream, Ending::Abort);
         }
-        self.visitors.insert(number, visitor);
-        if self.visitors.len() > self.caps.visitors
-            && let Some((_, oldest)) = self.visitors.pop_first()
+        self.pending_accepts.insert(number, pending_accept);
+        if self.pending_accepts.len() > self.caps.pending_accepts
+            && let Some((_, oldest)) = self.pending_accepts.pop_first()
         {
             self.cx.link.close(oldest.stream, Ending::Abort);
         }
-        self.expect_sweep(false);
+        self.expect_tick(false);
     }
 
     fn admit(&mut self, mut stream: L::Stream, hello: &Hello) {
-        let ends = self.cx.link.addresses(&mut stream).map(|[listener, dialler]| Ends { dialler, listener });
+        let ends =
+            self.cx.link.addresses(&mut stream).map(|[listener, initiator]| Ends { initiator, listener });
         let claim = ends.ok().and_then(|ends| hello.open(&self.cx.secret, ends)).filter(|claim| {
             claim.to == self.cx.me && claim.from < self.cx.directory.size() && !self.forgotten.get(claim.from)
         });

@@ -27,7 +27,7 @@ pub(super) struct Connection<S> {
     pub has_heard: bool,
     /// Whether its rate is limited, to make way for another.
     pub is_yielding: bool,
-    is_dialler: bool,
+    is_initiator: bool,
     /// Until the other end has proved itself. No frame is written meanwhile.
     greeting: Option<Greeting>,
     /// What goes before the next frame: the handshake, or bare records.
@@ -51,7 +51,7 @@ impl<S> Connection<S> {
     ) -> Self {
         let hello = greeting.hello;
         let pending =
-            if greeting.is_dialler { hello.as_bytes().to_vec() } else { hello.welcome(secret).to_vec() };
+            if greeting.is_initiator { hello.as_bytes().to_vec() } else { hello.welcome(secret).to_vec() };
         Self {
             stream,
             generation,
@@ -61,7 +61,7 @@ impl<S> Connection<S> {
             written_bytes: 0,
             has_heard: false,
             is_yielding: false,
-            is_dialler: greeting.is_dialler,
+            is_initiator: greeting.is_initiator,
             greeting: Some(greeting),
             pending,
             next: outbox.first,
@@ -72,7 +72,7 @@ impl<S> Connection<S> {
 
     /// False for one that this end has dialled, until the peer's process has answered.
     pub fn is_welcomed(&self) -> bool {
-        !self.is_dialler || self.is_proved()
+        !self.is_initiator || self.is_proved()
     }
 
     /// Whether the other end has shown that it is the peer.
@@ -99,7 +99,7 @@ impl<S> Connection<S> {
 
     /// Whether all of the peer's handshake has come.
     pub fn is_greeted(&self) -> bool {
-        self.is_proved() && (self.has_heard || !self.is_dialler)
+        self.is_proved() && (self.has_heard || !self.is_initiator)
     }
 
     pub fn has_unwritten_frames(&self, outbox: &Outbox) -> bool {
@@ -220,7 +220,7 @@ impl<S> Connection<S> {
             if !greeting.read(link, &mut self.stream, secret)? {
                 return Ok(0);
             }
-            if greeting.is_dialler {
+            if greeting.is_initiator {
                 self.pending.extend(greeting.hello.proof(secret));
             }
             self.greeting = None;

@@ -24,7 +24,7 @@ use shoal_plan::Lane;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::deframer::End;
-use crate::directory::{Seal, Secret};
+use crate::directory::{MacTag, Secret};
 use crate::link::{Ends, HELLO_BYTES, Link, Span};
 
 /// The purposes of the seals. The version makes other versions strangers.
@@ -36,7 +36,7 @@ const PROOF: &str = "shoal 3 proof";
 const WANTS_ROOM: u32 = 1 << 8;
 
 /// What a dialler writes between its hello and its proof, to see that the stream still works.
-pub(super) const FILLER: Seal = [0; size_of::<Seal>()];
+pub(super) const FILLER: MacTag = [0; size_of::<MacTag>()];
 
 /// What a dialler says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +59,7 @@ pub struct Claim {
 #[repr(C)]
 pub struct Hello {
     words: [u32; 4],
-    seal: Seal,
+    mac: MacTag,
 }
 
 const _: () = assert!(size_of::<Hello>() == HELLO_BYTES);
@@ -69,7 +69,7 @@ impl Hello {
     pub fn new(secret: &Secret, claim: Claim, ends: Ends) -> Self {
         let lane = claim.lane as u32 | if claim.wants_room { WANTS_ROOM } else { 0 };
         let words = [claim.from as u32, claim.to as u32, lane, claim.generation];
-        Self { words, seal: secret.seal(HELLO, &[words.as_bytes(), &encode(ends)]) }
+        Self { words, mac: secret.mac(HELLO, &[words.as_bytes(), &encode(ends)]) }
     }
 
     /// The claim, if a process of the job made it for this connection.
@@ -78,34 +78,34 @@ impl Hello {
         let (lane, wants_room) = (lane & !WANTS_ROOM, lane & WANTS_ROOM != 0);
         let lane = [Lane::Small, Lane::Bulk].into_iter().find(|&known| known as u32 == lane)?;
         let claim = Claim { from: from as Process, to: to as Process, lane, generation, wants_room };
-        secret.verifies(&self.seal, HELLO, &[self.words.as_bytes(), &encode(ends)]).then_some(claim)
+        secret.verifies(&self.mac, HELLO, &[self.words.as_bytes(), &encode(ends)]).then_some(claim)
     }
 
     /// The listener's answer.
-    pub fn welcome(&self, secret: &Secret) -> Seal {
-        secret.seal(WELCOME, &[self.as_bytes()])
+    pub fn welcome(&self, secret: &Secret) -> MacTag {
+        secret.mac(WELCOME, &[self.as_bytes()])
     }
 
     /// The dialler's answer to that.
-    pub fn proof(&self, secret: &Secret) -> Seal {
-        secret.seal(PROOF, &[self.as_bytes()])
+    pub fn proof(&self, secret: &Secret) -> MacTag {
+        secret.mac(PROOF, &[self.as_bytes()])
     }
 
     /// Checks the welcome.
-    pub fn is_welcomed_by(&self, secret: &Secret, welcome: &Seal) -> bool {
+    pub fn is_welcomed_by(&self, secret: &Secret, welcome: &MacTag) -> bool {
         secret.verifies(welcome, WELCOME, &[self.as_bytes()])
     }
 
     /// Checks the proof.
-    pub fn is_proved_by(&self, secret: &Secret, proof: &Seal) -> bool {
+    pub fn is_proved_by(&self, secret: &Secret, proof: &MacTag) -> bool {
         secret.verifies(proof, PROOF, &[self.as_bytes()])
     }
 }
 
 /// Leaves out an IPv6 address's scope and flow label, on which the two ends need not agree.
-fn encode(Ends { dialler, listener }: Ends) -> Vec<u8> {
+fn encode(Ends { initiator, listener }: Ends) -> Vec<u8> {
     let mut bytes = Vec::new();
-    for end in [dialler, listener] {
+    for end in [initiator, listener] {
         bytes.extend(match end.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
             IpAddr::V6(ip) => ip.octets(),
@@ -118,13 +118,13 @@ fn encode(Ends { dialler, listener }: Ends) -> Vec<u8> {
 /// One end's wait for the other's seal of the hello: the welcome, or the proof.
 pub(super) struct Greeting {
     pub hello: Hello,
-    pub is_dialler: bool,
-    seal: Awaited<Seal>,
+    pub is_initiator: bool,
+    mac: Awaited<MacTag>,
 }
 
 impl Greeting {
-    pub fn new(hello: Hello, is_dialler: bool) -> Self {
-        Self { hello, is_dialler, seal: Awaited::new() }
+    pub fn new(hello: Hello, is_initiator: bool) -> Self {
+        Self { hello, is_initiator, mac: Awaited::new() }
     }
 
     /// Reads no further than the seal, and returns whether that has come.
@@ -134,11 +134,11 @@ impl Greeting {
         stream: &mut L::Stream,
         secret: &Secret,
     ) -> Result<bool, End> {
-        match self.seal.read(link, stream) {
-            Ok(seal) if self.is_dialler && self.hello.is_welcomed_by(secret, &seal) => Ok(true),
-            Ok(seal) if !self.is_dialler && self.hello.is_proved_by(secret, &seal) => Ok(true),
-            Ok(FILLER) if !self.is_dialler => {
-                self.seal = Awaited::new();
+        match self.mac.read(link, stream) {
+            Ok(mac) if self.is_initiator && self.hello.is_welcomed_by(secret, &mac) => Ok(true),
+            Ok(mac) if !self.is_initiator && self.hello.is_proved_by(secret, &mac) => Ok(true),
+            Ok(FILLER) if !self.is_initiator => {
+                self.mac = Awaited::new();
                 Ok(false)
             }
             Ok(_) => Err(End::Damaged),
@@ -180,8 +180,8 @@ mod tests {
 
     const CLAIM: Claim = Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: true };
 
-    fn ends(dialler: &str, listener: &str) -> Ends {
-        Ends { dialler: dialler.parse().unwrap(), listener: listener.parse().unwrap() }
+    fn ends(initiator: &str, listener: &str) -> Ends {
+        Ends { initiator: initiator.parse().unwrap(), listener: listener.parse().unwrap() }
     }
 
     #[test]
@@ -200,14 +200,14 @@ mod tests {
     fn so_are_both_addresses_and_both_ports() {
         let secret = Secret::random().unwrap();
         let hello = Hello::new(&secret, CLAIM, ends("10.0.0.1:1", "10.0.0.2:2"));
-        for (dialler, listener) in [
+        for (initiator, listener) in [
             ("10.0.0.3:1", "10.0.0.2:2"),
             ("10.0.0.1:3", "10.0.0.2:2"),
             ("10.0.0.1:1", "10.0.0.3:2"),
             ("10.0.0.1:1", "10.0.0.2:3"),
             ("10.0.0.2:2", "10.0.0.1:1"),
         ] {
-            assert_eq!(hello.open(&secret, ends(dialler, listener)), None);
+            assert_eq!(hello.open(&secret, ends(initiator, listener)), None);
         }
     }
 
@@ -218,7 +218,7 @@ mod tests {
             [1, 2].map(|generation| Hello::new(&secret, Claim { generation, ..CLAIM }, ends));
         assert!(hello.is_welcomed_by(&secret, &hello.welcome(&secret)));
         assert!(!later.is_welcomed_by(&secret, &hello.welcome(&secret)));
-        assert!(!hello.is_welcomed_by(&secret, &hello.seal));
+        assert!(!hello.is_welcomed_by(&secret, &hello.mac));
         assert!(hello.is_proved_by(&secret, &hello.proof(&secret)));
         assert!(!later.is_proved_by(&secret, &hello.proof(&secret)));
         assert!(!hello.is_proved_by(&secret, &hello.welcome(&secret)));

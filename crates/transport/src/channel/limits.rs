@@ -10,19 +10,19 @@ const fn ms(milliseconds: u64) -> Duration {
 
 /// How often channels are looked at while any has something unacknowledged. Sweeps fall on multiples of this, so that
 /// the ranks of a node are all disturbed at the same moment.
-pub const SWEEP: Duration = ms(200);
+pub const TICK: Duration = ms(200);
 
 /// The same while connections are only open. It is how long a frame can lie unread while the caller computes.
-pub const IDLE_SWEEP: Duration = ms(600);
+pub const IDLE_TICK: Duration = ms(600);
 
 /// The most running time that passes between two sweeps. Any more means that this process was suspended.
-pub const LONGEST_SWEEP: Duration = ms(1000);
+pub const LONGEST_TICK: Duration = ms(1000);
 
 /// A process is short of a core if the sweeps of one stall have been this late in all. One suspension is not enough.
-pub const NOTABLE_ABSENCE: Duration = LONGEST_SWEEP;
+pub const NOTABLE_ABSENCE: Duration = LONGEST_TICK;
 
 /// Its waits for a core are excused only if round trips take longer than this. Shorter ones leave it tries enough.
-/// Once one wait has lasted [`LONGEST_SWEEP`] they may not, and the bound is [`LONG_QUEUE_DELAY`].
+/// Once one wait has lasted [`LONGEST_TICK`] they may not, and the bound is [`LONG_QUEUE_DELAY`].
 pub const SLOW_ROUND_TRIP: Duration = ms(100);
 
 /// And only while no more than this is to be sent. Every IPv4 host takes a packet that holds it.
@@ -36,28 +36,28 @@ pub const ACK_DELAY: Duration = ms(1000);
 pub const PROBE_INTERVAL: Duration = ms(2000);
 
 /// A channel that has been silent this long dials a spare connection, if the process's budget allows.
-pub const SPARE_DELAY: Duration = ms(1000);
+pub const STANDBY_DELAY: Duration = ms(1000);
 
 /// The same if a frame of over [`CHEAP_FRAME_BYTES`] would have to start again. By then the kernel has tried three times.
-pub const DEAR_SPARE_DELAY: Duration = ms(1600);
+pub const DEAR_STANDBY_DELAY: Duration = ms(1600);
 
 /// The time between spares once it has been stalled for `HURRY_AFTER`. With a tenth of all packets lost, a fifth of all dials fail,
 /// and a large job needs a dozen tries for each of its channels to be safe.
-pub const HURRIED_SPARE_DELAY: Duration = ms(400);
-/// See [`HURRIED_SPARE_DELAY`].
+pub const HURRIED_STANDBY_DELAY: Duration = ms(400);
+/// See [`HURRIED_STANDBY_DELAY`].
 pub const HURRY_AFTER: Duration = ms(2400);
 
 /// After this long it dials one whatever the budget. That is fewer SYNs than the kernel sends for one dial.
-pub const LONGEST_SPARE_DELAY: Duration = ms(2400);
+pub const LONGEST_STANDBY_DELAY: Duration = ms(2400);
 
 /// A channel that has made a signed dial gives up its connection this much later, in case that is the slow, signed one.
 pub const SIGNED_TIME: Duration = ms(20_000);
 
 /// The budget: how many of a process's channels may dial a spare early, in one sweep.
-pub const EARLY_SPARES: usize = 1;
+pub const EARLY_STANDBYS: usize = 1;
 
 /// The most dials that one channel has under way. The oldest is kept, in case the round trip takes seconds.
-pub const DIALS: usize = 3;
+pub const CONNECTS: usize = 3;
 
 /// A frame longer than this is dear to send again, so its connection is replaced less readily.
 pub const CHEAP_FRAME_BYTES: usize = 64 << 10;
@@ -98,7 +98,7 @@ pub const LONGEST_EXCUSE: Duration = ms(20_000);
 pub const LONGEST_DEEP_EXCUSE: Duration = ms(60_000);
 
 /// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
-pub const CROWDED_PATIENCE: Duration = ms(4000);
+pub const CROWDED_TIMEOUT: Duration = ms(4000);
 
 /// No spare replaces a connection that has had fewer round trips than this. The handshake and a frame take two, and
 /// the kernel repeats a lost packet after three.
@@ -122,9 +122,9 @@ pub const FLOW_MEMORY: Duration = ms(1400);
 pub const REPORT_INTERVAL: Duration = ms(400);
 
 /// The pause after a dial has failed or been put off doubles from the first of these to the second.
-pub const FIRST_REDIAL_PAUSE: Duration = ms(1);
-/// See [`FIRST_REDIAL_PAUSE`].
-pub const LAST_REDIAL_PAUSE: Duration = ms(400);
+pub const FIRST_RECONNECT_PAUSE: Duration = ms(1);
+/// See [`FIRST_RECONNECT_PAUSE`].
+pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
 
 /// A sender asks for an acknowledgement at once each time that it has sent this much.
 pub const ACK_BYTES: usize = 512 << 10;
@@ -163,11 +163,11 @@ pub const LEAST_TURN_BYTES: usize = 1 << 10;
 /// less than one a lane.
 pub const CALLERS: usize = 1024;
 /// See [`CALLERS`].
-pub const LEAST_TURNSTILE_WIDTH: usize = 2;
+pub const LEAST_CONNECT_LIMIT_WIDTH: usize = 2;
 
 /// How many of its dials to one process, or to one node, each of so many nodes may have unanswered.
-pub fn turnstile_width(nodes: usize) -> usize {
-    (CALLERS / nodes.max(1)).max(LEAST_TURNSTILE_WIDTH)
+pub fn connect_limit_width(nodes: usize) -> usize {
+    (CALLERS / nodes.max(1)).max(LEAST_CONNECT_LIMIT_WIDTH)
 }
 
 /// The most listeners over which a process spreads its plain callers.
@@ -176,16 +176,16 @@ const ACCEPT_QUEUES: usize = 32;
 /// How many listeners it takes to hold every dial that the turnstiles admit, if each holds `length`. They hold twice as
 /// many, since callers fall to them by chance. If that is too many listeners, the error is a length for which one would do.
 pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<usize, usize> {
-    let places = 2 * (nodes.saturating_sub(1) * turnstile_width(nodes)).min(2 * processes);
+    let places = 2 * (nodes.saturating_sub(1) * connect_limit_width(nodes)).min(2 * processes);
     let queues = places.div_ceil(length.max(1)).max(1);
     if queues <= ACCEPT_QUEUES { Ok(queues) } else { Err(places.next_power_of_two()) }
 }
 
 /// How long dials count against their node's share while nothing is heard of their peer.
-pub const TURNSTILE_PERIOD: Duration = ms(2000);
+pub const CONNECT_LIMIT_PERIOD: Duration = ms(2000);
 
 /// A dial that has not opened after this long has been lost, or is in a deep queue, or its port is blocked.
-pub const MISSED_DIAL_TIME: Duration = ms(600);
+pub const MISSED_CONNECT_TIME: Duration = ms(600);
 
 /// How much of its wait at a node's turnstile counts against a channel whose own dials then never open. It waits no longer
 /// while only some dials are answered, on a link with no queue.
@@ -193,16 +193,16 @@ pub const LONGEST_COUNTED_WAIT: Duration = ms(1800);
 
 /// A channel that has waited this long at a node's turnstile, with nobody vouching, dials regardless. Those inside may be
 /// failing for reasons of their own, and its link must not be reported untried.
-pub const NODE_TURNSTILE_PATIENCE: Duration = ms(4000);
+pub const NODE_CONNECT_LIMIT_TIMEOUT: Duration = ms(4000);
 
 /// How long one dialler's word that the peer's host answers is good for those that wait behind it.
 pub const VOUCHED_TIME: Duration = ms(600);
 
 /// How long an accepted connection has to say who it is.
-pub const HELLO_PATIENCE: Duration = ms(5000);
+pub const HELLO_TIMEOUT: Duration = ms(5000);
 
 /// While others wait for room in the table, a channel that has moved nothing, or has been stuck, for this long loses its place.
-pub const EVICTION_PATIENCE: Duration = ms(3000);
+pub const EVICTION_TIMEOUT: Duration = ms(3000);
 
 /// The most files that the network takes, however many are allowed.
 const FILES: usize = 4096;
@@ -221,9 +221,9 @@ pub struct Caps {
     /// One for each channel that is dialling or connected.
     pub connections: usize,
     /// Accepted connections that have not said who they are.
-    pub visitors: usize,
+    pub pending_accepts: usize,
     /// Dials beside a channel's first stream.
-    pub spares: usize,
+    pub standbys: usize,
 }
 
 impl Caps {
@@ -232,12 +232,16 @@ impl Caps {
         let wanted =
             if processes > FILES { (FILES_PER_NODE * nodes).clamp(LEAST_FILES, FILES) } else { FILES };
         let files = file_limit.map_or(wanted, |limit| wanted.min((limit / 2) as usize));
-        let (visitors, spares) = ((files / 8).max(1), (files / 16).max(1));
-        Self { connections: files.saturating_sub(visitors + spares + FIXED_FILES).max(2), visitors, spares }
+        let (pending_accepts, standbys) = ((files / 8).max(1), (files / 16).max(1));
+        Self {
+            connections: files.saturating_sub(pending_accepts + standbys + FIXED_FILES).max(2),
+            pending_accepts,
+            standbys,
+        }
     }
 
     /// A dial ends only when its peer accepts. If dials could fill two tables, neither would ever accept.
-    pub fn dials(&self) -> usize {
+    pub fn connects(&self) -> usize {
         self.connections / 2
     }
 

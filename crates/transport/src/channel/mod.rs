@@ -8,6 +8,7 @@
 //! All I/O goes through a [`Link`] and all time through a [`Clock`], so the tests run it in a seeded world.
 
 mod accept;
+mod connect_limit;
 mod connection;
 pub mod deframer;
 pub mod handshake;
@@ -21,7 +22,6 @@ mod tests;
 mod timers;
 mod traffic;
 mod turns;
-mod turnstile;
 mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -31,27 +31,27 @@ use std::{io, mem};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::wire::Header;
-use shoal_engine::{GroupId, Lifetime, Pages, Process};
+use shoal_engine::{CommId, Lifetime, PeerMap, Process};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
-use self::accept::Visitor;
+use self::accept::PendingAccept;
+use self::connect_limit::ConnectLimit;
 use self::deframer::{Pool, Record};
 use self::limits::Caps;
 use self::outbox::Store;
 use self::state::{Channel, Summary};
-use self::table::Tally;
+use self::table::ConnectionCounts;
 use self::timers::Pauses;
 use self::traffic::Traffic;
 use self::turns::Turns;
-use self::turnstile::Turnstile;
 use crate::directory::{Directory, Secret};
 use crate::link::{Clock, Link, Span, Token};
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 
 /// The low two bits of a stream's tag are its channel's lane, or this.
-const VISITOR_TAG: u64 = 2;
+const PENDING_ACCEPT_TAG: u64 = 2;
 
 /// Which channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -77,7 +77,7 @@ pub enum Arrival {
         /// Whom they are for.
         peer: Process,
         /// The groups of those that are that old.
-        groups: Vec<GroupId>,
+        comms: Vec<CommId>,
         /// Whether a connection has ended in damage meanwhile.
         is_damaged: bool,
     },
@@ -118,8 +118,8 @@ struct Context<L, C> {
 }
 
 impl<L, C> Context<L, C> {
-    fn turnstile(&self, route: Route) -> Turnstile<'_> {
-        Turnstile(self.directory.turnstiles(route.peer)[0])
+    fn connect_limit(&self, route: Route) -> ConnectLimit<'_> {
+        ConnectLimit(self.directory.connect_limits(route.peer)[0])
     }
 
     fn traffic(&self, process: Process) -> Traffic<'_> {
@@ -127,13 +127,13 @@ impl<L, C> Context<L, C> {
         Traffic { flows, queue }
     }
 
-    fn node_turnstile(&self, route: Route) -> Turnstile<'_> {
-        Turnstile(self.directory.turnstiles(route.peer)[1])
+    fn node_connect_limit(&self, route: Route) -> ConnectLimit<'_> {
+        ConnectLimit(self.directory.connect_limits(route.peer)[1])
     }
 
     /// Whether only some dials to the peer's node are answered, and no queue explains that.
     fn has_patchy_ports(&self, route: Route) -> bool {
-        self.node_turnstile(route).is_patchy() && !self.traffic(route.peer).has_queue()
+        self.node_connect_limit(route).is_patchy() && !self.traffic(route.peer).has_queue()
     }
 }
 
@@ -143,8 +143,8 @@ pub struct Channels<L: Link, C> {
     /// Those with a stream or a frame. They are boxed, since a table that churns is mostly empty, and never shrinks.
     channels: FxHashMap<Route, Box<Channel<L::Stream>>>,
     /// The rest, by lane.
-    summaries: [Pages<Summary>; 2],
-    forgotten: Pages<bool>,
+    summaries: [PeerMap<Summary>; 2],
+    forgotten: PeerMap<bool>,
     ready: Vec<Token>,
     turns: Turns,
     acks_due: Vec<Route>,
@@ -152,8 +152,8 @@ pub struct Channels<L: Link, C> {
     borrowers: FxHashSet<Route>,
 
     caps: Caps,
-    tally: Tally,
-    dial_queue: VecDeque<Route>,
+    counts: ConnectionCounts,
+    connect_queue: VecDeque<Route>,
     is_allotting: bool,
     is_listening: bool,
     /// How many connections there were when the files ran out. The table holds no more until the next sweep.
@@ -161,14 +161,14 @@ pub struct Channels<L: Link, C> {
     /// Who is told, once, if none of them can make way.
     pub(crate) warn: Option<fn(String)>,
     /// In order of arrival.
-    visitors: BTreeMap<u64, Visitor<L::Stream>>,
+    pending_accepts: BTreeMap<u64, PendingAccept<L::Stream>>,
     visits: u64,
 
-    last_sweep: Duration,
-    next_sweep: Option<Duration>,
-    is_sweeping_often: bool,
+    last_tick: Duration,
+    next_tick: Option<Duration>,
+    is_ticking_often: bool,
     pauses: Pauses,
-    spares_due: BTreeSet<(Duration, Route)>,
+    standbys_due: BTreeSet<(Duration, Route)>,
     dice: u64,
 }
 
@@ -200,25 +200,25 @@ impl<L: Link, C: Clock> Channels<L, C> {
             },
             channels: FxHashMap::default(),
             summaries: Default::default(),
-            forgotten: Pages::default(),
+            forgotten: PeerMap::default(),
             ready: Vec::new(),
             turns: Turns::default(),
             acks_due: Vec::new(),
             borrowers: FxHashSet::default(),
             caps,
-            tally: Tally::default(),
-            dial_queue: VecDeque::new(),
+            counts: ConnectionCounts::default(),
+            connect_queue: VecDeque::new(),
             is_allotting: false,
             is_listening: true,
             shortage: None,
             warn: None,
-            visitors: BTreeMap::new(),
+            pending_accepts: BTreeMap::new(),
             visits: 0,
-            last_sweep: Duration::ZERO,
-            next_sweep: None,
-            is_sweeping_often: false,
+            last_tick: Duration::ZERO,
+            next_tick: None,
+            is_ticking_often: false,
             pauses: Pauses::default(),
-            spares_due: BTreeSet::new(),
+            standbys_due: BTreeSet::new(),
             dice: (me as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15),
         })
     }
@@ -261,7 +261,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Whether anything waits that should not be left to the next sweep.
     #[inline]
     pub fn has_backlog(&self) -> bool {
-        self.tally.backlogs > 0 || !self.acks_due.is_empty()
+        self.counts.backlogs > 0 || !self.acks_due.is_empty()
     }
 
     /// See [`Fabric::stuck_peers`](shoal_engine::Fabric::stuck_peers).
@@ -307,7 +307,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.link.poll(&mut ready);
         for token in ready.drain(..) {
             match token {
-                Token::Stream(tag) if tag & 3 == VISITOR_TAG => self.advance_visitor(tag >> 2),
+                Token::Stream(tag) if tag & 3 == PENDING_ACCEPT_TAG => self.advance_pending_accept(tag >> 2),
                 Token::Stream(tag) => {
                     self.turns.join(Route { peer: (tag >> 2) as Process, lane: LANES[tag as usize & 1] });
                 }
@@ -367,7 +367,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(crate) fn parts(&mut self) -> (&mut L, &mut Caps, Vec<(Route, &L::Stream)>) {
         let streams = self.channels.iter().flat_map(|(&route, channel)| {
             let connection = channel.connection.iter().map(|open| &open.stream);
-            connection.chain(&channel.dials).map(move |stream| (route, stream))
+            connection.chain(&channel.connects).map(move |stream| (route, stream))
         });
         (&mut self.cx.link, &mut self.caps, streams.collect())
     }
@@ -380,7 +380,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// How many streams it has accepted, and how many of them are still visitors.
     #[cfg(test)]
     pub(crate) fn visits(&self) -> (u64, usize) {
-        (self.visits, self.visitors.len())
+        (self.visits, self.pending_accepts.len())
     }
 
     /// Winds down, for a process that is ending. Call it after each `gather` until it returns true.
@@ -403,11 +403,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let mut is_complete = true;
         for (_, mut channel) in self.channels.drain() {
             channel.hang_up(&mut self.cx);
-            channel.leave_turnstiles(&self.cx);
+            channel.leave_connect_limits(&self.cx);
             is_complete &= channel.outbox.is_empty();
             *self.forgotten.entry(channel.route.peer) = true;
         }
-        self.tally = Tally::default();
+        self.counts = ConnectionCounts::default();
         is_complete
     }
 }

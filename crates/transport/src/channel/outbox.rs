@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::GroupId;
+use shoal_engine::CommId;
 use shoal_os::{Region, drop_with_pages};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -189,15 +189,15 @@ impl Outbox {
     /// Whether none of its frames does more than test the link.
     #[cold]
     pub fn has_only_soundings(&self) -> bool {
-        self.frames.iter().all(|kept| kept.prefix().header.group() == GroupId::SOUNDINGS)
+        self.frames.iter().all(|kept| kept.prefix().header.comm() == CommId::SOUNDINGS)
     }
 
     /// The groups of the frames that were sent by `time`, each once.
-    pub fn groups_sent_by(&self, time: Duration) -> Vec<GroupId> {
+    pub fn comms_sent_by(&self, time: Duration) -> Vec<CommId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);
-        let mut groups: Vec<_> = old.map(|kept| kept.prefix().header.group()).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        groups
+        let mut comms: Vec<_> = old.map(|kept| kept.prefix().header.comm()).collect();
+        comms.sort_unstable();
+        comms.dedup();
+        comms
     }
 }

@@ -4,25 +4,25 @@ use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, GroupId, Lifetime};
+use shoal_engine::{At, CommId, Lifetime};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
+use super::connect_limit::Ticket;
 use super::connection::Connection;
 use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
-    ACK_DELAY, CHEAP_FRAME_BYTES, DIALS, EVICTION_PATIENCE, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
-    LONG_QUEUE_DELAY, MISSED_DIAL_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES,
-    SWEEP, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
+    ACK_DELAY, CHEAP_FRAME_BYTES, CONNECTS, EVICTION_TIMEOUT, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
+    LONG_QUEUE_DELAY, MISSED_CONNECT_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES,
+    TICK, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
-use super::table::{Tally, is_lack_of_files};
-use super::turnstile::Ticket;
+use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
-use crate::link::{Clock, Dial, Ending, Ends, Interest, Link, Span};
+use crate::link::{Clock, Connect, Ending, Ends, Interest, Link, Span};
 
 /// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and received,
 /// and the latest generations that this end and the other have dialled.
@@ -37,8 +37,8 @@ pub(super) enum Wait {
     /// The end of the pause after a failure.
     Pause,
     /// The same, after its peer's turnstile has turned it away, or that of its peer's node.
-    Turnstile,
-    NodeTurnstile,
+    ConnectLimit,
+    NodeConnectLimit,
 }
 
 pub(super) struct Channel<S> {
@@ -46,7 +46,7 @@ pub(super) struct Channel<S> {
     pub outbox: Outbox,
     pub connection: Option<Connection<S>>,
     /// Streams that are not open yet, oldest first. Beside a connection, they are spares.
-    pub dials: Vec<S>,
+    pub connects: Vec<S>,
     pub watchdog: Watchdog,
     pub wait: Wait,
     /// Held from a first dial until the peer's process answers, or the attempt is given up.
@@ -58,7 +58,7 @@ pub(super) struct Channel<S> {
     /// Whether an acknowledgement is to leave by the next `gather`, on a frame or else alone.
     pub is_ack_due: bool,
     /// What the table last counted for it.
-    pub tally: Tally,
+    pub tally: ConnectionCounts,
     /// The process's count of uses at this one's last, and how long it has moved nothing.
     pub last_use: u64,
     pub idle: Duration,
@@ -89,14 +89,14 @@ impl<S> Channel<S> {
             route,
             outbox: Outbox::starting_at(sent),
             connection: None,
-            dials: Vec::new(),
+            connects: Vec::new(),
             watchdog: Watchdog::default(),
             wait: Wait::Nothing,
             ticket: None,
             node_ticket: None,
             is_retiring: false,
             is_ack_due: false,
-            tally: Tally::default(),
+            tally: ConnectionCounts::default(),
             last_use: 0,
             idle: Duration::ZERO,
             tenure: Duration::ZERO,
@@ -118,7 +118,7 @@ impl<S> Channel<S> {
     }
 
     pub fn streams(&self) -> usize {
-        usize::from(self.connection.is_some()) + self.dials.len()
+        usize::from(self.connection.is_some()) + self.connects.len()
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -201,8 +201,8 @@ impl<S> Channel<S> {
     pub fn serve(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let read_bytes = self.receive(cx);
         self.inflow_bytes += read_bytes;
-        if !self.dials.is_empty() {
-            self.advance_dials(cx);
+        if !self.connects.is_empty() {
+            self.advance_connects(cx);
         }
         let wants_to_write = self.connection.as_ref().is_some_and(|open| open.wants_to_write(&self.outbox));
         let written_bytes = if wants_to_write && !self.is_ack_deferred() { self.flush(cx) } else { 0 };
@@ -236,7 +236,7 @@ impl<S> Channel<S> {
                 ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
                 if is_frame && number == self.received {
                     self.received = self.received.wrapping_add(1);
-                    self.owes_for_data |= record.prefix.header.group() != GroupId::SOUNDINGS;
+                    self.owes_for_data |= record.prefix.header.comm() != CommId::SOUNDINGS;
                     cx.inbox.push_back(Arrival::Frame(self.route, record));
                 }
             }
@@ -257,7 +257,7 @@ impl<S> Channel<S> {
             }
             self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream), self.outbox.bytes);
             // They would open before the first frame's receipt comes, and replace a connection that has just answered.
-            self.dials.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
+            self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
         if ack != self.outbox.first {
             if open.flow.is_long_silent() {
@@ -271,7 +271,7 @@ impl<S> Channel<S> {
                 && !cx.traffic(self.route.peer).has_queue()
                 && open.is_still_silent(&mut cx.link);
             self.watchdog.note_ack(is_old_news);
-            self.drop_dials(&mut cx.link);
+            self.drop_connects(&mut cx.link);
         }
         if flags & YIELD != 0 {
             cx.traffic(self.route.peer).yield_until(cx.clock.now() + RELAYED_YIELD_TIME);
@@ -281,7 +281,7 @@ impl<S> Channel<S> {
         }
         if self.ticket.is_some() && self.is_welcomed() {
             self.vouch(cx);
-            self.leave_turnstiles(cx);
+            self.leave_connect_limits(cx);
         }
         match outcome {
             _ if flags & DAMAGE != 0 => self.lose_connection(cx, End::Damaged),
@@ -368,7 +368,7 @@ impl<S> Channel<S> {
             open.flush(&mut cx.link, &mut self.outbox, self.received);
         }
         self.watchdog.note_failure(end == End::Damaged);
-        if self.dials.is_empty() && !(open.is_welcomed() && self.watchdog.is_first_failure()) {
+        if self.connects.is_empty() && !(open.is_welcomed() && self.watchdog.is_first_failure()) {
             self.wait = Wait::Pause;
         }
         cx.link.close(open.stream, Ending::Abort);
@@ -376,33 +376,33 @@ impl<S> Channel<S> {
     }
 
     /// Starts one more dial.
-    pub fn dial(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        let dial = self.watchdog.next_dial();
-        if dial == Dial::Signed {
+    pub fn connect(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let connect = self.watchdog.next_connect();
+        if connect == Connect::Signed {
             self.signed_at = Some(cx.running);
         }
-        if self.dials.len() == DIALS {
-            cx.link.close(self.dials.remove(1), Ending::Abort);
+        if self.connects.len() == CONNECTS {
+            cx.link.close(self.connects.remove(1), Ending::Abort);
         }
-        match cx.link.connect(self.route.peer, self.route.lane, dial) {
+        match cx.link.connect(self.route.peer, self.route.lane, connect) {
             Ok(mut stream) => {
                 let interest = Interest { write: true, is_urgent: true };
                 match cx.link.watch(&mut stream, self.route.tag(), interest) {
-                    Ok(()) => self.dials.push(stream),
+                    Ok(()) => self.connects.push(stream),
                     Err(error) => {
                         cx.link.close(stream, Ending::Abort);
-                        self.fail_dial(error.kind());
+                        self.fail_connect(error.kind());
                     }
                 }
             }
             Err(error) => {
                 cx.lacks_files |= is_lack_of_files(&error);
-                self.fail_dial(error.kind());
+                self.fail_connect(error.kind());
             }
         }
     }
 
-    fn fail_dial(&mut self, error: ErrorKind) {
+    fn fail_connect(&mut self, error: ErrorKind) {
         self.watchdog.was_refused = error == ErrorKind::ConnectionRefused;
         if self.streams() == 0 {
             self.wait = Wait::Pause;
@@ -414,25 +414,25 @@ impl<S> Channel<S> {
     /// Where the link is merely full, the spare's SYN has queued behind the connection's data, whose receipt therefore
     /// comes first. So frames are sent again only once a new flow has been seen to overtake the old.
     #[cold]
-    fn advance_dials(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+    fn advance_connects(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let mut index = 0;
         let mut stream = loop {
-            let Some(stream) = self.dials.get_mut(index) else { return };
+            let Some(stream) = self.connects.get_mut(index) else { return };
             match cx.link.is_open(stream) {
-                Ok(true) => break self.dials.remove(index),
+                Ok(true) => break self.connects.remove(index),
                 Ok(false) => index += 1,
                 Err(error) => {
-                    cx.link.close(self.dials.remove(index), Ending::Abort);
-                    self.fail_dial(error.kind());
+                    cx.link.close(self.connects.remove(index), Ending::Abort);
+                    self.fail_connect(error.kind());
                 }
             }
         };
-        self.drop_dials(&mut cx.link);
+        self.drop_connects(&mut cx.link);
         let ends = match cx.link.addresses(&mut stream) {
-            Ok([dialler, listener]) => Ends { dialler, listener },
+            Ok([initiator, listener]) => Ends { initiator, listener },
             Err(error) => {
                 cx.link.close(stream, Ending::Abort);
-                return self.fail_dial(error.kind());
+                return self.fail_connect(error.kind());
             }
         };
         self.watchdog.held_back = Duration::ZERO;
@@ -472,8 +472,8 @@ impl<S> Channel<S> {
     /// Whether the connection has had only a few round trips. Its successor, on `dial`, would begin them again and get no further.
     /// They are timed by the dial, since the connection may remember a queue that has gone. It may be dead, though, so
     /// where those round trips take seconds, the last spare that can still be in time replaces it at any age.
-    fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, dial: &mut S) -> bool {
-        let round_trip = cx.link.average_round_trip(dial).unwrap_or_default();
+    fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connect: &mut S) -> bool {
+        let round_trip = cx.link.average_round_trip(connect).unwrap_or_default();
         let youth = round_trip * YOUNG_ROUND_TRIPS;
         self.connection.as_ref().is_some_and(|open| cx.running < open.opened_at + youth)
             && !(youth > HURRY_AFTER && self.watchdog.is_last_chance(round_trip))
@@ -483,15 +483,15 @@ impl<S> Channel<S> {
     fn time_round_trips(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        dial: &mut S,
+        connect: &mut S,
     ) -> bool {
         let earlier = self.connection.as_mut().and_then(|open| cx.link.round_trip(&mut open.stream));
-        let latest = cx.link.round_trip(dial);
+        let latest = cx.link.round_trip(connect);
         if self.connection.is_none() {
             self.watchdog.note_handshake(latest.unwrap_or_default());
         }
         cx.traffic(self.route.peer).note_round_trip(earlier);
-        cx.traffic(self.route.peer).note_dial(latest) > Some(LONG_QUEUE_DELAY)
+        cx.traffic(self.route.peer).note_connect(latest) > Some(LONG_QUEUE_DELAY)
     }
 
     /// Takes a stream whose hello is the job's, or hangs up on it.
@@ -520,8 +520,8 @@ impl<S> Channel<S> {
             Some(_) => self.watchdog.note_failure(false),
             None => {}
         }
-        self.drop_dials(&mut cx.link);
-        self.leave_turnstiles(cx);
+        self.drop_connects(&mut cx.link);
+        self.leave_connect_limits(cx);
         let mut stream = cx.link.identify(stream, self.route.peer, self.route.lane);
         let round_trip = cx.link.round_trip(&mut stream);
         cx.traffic(self.route.peer).note_round_trip(round_trip);
@@ -564,23 +564,23 @@ impl<S> Channel<S> {
     }
 
     #[inline]
-    fn drop_dials(&mut self, link: &mut impl Link<Stream = S>) {
-        while let Some(stream) = self.dials.pop() {
+    fn drop_connects(&mut self, link: &mut impl Link<Stream = S>) {
+        while let Some(stream) = self.connects.pop() {
             link.close(stream, Ending::Abort);
         }
     }
 
     /// Asks for leave to dial, and returns what it has to wait for.
-    pub fn enter_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
+    pub fn enter_connect_limits(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
         let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
-        self.ticket = cx.turnstile(self.route).enter(nodes, now);
+        self.ticket = cx.connect_limit(self.route).enter(nodes, now);
         if self.ticket.is_none() {
-            return Wait::Turnstile;
+            return Wait::ConnectLimit;
         }
-        self.node_ticket = cx.node_turnstile(self.route).enter(nodes, now);
+        self.node_ticket = cx.node_connect_limit(self.route).enter(nodes, now);
         if self.node_ticket.is_none() && self.watchdog.can_wait_at_node(cx.has_patchy_ports(self.route)) {
-            self.leave_turnstiles(cx);
-            return Wait::NodeTurnstile;
+            self.leave_connect_limits(cx);
+            return Wait::NodeConnectLimit;
         }
         Wait::Nothing
     }
@@ -588,19 +588,19 @@ impl<S> Channel<S> {
     /// Tells those who wait that the peer's host answers, and lets the next of them try its node.
     fn vouch(&mut self, cx: &Context<impl Link, impl Clock>) {
         let now = cx.clock.now();
-        cx.turnstile(self.route).vouch(now);
+        cx.connect_limit(self.route).vouch(now);
         if let Some(ticket) = self.node_ticket.take() {
-            cx.node_turnstile(self.route).vouch(now);
-            cx.node_turnstile(self.route).leave(ticket);
+            cx.node_connect_limit(self.route).vouch(now);
+            cx.node_connect_limit(self.route).leave(ticket);
         }
     }
 
-    pub fn leave_turnstiles(&mut self, cx: &Context<impl Link, impl Clock>) {
+    pub fn leave_connect_limits(&mut self, cx: &Context<impl Link, impl Clock>) {
         if let Some(ticket) = self.ticket.take() {
-            cx.turnstile(self.route).leave(ticket);
+            cx.connect_limit(self.route).leave(ticket);
         }
         if let Some(ticket) = self.node_ticket.take() {
-            cx.node_turnstile(self.route).leave(ticket);
+            cx.node_connect_limit(self.route).leave(ticket);
         }
     }
 
@@ -628,7 +628,7 @@ impl<S> Channel<S> {
             }
             cx.link.close(open.stream, Ending::Abort);
         }
-        self.drop_dials(&mut cx.link);
+        self.drop_connects(&mut cx.link);
         (self.is_ack_due, self.is_retiring) = (false, false);
     }
 
@@ -644,7 +644,7 @@ impl<S> Channel<S> {
     }
 
     /// Lets `step` of running time pass, and says whether a spare connection should be dialled.
-    pub fn sweep(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
+    pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
         (self.idle, self.tenure) = (self.idle + step, self.tenure + step);
         if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
             cx.traffic(cx.me).note_flow(cx.clock.now());
@@ -708,7 +708,7 @@ impl<S> Channel<S> {
                 }
             }
             if receipt.undelivered_bytes >= STRUGGLE_BYTES && cx.traffic(self.route.peer).should_yield(now) {
-                let rate = open.flow.fresh_bytes * 1000 / step.max(SWEEP).as_millis() as u64;
+                let rate = open.flow.fresh_bytes * 1000 / step.max(TICK).as_millis() as u64;
                 cx.link.limit_rate(&mut open.stream, Some(LEAST_RATE.max(rate / 2)));
                 open.is_yielding = true;
             }
@@ -716,27 +716,27 @@ impl<S> Channel<S> {
                 self.vouch(cx);
             }
             if works {
-                self.drop_dials(&mut cx.link);
+                self.drop_connects(&mut cx.link);
             }
             if wants_probe {
                 self.probe(cx);
             }
-        } else if self.wait == Wait::Turnstile && cx.turnstile(self.route).is_vouched(now) {
+        } else if self.wait == Wait::ConnectLimit && cx.connect_limit(self.route).is_vouched(now) {
             (self.watchdog.stall, self.watchdog.held_back) = Default::default();
-        } else if self.wait == Wait::NodeTurnstile {
-            if cx.node_turnstile(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
+        } else if self.wait == Wait::NodeConnectLimit {
+            if cx.node_connect_limit(self.route).is_vouched(now) && !cx.has_patchy_ports(self.route) {
                 self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
             }
-        } else if self.watchdog.since_dial >= MISSED_DIAL_TIME {
+        } else if self.watchdog.since_connect >= MISSED_CONNECT_TIME {
             // If this process has been kept from running, the dial may have opened long ago.
-            self.advance_dials(cx);
+            self.advance_connects(cx);
             self.watch(cx);
-            if !self.dials.is_empty() {
-                cx.node_turnstile(self.route).note_miss();
+            if !self.connects.is_empty() {
+                cx.node_connect_limit(self.route).note_miss();
             }
         }
-        let is_dial_queued = cx.traffic(self.route.peer).is_deep(now)
-            && self.watchdog.excuse_by_depth(self.streams() > 0, !self.dials.is_empty());
+        let is_connect_queued = cx.traffic(self.route.peer).is_deep(now)
+            && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
@@ -744,9 +744,9 @@ impl<S> Channel<S> {
         if self.streams() == 0 {
             return Need::None;
         }
-        if is_dial_queued {
+        if is_connect_queued {
             // One dial will do. The SYNs of hurried ones would keep the queue as deep as it is.
-            self.dials.drain(1..).for_each(|stream| cx.link.close(stream, Ending::Abort));
+            self.connects.drain(1..).for_each(|stream| cx.link.close(stream, Ending::Abort));
             return Need::None;
         }
         let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);
@@ -755,9 +755,9 @@ impl<S> Channel<S> {
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
-            let groups = self.outbox.groups_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
+            let comms = self.outbox.comms_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
-            cx.inbox.push_back(Arrival::Broken { peer, groups, is_damaged });
+            cx.inbox.push_back(Arrival::Broken { peer, comms, is_damaged });
         }
     }
 
@@ -772,8 +772,8 @@ impl<S> Channel<S> {
 
     /// Whether it has had its turn in the table, and has got nowhere. A stuck one is not idle, since it keeps redialling.
     pub fn has_wasted_its_turn(&self) -> bool {
-        self.idle >= EVICTION_PATIENCE
-            || !self.outbox.is_empty() && self.tenure >= EVICTION_PATIENCE && self.watchdog.is_stuck()
+        self.idle >= EVICTION_TIMEOUT
+            || !self.outbox.is_empty() && self.tenure >= EVICTION_TIMEOUT && self.watchdog.is_stuck()
     }
 
     /// Drops the frames, and every stream.

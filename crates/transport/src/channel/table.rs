@@ -11,19 +11,19 @@ use std::io;
 
 use rustix::io::Errno;
 
-use super::limits::{HURRY_AFTER, SPARE_DELAY};
+use super::limits::{HURRY_AFTER, STANDBY_DELAY};
 use super::state::{Channel, Wait};
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
 
 /// How many channels, or streams, are of each kind. Each channel remembers its own part in the sum.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Tally {
+pub(super) struct ConnectionCounts {
     /// Channels with a stream, and those of them whose peer has yet to answer.
     pub connections: u32,
     pub unanswered: u32,
     /// Their streams after the first.
-    pub spares: u32,
+    pub standbys: u32,
     pub retiring: u32,
     /// Channels with something to write, unless their link is broken.
     pub backlogs: u32,
@@ -31,14 +31,14 @@ pub(super) struct Tally {
     pub acks_due: u32,
 }
 
-impl Tally {
+impl ConnectionCounts {
     #[inline]
     fn of<S>(channel: &Channel<S>) -> Self {
         let streams = channel.streams() as u32;
         Self {
             connections: streams.min(1),
             unanswered: u32::from(streams > 0 && !channel.is_welcomed()),
-            spares: streams.saturating_sub(1),
+            standbys: streams.saturating_sub(1),
             retiring: channel.is_retiring.into(),
             backlogs: u32::from(channel.is_congested() && !channel.watchdog.is_broken()),
             acks_due: channel.is_ack_deferred().into(),
@@ -48,7 +48,7 @@ impl Tally {
     fn replace(&mut self, old: Self, new: Self) {
         self.connections = self.connections + new.connections - old.connections;
         self.unanswered = self.unanswered + new.unanswered - old.unanswered;
-        self.spares = self.spares + new.spares - old.spares;
+        self.standbys = self.standbys + new.standbys - old.standbys;
         self.retiring = self.retiring + new.retiring - old.retiring;
         self.backlogs = self.backlogs + new.backlogs - old.backlogs;
         self.acks_due = self.acks_due + new.acks_due - old.acks_due;
@@ -69,11 +69,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     ) -> Option<T> {
         let channel = self.channels.get_mut(&route)?;
         let outcome = act(channel, &mut self.cx);
-        let is_unwatched = !self.is_sweeping_often && channel.is_busy();
+        let is_unwatched = !self.is_ticking_often && channel.is_busy();
         if is_unwatched
             || channel.is_retiring
             || channel.streams() == 0
-            || Tally::of(channel) != channel.tally
+            || ConnectionCounts::of(channel) != channel.tally
         {
             self.reconsider(route);
         }
@@ -88,18 +88,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if channel.is_ack_deferred() && channel.tally.acks_due == 0 {
             self.acks_due.push(route);
         }
-        let (tally, is_busy) = (Tally::of(channel), channel.is_busy());
-        self.tally.replace(channel.tally, tally);
-        channel.tally = tally;
+        let (counts, is_busy) = (ConnectionCounts::of(channel), channel.is_busy());
+        self.counts.replace(channel.tally, counts);
+        channel.tally = counts;
         if channel.streams() == 0 {
-            channel.leave_turnstiles(&self.cx);
+            channel.leave_connect_limits(&self.cx);
             if channel.outbox.is_empty() {
                 *self.summaries[route.lane as usize].entry(route.peer) = channel.summary();
                 self.channels.remove(&route);
                 self.pauses.remove(route);
             } else if channel.wait == Wait::Nothing {
                 channel.wait = Wait::Room;
-                self.dial_queue.push_back(route);
+                self.connect_queue.push_back(route);
             } else if channel.wait != Wait::Room && !self.pauses.contains(route) {
                 let pause = channel.watchdog.back_off();
                 self.pause(route, pause);
@@ -107,24 +107,24 @@ impl<L: Link, C: Clock> Channels<L, C> {
         } else {
             self.pauses.remove(route);
         }
-        self.expect_sweep(is_busy);
+        self.expect_tick(is_busy);
         self.allot();
     }
 
     /// An empty table always has, so that a dial is tried and its failure is reported.
     pub(super) fn has_room(&self) -> bool {
-        (self.tally.connections as usize) < self.shortage.unwrap_or(self.caps.connections).max(1)
+        (self.counts.connections as usize) < self.shortage.unwrap_or(self.caps.connections).max(1)
     }
 
     /// Takes the table for full, until the next sweep.
     #[cold]
     pub(super) fn note_shortage(&mut self) {
-        self.shortage = Some(self.tally.connections as usize);
+        self.shortage = Some(self.counts.connections as usize);
     }
 
     /// If no connection could make way, the callers are turned away. They would wait for ever, as for a busy process.
     pub(super) fn end_shortage(&mut self) {
-        if self.shortage.take().is_some() && self.tally.connections == self.tally.unanswered {
+        if self.shortage.take().is_some() && self.counts.connections == self.counts.unanswered {
             self.cx.link.turn_away();
             if let Some(warn) = self.warn.take() {
                 let me = self.cx.me;
@@ -148,15 +148,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Gives what room there is to the listener and to queued dials, and makes more if either is left waiting.
     fn share_out(&mut self) {
         loop {
-            while self.has_room() && self.wants_to_dial() {
-                let route = self.dial_queue.pop_front().expect("it is not empty");
-                self.start_dial(route);
+            while self.has_room() && self.wants_to_connect() {
+                let route = self.connect_queue.pop_front().expect("it is not empty");
+                self.start_connect(route);
             }
             if self.has_room() {
                 return self.listen(self.shortage != Some(0));
             }
-            let is_wanted = !self.is_listening || self.wants_to_dial();
-            if is_wanted && self.tally.retiring as usize <= self.caps.retirements() / 2 {
+            let is_wanted = !self.is_listening || self.wants_to_connect();
+            if is_wanted && self.counts.retiring as usize <= self.caps.retirements() / 2 {
                 self.retire_up_to(self.caps.retirements());
             }
             if !self.has_room() {
@@ -165,18 +165,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    fn wants_to_dial(&self) -> bool {
-        !self.dial_queue.is_empty() && (self.tally.unanswered as usize) < self.caps.dials()
+    fn wants_to_connect(&self) -> bool {
+        !self.connect_queue.is_empty() && (self.counts.unanswered as usize) < self.caps.connects()
     }
 
-    fn start_dial(&mut self, route: Route) {
-        let can_make_room = self.tally.connections > 0;
+    fn start_connect(&mut self, route: Route) {
+        let can_make_room = self.counts.connections > 0;
         self.update(route, |channel, cx| {
             if channel.wait == Wait::Room {
-                channel.wait = channel.enter_turnstiles(cx);
+                channel.wait = channel.enter_connect_limits(cx);
                 if channel.wait == Wait::Nothing {
                     (channel.idle, channel.tenure) = Default::default();
-                    channel.dial(cx);
+                    channel.connect(cx);
                 }
                 if cx.lacks_files && can_make_room {
                     // It queues again at once, and so is the one that gets the next file.
@@ -191,19 +191,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Dials beside a channel's stream. If there is no room for that, one that is running out of time gives up its
     /// stream instead, and dials afresh.
-    pub(super) fn dial_spare(&mut self, route: Route) {
-        let has_room = (self.tally.spares as usize) < self.caps.spares;
+    pub(super) fn connect_standby(&mut self, route: Route) {
+        let has_room = (self.counts.standbys as usize) < self.caps.standbys;
         self.update(route, |channel, cx| {
             // It may have moved, or dialled afresh, since the sweep.
-            if channel.streams() == 0 || channel.watchdog.since_dial.is_zero() {
+            if channel.streams() == 0 || channel.watchdog.since_connect.is_zero() {
                 return;
             }
             if has_room {
-                channel.dial(cx);
+                channel.connect(cx);
             }
             if (!has_room || cx.lacks_files) && channel.watchdog.stall >= HURRY_AFTER {
                 channel.abort(cx);
-                channel.dial(cx);
+                channel.connect(cx);
             }
             cx.lacks_files = false;
         });
@@ -236,8 +236,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// A suspect counts time only while it has a place, so it keeps that, or gets the next. But if half of those in the way
     /// are stalled, the wait counts too, and the links that have not been tried go first.
     pub(super) fn relieve_pressure(&mut self) {
-        let is_full = !self.has_room() && (!self.is_listening || self.wants_to_dial());
-        let is_jammed = !self.dial_queue.is_empty() && !self.wants_to_dial();
+        let is_full = !self.has_room() && (!self.is_listening || self.wants_to_connect());
+        let is_jammed = !self.connect_queue.is_empty() && !self.wants_to_connect();
         let is_in_the_way =
             |channel: &Channel<_>| channel.streams() > 0 && (is_full || is_jammed && !channel.is_welcomed());
         let holders = || self.channels.values().filter(|channel| is_in_the_way(channel));
@@ -246,19 +246,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let mut stalls: Vec<_> = holders().map(|channel| channel.watchdog.stall).collect();
             stalls.sort_unstable();
             let jam = stalls.get(stalls.len() / 2).copied().unwrap_or_default();
-            let is_crammed = jam >= SPARE_DELAY;
+            let is_crammed = jam >= STANDBY_DELAY;
             let must_go =
                 |it: &Channel<_>| it.has_wasted_its_turn() && (is_crammed || !it.watchdog.is_suspect());
             let stuck = holders().filter(|channel| must_go(channel));
             let mut stuck: Vec<_> = stuck.map(|it| (Reverse(it.tenure), it.last_use, it.route)).collect();
             stuck.sort_unstable();
-            self.dial_queue.make_contiguous().sort_by_cached_key(|route| {
+            self.connect_queue.make_contiguous().sort_by_cached_key(|route| {
                 let Some(Channel { watchdog, .. }) = self.channels.get(route).map(Box::as_ref) else {
                     return false;
                 };
                 if is_crammed { watchdog.has_been_tried() } else { !watchdog.is_suspect() }
             });
-            for route in Vec::from(self.dial_queue.clone()) {
+            for route in Vec::from(self.connect_queue.clone()) {
                 self.update(route, |channel, cx| {
                     if channel.wait == Wait::Room {
                         channel.watchdog.share_jam(jam, !stuck.is_empty());
@@ -266,7 +266,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                     }
                 });
             }
-            for (.., route) in stuck.into_iter().take(self.dial_queue.len().max(self.caps.retirements())) {
+            for (.., route) in stuck.into_iter().take(self.connect_queue.len().max(self.caps.retirements())) {
                 self.update(route, Channel::abort);
             }
         }

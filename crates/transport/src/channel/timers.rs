@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::limits::{EARLY_SPARES, IDLE_SWEEP, LONGEST_SWEEP, SWEEP};
+use super::limits::{EARLY_STANDBYS, IDLE_TICK, LONGEST_TICK, TICK};
 use super::state::Wait;
 use super::watchdog::Need;
 use super::{Channels, Route};
@@ -45,9 +45,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Spares leave at any time before the next sweep. If all left at the sweep, their first packets would crowd each other out
     /// of a short queue, or meet the same burst of other packets, every time.
-    fn plan_spare(&mut self, route: Route, now: Duration) {
-        let time = now + self.part_of(next_multiple(now, SWEEP) - now);
-        self.spares_due.insert((time, route));
+    fn plan_standby(&mut self, route: Route, now: Duration) {
+        let time = now + self.part_of(next_multiple(now, TICK) - now);
+        self.standbys_due.insert((time, route));
     }
 
     /// Up to half as long again, so that those who failed together do not come back together.
@@ -61,34 +61,34 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     /// Sees that there will be a sweep, and soon if `is_busy`. While frames flow this costs no system call.
-    pub(super) fn expect_sweep(&mut self, is_busy: bool) {
-        if self.next_sweep.is_none() || is_busy && !self.is_sweeping_often {
+    pub(super) fn expect_tick(&mut self, is_busy: bool) {
+        if self.next_tick.is_none() || is_busy && !self.is_ticking_often {
             let now = self.cx.clock.now();
-            if self.next_sweep.is_none() {
-                self.last_sweep = now;
+            if self.next_tick.is_none() {
+                self.last_tick = now;
             }
-            let due = next_multiple(now, if is_busy { SWEEP } else { IDLE_SWEEP });
-            self.next_sweep = Some(self.next_sweep.map_or(due, |earlier| earlier.min(due)));
-            self.is_sweeping_often = is_busy;
+            let due = next_multiple(now, if is_busy { TICK } else { IDLE_TICK });
+            self.next_tick = Some(self.next_tick.map_or(due, |earlier| earlier.min(due)));
+            self.is_ticking_often = is_busy;
             self.set_alarm();
         }
     }
 
     fn set_alarm(&mut self) {
-        let dials =
-            [&self.pauses.agenda, &self.spares_due].map(|agenda| agenda.first().map(|&(time, _)| time));
-        self.cx.clock.set_alarm(dials.into_iter().chain([self.next_sweep]).flatten().min());
+        let connects =
+            [&self.pauses.agenda, &self.standbys_due].map(|agenda| agenda.first().map(|&(time, _)| time));
+        self.cx.clock.set_alarm(connects.into_iter().chain([self.next_tick]).flatten().min());
     }
 
     #[cold]
     pub(super) fn ring(&mut self) {
         let now = self.cx.clock.now();
-        while let Some(&(time, route)) = self.spares_due.first().filter(|&&(time, _)| time <= now) {
-            self.spares_due.remove(&(time, route));
-            self.dial_spare(route);
+        while let Some(&(time, route)) = self.standbys_due.first().filter(|&&(time, _)| time <= now) {
+            self.standbys_due.remove(&(time, route));
+            self.connect_standby(route);
         }
-        if self.next_sweep.is_some_and(|due| due <= now) {
-            self.sweep(now);
+        if self.next_tick.is_some_and(|due| due <= now) {
+            self.tick(now);
         }
         while let Some(&(_, route)) = self.pauses.agenda.first().filter(|&&(end, _)| end <= now) {
             self.pauses.remove(route);
@@ -97,34 +97,34 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.set_alarm();
     }
 
-    fn sweep(&mut self, now: Duration) {
+    fn tick(&mut self, now: Duration) {
         // Whole sweeps, or a sum of steps that are each a little short would miss its mark by one.
-        let beats = |time: Duration| (time.as_nanos() / SWEEP.as_nanos()) as u64;
-        let step = LONGEST_SWEEP.min(SWEEP * (beats(now) - beats(self.last_sweep)).min(1 << 16) as u32);
-        self.last_sweep = now;
+        let beats = |time: Duration| (time.as_nanos() / TICK.as_nanos()) as u64;
+        let step = LONGEST_TICK.min(TICK * (beats(now) - beats(self.last_tick)).min(1 << 16) as u32);
+        self.last_tick = now;
         self.cx.running += step;
-        self.age_visitors(step);
+        self.age_pending_accepts(step);
 
         let mut early = Vec::new();
         for route in self.channels.keys().copied().collect::<Vec<_>>() {
-            match self.update(route, |channel, cx| (channel.sweep(cx, step), channel.watchdog.stall)) {
-                Some((Need::Overdue, _)) => self.plan_spare(route, now),
+            match self.update(route, |channel, cx| (channel.tick(cx, step), channel.watchdog.stall)) {
+                Some((Need::Overdue, _)) => self.plan_standby(route, now),
                 Some((Need::Early, stall)) => early.push((Reverse(stall), route)),
                 Some((Need::None, _)) | None => {}
             }
         }
         // When many stall at once the link is full, and more dials would fill it further.
         early.sort_unstable();
-        for (_, route) in early.into_iter().take(EARLY_SPARES) {
-            self.plan_spare(route, now);
+        for (_, route) in early.into_iter().take(EARLY_STANDBYS) {
+            self.plan_standby(route, now);
         }
         self.relieve_pressure();
         self.end_shortage();
 
         let is_busy = !self.is_listening || self.channels.values().any(|channel| channel.is_busy());
-        (self.next_sweep, self.is_sweeping_often) = (None, false);
-        if is_busy || !self.channels.is_empty() || !self.visitors.is_empty() {
-            self.expect_sweep(is_busy);
+        (self.next_tick, self.is_ticking_often) = (None, false);
+        if is_busy || !self.channels.is_empty() || !self.pending_accepts.is_empty() {
+            self.expect_tick(is_busy);
         }
     }
 }

@@ -133,7 +133,7 @@ impl Traffic<'_> {
     }
 
     /// Takes note of a dial's round trip, and returns how long it has queued, if that is known.
-    pub fn note_dial(&self, round_trip: Option<Duration>) -> Option<Duration> {
+    pub fn note_connect(&self, round_trip: Option<Duration>) -> Option<Duration> {
         self.note_round_trip(round_trip);
         let delay = self.delay_of(round_trip)?;
         change_number(self.queue, |score| match score {

@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use super::limits::{
-    CROWDED_PATIENCE, DEAR_SPARE_DELAY, EVICTION_PATIENCE, FIRST_REDIAL_PAUSE, FLOW_MEMORY,
-    HURRIED_SPARE_DELAY, HURRY_AFTER, LAST_REDIAL_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
-    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_SPARE_DELAY, LONGEST_SWEEP,
-    MISSED_DIAL_TIME, NODE_TURNSTILE_PATIENCE, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL, QUEUED_STALL,
-    REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES, SPARE_DELAY,
-    STRUGGLE_BYTES, SWEEP, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
+    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, EVICTION_TIMEOUT, FIRST_RECONNECT_PAUSE, FLOW_MEMORY,
+    HURRIED_STANDBY_DELAY, HURRY_AFTER, LAST_RECONNECT_PAUSE, LINK_TIMEOUT, LONG_QUEUE_DELAY,
+    LONGEST_COUNTED_WAIT, LONGEST_DEEP_EXCUSE, LONGEST_EXCUSE, LONGEST_STANDBY_DELAY, LONGEST_TICK,
+    MISSED_CONNECT_TIME, NODE_CONNECT_LIMIT_TIMEOUT, NOTABLE_ABSENCE, PROBATION, PROBE_INTERVAL,
+    QUEUED_STALL, REPLACEMENTS_PER_FAILURE, REPORT_INTERVAL, SLOW_ROUND_TRIP, SMALL_PACKET_BYTES,
+    STANDBY_DELAY, STRUGGLE_BYTES, TICK, TOLERATED_DAMAGE, TOLERATED_FAILURES, UNREAD_TIME,
 };
-use crate::link::{Dial, Receipt};
+use crate::link::{Connect, Receipt};
 
 /// What is known of one connection.
 pub(super) struct Flow {
@@ -159,8 +159,8 @@ pub(super) struct Watchdog {
     /// The stall when a connection that could carry frames was replaced, until another can.
     pending: Duration,
     /// Whether a sweep has seen this state. The first does not know how old it is, and counts no time.
-    is_swept: bool,
-    pub since_dial: Duration,
+    is_ticked: bool,
+    pub since_connect: Duration,
     since_report: Option<Duration>,
     /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
@@ -216,7 +216,7 @@ impl Watchdog {
     /// Whether it may stay at a node's turnstile, and still have the time to try its own port.
     pub fn can_wait_at_node(&self, has_patchy_ports: bool) -> bool {
         let is_pressed = has_patchy_ports && self.stall + self.held_back >= LONGEST_COUNTED_WAIT;
-        !is_pressed && self.stall < NODE_TURNSTILE_PATIENCE
+        !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT
     }
 
     /// Whether time is running short, and only a full link may be to blame.
@@ -231,7 +231,7 @@ impl Watchdog {
 
     /// Whether new connections have not helped, for as long as a turn in the table lasts.
     pub fn is_stuck(&self) -> bool {
-        self.stall >= EVICTION_PATIENCE && self.failures > 0
+        self.stall >= EVICTION_TIMEOUT && self.failures > 0
     }
 
     /// Whether seconds of its stall were spent on its own link, and not in the queue for the table.
@@ -246,7 +246,7 @@ impl Watchdog {
 
     /// Lets a sweep's time pass in the queue for the table. By itself that says nothing of the link.
     pub fn wait_for_room(&mut self, step: Duration) {
-        if std::mem::replace(&mut self.is_swept, true) {
+        if std::mem::replace(&mut self.is_ticked, true) {
             self.queued += step;
             self.since_report = self.since_report.map(|time| time + step);
         }
@@ -257,9 +257,9 @@ impl Watchdog {
     /// wasted its turn: they may merely be slow.
     pub fn share_jam(&mut self, jam: Duration, has_evictions: bool) {
         let tried = self.stall.saturating_sub(self.shared);
-        let has_failed = self.failures > 0 && tried >= SPARE_DELAY - SWEEP;
+        let has_failed = self.failures > 0 && tried >= STANDBY_DELAY - TICK;
         let untried =
-            if has_failed { Duration::ZERO } else { (EVICTION_PATIENCE - SWEEP).saturating_sub(tried) };
+            if has_failed { Duration::ZERO } else { (EVICTION_TIMEOUT - TICK).saturating_sub(tried) };
         if has_evictions || untried.is_zero() || !self.shared.is_zero() {
             let share = self.queued.min(jam.min(LINK_TIMEOUT - untried).saturating_sub(self.stall));
             (self.stall, self.queued, self.shared) =
@@ -272,10 +272,10 @@ impl Watchdog {
     }
 
     /// Says how to dial now. Once time is short every other dial is signed, in case a stranger fills the peer's queue.
-    pub fn next_dial(&mut self) -> Dial {
-        self.since_dial = Duration::ZERO;
+    pub fn next_connect(&mut self) -> Connect {
+        self.since_connect = Duration::ZERO;
         self.was_signed = !self.was_signed && !self.was_refused && self.stall >= HURRY_AFTER;
-        if self.was_signed { Dial::Signed } else { Dial::Plain }
+        if self.was_signed { Connect::Signed } else { Connect::Plain }
     }
 
     /// A step of a handshake has taken `time`. For a first connection that is no stall, or a long link would have to make
@@ -289,7 +289,7 @@ impl Watchdog {
     /// A hello that lies unread passes for progress, since the peer may be paused. But it may also be waiting for room, again
     /// and again, so the stall is put aside until the peer answers.
     pub fn put_stall_aside(&mut self) {
-        self.pending = self.stall.min(LINK_TIMEOUT - SPARE_DELAY);
+        self.pending = self.stall.min(LINK_TIMEOUT - STANDBY_DELAY);
     }
 
     pub fn resume_stall(&mut self) {
@@ -322,29 +322,29 @@ impl Watchdog {
 
     /// The pause before the next dial.
     pub fn back_off(&mut self) -> Duration {
-        let longest = if self.is_broken() { LONGEST_SPARE_DELAY } else { LAST_REDIAL_PAUSE };
-        self.pause = (2 * self.pause).clamp(FIRST_REDIAL_PAUSE, longest);
+        let longest = if self.is_broken() { LONGEST_STANDBY_DELAY } else { LAST_RECONNECT_PAUSE };
+        self.pause = (2 * self.pause).clamp(FIRST_RECONNECT_PAUSE, longest);
         self.pause
     }
 
     /// Lets a sweep's time pass. False if there was progress in it, so that nothing more needs to be found out.
     pub fn elapse(&mut self, step: Duration, flow: Option<&mut Flow>) -> bool {
-        let was_swept = std::mem::replace(&mut self.is_swept, true);
-        if was_swept {
+        let was_ticked = std::mem::replace(&mut self.is_ticked, true);
+        if was_ticked {
             self.stall += step;
-            self.absence += step.saturating_sub(SWEEP);
-            self.was_suspended |= step >= LONGEST_SWEEP;
-            self.since_dial += step;
+            self.absence += step.saturating_sub(TICK);
+            self.was_suspended |= step >= LONGEST_TICK;
+            self.since_connect += step;
             self.since_report = self.since_report.map(|time| time + step);
         }
         match flow {
-            Some(flow) if was_swept => (flow.age, flow.silence) = (flow.age + step, flow.silence + step),
+            Some(flow) if was_ticked => (flow.age, flow.silence) = (flow.age + step, flow.silence + step),
             Some(flow) => {
                 *flow = Flow { delivered_bytes: None, known_losses: flow.known_losses, ..Flow::new() }
             }
             None => {}
         }
-        was_swept
+        was_ticked
     }
 
     /// Counts what a flow has just observed as progress, if it can be trusted. Returns whether it was.
@@ -381,7 +381,7 @@ impl Watchdog {
 
     /// Whether a spare that has just opened has the time for a handshake and a frame, and the next one would not.
     pub fn is_last_chance(&self, round_trip: Duration) -> bool {
-        (2 * round_trip..3 * round_trip + SPARE_DELAY).contains(&LINK_TIMEOUT.saturating_sub(self.stall))
+        (2 * round_trip..3 * round_trip + STANDBY_DELAY).contains(&LINK_TIMEOUT.saturating_sub(self.stall))
     }
 
     /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns
@@ -399,23 +399,23 @@ impl Watchdog {
         let by_queue = if has_queue { self.stall.saturating_sub(QUEUED_STALL) } else { Duration::ZERO };
         let excuse = by_struggle.max(by_queue).min(LONGEST_EXCUSE - self.excused);
         (self.stall, self.excused) = (self.stall - excuse, self.excused + excuse);
-        let is_full = is_queued || self.stall < SPARE_DELAY && !excuse.is_zero();
-        is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_PATIENCE)
+        let is_full = is_queued || self.stall < STANDBY_DELAY && !excuse.is_zero();
+        is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_TIMEOUT)
     }
 
     /// Its neighbours' answers take seconds, so its own may be in the same queue, and so may its dials. But they may have
     /// been slow for their losses, so one that `has_stream` is excused only once a dial of its own is slow too.
     /// Returns whether to wait for that dial.
-    pub fn excuse_by_depth(&mut self, has_stream: bool, has_dial: bool) -> bool {
+    pub fn excuse_by_depth(&mut self, has_stream: bool, has_connect: bool) -> bool {
         if self.was_refused || self.is_damaged() || self.excused_by_depth == LONGEST_DEEP_EXCUSE {
             return false;
         }
-        if has_stream && !(has_dial && self.since_dial >= MISSED_DIAL_TIME) {
-            return has_dial;
+        if has_stream && !(has_connect && self.since_connect >= MISSED_CONNECT_TIME) {
+            return has_connect;
         }
         let excuse = self.stall.saturating_sub(HURRY_AFTER).min(LONGEST_DEEP_EXCUSE - self.excused_by_depth);
         (self.stall, self.excused_by_depth) = (self.stall - excuse, self.excused_by_depth + excuse);
-        has_dial
+        has_connect
     }
 
     /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.
@@ -426,17 +426,17 @@ impl Watchdog {
     /// `is_dear` if much would have to be sent again.
     pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
         let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
-        let is_hurried = self.stall >= SPARE_DELAY && self.stall + self.held_back >= HURRY_AFTER;
+        let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER;
         let patience = match flow {
-            Some(flow) if flow.has_zero_window => LONGEST_SPARE_DELAY,
-            Some(_) if is_dear && !is_hurried => DEAR_SPARE_DELAY,
-            Some(flow) if is_hurried && flow.age == flow.silence => HURRIED_SPARE_DELAY,
-            _ => SPARE_DELAY,
+            Some(flow) if flow.has_zero_window => LONGEST_STANDBY_DELAY,
+            Some(_) if is_dear && !is_hurried => DEAR_STANDBY_DELAY,
+            Some(flow) if is_hurried && flow.age == flow.silence => HURRIED_STANDBY_DELAY,
+            _ => STANDBY_DELAY,
         };
-        let gap = if is_hurried { HURRIED_SPARE_DELAY } else { SPARE_DELAY };
-        if silence.min(self.since_dial) >= LONGEST_SPARE_DELAY {
+        let gap = if is_hurried { HURRIED_STANDBY_DELAY } else { STANDBY_DELAY };
+        if silence.min(self.since_connect) >= LONGEST_STANDBY_DELAY {
             Need::Overdue
-        } else if !self.is_broken() && silence >= patience && self.since_dial >= gap {
+        } else if !self.is_broken() && silence >= patience && self.since_connect >= gap {
             Need::Early
         } else {
             Need::None

@@ -18,11 +18,11 @@ use rustc_hash::FxHashMap;
 use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_engine::Vitals;
-use shoal_engine::limits::{LEASE, PULSE};
+use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
 use shoal_os::life;
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
-use super::limits::{LEASE_DOUBLINGS, TRAY_LETTERS};
+use super::limits::{LEASE_DOUBLINGS, QUEUE_MESSAGES};
 
 /// What keeps two writers apart.
 const LINE_BYTES: usize = 64;
@@ -48,10 +48,10 @@ const LIFE: usize = 0;
 const BEAT: usize = 8;
 const REPORT: usize = 16;
 
-/// The latest [letters](super::letters) to a process from the holder, and from it to the holder. Each adds one to the
+/// The latest [letters](super::messages) to a process from the holder, and from it to the holder. Each adds one to the
 /// tray's version.
 #[derive(Clone, Copy)]
-pub enum Tray {
+pub enum MessageQueue {
     In = 24,
     Out = 32,
 }
@@ -70,9 +70,9 @@ impl Block {
         let block = Self { arena: Arena::create(locals, PROCESSES + locals * LINE_BYTES)?, locals };
         // Beats and turns fall on multiples of the node's clock. If they do so by the wall clock too, all nodes of a job
         // are disturbed at the same instant, and a job that steps pays once for all of them.
-        let phase_ns = read_clock(ClockId::Realtime).as_nanos() % PULSE.as_nanos();
-        let origin =
-            read_clock(ClockId::Monotonic).saturating_sub(PULSE + Duration::from_nanos(phase_ns as u64));
+        let phase_ns = read_clock(ClockId::Realtime).as_nanos() % HEARTBEAT_PERIOD.as_nanos();
+        let origin = read_clock(ClockId::Monotonic)
+            .saturating_sub(HEARTBEAT_PERIOD + Duration::from_nanos(phase_ns as u64));
         block.word(CLOCK_ORIGIN).store(origin.as_nanos() as u64, Relaxed);
         Ok(block)
     }
@@ -143,12 +143,12 @@ impl Block {
     }
 
     /// Adds a letter to a tray, unless there is no memory for it or another is added at the same instant.
-    pub fn post(&self, local: usize, tray: Tray, buffers: &mut DoubleBuffer, letter: &[u8]) {
-        let (word, mut version) = (self.word(line(local) + tray as usize), 0);
-        let mut letters = self.read_tray(word, &mut version);
-        letters.drain(..letters.len().saturating_sub(TRAY_LETTERS - 1));
-        letters.push(letter.to_vec());
-        let contents = postcard::to_allocvec(&letters).expect("a vector has room");
+    pub fn post(&self, local: usize, queue: MessageQueue, buffers: &mut DoubleBuffer, message: &[u8]) {
+        let (word, mut version) = (self.word(line(local) + queue as usize), 0);
+        let mut messages = self.read_queue(word, &mut version);
+        messages.drain(..messages.len().saturating_sub(QUEUE_MESSAGES - 1));
+        messages.push(message.to_vec());
+        let contents = postcard::to_allocvec(&messages).expect("a vector has room");
         if let Ok(place) = buffers.fill(&self.arena, &contents)
             && word.compare_exchange(version, next_version(version, place), SeqCst, SeqCst).is_ok()
         {
@@ -158,18 +158,18 @@ impl Block {
 
     /// The letters that are in a tray and came after its version `seen`, which is brought up to date.
     #[inline]
-    pub fn collect(&self, local: usize, tray: Tray, seen: &mut u64) -> Vec<Vec<u8>> {
-        if self.tray_version(local, tray) == *seen {
+    pub fn collect(&self, local: usize, queue: MessageQueue, seen: &mut u64) -> Vec<Vec<u8>> {
+        if self.queue_version(local, queue) == *seen {
             return Vec::new();
         }
         let counted = *seen >> Place::BITS;
-        let mut letters = self.read_tray(self.word(line(local) + tray as usize), seen);
-        letters.split_off(letters.len().saturating_sub(((*seen >> Place::BITS) - counted) as usize))
+        let mut messages = self.read_queue(self.word(line(local) + queue as usize), seen);
+        messages.split_off(messages.len().saturating_sub(((*seen >> Place::BITS) - counted) as usize))
     }
 
     #[inline]
-    pub fn tray_version(&self, local: usize, tray: Tray) -> u64 {
-        self.word(line(local) + tray as usize).load(SeqCst)
+    pub fn queue_version(&self, local: usize, queue: MessageQueue) -> u64 {
+        self.word(line(local) + queue as usize).load(SeqCst)
     }
 
     #[inline]
@@ -261,7 +261,7 @@ impl Block {
     }
 
     #[cold]
-    fn read_tray(&self, word: &AtomicU64, seen: &mut u64) -> Vec<Vec<u8>> {
+    fn read_queue(&self, word: &AtomicU64, seen: &mut u64) -> Vec<Vec<u8>> {
         let contents = self.read_if_new(word, seen).ok().flatten();
         contents.and_then(|contents| postcard::from_bytes(&contents).ok()).unwrap_or_default()
     }
@@ -355,8 +355,8 @@ impl Lease<'_> {
     }
 
     /// Puts a letter in a process's tray, and wakes its pulse thread.
-    pub fn deliver(&mut self, local: usize, letter: &[u8]) {
-        self.block.post(local, Tray::In, self.buffers.trays.entry(local).or_default(), letter);
+    pub fn deliver(&mut self, local: usize, message: &[u8]) {
+        self.block.post(local, MessageQueue::In, self.buffers.trays.entry(local).or_default(), message);
         self.block.wake(local);
     }
 

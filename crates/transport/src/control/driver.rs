@@ -4,13 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use shoal_engine::limits::PULSE;
+use shoal_engine::limits::HEARTBEAT_PERIOD;
 use shoal_engine::{Agent, AgentConfig};
 use shoal_report::links::Path;
 
 use super::NodeControl;
-use super::block::{HolderBuffers, Lease, Tray};
-use super::letters::Author;
+use super::block::{HolderBuffers, Lease, MessageQueue};
+use super::messages::Author;
 use super::network::{ControlNetwork, Ready};
 use super::packets::Kind;
 
@@ -23,7 +23,7 @@ pub struct Driver<'a> {
     /// For each process, the version of its report that the agent has read.
     reports_seen: Vec<u64>,
     /// The same of its tray of letters to the holder.
-    letters_seen: Vec<u64>,
+    messages_seen: Vec<u64>,
     next_turn: Duration,
 }
 
@@ -53,14 +53,15 @@ impl<'a> Driver<'a> {
         network.deliver(&Ready::default(), &mut agent);
         let reports_seen = vec![0; block.locals()];
         // Earlier letters are dropped, since the last holder may have acted on them.
-        let letters_seen = (0..block.locals()).map(|local| block.tray_version(local, Tray::Out)).collect();
+        let messages_seen =
+            (0..block.locals()).map(|local| block.queue_version(local, MessageQueue::Out)).collect();
         Ok(Some(Self {
             control,
             lease,
             agent,
             network,
             reports_seen,
-            letters_seen,
+            messages_seen,
             next_turn: Duration::ZERO,
         }))
     }
@@ -77,7 +78,7 @@ impl<'a> Driver<'a> {
                 self.agent.read_report(local, &report);
             }
         }
-        let actions = self.agent.turn(now, &vitals);
+        let actions = self.agent.tick(now, &vitals);
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
         }
@@ -86,7 +87,7 @@ impl<'a> Driver<'a> {
             self.network.send(Kind::Agent, *node, bytes);
         }
         self.lease.publish_view();
-        self.next_turn = actions.next_turn;
+        self.next_turn = actions.next_tick;
         for probe in actions.probes {
             self.network.probe(probe);
         }
@@ -94,13 +95,13 @@ impl<'a> Driver<'a> {
     }
 
     /// The letters that have come since the last call.
-    pub(super) fn take_letters(&mut self) -> Vec<(Author, Vec<u8>)> {
-        let mut letters = std::mem::take(&mut self.network.letters);
-        for (local, seen) in self.letters_seen.iter_mut().enumerate() {
-            let posted = self.control.files.block.collect(local, Tray::Out, seen);
-            letters.extend(posted.into_iter().map(|letter| (Author::Local(local), letter)));
+    pub(super) fn take_messages(&mut self) -> Vec<(Author, Vec<u8>)> {
+        let mut messages = std::mem::take(&mut self.network.messages);
+        for (local, seen) in self.messages_seen.iter_mut().enumerate() {
+            let posted = self.control.files.block.collect(local, MessageQueue::Out, seen);
+            messages.extend(posted.into_iter().map(|message| (Author::Local(local), message)));
         }
-        letters
+        messages
     }
 
     /// Sleeps until a turn or a beat is due. False if this holder has been deposed meanwhile.
@@ -113,10 +114,10 @@ impl<'a> Driver<'a> {
             if !self.lease.renew() {
                 return false;
             }
-            if ready.bell {
-                self.control.files.bell.silence();
+            if ready.event_fd {
+                self.control.files.event_fd.silence();
             }
-            if self.network.deliver(&ready, &mut self.agent) || ready.bell || block.now() >= until {
+            if self.network.deliver(&ready, &mut self.agent) || ready.event_fd || block.now() >= until {
                 return true;
             }
         }
@@ -130,18 +131,18 @@ impl Driver<'_> {
     }
 
     /// Writes to the holder on another node.
-    pub fn send_note(&mut self, node: usize, letter: &[u8]) {
-        self.network.send(Kind::Note, node, letter);
+    pub fn send_note(&mut self, node: usize, message: &[u8]) {
+        self.network.send(Kind::Note, node, message);
     }
 
-    /// Writes to the [mailboxes](super::Mailbox) of the node's process number `local`.
-    pub fn deliver(&mut self, local: usize, letter: &[u8]) {
-        self.lease.deliver(local, letter);
+    /// Writes to the [mailboxes](super::ControlQueues) of the node's process number `local`.
+    pub fn deliver(&mut self, local: usize, message: &[u8]) {
+        self.lease.deliver(local, message);
     }
 
     /// Writes to the job's owner.
-    pub fn answer_owner(&self, address: SocketAddr, letter: &[u8]) {
-        self.control.answer_owner(address, letter);
+    pub fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
+        self.control.answer_owner(address, message);
     }
 
     /// What the latest trains of pings have found. It then sends one more, if `ping` names a node.
@@ -159,7 +160,7 @@ impl Driver<'_> {
     }
 }
 
-/// The first multiple of [`PULSE`] after `now`.
+/// The first multiple of [`HEARTBEAT_PERIOD`] after `now`.
 pub fn next_beat(now: Duration) -> Duration {
-    now + PULSE - Duration::from_nanos((now.as_nanos() % PULSE.as_nanos()) as u64)
+    now + HEARTBEAT_PERIOD - Duration::from_nanos((now.as_nanos() % HEARTBEAT_PERIOD.as_nanos()) as u64)
 }

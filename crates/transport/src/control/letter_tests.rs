@@ -4,53 +4,54 @@ use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::time::{Duration, Instant};
 
 use super::arena::DoubleBuffer;
-use super::block::Tray;
-use super::limits::TRAY_LETTERS;
+use super::block::MessageQueue;
+use super::limits::QUEUE_MESSAGES;
 use super::*;
 use crate::directory::{Listing, Node};
 use crate::emulation::{Conditions, PathFault};
 
 /// Two nodes, whose holders pass on all that they get: to the other node if it came from their own, and else to that.
 struct Pair {
-    board: Switchboard,
+    board: EmulatedNetwork,
     directory: Arc<Directory>,
-    mailboxes: [Mailbox; 2],
-    pulses: [Pulse; 2],
+    mailboxes: [ControlQueues; 2],
+    pulses: [HeartbeatThread; 2],
 }
 
 impl Pair {
     fn new() -> Self {
         let (ip, secret) = (IpAddr::from(Ipv4Addr::LOCALHOST), Secret::random().unwrap());
-        let board = Switchboard::create(&["0".into(), "1".into()], Conditions::default()).unwrap();
+        let board = EmulatedNetwork::create(&["0".into(), "1".into()], Conditions::default()).unwrap();
         let sockets = [0, 1].map(|node| (node, AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap()));
         let nodes = sockets.iter().map(|(node, it)| Node::new(node.to_string(), ip, it.port()));
         let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
         let directory = Arc::new(Directory::new(nodes.collect(), listings));
         let pulses = sockets.map(|(node, socket)| {
-            let (directory, secret, switchboard) = (directory.clone(), secret.clone(), Some(board.clone()));
-            let setup = AgentSetup { directory, node, secret, spares: 0, timeouts: true, switchboard };
+            let (directory, secret, emulated_network) =
+                (directory.clone(), secret.clone(), Some(board.clone()));
+            let setup = AgentSetup { directory, node, secret, spares: 0, timeouts: true, emulated_network };
             let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
-            let mut pulse = Pulse::new(control, 0).unwrap();
-            let handler: LetterHandler = Box::new(move |holder, author, letter| match author {
-                Author::Local(_) => holder.send_note(1 - node, letter),
-                _ => holder.deliver(0, letter),
+            let mut heartbeat = HeartbeatThread::new(control, 0).unwrap();
+            let handler: MessageHandler = Box::new(move |holder, author, message| match author {
+                Author::Local(_) => holder.send_note(1 - node, message),
+                _ => holder.deliver(0, message),
             });
-            pulse.start(handler, |reason| panic!("{reason}")).unwrap();
-            pulse
+            heartbeat.start(handler, |reason| panic!("{reason}")).unwrap();
+            heartbeat
         });
-        Self { board, directory, mailboxes: pulses.each_ref().map(Pulse::mailbox), pulses }
+        Self { board, directory, mailboxes: pulses.each_ref().map(HeartbeatThread::queues), pulses }
     }
 
     /// Sends a letter until it arrives. Nothing else may come, apart from late copies of `earlier`.
     #[track_caller]
-    fn passes(&mut self, letter: &[u8], earlier: &[u8]) {
+    fn passes(&mut self, message: &[u8], earlier: &[u8]) {
         let (start, mut arrived) = (Instant::now(), Vec::new());
-        while !arrived.contains(&letter.to_vec()) {
+        while !arrived.contains(&message.to_vec()) {
             assert!(start.elapsed() < Duration::from_secs(60), "stuck");
-            self.mailboxes[0].send(letter);
+            self.mailboxes[0].send(message);
             std::thread::sleep(Duration::from_millis(10));
             arrived = self.mailboxes[1].receive();
-            assert!(arrived.iter().all(|it| it == letter || it == earlier));
+            assert!(arrived.iter().all(|it| it == message || it == earlier));
         }
     }
 }
@@ -92,12 +93,15 @@ fn strange_datagrams_are_dropped() {
 fn a_tray_gives_each_of_its_latest_letters_once_whoever_wrote_it() {
     let (block, mut writers, mut seen) =
         (Block::create(1).unwrap(), [(); 2].map(|()| DoubleBuffer::default()), 0);
-    for count in [0, 1, 3, TRAY_LETTERS + 5, 2] {
-        let letters: Vec<_> = (0..count).map(|number| vec![count as u8; number]).collect();
-        for (number, letter) in letters.iter().enumerate() {
-            block.post(0, Tray::In, &mut writers[number / 2 % 2], letter);
+    for count in [0, 1, 3, QUEUE_MESSAGES + 5, 2] {
+        let messages: Vec<_> = (0..count).map(|number| vec![count as u8; number]).collect();
+        for (number, message) in messages.iter().enumerate() {
+            block.post(0, MessageQueue::In, &mut writers[number / 2 % 2], message);
         }
-        assert_eq!(block.collect(0, Tray::In, &mut seen), letters[count.saturating_sub(TRAY_LETTERS)..]);
+        assert_eq!(
+            block.collect(0, MessageQueue::In, &mut seen),
+            messages[count.saturating_sub(QUEUE_MESSAGES)..]
+        );
     }
 }
 
@@ -108,7 +112,7 @@ fn a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival() {
     let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
     let listings = (0..2).map(|_| Listing { pid: 0, node: 0, port: 0 }).collect();
     let directory = Arc::new(Directory::new(vec![Node::new("0".into(), ip, socket.port())], listings));
-    let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, switchboard: None };
+    let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, emulated_network: None };
     let control = NodeControl::new(ControlFiles::create(2, socket).unwrap(), setup);
     let (block, [mut own, mut rivals]) = (&control.files.block, [(); 2].map(|()| HolderBuffers::default()));
     let mut holder = Driver::take_over(&control, Some(0), &mut own).unwrap().unwrap();

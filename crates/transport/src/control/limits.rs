@@ -30,7 +30,7 @@ pub const PAGE_BYTES: usize = 64 << 10;
 pub const PACKET_BYTES: usize = u16::MAX as usize;
 
 /// How many letters a tray keeps. Older ones that have not been read are lost.
-pub const TRAY_LETTERS: usize = 32;
+pub const QUEUE_MESSAGES: usize = 32;
 
 /// Room for a packet from every node at once. The kernel may grant less, and uses it only as packets queue.
 pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;

@@ -1,22 +1,22 @@
 //! Running a node's [`Agent`](shoal_engine::Agent) among real processes. docs/design/agent.md has the lease's diagram.
 //!
-//! The processes of a node share a control block, a UDP socket and a bell. Each has a [`Pulse`] thread, which beats in
+//! The processes of a node share a control block, a UDP socket and a bell. Each has a [`HeartbeatThread`] thread, which beats in
 //! the block. One of those threads holds the *lease* and drives the agent, and saves the agent in the block at every turn,
 //! so any other can go on from there. When no process is left running, the launcher can. The holder also takes all
-//! [letters](LetterHandler) for the node.
+//! [letters](MessageHandler) for the node.
 
 mod arena;
 mod block;
 mod driver;
+mod heartbeat;
 #[cfg(test)]
 mod letter_tests;
-mod letters;
 mod limits;
+mod messages;
 mod network;
 mod packets;
 mod ping;
 mod probes;
-mod pulse;
 #[cfg(test)]
 mod tests;
 
@@ -33,14 +33,14 @@ use socket2::Socket;
 
 use self::block::{Block, HolderBuffers};
 pub use self::driver::Driver;
-pub use self::letters::{Author, LetterHandler, Mailbox};
+pub use self::heartbeat::HeartbeatThread;
 use self::limits::LAST_WORD_TIME;
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
+pub use self::messages::{Author, ControlQueues, MessageHandler};
 pub use self::packets::{Keys, Kind, OWNER};
 pub(crate) use self::probes::Reserve;
-pub use self::pulse::Pulse;
 use crate::directory::{Directory, Interface, Secret};
-use crate::emulation::Switchboard;
+use crate::emulation::EmulatedNetwork;
 use crate::tcp::endpoint::{Endpoint, SocketOptions, search_ports};
 
 /// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
@@ -48,7 +48,7 @@ pub struct ControlFiles {
     block: Block,
     socket: Checked,
     /// Rung when there is a new report or letter.
-    bell: Bell,
+    event_fd: EventFd,
     /// Keeps everybody off the TCP port that probes are sent to.
     probed: Checked,
 }
@@ -59,20 +59,20 @@ impl ControlFiles {
 
     /// The files of a node of `locals` processes.
     pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
-        let (block, bell) = (Block::create(locals)?, Bell::new()?);
+        let (block, event_fd) = (Block::create(locals)?, EventFd::new()?);
         let [socket, probed] = [socket.packets, socket.probed].map(|it| Checked::new(it.into()));
-        Ok(Self { block, socket, bell, probed })
+        Ok(Self { block, socket, event_fd, probed })
     }
 
     /// The files that another process has passed on.
-    pub fn open([block, socket, bell, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        let [socket, bell, probed] = [socket, bell, probed].map(Checked::new);
-        Ok(Self { block: Block::open(block)?, socket, bell: Bell(bell), probed })
+    pub fn open([block, socket, event_fd, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
+        let [socket, event_fd, probed] = [socket, event_fd, probed].map(Checked::new);
+        Ok(Self { block: Block::open(block)?, socket, event_fd: EventFd(event_fd), probed })
     }
 
     /// What [`open`](Self::open) takes.
     pub fn descriptors(&self) -> [BorrowedFd<'_>; Self::COUNT] {
-        [self.block.as_fd(), self.socket.unchecked(), self.bell.as_fd(), self.probed.unchecked()]
+        [self.block.as_fd(), self.socket.unchecked(), self.event_fd.as_fd(), self.probed.unchecked()]
     }
 }
 
@@ -129,7 +129,7 @@ pub struct AgentSetup {
     /// Whether silence counts as a failure.
     pub timeouts: bool,
     /// The emulated links, if there are any.
-    pub switchboard: Option<Switchboard>,
+    pub emulated_network: Option<EmulatedNetwork>,
 }
 
 /// All that it takes to run a node's agent.
@@ -170,10 +170,10 @@ impl NodeControl {
     /// Has another process take the lease now if its holder has ended, and not only at its next beat, and has the agent
     /// look at the processes. It is for a launcher, which hears of their ends first.
     pub fn note_end(&self) {
-        let ControlFiles { block, bell, .. } = &self.files;
+        let ControlFiles { block, event_fd, .. } = &self.files;
         match block.lapsed_lease(block.now()) {
             Some(_) => block.call_successor(),
-            None => bell.ring(),
+            None => event_fd.ring(),
         }
     }
 
@@ -207,24 +207,24 @@ impl NodeControl {
 }
 
 /// A descriptor that is readable from when it is rung until it is silenced.
-pub struct Bell(Checked);
+pub struct EventFd(Checked);
 
-impl Bell {
+impl EventFd {
     fn new() -> io::Result<Self> {
         Ok(Self(Checked::new(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?)))
     }
 
     fn ring(&self) {
-        let _ = self.0.get().map(|bell| rustix::io::write(bell, &1u64.to_ne_bytes()));
+        let _ = self.0.get().map(|event_fd| rustix::io::write(event_fd, &1u64.to_ne_bytes()));
     }
 
     /// To be called before looking at whatever it rang for.
     pub fn silence(&self) {
-        let _ = self.0.get().map(|bell| rustix::io::read(bell, &mut [0; size_of::<u64>()]));
+        let _ = self.0.get().map(|event_fd| rustix::io::read(event_fd, &mut [0; size_of::<u64>()]));
     }
 }
 
-impl AsFd for Bell {
+impl AsFd for EventFd {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.unchecked()
     }

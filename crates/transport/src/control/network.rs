@@ -10,8 +10,8 @@ use rustix::net::{RecvFlags, recv};
 use shoal_engine::{Agent, Probe};
 use shoal_os::descriptor::await_input;
 
-use super::letters::Author;
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
+use super::messages::Author;
 use super::packets::{Kind, Sender};
 use super::ping::Trains;
 use super::probes::Probes;
@@ -28,7 +28,7 @@ pub struct ControlNetwork<'a> {
     pub trains: Trains,
     pub port: Option<Port>,
     /// Those that have come, and have yet to be handled.
-    pub letters: Vec<(Author, Vec<u8>)>,
+    pub messages: Vec<(Author, Vec<u8>)>,
     /// What the emulator holds back, and until when.
     delayed: Vec<(Duration, Outgoing)>,
     buffer: Vec<u8>,
@@ -44,8 +44,8 @@ impl<'a> ControlNetwork<'a> {
     pub fn new(control: &'a NodeControl) -> Self {
         let setup = &control.setup;
         let directory = &setup.directory;
-        let port = setup.switchboard.clone().and_then(|switchboard| {
-            Port::new(switchboard, directory.clone(), directory.residents(setup.node).next()?)
+        let port = setup.emulated_network.clone().and_then(|emulated_network| {
+            Port::new(emulated_network, directory.clone(), directory.residents(setup.node).next()?)
         });
         let sender = Sender::new(directory.interface(setup.node, 0).clone());
         let probes =
@@ -57,7 +57,7 @@ impl<'a> ControlNetwork<'a> {
             probes,
             trains: Trains::default(),
             port,
-            letters: Vec::new(),
+            messages: Vec::new(),
             delayed,
             buffer,
         }
@@ -79,9 +79,9 @@ impl<'a> ControlNetwork<'a> {
     /// Sleeps until the bell rings, a packet comes or a probe ends, but not beyond `until`. It takes none of them, since
     /// they may be another holder's by then.
     pub fn wait(&self, until: Duration) -> Ready {
-        let ControlFiles { block, socket, bell, .. } = &self.control.files;
+        let ControlFiles { block, socket, event_fd, .. } = &self.control.files;
         let inputs =
-            [bell.as_fd(), socket.unchecked()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+            [event_fd.as_fd(), socket.unchecked()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
         let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
         let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
         let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
@@ -90,11 +90,11 @@ impl<'a> ControlNetwork<'a> {
         // An interrupted sleep is only a short one. But Linux refuses to watch more files than the process may open, and the
         // program may have lowered that limit. Then the probes are looked at after the sleep, which ends by the next tick.
         if poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) == Err(Errno::INVAL) {
-            let [bell, _] = await_input([bell.as_fd(), socket.unchecked()], 2, Some(timeout));
-            return Ready { bell, probes: self.probes.have_ended() };
+            let [event_fd, _] = await_input([event_fd.as_fd(), socket.unchecked()], 2, Some(timeout));
+            return Ready { event_fd, probes: self.probes.have_ended() };
         }
         let is_ready: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
-        Ready { bell: is_ready[0], probes: is_ready[2..].to_vec() }
+        Ready { event_fd: is_ready[0], probes: is_ready[2..].to_vec() }
     }
 
     /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether any needs a turn.
@@ -113,10 +113,10 @@ impl<'a> ControlNetwork<'a> {
             };
             let Some((kind, from, bytes)) = keys.unpack(setup.node, &self.buffer[..length]) else { continue };
             match kind {
-                Kind::Owner => self.letters.push((Author::Owner, bytes.to_vec())),
+                Kind::Owner => self.messages.push((Author::Owner, bytes.to_vec())),
                 _ if from >= setup.directory.nodes().len() => {}
                 Kind::Agent => needs_turn |= agent.receive(from, bytes),
-                Kind::Note => self.letters.push((Author::Node(from), bytes.to_vec())),
+                Kind::Note => self.messages.push((Author::Node(from), bytes.to_vec())),
                 Kind::Ping => {
                     let ping = bytes.to_vec();
                     self.accept_ping(from, &ping);
@@ -179,7 +179,7 @@ impl Drop for ControlNetwork<'_> {
 /// What ended a [wait](ControlNetwork::wait).
 #[derive(Default)]
 pub struct Ready {
-    pub bell: bool,
+    pub event_fd: bool,
     probes: Vec<bool>,
 }
 
@@ -210,7 +210,8 @@ mod tests {
         let directory = Arc::new(Directory::new(nodes, listings));
         feign_deep_queue(&directory, 1, monotonic_time() + Duration::from_secs(3600));
         let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
-        let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, switchboard: None };
+        let setup =
+            AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, emulated_network: None };
         let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
         let mut network = ControlNetwork::new(&control);
         let links = [1, 2].map(|node| Probe { node, rail: 0 });

@@ -59,15 +59,15 @@ impl Keys {
 
     /// Those of the owner, which are good only for [`Kind::Owner`].
     pub fn of_owner(key: &Secret) -> Self {
-        let jobs_word = *key.seal("control tag", &[]).first_chunk().expect("a seal is longer");
+        let jobs_word = *key.mac("control tag", &[]).first_chunk().expect("a seal is longer");
         Self { jobs_word, secret: key.clone(), owners_key: key.clone() }
     }
 
     /// What goes on the wire.
     pub fn pack(&self, kind: Kind, from: usize, to: usize, bytes: &[u8]) -> Vec<u8> {
         let envelope = [kind as u32, from as u32, to as u32];
-        let seal = self.key(kind).seal(PURPOSE, &[envelope.as_bytes(), bytes]);
-        [self.tag(to).as_flattened(), &[kind as u8], envelope[1].as_bytes(), &seal, bytes].concat()
+        let mac = self.key(kind).mac(PURPOSE, &[envelope.as_bytes(), bytes]);
+        [self.tag(to).as_flattened(), &[kind as u8], envelope[1].as_bytes(), &mac, bytes].concat()
     }
 
     /// The kind, the sender and the bytes, if somebody with the key sent just those to `to`.
@@ -75,16 +75,16 @@ impl Keys {
         let (kind, rest) = packed.strip_prefix(self.tag(to).as_flattened())?.split_first()?;
         let kind = *KINDS.get(usize::from(*kind))?;
         let (from, rest) = rest.split_first_chunk()?;
-        let (seal, bytes) = rest.split_first_chunk()?;
+        let (mac, bytes) = rest.split_first_chunk()?;
         let bytes = if kind == Kind::Ping { bytes.get(..PING_BYTES)? } else { bytes };
         let envelope = [kind as u32, u32::from_ne_bytes(*from), to as u32];
-        let is_true = self.key(kind).verifies(seal, PURPOSE, &[envelope.as_bytes(), bytes]);
+        let is_true = self.key(kind).verifies(mac, PURPOSE, &[envelope.as_bytes(), bytes]);
         is_true.then_some((kind, envelope[1] as usize, bytes))
     }
 
     fn tag(&self, to: usize) -> Tag {
-        let seal = self.owners_key.seal("node's control tag", &[(to as u32).as_bytes()]);
-        [self.jobs_word, *seal.first_chunk().expect("a seal is longer")]
+        let mac = self.owners_key.mac("node's control tag", &[(to as u32).as_bytes()]);
+        [self.jobs_word, *mac.first_chunk().expect("a seal is longer")]
     }
 
     fn key(&self, kind: Kind) -> &Secret {

@@ -39,7 +39,7 @@ impl Reserve {
             let interface = directory.interface(node, rail);
             let socket = new_socket(interface.at(0)).ok()?;
             if rails > 1 {
-                interface.bind_to_dial(&socket).ok()?;
+                interface.bind_to_connect(&socket).ok()?;
             }
             // Not every sandbox lets a socket be used twice.
             connect_unspec(&socket).ok()?;
@@ -106,7 +106,7 @@ impl Probes {
             self.open.remove(newest);
         }
         match new_socket(address) {
-            Ok(socket) if source.is_some_and(|source| source.bind_to_dial(&socket).is_err()) => {}
+            Ok(socket) if source.is_some_and(|source| source.bind_to_connect(&socket).is_err()) => {}
             Ok(socket) => {
                 self.send(Open { link, socket: Arc::new(Checked::new(socket)), started: now }, address)
             }
@@ -151,7 +151,7 @@ impl Probes {
 
     /// Tells the same by asking each socket, without waiting.
     pub fn have_ended(&self) -> Vec<bool> {
-        self.sockets().map(|socket| tcp_state(socket).is_none_or(|state| !state.is_dialling)).collect()
+        self.sockets().map(|socket| tcp_state(socket).is_none_or(|state| !state.is_connecting)).collect()
     }
 
     /// Closes the probes that have ended or expired, and returns those that were answered. `have_ended` is in the

@@ -9,17 +9,17 @@
 //! ```
 //!
 //! So a sender that goes back to computing delays nothing, and loopback's own few microseconds are part of
-//! the latency, not added to it. The bookings are clocks in the [`Switchboard`], which a machine shares.
+//! the latency, not added to it. The bookings are clocks in the [`EmulatedNetwork`], which a machine shares.
 
 mod delay_line;
 pub(crate) mod limits;
+mod network;
 mod port;
-mod switchboard;
 mod wrapper;
 
 pub(crate) use delay_line::DelayLine;
+pub use network::{Conditions, EmulatedNetwork, PathFault};
 pub use port::Port;
-pub use switchboard::{Conditions, PathFault, Switchboard};
 pub(crate) use wrapper::Emulated;
 #[cfg(test)]
 pub(crate) use wrapper::Stream;

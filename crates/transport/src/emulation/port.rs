@@ -10,13 +10,13 @@ use shoal_engine::wire::HEADER_BYTES;
 use shoal_plan::Lane;
 
 use super::limits::{DATAGRAM_QUEUE_NS, INTERLEAVED_BYTES, PACKET_BYTES, RTO_NS, SYN_BYTES};
+use super::network::{Conditions, EmulatedNetwork, Field, Way};
 use super::now_ns;
-use super::switchboard::{Conditions, Field, Switchboard, Way};
 use crate::directory::Directory;
 
 /// Books time on a node's link. Times are arguments, so that the arithmetic is tested without waiting.
 pub struct Port {
-    board: Switchboard,
+    board: EmulatedNetwork,
     link: Conditions,
     directory: Arc<Directory>,
     /// Where each of the directory's nodes is on the switchboard.
@@ -28,7 +28,7 @@ pub struct Port {
 
 impl Port {
     /// `None` if the node of `me` is not on the switchboard.
-    pub fn new(board: Switchboard, directory: Arc<Directory>, me: Process) -> Option<Self> {
+    pub fn new(board: EmulatedNetwork, directory: Arc<Directory>, me: Process) -> Option<Self> {
         let indices = board.find(directory.nodes().iter().map(|node| node.name.as_str()));
         let dice = AtomicU64::new(getrandom::u64().unwrap_or(me as u64));
         Some(Self {

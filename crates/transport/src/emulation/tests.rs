@@ -13,19 +13,19 @@ const START_NS: u64 = 1_000_000_000;
 const LATENCY_NS: u64 = 50_000;
 
 /// Links that carry a byte a nanosecond, and a port for each of `nodes`. The node "far" is on another machine.
-fn switch<const N: usize>(nodes: [u16; N]) -> (Switchboard, [Option<Port>; N]) {
+fn switch<const N: usize>(nodes: [u16; N]) -> (EmulatedNetwork, [Option<Port>; N]) {
     let names = ["a", "b", "c", "far"].map(String::from);
     let link = Conditions {
         latency: Duration::from_nanos(LATENCY_NS),
         bits_per_second: NonZeroU64::new(8_000_000_000),
         ..Conditions::default()
     };
-    let board = Switchboard::create(&names[..3], link).unwrap();
+    let board = EmulatedNetwork::create(&names[..3], link).unwrap();
     let directory = Arc::new(Directory::new(
         names.map(|name| Node::new(name, Ipv4Addr::LOCALHOST.into(), 0)).into(),
         nodes.map(|node| Listing { pid: 0, node, port: 0 }).into(),
     ));
-    let open = || Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap();
+    let open = || EmulatedNetwork::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap();
     let ports = std::array::from_fn(|me| Port::new(open(), directory.clone(), me));
     (board, ports)
 }
@@ -116,7 +116,7 @@ fn control_packets_are_delayed_limited_and_lost() {
             names.clone().map(|name| Node::new(name, Ipv4Addr::LOCALHOST.into(), 0)).into(),
             vec![Listing { pid: 0, node: 0, port: 0 }],
         ));
-        Port::new(Switchboard::create(&names, link).unwrap(), directory, 0).unwrap()
+        Port::new(EmulatedNetwork::create(&names, link).unwrap(), directory, 0).unwrap()
     };
     let latency = Duration::from_millis(3);
     let lossy = port(Conditions { latency, loss_ppm: 500_000, ..Conditions::default() });
@@ -133,5 +133,5 @@ fn control_packets_are_delayed_limited_and_lost() {
 fn another_file_is_not_taken_for_a_switchboard() {
     let file = rustix::fs::memfd_create("other", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
     rustix::fs::ftruncate(&file, 4096).unwrap();
-    assert!(Switchboard::open(file).is_err());
+    assert!(EmulatedNetwork::open(file).is_err());
 }

@@ -17,9 +17,9 @@ use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, PACKET_BYTES, SCRATCH_BYTES};
-use super::switchboard::Way;
+use super::network::Way;
 use super::{DelayLine, Port, now_ns};
-use crate::link::{Dial, Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
+use crate::link::{Connect, Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
 
 const SEGMENT_HEADER_BYTES: usize = 2 * size_of::<u64>();
 
@@ -36,7 +36,7 @@ pub(crate) struct Emulated<L: Link> {
     /// Segments with their flows. An empty one is the flow's end.
     line: DelayLine<(u64, Vec<u8>)>,
     /// When flows that are still dialling take their next step.
-    dials: BTreeSet<(u64, u64)>,
+    connects: BTreeSet<(u64, u64)>,
     /// Flows with something to read.
     readable: BTreeSet<u64>,
     scratch: Region,
@@ -44,7 +44,7 @@ pub(crate) struct Emulated<L: Link> {
 
 enum State<S> {
     /// The next SYN is yet to be sent, after so many that were lost.
-    Dialling(u32),
+    Connecting(u32),
     /// A SYN and its answer are on their way.
     Answering,
     Failed(ErrorKind),
@@ -57,7 +57,7 @@ struct Flow<S> {
     state: State<S>,
     peer: Process,
     lane: Lane,
-    dial: Dial,
+    connect: Connect,
     tag: u64,
     interest: Interest,
     /// To the peer and from it, when the flow began.
@@ -170,8 +170,8 @@ impl<L: Link> Emulated<L> {
     /// With no port it emulates nothing.
     pub fn new(inner: L, port: Option<Arc<Port>>) -> Self {
         let scratch = Region::zeroed(if port.is_some() { SCRATCH_BYTES } else { 0 });
-        let (flows, next_flow, dials, readable) = Default::default();
-        Self { inner, port, flows, next_flow, line: DelayLine::new(), dials, readable, scratch }
+        let (flows, next_flow, connects, readable) = Default::default();
+        Self { inner, port, flows, next_flow, line: DelayLine::new(), connects, readable, scratch }
     }
 
     fn emulates(&self, peer: Process) -> bool {
@@ -185,7 +185,7 @@ impl<L: Link> Emulated<L> {
             state,
             peer,
             lane,
-            dial: Dial::Plain,
+            connect: Connect::Plain,
             tag: 0,
             interest: Interest::default(),
             ways: [port.way_to(peer), port.way_from(peer)],
@@ -209,18 +209,18 @@ impl<L: Link> Emulated<L> {
     }
 
     /// Takes a dial's next step. The real one is made once the emulated handshake is over.
-    fn advance_dial(&mut self, number: u64, now_ns: u64) {
+    fn advance_connect(&mut self, number: u64, now_ns: u64) {
         let (flow, link, port) = self.flow(number);
         let wait_ns = match flow.state {
             _ if !flow.passes(port) => CUT_POLL.as_nanos() as u64,
-            State::Dialling(losses) => {
+            State::Connecting(losses) => {
                 let delay = port.handshake_delay(flow.peer);
-                flow.state = if delay.is_some() { State::Answering } else { State::Dialling(losses + 1) };
+                flow.state = if delay.is_some() { State::Answering } else { State::Connecting(losses + 1) };
                 delay.map_or(FIRST_SYN_TIMEOUT_NS << losses.min(6), |delay| delay.as_nanos() as u64)
             }
             _ => {
                 flow.ways = flow.ways_now(port);
-                let outcome = link.connect(flow.peer, flow.lane, flow.dial).and_then(|stream| {
+                let outcome = link.connect(flow.peer, flow.lane, flow.connect).and_then(|stream| {
                     flow.state = State::Open(stream);
                     flow.push_on(link, number)
                 });
@@ -232,8 +232,8 @@ impl<L: Link> Emulated<L> {
             }
         };
         match wait_ns {
-            0 => self.advance_dial(number, now_ns),
-            _ => drop(self.dials.insert((now_ns + wait_ns, number))),
+            0 => self.advance_connect(number, now_ns),
+            _ => drop(self.connects.insert((now_ns + wait_ns, number))),
         }
     }
 
@@ -272,11 +272,11 @@ impl<L: Link> Emulated<L> {
                 other => ready.push(other),
             }
         }
-        if !self.dials.is_empty() || !self.line.is_empty() {
+        if !self.connects.is_empty() || !self.line.is_empty() {
             let now_ns = now_ns();
-            while let Some(&(time_ns, number)) = self.dials.first().filter(|dial| dial.0 <= now_ns) {
-                self.dials.remove(&(time_ns, number));
-                self.advance_dial(number, now_ns);
+            while let Some(&(time_ns, number)) = self.connects.first().filter(|connect| connect.0 <= now_ns) {
+                self.connects.remove(&(time_ns, number));
+                self.advance_connect(number, now_ns);
             }
             let port = self.port.as_ref().expect("a flow has a port");
             while let Some((number, segment)) = self.line.pop(port, now_ns) {
@@ -391,13 +391,13 @@ impl<L: Link> Emulated<L> {
 impl<L: Link> Link for Emulated<L> {
     type Stream = Stream<L::Stream>;
 
-    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Self::Stream> {
+    fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Self::Stream> {
         if !self.emulates(peer) {
-            return self.inner.connect(peer, lane, dial).map(Stream::Plain);
+            return self.inner.connect(peer, lane, connect).map(Stream::Plain);
         }
-        let number = self.add_flow(State::Dialling(0), peer, lane, HELLO_BYTES);
-        self.flow(number).0.dial = dial;
-        self.advance_dial(number, now_ns());
+        let number = self.add_flow(State::Connecting(0), peer, lane, HELLO_BYTES);
+        self.flow(number).0.connect = connect;
+        self.advance_connect(number, now_ns());
         Ok(Stream::Flow(number))
     }
 
@@ -407,7 +407,7 @@ impl<L: Link> Link for Emulated<L> {
             Stream::Flow(number) => {
                 let (flow, link, _) = self.flow(*number);
                 match &mut flow.state {
-                    State::Dialling(_) | State::Answering => Ok(false),
+                    State::Connecting(_) | State::Answering => Ok(false),
                     State::Open(stream) => link.is_open(stream),
                     State::Failed(kind) => Err((*kind).into()),
                     State::Ended => Err(ErrorKind::ConnectionReset.into()),
@@ -505,7 +505,7 @@ impl<L: Link> Link for Emulated<L> {
         self.readable.remove(&number);
         match self.flows.remove(&number).map(|flow| flow.state) {
             Some(State::Open(stream)) => self.inner.close(stream, ending),
-            _ => self.dials.retain(|&(_, dialling)| dialling != number),
+            _ => self.connects.retain(|&(_, connecting)| connecting != number),
         }
     }
 
@@ -536,11 +536,12 @@ impl<L: Link> Link for Emulated<L> {
         if !self.readable.is_empty() {
             return Some(Duration::ZERO);
         }
-        if self.dials.is_empty() && self.line.is_empty() {
+        if self.connects.is_empty() && self.line.is_empty() {
             return self.inner.next_due();
         }
         let now_ns = now_ns();
-        let dial = self.dials.first().map(|dial| Duration::from_nanos(dial.0.saturating_sub(now_ns)));
-        [dial, self.line.next_due(now_ns), self.inner.next_due()].into_iter().flatten().min()
+        let connect =
+            self.connects.first().map(|connect| Duration::from_nanos(connect.0.saturating_sub(now_ns)));
+        [connect, self.line.next_due(now_ns), self.inner.next_due()].into_iter().flatten().min()
     }
 }

@@ -20,11 +20,11 @@ use shoal_plan::Lane;
 
 use crate::channel::deframer::Record;
 pub use crate::channel::limits::accept_queues;
-use crate::channel::limits::{Caps, SWEEP};
+use crate::channel::limits::{Caps, TICK};
 use crate::channel::{Arrival, Channels, Route};
 use crate::control::Reserve;
 use crate::directory::{Directory, Secret};
-use crate::emulation::{Emulated, Port, Switchboard};
+use crate::emulation::{Emulated, EmulatedNetwork, Port};
 use crate::link::Span;
 use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
@@ -50,10 +50,10 @@ impl Network {
         me: Process,
         directory: Arc<Directory>,
         secret: Secret,
-        switchboard: Option<Switchboard>,
+        emulated_network: Option<EmulatedNetwork>,
     ) -> io::Result<Self> {
         let poller = Poller::new()?;
-        let port = switchboard.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
+        let port = emulated_network.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
         let (processes, nodes) = (directory.size(), directory.nodes().len());
         let queues = accept_queues(accept_queue_length(), processes, nodes).map_err(|least| {
             let remedy = format!("sysctl -w net.core.somaxconn={least}");
@@ -152,7 +152,7 @@ impl Network {
                 let payload = (Arc::unwrap_or_clone(buffer), offset);
                 Event::Frame { from: peer, lane, header: prefix.header, payload }
             }
-            Arrival::Broken { peer, groups, is_damaged } => Event::Broken { peer, groups, is_damaged },
+            Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
         })
     }
 
@@ -185,7 +185,7 @@ impl Network {
             if self.channels.wind_down(now >= deadline) || cutoff.is_some_and(|cutoff| now >= cutoff) {
                 return self.channels.close();
             }
-            await_input([self.any_work()], 1, Some(self.next_due().unwrap_or(SWEEP)));
+            await_input([self.any_work()], 1, Some(self.next_due().unwrap_or(TICK)));
         }
     }
 }

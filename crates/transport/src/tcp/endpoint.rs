@@ -152,7 +152,7 @@ pub(super) fn connect(
         mark_urgent(&socket, options.dscp);
     }
     if let Some(source) = source {
-        source.bind_to_dial(&socket)?;
+        source.bind_to_connect(&socket)?;
     }
     // The last packet of the handshake then waits for the hello, and rides with it.
     let _ = socket.set_tcp_quickack(false);

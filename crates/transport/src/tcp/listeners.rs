@@ -77,7 +77,7 @@ pub(super) fn turn_away(listener: &Socket, twins: &[&Socket], secret: &Secret) -
 
 /// Has a socket sign its packets, and take only signed ones, for any peer of the family of `address`.
 pub(super) fn sign(socket: &Socket, address: SocketAddr, secret: &Secret) -> io::Result<()> {
-    shoal_os::socket::sign_packets(socket, address.is_ipv6(), &secret.seal("TCP signature", &[]))
+    shoal_os::socket::sign_packets(socket, address.is_ipv6(), &secret.mac("TCP signature", &[]))
 }
 
 /// For a blocking listener: its twin, which takes the signed dials. Fails with `AddrInUse` if it shares its port with
@@ -90,7 +90,7 @@ pub fn twin_of(listener: &TcpListener, secret: &Secret) -> io::Result<TcpListene
 }
 
 /// Makes a signed dial to such a twin, and waits for it.
-pub fn dial_signed(address: SocketAddr, secret: &Secret, patience: Duration) -> io::Result<TcpStream> {
+pub fn connect_signed(address: SocketAddr, secret: &Secret, patience: Duration) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     sign(&socket, address, secret)?;
     socket.connect_timeout(&address.into(), patience)?;

@@ -19,7 +19,7 @@ use socket2::{Domain, Socket};
 use self::endpoint::{Endpoint, SocketOptions};
 use self::poller::{Events, Poller, Watched};
 use crate::directory::{Directory, Secret};
-use crate::link::{Dial, Ending, Interest, Link, Receipt, Span, Token};
+use crate::link::{Connect, Ending, Interest, Link, Receipt, Span, Token};
 
 pub(crate) struct Tcp {
     pub listener: Watched,
@@ -63,9 +63,9 @@ impl Link for Tcp {
     type Stream = Watched;
 
     /// The kernel picks another port each time, and so another path where there are several.
-    fn connect(&mut self, peer: Process, lane: Lane, dial: Dial) -> io::Result<Watched> {
+    fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Watched> {
         let (source, address) = (self.directory.source(self.me, peer), self.directory.address(peer));
-        let signer = (dial == Dial::Signed).then_some(&self.secret);
+        let signer = (connect == Connect::Signed).then_some(&self.secret);
         Ok(self.poller.adopt(endpoint::connect(source, address, lane, &self.options, signer)?))
     }
 

@@ -27,9 +27,9 @@ use rustix::net::{RecvFlags, sockopt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
-use shoal::directory::{Seal, Secret};
+use shoal::directory::{MacTag, Secret};
 
-use crate::launch::limits::{CALL_PATIENCE, KEEPALIVE, LINK_PATIENCE, MESSAGE_BYTES, SECRET_FILE_BYTES};
+use crate::launch::limits::{CALL_TIMEOUT, KEEPALIVE, LINK_TIMEOUT, MESSAGE_BYTES, SECRET_FILE_BYTES};
 
 /// The roles, which also keep apart versions that could not understand each other.
 const CALLER: &str = concat!("calling supervisor ", env!("CARGO_PKG_VERSION"));
@@ -67,7 +67,7 @@ impl Channel {
         let ours = *Secret::random()?.expose();
         (&stream).write_all(&ours)?;
         let challenges = [ours, read_array(&stream)?].concat();
-        (&stream).write_all(&secret.seal(CALLER, &[&challenges]))?;
+        (&stream).write_all(&secret.mac(CALLER, &[&challenges]))?;
         if !secret.verifies(&read_array(&stream)?, ANSWERER, &[&challenges]) {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
@@ -75,21 +75,21 @@ impl Channel {
     }
 
     pub fn answer(stream: Arc<TcpStream>, secret: &Secret) -> io::Result<Self> {
-        prepare(&stream, CALL_PATIENCE)?;
+        prepare(&stream, CALL_TIMEOUT)?;
         let challenges = [read_array(&stream)?, *Secret::random()?.expose()];
         (&*stream).write_all(&challenges[1])?;
         let challenges = challenges.concat();
         if !secret.verifies(&read_array(&stream)?, CALLER, &[&challenges]) {
-            (&*stream).write_all(&Seal::default())?;
+            (&*stream).write_all(&MacTag::default())?;
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        (&*stream).write_all(&secret.seal(ANSWERER, &[&challenges]))?;
+        (&*stream).write_all(&secret.mac(ANSWERER, &[&challenges]))?;
         Ok(Self::keyed(stream, secret, &challenges, [ANSWERER, CALLER]))
     }
 
     fn keyed(stream: Arc<TcpStream>, secret: &Secret, challenges: &[u8], roles: [&str; 2]) -> Self {
         let [sending, receiving] = roles.map(|role| {
-            let key = [b"key 0", b"key 1"].map(|part| secret.seal(role, &[challenges, part])).concat();
+            let key = [b"key 0", b"key 1"].map(|part| secret.mac(role, &[challenges, part])).concat();
             let cipher = ChaCha20Poly1305::new_from_slice(&key).expect("two seals make a key");
             Half { stream: stream.clone(), cipher, messages: 0 }
         });
@@ -152,7 +152,7 @@ fn prepare(stream: &TcpStream, patience: Duration) -> io::Result<()> {
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;
-    Ok(sockopt::set_tcp_user_timeout(stream, LINK_PATIENCE.as_millis() as u32)?)
+    Ok(sockopt::set_tcp_user_timeout(stream, LINK_TIMEOUT.as_millis() as u32)?)
 }
 
 fn read_array<const BYTES: usize>(mut stream: &TcpStream) -> io::Result<[u8; BYTES]> {

@@ -6,7 +6,7 @@
 //! can open or read.
 
 mod channel;
-mod door;
+mod listener;
 mod marks;
 mod rendezvous;
 mod roll;
@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use clap::builder::NonEmptyStringValueParser;
 use shoal::directory::Interface;
-use shoal::settings::{self, Address};
+use shoal::init::settings::{self, Address};
 
 pub use self::rendezvous::{Departure, Meeting, meet};
 pub use self::survivors::Survivors;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use shoal::recorder::in_ranges;
+use shoal::diagnose::recorder::in_ranges;
 use shoal_plan::Layout;
 use shoal_pmi::STORE_PREFIX;
 
@@ -30,7 +30,7 @@ pub struct Entry {
     /// The processes on each of its nodes.
     pub sizes: Vec<usize>,
     /// Where its children call, if it has any and is not machine 0.
-    pub door: Option<SocketAddr>,
+    pub listener: Option<SocketAddr>,
 }
 
 #[derive(Serialize, Deserialize)]

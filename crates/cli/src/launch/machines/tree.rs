@@ -14,7 +14,7 @@ use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
 
 use super::channel::{Channel, encode};
-use super::rendezvous::{Guest, Meeting};
+use super::rendezvous::{Client, Meeting};
 use crate::launch::limits::{PARTING, RADIX, STACK_BYTES};
 use crate::launch::supervisor::Event;
 use crate::launch::wire::Pairs;
@@ -60,7 +60,7 @@ pub struct Tree {
     /// The children's, and then the parent's.
     links: Vec<Link>,
     children: usize,
-    guest: Option<Guest>,
+    client: Option<Client>,
     /// Disconnected once every link has ended.
     readers: Option<Receiver<()>>,
 }
@@ -87,7 +87,7 @@ impl Tree {
         let links =
             neighbours.map(|(link, neighbour)| Link::start(link, neighbour, events.clone(), reading.clone()));
         let links = links.collect::<io::Result<_>>()?;
-        Ok(Self { links, children, guest: Some(meeting.guest), readers: Some(readers) })
+        Ok(Self { links, children, client: Some(meeting.client), readers: Some(readers) })
     }
 
     pub fn is_alone(&self) -> bool {
@@ -130,9 +130,10 @@ impl Tree {
 
     /// Notes that a link has ended while the job goes on.
     pub fn outlive(&self, link: usize) {
-        if let Some(guest) = self.guest.clone().filter(|guest| link == self.children && parent(guest.me) == 0)
+        if let Some(client) =
+            self.client.clone().filter(|client| link == self.children && parent(client.me) == 0)
         {
-            let _ = thread_with_stack(STACK_BYTES).spawn(move || guest.haunt_rendezvous());
+            let _ = thread_with_stack(STACK_BYTES).spawn(move || client.haunt_rendezvous());
         }
     }
 

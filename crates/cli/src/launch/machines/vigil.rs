@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use super::{Note, Tree};
-use crate::launch::limits::{BEAT, LINK_PATIENCE, STALL};
+use crate::launch::limits::{BEAT, LINK_TIMEOUT, STALL};
 
 pub struct Vigil {
     neighbours: Vec<Neighbour>,
@@ -25,7 +25,7 @@ struct Neighbour {
 impl Vigil {
     pub fn new(tree: &Tree) -> Self {
         // A neighbour's first beat comes only once its own children have attached.
-        let neighbour = Neighbour { patience: LINK_PATIENCE, has_waiters: false, is_awaited: false };
+        let neighbour = Neighbour { patience: LINK_TIMEOUT, has_waiters: false, is_awaited: false };
         Self { neighbours: vec![neighbour; tree.links()], beat_at: Instant::now() }
     }
 

@@ -5,9 +5,9 @@
 //! promise comes with a tally of its members' entries.
 //!
 //! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [chair] for a vote, and waits
-//! until the [`Ledger`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
+//! until the [`FailureLog`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
 
-mod chair;
+mod coordinator;
 mod proposer;
 mod retry;
 mod spares;
@@ -18,19 +18,19 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use self::chair::{Chair, Petition, VOTE};
+use self::coordinator::{Coordinator, EvictionRequest, VOTE};
 use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
 use super::limits::{
-    DECISION_LIFE, LEAST_QUORUM_PATIENCE, PROMISE_LIFE, QUORUM_PATIENCE, REMINDER_PERIOD_PER_NODE,
+    CREATE_QUERY_PERIOD_PER_NODE, DECISION_LIFE, LEAST_QUORUM_TIMEOUT, PROMISE_LIFE, QUORUM_TIMEOUT,
     STALL_PERIOD, TICK,
 };
 use super::{Author, Context, JobMap};
-use crate::GroupId;
-use crate::control::{
-    AgreementKey, Ballot, Decision, Entry, Excuse, Inquiry, Ledger, Participants, Position, Purpose, Report,
-    Stage, Topic, digest,
+use crate::CommId;
+use crate::agent::control::{
+    AgreementKey, Ballot, Decision, Entry, Excuse, FailureLog, Participants, Purpose, Report, SortedIndex,
+    Stage, StallQuery, Topic, digest,
 };
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -39,7 +39,7 @@ use crate::range_set::RangeSet;
 pub enum Message {
     /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement, or may
     /// have missed that the node `is_ready`, with its tally complete.
-    Reminder {
+    CreateQuery {
         participants: Participants,
         is_ready: bool,
     },
@@ -54,7 +54,7 @@ pub enum Message {
     Promise {
         promised: Ballot,
         accepted: Option<(Ballot, Decision)>,
-        tally: Tally,
+        votes: Votes,
     },
     Accept(Ballot, Decision),
     Accepted(Ballot),
@@ -74,10 +74,10 @@ pub enum Message {
         asked_at: Duration,
     },
     /// To the chair, which answers with its digest.
-    Petition(Petition),
+    EvictionRequest(EvictionRequest),
     Noted(u32),
     /// From the chair, whose ledger holds its ballot and its motion.
-    Canvass,
+    BallotPhase,
     /// The answer: where the node's ledger stands now that it has the chair's.
     Vote(Stage),
     /// Asks a node of spares only whether it answers. It does so as if none were wanted.
@@ -87,7 +87,7 @@ pub enum Message {
 impl Message {
     /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must bring
     /// the decision's failures with them. And who proposes follows from the ledger.
-    fn needs_ledger(&self) -> bool {
+    fn needs_failure_log(&self) -> bool {
         !matches!(
             self,
             Self::Prepare { .. } | Self::Learned | Self::Reserve { .. } | Self::Reserved { .. } | Self::Hail
@@ -97,38 +97,38 @@ impl Message {
 
 /// What the members on one node have brought to an agreement.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Votes {
     entered: RangeSet,
     departed: RangeSet,
     flags: [u32; 2],
     acknowledged: usize,
     /// The first to have entered with each purpose.
-    purposes: Vec<(Position, Purpose)>,
+    purposes: Vec<(SortedIndex, Purpose)>,
 }
 
 /// Which of the node's processes have entered each agreement, and which never will. It follows from the reports, in which
 /// each of thousands of agreements would otherwise have to search.
 #[derive(Default)]
-pub struct Attendance(BTreeMap<AgreementKey, Vec<(Position, Option<usize>)>>);
+pub struct Attendance(BTreeMap<AgreementKey, Vec<(SortedIndex, Option<usize>)>>);
 
 impl Attendance {
     /// Each process comes with the index of its entry, or with none if it has departed.
     pub fn new(job: &JobMap, reports: &[Report]) -> Self {
         let mut attendance = Self::default();
-        for (position, report) in job.own().zip(reports) {
+        for (sorted_index, report) in job.own().zip(reports) {
             let entries = report.entries.iter().enumerate().map(|(index, entry)| (entry.key, Some(index)));
             let departures = report.excuses.iter().filter(|(_, excuse)| *excuse == Excuse::Departed);
             for (key, index) in entries.chain(departures.map(|&(key, _)| (key, None))) {
                 let attendants = attendance.0.entry(key).or_default();
-                if attendants.last().is_none_or(|&(last, _)| last != position) {
-                    attendants.push((position, index));
+                if attendants.last().is_none_or(|&(last, _)| last != sorted_index) {
+                    attendants.push((sorted_index, index));
                 }
             }
         }
         attendance
     }
 
-    fn of(&self, key: AgreementKey) -> impl Iterator<Item = (Position, Option<usize>)> {
+    fn of(&self, key: AgreementKey) -> impl Iterator<Item = (SortedIndex, Option<usize>)> {
         self.0.get(&key).into_iter().flatten().copied()
     }
 }
@@ -137,7 +137,7 @@ impl Attendance {
 pub struct Agreements {
     instances: BTreeMap<AgreementKey, Instance>,
     reservations: Reservations,
-    chair: Chair,
+    coordinator: Coordinator,
     transmitter: Transmitter,
     /// The highest round in any agreement that has been forgotten here, and that some member may still be in.
     forgotten_round: u32,
@@ -161,7 +161,7 @@ struct Instance {
     participants: Option<Participants>,
     proposer: Option<Proposer>,
     /// The proposer that is being reminded.
-    reminder: Option<(Node, Retry)>,
+    create_query: Option<(Node, Retry)>,
     without_quorum_since: Option<Duration>,
 }
 
@@ -174,48 +174,48 @@ impl Agreements {
     }
 
     /// Asks the members that keep an agreement waiting whether they will ever come.
-    pub fn inquiries(&self, clock: Duration) -> Vec<Inquiry> {
+    pub fn stall_queries(&self, clock: Duration) -> Vec<StallQuery> {
         let is_stalled = |instance: &Instance| {
             instance.decided.is_none()
                 && !instance.awaited.is_empty()
                 && clock >= instance.opened_at + TICK / 2
         };
-        let inquiry = |(key, instance): (&AgreementKey, &Instance)| Inquiry {
+        let stall_query = |(key, instance): (&AgreementKey, &Instance)| StallQuery {
             comm: key.comm,
             topic: Topic::Agreement { number: key.number },
             askers: RangeSet::EMPTY,
             about: instance.awaited.clone(),
         };
-        self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(inquiry).collect()
+        self.instances.iter().filter(|(_, instance)| is_stalled(instance)).map(stall_query).collect()
     }
 
     pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
-        let (from, is_reminder) = (author.node, matches!(message, Message::Reminder { .. }));
+        let (from, is_create_query) = (author.node, matches!(message, Message::CreateQuery { .. }));
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
-            _ if key == VOTE => self.chair.hear(context, from, message),
+            _ if key == VOTE => self.coordinator.hear(context, from, message),
             Message::Hail => Some(Message::Reserved { wanted: 0, spares: None, asked_at: Duration::ZERO }),
             Message::Reserve { wanted, sent_at } => {
                 let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
                 Some(Message::Reserved { wanted, spares, asked_at: sent_at })
             }
-            Message::Reminder { .. }
+            Message::CreateQuery { .. }
             | Message::Prepare { .. }
             | Message::Accept(..)
             | Message::Decided(_) => self.open(context, key).hear(context, from, key, message),
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
         };
         // A node that wakes to a queue of reminders answers each sender only once.
-        if let Some(answer) = answer.filter(|_| !(is_repeat && is_reminder)) {
+        if let Some(answer) = answer.filter(|_| !(is_repeat && is_create_query)) {
             self.transmitter.send_once(context, from, key, answer);
         }
     }
 
     pub fn advance(&mut self, context: &mut Context) {
         let mut entrants = BTreeMap::<AgreementKey, RangeSet>::new();
-        for (position, report) in context.live_reports() {
+        for (sorted_index, report) in context.live_reports() {
             for entry in &report.entries {
-                entrants.entry(entry.key).or_default().add(&RangeSet::of(position));
+                entrants.entry(entry.key).or_default().add(&RangeSet::of(sorted_index));
                 let instance = self.open(context, entry.key);
                 instance.participants.get_or_insert_with(|| entry.participants.clone());
             }
@@ -227,16 +227,16 @@ impl Agreements {
         }
         // A vote that is carried here lets the agreements go on in the same turn.
         loop {
-            let mut wanted = Petition::default();
+            let mut wanted = EvictionRequest::default();
             for (&key, instance) in &mut self.instances {
                 let entrants =
-                    entrants.get(&key).unwrap_or(&RangeSet::EMPTY).without(context.membership.failed());
+                    entrants.get(&key).unwrap_or(&RangeSet::EMPTY).without(context.detector.failed());
                 instance.advance(context, &mut self.transmitter, key, entrants);
                 if let Some(proposer) = &instance.proposer {
-                    wanted.add(&proposer.petition);
+                    wanted.add(&proposer.eviction_request);
                 }
             }
-            if !self.chair.advance(context, &mut self.transmitter, wanted) {
+            if !self.coordinator.advance(context, &mut self.transmitter, wanted) {
                 break;
             }
         }
@@ -288,7 +288,7 @@ impl Instance {
         key: AgreementKey,
         message: Message,
     ) -> Option<Message> {
-        if let Some((_, retry)) = self.reminder.as_mut().filter(|(proposer, _)| *proposer == from) {
+        if let Some((_, retry)) = self.create_query.as_mut().filter(|(proposer, _)| *proposer == from) {
             retry.note_answer(context.clock, matches!(message, Message::Patience));
         }
         match (message, self.decided) {
@@ -296,10 +296,10 @@ impl Instance {
                 self.decided.get_or_insert(digest);
                 Some(Message::Learned)
             }
-            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+            (Message::CreateQuery { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::Reminder { participants, is_ready }, None) => {
+            (Message::CreateQuery { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
                 if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
                     proposer.hurry(from);
@@ -326,9 +326,9 @@ impl Instance {
 
     /// The tally takes the members in it off the list of the awaited.
     fn promise(&mut self, context: &Context, key: AgreementKey) -> Message {
-        let tally = Tally::of(context, key);
-        self.awaited = tally.missing_from(context, &self.awaited);
-        Message::Promise { promised: self.promised, accepted: self.accepted.clone(), tally }
+        let votes = Votes::of(context, key);
+        self.awaited = votes.missing_from(context, &self.awaited);
+        Message::Promise { promised: self.promised, accepted: self.accepted.clone(), votes }
     }
 
     fn advance(
@@ -340,13 +340,13 @@ impl Instance {
     ) {
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
-                && Tally::of(context, key).missing_from(context, &self.awaited).is_empty();
+                && Votes::of(context, key).missing_from(context, &self.awaited).is_empty();
             let proposer = self.promised.proposer;
             if is_complete && proposer < context.job.nodes() && transmitter.admits(context, proposer, key) {
                 let promise = self.promise(context, key);
                 transmitter.send_once(context, proposer, key, promise);
                 // Nothing acknowledges that, so the reminders begin afresh.
-                self.reminder = None;
+                self.create_query = None;
             }
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
@@ -357,7 +357,7 @@ impl Instance {
         }
         if !entrants.is_empty() && self.is_hopeless(context) {
             // A decision may yet count them, so they must not get an error and stay.
-            context.record(&Ledger { withdrawn: entrants, ..Ledger::default() });
+            context.record(&FailureLog { withdrawn: entrants, ..FailureLog::default() });
         }
     }
 
@@ -369,61 +369,65 @@ impl Instance {
         has_entrants: bool,
     ) {
         let Some(participants) = &self.participants else { return };
-        let Context { job, clock, membership, .. } = context;
-        let candidates = participants.members.without(membership.failed());
+        let Context { job, clock, detector, .. } = context;
+        let candidates = participants.members.without(detector.failed());
         let later = candidates.within(first_candidate(key, &participants.members)..job.size());
         let mut in_turn = job.nodes_of(&later).chain(job.nodes_of(&candidates));
-        let leader = in_turn.find(|&node| !membership.is_absent(job, node, *clock, SILENCE));
+        let leader = in_turn.find(|&node| !detector.is_absent(job, node, *clock, SILENCE));
         if leader == Some(job.node) {
             let round = self.promised.round.max(self.spent_round).saturating_add(1);
             let ballot = Ballot { round, proposer: job.node };
             self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
-            self.reminder = None;
+            self.create_query = None;
             return;
         }
         self.proposer = None;
-        let Some(leader) = leader.filter(|_| has_entrants) else { return self.reminder = None };
-        self.reminder.take_if(|(reminded, _)| *reminded != leader);
-        let (_, retry) = self.reminder.get_or_insert_with(|| {
+        let Some(leader) = leader.filter(|_| has_entrants) else { return self.create_query = None };
+        self.create_query.take_if(|(reminded, _)| *reminded != leader);
+        let (_, retry) = self.create_query.get_or_insert_with(|| {
             let nodes = job.nodes_of(&participants.members).count();
             (
                 leader,
-                Retry::when_quiet(*clock, nodes, STALL_PERIOD.max(REMINDER_PERIOD_PER_NODE * nodes as u32)),
+                Retry::when_quiet(
+                    *clock,
+                    nodes,
+                    STALL_PERIOD.max(CREATE_QUERY_PERIOD_PER_NODE * nodes as u32),
+                ),
             )
         });
-        if !membership.is_suspect(leader, *clock) {
+        if !detector.is_suspect(leader, *clock) {
             let is_ready = self.awaited.is_empty();
-            let reminder = || Message::Reminder { participants: participants.clone(), is_ready };
-            transmitter.send(context, leader, key, retry, reminder);
+            let create_query = || Message::CreateQuery { participants: participants.clone(), is_ready };
+            transmitter.send(context, leader, key, retry, create_query);
         }
     }
 
     /// Whether the ranks of this node that have entered can get no decision.
     fn is_hopeless(&mut self, context: &Context) -> bool {
-        let Context { job, clock, membership, .. } = context;
+        let Context { job, clock, detector, .. } = context;
         if self.decided.is_some() {
             return self.decision().is_none();
         }
         let Some(Participants { members, .. }) = &self.participants else { return false };
-        let needs_vote = !members.intersection(&membership.silent(job, *clock, SILENCE)).is_empty();
-        let has_quorum = !needs_vote || membership.chair(job, *clock).is_some();
+        let needs_vote = !members.intersection(&detector.silent(job, *clock, SILENCE)).is_empty();
+        let has_quorum = !needs_vote || detector.coordinator(job, *clock).is_some();
         if has_quorum && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum) {
             self.without_quorum_since = None;
         } else if job.timeouts {
             let since = *self.without_quorum_since.get_or_insert(*clock);
-            let deadline = since.max(self.opened_at + SILENCE) + LEAST_QUORUM_PATIENCE;
-            if *clock >= deadline.min(since + QUORUM_PATIENCE) {
+            let deadline = since.max(self.opened_at + SILENCE) + LEAST_QUORUM_TIMEOUT;
+            if *clock >= deadline.min(since + QUORUM_TIMEOUT) {
                 return true;
             }
         }
-        self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
+        self.create_query.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
     }
 }
 
 /// Where the search for a proposer starts. Communicators that share nodes, as a grid's columns do, must not all load one.
-fn first_candidate(key: AgreementKey, members: &RangeSet) -> Position {
+fn first_candidate(key: AgreementKey, members: &RangeSet) -> SortedIndex {
     let mut skipped = match key.comm.id {
-        GroupId::WORLD => 0,
+        CommId::WORLD => 0,
         _ => digest(&key.comm) as usize % members.len().max(1),
     };
     for range in members.ranges() {
@@ -435,7 +439,7 @@ fn first_candidate(key: AgreementKey, members: &RangeSet) -> Position {
     0
 }
 
-impl Tally {
+impl Votes {
     const EMPTY: Self = Self {
         entered: RangeSet::EMPTY,
         departed: RangeSet::EMPTY,
@@ -446,21 +450,21 @@ impl Tally {
 
     /// That of this node.
     fn of(context: &Context, key: AgreementKey) -> Self {
-        let mut tally = Self::EMPTY;
-        for (position, entry) in context.attendance.of(key) {
-            if context.membership.failed().contains(position) {
+        let mut votes = Self::EMPTY;
+        for (sorted_index, entry) in context.attendance.of(key) {
+            if context.detector.failed().contains(sorted_index) {
                 continue;
             }
             let Some(index) = entry else {
-                tally.departed.add(&RangeSet::of(position));
+                votes.departed.add(&RangeSet::of(sorted_index));
                 continue;
             };
-            let report = &context.reports[position - context.job.own().start];
+            let report = &context.reports[sorted_index - context.job.own().start];
             let Entry { purpose, flags, acknowledged, .. } = report.entries[index];
-            let (entered, purposes) = (RangeSet::of(position), vec![(position, purpose)]);
-            tally.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
+            let (entered, purposes) = (RangeSet::of(sorted_index), vec![(sorted_index, purpose)]);
+            votes.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
         }
-        tally
+        votes
     }
 
     fn add(&mut self, other: &Self) {
@@ -468,15 +472,15 @@ impl Tally {
         self.departed.add(&other.departed);
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
-        for &(position, purpose) in &other.purposes {
+        for &(sorted_index, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
-                self.purposes.push((position, purpose));
+                self.purposes.push((sorted_index, purpose));
             }
         }
     }
 
     /// Those of `members` that have not failed, and are not in the tally.
     fn missing_from(&self, context: &Context, members: &RangeSet) -> RangeSet {
-        members.without(&self.entered).without(&self.departed).without(context.membership.failed())
+        members.without(&self.entered).without(&self.departed).without(context.detector.failed())
     }
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::chair::Petition;
+use super::coordinator::EvictionRequest;
 use super::retry::{Retry, Transmitter};
 use super::spares::Recruiter;
-use super::{Message, Tally};
+use super::{Message, Votes};
 use crate::agent::Context;
+use crate::agent::control::{AgreementKey, Ballot, Decision, Participants, Purpose, digest};
 use crate::agent::limits::VOTE_DEADLINE;
-use crate::control::{AgreementKey, Ballot, Decision, Participants, Purpose, digest};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -30,8 +30,8 @@ pub struct Proposer {
     recalled: Option<u32>,
     recruiter: Recruiter,
     /// What it needs of the job, and since when it has needed anything.
-    pub petition: Petition,
-    petitions_since: Option<Duration>,
+    pub eviction_request: EvictionRequest,
+    eviction_requests_since: Option<Duration>,
     /// Too few nodes answer, in the communicator or in the job.
     pub lacks_quorum: bool,
 }
@@ -49,14 +49,14 @@ struct Voter {
     members: RangeSet,
     /// Whether it has promised, accepted or learned, as the phase requires.
     has_answered: bool,
-    tally: Tally,
+    votes: Votes,
     retry: Retry,
 }
 
 /// How a phase stands.
 struct Count {
     /// The members that the phase cannot end with, unless they are evicted.
-    obstacles: Petition,
+    obstacles: EvictionRequest,
     /// The indices of the voters that are heard, and have yet to answer.
     awaited: Vec<usize>,
 }
@@ -68,7 +68,7 @@ impl Proposer {
             node,
             members: participants.members.within(context.job.on(node)),
             has_answered: false,
-            tally: Tally::EMPTY,
+            votes: Votes::EMPTY,
             retry: Retry::now(context.clock, nodes.len()),
         };
         Self {
@@ -80,8 +80,8 @@ impl Proposer {
             is_settled: false,
             recalled: None,
             recruiter: Recruiter::default(),
-            petition: Petition::default(),
-            petitions_since: None,
+            eviction_request: EvictionRequest::default(),
+            eviction_requests_since: None,
             lacks_quorum: false,
         }
     }
@@ -100,12 +100,12 @@ impl Proposer {
                 self.ballot.round = promised.round.saturating_add(1);
                 return self.enter(context, Phase::Prepare, 1);
             }
-            (Message::Promise { promised, accepted, tally }, Phase::Prepare) if promised == self.ballot => {
+            (Message::Promise { promised, accepted, votes }, Phase::Prepare) if promised == self.ballot => {
                 // A node where a member still waits has forgotten nothing, and has accepted whatever was decided.
-                if self.is_settled && !context.membership.failed().covers(&tally.entered) {
+                if self.is_settled && !context.detector.failed().covers(&votes.entered) {
                     self.recalled = self.recalled.or(accepted.as_ref().map(|(_, decision)| digest(decision)));
                 }
-                voter.tally = tally;
+                voter.votes = votes;
                 if accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
                     self.prior = accepted;
                 }
@@ -134,12 +134,14 @@ impl Proposer {
         decided: &mut Option<u32>,
     ) -> bool {
         // Spares stay in it while their reservations are renewed, or the wait for the chair would start afresh each time.
-        let spares = self.petition.spares.without(&context.membership.ledger().electorate.enrolled);
-        self.petition = Petition { spares, ..Petition::default() };
+        let spares =
+            self.eviction_request.spares.without(&context.detector.failure_log().eviction_state.enrolled);
+        self.eviction_request = EvictionRequest { spares, ..EvictionRequest::default() };
         let has_more = self.run_phases(context, transmitter, key, decided);
-        let since = self.petitions_since.unwrap_or(context.clock);
-        self.petitions_since = (!self.petition.is_empty()).then_some(since);
-        self.lacks_quorum |= self.petitions_since.is_some_and(|since| context.clock >= since + VOTE_DEADLINE);
+        let since = self.eviction_requests_since.unwrap_or(context.clock);
+        self.eviction_requests_since = (!self.eviction_request.is_empty()).then_some(since);
+        self.lacks_quorum |=
+            self.eviction_requests_since.is_some_and(|since| context.clock >= since + VOTE_DEADLINE);
         has_more
     }
 
@@ -162,7 +164,7 @@ impl Proposer {
             }
             let Count { obstacles, awaited } = self.count(context);
             // If most do not answer, the fault is more likely here.
-            let living = self.participants.members.without(context.membership.failed());
+            let living = self.participants.members.without(context.detector.failed());
             self.lacks_quorum = !obstacles.mute.is_empty() && 2 * obstacles.mute.len() >= living.len();
             let is_waiting = awaited.iter().any(|&index| !self.voters[index].retry.is_past_deadline(context));
             self.ask(context, transmitter, key, awaited);
@@ -172,7 +174,7 @@ impl Proposer {
                 Phase::Prepare if self.is_needless(context) => return false,
                 _ if self.lacks_quorum => return true,
                 _ if !obstacles.is_empty() => {
-                    self.petition = obstacles;
+                    self.eviction_request = obstacles;
                     return true;
                 }
                 Phase::Prepare => {
@@ -196,12 +198,12 @@ impl Proposer {
     fn has_anybody_left_since_prior(&self) -> bool {
         self.prior.as_ref().is_some_and(|(_, prior)| {
             let uncounted = prior.failed.union(&prior.departed);
-            self.voters.iter().any(|voter| !uncounted.covers(&voter.tally.departed))
+            self.voters.iter().any(|voter| !uncounted.covers(&voter.votes.departed))
         })
     }
 
     fn enter(&mut self, context: &Context, phase: Phase, waits: u32) {
-        (self.phase, self.petition) = (phase, Petition::default());
+        (self.phase, self.eviction_request) = (phase, EvictionRequest::default());
         let crowd = self.voters.len();
         for voter in &mut self.voters {
             voter.has_answered = false;
@@ -211,14 +213,14 @@ impl Proposer {
     }
 
     fn count(&mut self, context: &Context) -> Count {
-        let Context { job, clock, membership, .. } = context;
-        let silent = membership.silent(job, *clock, SILENCE);
+        let Context { job, clock, detector, .. } = context;
+        let silent = detector.silent(job, *clock, SILENCE);
         // A member that an earlier proposal counted, and that is not here, has had the decision and will say so. To go on
         // without its word would evict the absent from a communicator that has been left behind.
         let excused = self.prior.as_ref().map_or(silent.clone(), |(_, prior)| silent.union(&prior.failed));
         let (mut absent, mut mute, mut awaited) = (Vec::new(), Vec::new(), Vec::new());
         for (index, voter) in self.voters.iter_mut().enumerate() {
-            if membership.is_absent(job, voter.node, *clock, SILENCE) {
+            if detector.is_absent(job, voter.node, *clock, SILENCE) {
                 // It is not being asked, so its deadline starts afresh if it comes back.
                 voter.retry.suspend();
                 absent.extend(voter.members.ranges());
@@ -226,10 +228,10 @@ impl Proposer {
             }
             let is_done = match self.phase {
                 Phase::Announce(_) => voter.has_answered,
-                _ if membership.failed().covers(&voter.members) => true,
+                _ if detector.failed().covers(&voter.members) => true,
                 Phase::Accept(_) => voter.has_answered,
                 Phase::Prepare => {
-                    voter.has_answered && excused.covers(&voter.tally.missing_from(context, &voter.members))
+                    voter.has_answered && excused.covers(&voter.votes.missing_from(context, &voter.members))
                 }
             };
             if is_done {
@@ -242,10 +244,10 @@ impl Proposer {
                 mute.extend(voter.members.ranges());
             }
         }
-        let [absent, mute] = [absent, mute].map(|it| RangeSet::from_ranges(it).without(membership.failed()));
+        let [absent, mute] = [absent, mute].map(|it| RangeSet::from_ranges(it).without(detector.failed()));
         let is_drafting = matches!(self.phase, Phase::Prepare) && self.prior.is_none();
         let silent = if is_drafting { silent.intersection(&self.participants.members) } else { absent };
-        Count { obstacles: Petition { silent, mute, ..Petition::default() }, awaited }
+        Count { obstacles: EvictionRequest { silent, mute, ..EvictionRequest::default() }, awaited }
     }
 
     /// Sends the phase's message to those that are due for it. The fewer are left, the sooner it is repeated.
@@ -271,8 +273,8 @@ impl Proposer {
     }
 
     fn entrants(&self, context: &Context) -> RangeSet {
-        let entered = self.voters.iter().flat_map(|voter| voter.tally.entered.ranges());
-        RangeSet::from_ranges(entered).without(context.membership.failed())
+        let entered = self.voters.iter().flat_map(|voter| voter.votes.entered.ranges());
+        RangeSet::from_ranges(entered).without(context.detector.failed())
     }
 
     /// The result of the roll call. `None` while its spares are not settled.
@@ -283,13 +285,13 @@ impl Proposer {
         key: AgreementKey,
     ) -> Option<Decision> {
         let Participants { members, excluded } = &self.participants;
-        let failed = members.intersection(context.membership.failed());
-        let mut tally = Tally::EMPTY;
+        let failed = members.intersection(context.detector.failed());
+        let mut votes = Votes::EMPTY;
         for voter in self.voters.iter().filter(|voter| !failed.covers(&voter.members)) {
-            tally.add(&voter.tally);
+            votes.add(&voter.votes);
         }
-        let departed = tally.departed.without(&failed);
-        let spares = match tally.purposes[..] {
+        let departed = votes.departed.without(&failed);
+        let spares = match votes.purposes[..] {
             [(_, Purpose::Rebuild)] => {
                 let wanted = excluded.saturating_add(failed.len() + departed.len());
                 self.recruiter.secure(context, transmitter, key, wanted)?
@@ -297,15 +299,17 @@ impl Proposer {
             _ => RangeSet::default(),
         };
         // They get their votes before their ranks, or a fault just after the rebuild could leave the new group no majority.
-        let voteless = spares.without(&context.membership.ledger().electorate.enrolled);
+        let voteless = spares.without(&context.detector.failure_log().eviction_state.enrolled);
         let is_enough = spares.len() >= excluded.saturating_add(failed.len() + departed.len());
-        if is_enough && !voteless.is_empty() && context.membership.chair(context.job, context.clock).is_some()
+        if is_enough
+            && !voteless.is_empty()
+            && context.detector.coordinator(context.job, context.clock).is_some()
         {
-            self.petition.spares = voteless;
+            self.eviction_request.spares = voteless;
             return None;
         }
         let (flags, acknowledged, mismatch) =
-            (tally.flags, tally.acknowledged, tally.purposes.first_chunk().copied());
+            (votes.flags, votes.acknowledged, votes.purposes.first_chunk().copied());
         Some(Decision { flags, failed, departed, acknowledged, mismatch, spares })
     }
 }

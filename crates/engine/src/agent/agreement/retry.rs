@@ -10,15 +10,15 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::Message;
-use super::chair::VOTE;
+use super::coordinator::VOTE;
 use crate::agent::Context;
+use crate::agent::control::AgreementKey;
 use crate::agent::limits::{
     ANSWER_DEADLINE, ANSWER_TRIES, CROWDING_PACKETS, LONGEST_HOLD, LONGEST_RETRY, POLL_BURST, POLL_PERIOD,
     POLL_RATE, PROMPT_RATE, PROMPT_TRIES, RETRY, RETRY_DOUBLINGS, RETRY_PER_NODE, Rate, TALKING_NODE_TRIES,
     WINDOW_PACKETS,
 };
 use crate::agent::packet::{Body, Budget};
-use crate::control::AgreementKey;
 
 /// The timer of one message that wants an answer.
 #[derive(Clone, Serialize, Deserialize)]
@@ -181,13 +181,13 @@ impl Transmitter {
         let is_talking = self.heard.get(&to).is_some_and(|&(about, at)| about != key && at > since);
         retry.is_node_talking = tries > 0 && (retry.is_node_talking || is_talking);
         // After a long suspension, the others may all have gone.
-        let prompt_tries = if context.membership.is_unheard_since_waking() { 1 } else { PROMPT_TRIES };
+        let prompt_tries = if context.detector.is_unheard_since_waking() { 1 } else { PROMPT_TRIES };
         if clock < retry.due {
             return context.outbox.wake_at(retry.due);
         }
         // The last try may still be in a queue, which a repeat would only make longer.
         if tries > 0
-            && retry.sent_at > context.membership.answered_ping_at
+            && retry.sent_at > context.detector.answered_ping_at
             && clock < retry.sent_at + LONGEST_HOLD
             && self.packets_in_flight(context) >= CROWDING_PACKETS
         {
@@ -198,7 +198,7 @@ impl Transmitter {
             false if tries > 0 => Some(POLL_RATE),
             false => Some(Rate { burst: POLL_BURST, ..POLL_RATE }),
         };
-        let known = context.membership.known_relay(context.job, to);
+        let known = context.detector.known_relay(context.job, to);
         // A relay is picked only for a packet that leaves, or some would never get their turn.
         let relay = match tries % 4 {
             0 => Some(
@@ -211,10 +211,9 @@ impl Transmitter {
         if !self.pay(context, (relay.unwrap_or(Some(to)), to), key, slow) {
             return;
         }
-        let Context { job, membership, outbox, .. } = context;
-        let relay = relay.unwrap_or_else(|| {
-            *outbox.trial_relays.entry(to).or_insert(membership.next_relay(job, to, clock))
-        });
+        let Context { job, detector, outbox, .. } = context;
+        let relay = relay
+            .unwrap_or_else(|| *outbox.trial_relays.entry(to).or_insert(detector.next_relay(job, to, clock)));
         let wait = retry.first_wait * (1 << tries.min(RETRY_DOUBLINGS));
         retry.sent_at = clock;
         (retry.unanswered, retry.due) = (Some((tries + 1, since)), clock + wait.min(LONGEST_RETRY));
@@ -223,7 +222,7 @@ impl Transmitter {
     }
 
     fn packets_in_flight(&self, context: &Context) -> usize {
-        let answered_ping_at = context.membership.answered_ping_at;
+        let answered_ping_at = context.detector.answered_ping_at;
         self.in_flight.len() - self.in_flight.partition_point(|&left_at| left_at <= answered_ping_at)
     }
 
@@ -234,11 +233,11 @@ impl Transmitter {
         key: AgreementKey,
         message: Message,
     ) {
-        let ledger = message.needs_ledger().then(|| context.membership.ledger());
+        let failure_log = message.needs_failure_log().then(|| context.detector.failure_log());
         // All agreements may be waiting for a vote. And a release is sent in copies, which must not be lost together.
         if key == VOTE || matches!(message, Message::Reserve { wanted: 0, .. }) {
-            context.outbox.send_by(relay, to, ledger.cloned(), Body::Agreement(key, message));
-        } else if !context.outbox.bundle((relay, to), ledger, (key, message)) {
+            context.outbox.send_by(relay, to, failure_log.cloned(), Body::Agreement(key, message));
+        } else if !context.outbox.bundle((relay, to), failure_log, (key, message)) {
             return;
         }
         if to != context.job.node {

@@ -12,8 +12,8 @@ use shoal_plan::Node;
 use super::Message;
 use super::retry::{Retry, Transmitter};
 use crate::agent::Context;
+use crate::agent::control::AgreementKey;
 use crate::agent::limits::{HAIL_PERIOD, LONGEST_RETRY, RESERVATION_LIFE, RESERVATION_TRUST};
-use crate::control::AgreementKey;
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -43,16 +43,16 @@ impl Reservations {
         wanted: usize,
         request: (Node, Duration),
     ) -> Option<RangeSet> {
-        let Context { job, clock, membership, .. } = context;
+        let Context { job, clock, detector, .. } = context;
         self.0.retain(|_, it| *clock < it.expiry);
         // A repeat that its release has overtaken would hold the spares until it lapsed.
         let is_later = |it: &Reservation| (it.request.1, it.is_released) > (request.1, wanted == 0);
         if self.0.get(&key).is_some_and(|it| it.request.0 == request.0 && is_later(it)) {
             return None;
         }
-        let idle = idle_spares(context).within(job.own()).without(&membership.silent(job, *clock, SILENCE));
+        let idle = idle_spares(context).within(job.own()).without(&detector.silent(job, *clock, SILENCE));
         let held = self.0.iter().filter(|(holder, _)| **holder != key).flat_map(|(_, it)| it.spares.ranges());
-        let free = idle.without(&RangeSet::from_ranges(held)).without(&membership.quiet(job, *clock));
+        let free = idle.without(&RangeSet::from_ranges(held)).without(&detector.quiet(job, *clock));
         if free.len() < wanted && free != idle {
             return None;
         }
@@ -125,7 +125,7 @@ impl Recruiter {
         let (mut expected, mut waits_since) = (0, None::<Duration>);
         for node in job.nodes_of(&idle) {
             let wanted = count.saturating_sub(secured.len() + expected).min(idle.within(job.on(node)).len());
-            if context.membership.is_absent(job, node, clock, SILENCE) {
+            if context.detector.is_absent(job, node, clock, SILENCE) {
                 // It is not being asked, so its deadline starts afresh if it comes back.
                 self.0.remove(&node);
                 continue;
@@ -182,7 +182,7 @@ impl Recruiter {
         nodes: impl Iterator<Item = Node>,
     ) {
         for node in nodes {
-            if context.membership.is_absent(context.job, node, context.clock, SILENCE) {
+            if context.detector.is_absent(context.job, node, context.clock, SILENCE) {
                 self.0.remove(&node);
                 continue;
             }
@@ -244,5 +244,5 @@ impl Recruiter {
 }
 
 fn idle_spares(context: &Context) -> RangeSet {
-    context.job.spares.without(&context.membership.ledger().recruited).without(context.membership.failed())
+    context.job.spares.without(&context.detector.failure_log().recruited).without(context.detector.failed())
 }

@@ -4,11 +4,13 @@
 
 use super::cluster::{Cluster, State};
 use super::{COMM, waiting_for};
+use crate::agent::control::{
+    Age, CommKey, OpenCall, Report, StallQuery, Topic, Waits, decode, ring_neighbours,
+};
 use crate::agent::packet::{Body, Packet, Route};
 use crate::agent::{Agent, AgentConfig};
-use crate::control::{Age, CommKey, Inquiry, OpenCall, Report, Topic, Waits, decode, ring_neighbours};
 use crate::range_set::RangeSet;
-use crate::{GroupId, Signature};
+use crate::{CommId, Signature};
 
 const NODES: usize = 1000;
 const VICTIM: usize = 617;
@@ -47,7 +49,7 @@ fn when_a_node_says_that_it_has_died() {
     let mut cluster = started();
     cluster.sites[VICTIM].state = State::Ending;
     cluster.run(5.0);
-    assert!(others().all(|node| cluster.sites[node].view.ledger.dead == RangeSet::of(VICTIM)));
+    assert!(others().all(|node| cluster.sites[node].view.failure_log.dead == RangeSet::of(VICTIM)));
     assert_within_budget(&cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
@@ -68,7 +70,7 @@ fn when_all_wait_for_a_message_from_one_node() {
     let mut cluster = started();
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
-    assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
+    assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
     assert_within_budget(&cluster, 840, PACKETS_PER_SECOND);
 }
 
@@ -110,7 +112,12 @@ fn when_one_node_is_late_for_a_collective() {
         let nearby: RangeSet = ring_neighbours(rank, NODES).into_iter().collect();
         let waits = Waits {
             sounds_many: false,
-            inquiries: vec![Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: nearby.clone() }],
+            stall_queries: vec![StallQuery {
+                comm: COMM,
+                topic,
+                askers: RangeSet::of(rank),
+                about: nearby.clone(),
+            }],
             collective_nodes: (0..NODES).into(),
             partner_nodes: nearby,
             awaited_nodes: RangeSet::of(VICTIM),
@@ -118,7 +125,7 @@ fn when_one_node_is_late_for_a_collective() {
         cluster.report(rank, &Report { waits, ..Report::default() });
     }
     cluster.run(6.0);
-    assert!(!cluster.sites[VICTIM].view.inquiries.is_empty());
+    assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
     assert_within_budget(&cluster, 770, 770);
 }
 
@@ -131,26 +138,26 @@ fn when_one_node_lacks_many_scattered_communicators() {
     rng.shuffle(&mut askers);
     askers.truncate(16 * 18);
     let report_of =
-        |inquiries| Report { waits: Waits { inquiries, ..Waits::default() }, ..Report::default() };
+        |stall_queries| Report { waits: Waits { stall_queries, ..Waits::default() }, ..Report::default() };
     for (index, &rank) in askers.iter().enumerate() {
-        let comm = CommKey { id: GroupId(100 + index as u64 / 18), first: 0 };
+        let comm = CommKey { id: CommId(100 + index as u64 / 18), first: 0 };
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
-        let inquiry = Inquiry { comm, topic, askers: RangeSet::of(rank), about: RangeSet::of(VICTIM) };
-        cluster.report(rank, &report_of(vec![inquiry]));
+        let stall_query = StallQuery { comm, topic, askers: RangeSet::of(rank), about: RangeSet::of(VICTIM) };
+        cluster.report(rank, &report_of(vec![stall_query]));
     }
     cluster.run(2.0);
-    let shown = cluster.sites[VICTIM].view.inquiries.clone();
-    let reply_to = |inquiry: &Inquiry| Inquiry {
-        comm: inquiry.comm,
-        topic: Topic::NoSuchComm { expecting: true, miscarriages: Vec::new() },
+    let shown = cluster.sites[VICTIM].view.stall_queries.clone();
+    let reply_to = |stall_query: &StallQuery| StallQuery {
+        comm: stall_query.comm,
+        topic: Topic::NoSuchComm { expecting: true, failed_creates: Vec::new() },
         askers: RangeSet::of(VICTIM),
-        about: inquiry.askers.clone(),
+        about: stall_query.askers.clone(),
     };
     cluster.report(VICTIM, &report_of(shown.iter().map(reply_to).collect()));
     cluster.run(3.0);
-    assert!(askers.iter().all(|&node| cluster.sites[node].view.inquiries.len() == 1));
+    assert!(askers.iter().all(|&node| cluster.sites[node].view.stall_queries.len() == 1));
     cluster.run(3.0);
-    assert_eq!(cluster.sites[VICTIM].view.inquiries, shown);
+    assert_eq!(cluster.sites[VICTIM].view.stall_queries, shown);
     assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
 }
 
@@ -160,21 +167,21 @@ fn an_answer_takes_one_turn_and_an_inquiry_none_but_at_its_relay() {
     const NODES: u32 = 500;
     let config = AgentConfig { node: 0, nodes: (0..NODES).collect(), rails: 1, spares: 0, timeouts: true };
     let (mut agent, mut cluster) = (Agent::new(&config), Cluster::new(NODES as usize, 0));
-    let (mut parts, mut inquiries) = (Vec::new(), Vec::new());
+    let (mut parts, mut stall_queries) = (Vec::new(), Vec::new());
     cluster.run(1.0);
     cluster.report(1, &waiting_for(1, 2));
     cluster.run_with(4.5, |from, to, bytes| {
         match decode(bytes) {
             Some(Packet { body: Body::Pong(_), .. }) if to == 0 => parts.push(agent.receive(from, bytes)),
-            Some(Packet { body: Body::Inquiries(_), route, .. }) => {
-                inquiries.push((matches!(route, Route::To(_)), agent.receive(from, bytes)));
+            Some(Packet { body: Body::StallQueries(_), route, .. }) => {
+                stall_queries.push((matches!(route, Route::To(_)), agent.receive(from, bytes)));
             }
             _ => {}
         }
         true
     });
     assert_eq!(parts[..4], [false, true, false, true]);
-    assert_eq!(inquiries[..3], [(false, false), (true, true), (false, false)]);
+    assert_eq!(stall_queries[..3], [(false, false), (true, true), (false, false)]);
 }
 
 /// The victim takes in only `ROOM` packets a second, and loses the rest at random, heartbeats too. Its TCP is out for

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use shoal_plan::Node;
 
+use crate::agent::control::{Report, View, decode, encode};
 use crate::agent::{Actions, Agent, AgentConfig, Probe, Vitals};
-use crate::control::{Report, View, decode, encode};
 
 /// How long every packet takes.
 const STEP: Duration = Duration::from_millis(5);
@@ -36,7 +36,7 @@ pub struct Site {
     report: Vec<u8>,
     inbox: Vec<(Node, Vec<u8>)>,
     answered_probes: Vec<Probe>,
-    next_turn: Duration,
+    next_tick: Duration,
 }
 
 pub struct Cluster {
@@ -70,7 +70,7 @@ impl Cluster {
                 report: Vec::new(),
                 inbox: Vec::new(),
                 answered_probes: Vec::new(),
-                next_turn: Duration::ZERO,
+                next_tick: Duration::ZERO,
             }
         };
         Self {
@@ -99,7 +99,7 @@ impl Cluster {
     pub fn report_bytes(&mut self, node: Node, bytes: Vec<u8>) {
         let site = &mut self.sites[node];
         site.agent.read_report(0, &bytes);
-        (site.report, site.next_turn) = (bytes, self.now);
+        (site.report, site.next_tick) = (bytes, self.now);
     }
 
     /// Goes on for `seconds` with a faultless network.
@@ -113,8 +113,8 @@ impl Cluster {
         while self.now < end {
             self.now += STEP;
             let (now, hands_over) = (self.now, self.hands_over);
-            let turn = |(node, site): (Node, &mut Site)| Some((node, site.turn(now, hands_over)?));
-            let turns: Vec<_> = self.sites.iter_mut().enumerate().filter_map(turn).collect();
+            let tick = |(node, site): (Node, &mut Site)| Some((node, site.tick(now, hands_over)?));
+            let turns: Vec<_> = self.sites.iter_mut().enumerate().filter_map(tick).collect();
             for (from, actions) in turns {
                 for (to, mut bytes) in actions.packets {
                     if self.carry(from, to) && passes(from, to, &mut bytes) {
@@ -152,14 +152,14 @@ impl Cluster {
 }
 
 impl Site {
-    fn turn(&mut self, now: Duration, hands_over: bool) -> Option<Actions> {
+    fn tick(&mut self, now: Duration, hands_over: bool) -> Option<Actions> {
         let vitals = match self.state {
             State::Running => Vitals::BeatAt(now),
             State::StoppedAt(beat) => Vitals::BeatAt(beat),
             State::Ending => Vitals::Ended,
             State::Frozen | State::Off => return None,
         };
-        if now < self.next_turn && self.inbox.is_empty() && self.answered_probes.is_empty() {
+        if now < self.next_tick && self.inbox.is_empty() && self.answered_probes.is_empty() {
             return None;
         }
         if hands_over {
@@ -174,9 +174,9 @@ impl Site {
         }
         let locals = self.agent.job.own().len();
         let vitals = [vitals, self.companion_stopped_at.map_or(vitals, Vitals::BeatAt)];
-        let actions = self.agent.turn(now, &vitals[..locals]);
-        assert!(actions.next_turn > now, "node {} never comes to rest", self.config.node);
-        self.next_turn = actions.next_turn;
+        let actions = self.agent.tick(now, &vitals[..locals]);
+        assert!(actions.next_tick > now, "node {} never comes to rest", self.config.node);
+        self.next_tick = actions.next_tick;
         if let Some(view) = &actions.view {
             self.view = decode(view).expect("ranks can read the view");
         }

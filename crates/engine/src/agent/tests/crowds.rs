@@ -6,8 +6,8 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::entering;
+use crate::agent::control::{Entry, Purpose, Report, View, decode, encode};
 use crate::agent::{Agent, AgentConfig, Vitals};
-use crate::control::{Entry, Purpose, Report, View, decode, encode};
 use crate::range_set::RangeSet;
 
 const STEP: Duration = Duration::from_millis(20);
@@ -51,10 +51,10 @@ impl Narrows {
         (0..50 * seconds).any(|_| {
             self.now += STEP;
             for (node, agent) in self.agents.iter_mut().enumerate() {
-                let vitals = (node * self.locals..(node + 1) * self.locals).map(|position| {
-                    if self.ended.contains(position) { Vitals::Ended } else { Vitals::BeatAt(self.now) }
+                let vitals = (node * self.locals..(node + 1) * self.locals).map(|sorted_index| {
+                    if self.ended.contains(sorted_index) { Vitals::Ended } else { Vitals::BeatAt(self.now) }
                 });
-                let actions = agent.turn(self.now, &vitals.collect::<Vec<_>>());
+                let actions = agent.tick(self.now, &vitals.collect::<Vec<_>>());
                 self.queues[node].extend(actions.packets);
                 self.queues[node].truncate(100 * self.packets_per_step);
                 if let Some(view) = actions.view {
@@ -86,7 +86,7 @@ fn shrink_many(nodes: usize, count: usize, packets_per_second: usize, loss_perce
     narrows.agents.iter_mut().for_each(|agent| agent.read_report(0, &report));
     let is_over =
         narrows.run_until(30, |_| rng.u8(..100) >= loss_percent, |view| view.decisions.len() == count);
-    assert!(narrows.views.iter().all(|view| view.ledger == Default::default()), "healthy ranks are out");
+    assert!(narrows.views.iter().all(|view| view.failure_log == Default::default()), "healthy ranks are out");
     assert!(is_over, "it goes on after 30 s");
 }
 

@@ -6,8 +6,8 @@ use super::cluster::{Cluster, State};
 use super::{COMM, entering, waiting_for};
 use crate::Signature;
 use crate::agent::agreement::Message;
+use crate::agent::control::{Age, OpenCall, Purpose, Report, StallQuery, Topic, Waits, decode};
 use crate::agent::packet::{Body, Packet, Route};
-use crate::control::{Age, Inquiry, OpenCall, Purpose, Report, Topic, Waits, decode};
 use crate::range_set::RangeSet;
 
 fn started(nodes: usize, spares: usize) -> Cluster {
@@ -20,15 +20,15 @@ fn started(nodes: usize, spares: usize) -> Cluster {
 fn idle_receives_do_not_hold_up_the_inquiry_of_a_collective() {
     let mut cluster = started(384, 0);
     let mut report = waiting_for(0, 1);
-    report.waits.inquiries[0].about = (1..384).into();
+    report.waits.stall_queries[0].about = (1..384).into();
     cluster.report(0, &report);
     cluster.run(1.0);
     let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank: 0, age: Age::Stalled });
-    let inquiry = Inquiry { comm: COMM, topic, askers: RangeSet::of(0), about: RangeSet::of(383) };
-    report.waits.inquiries.push(inquiry.clone());
+    let stall_query = StallQuery { comm: COMM, topic, askers: RangeSet::of(0), about: RangeSet::of(383) };
+    report.waits.stall_queries.push(stall_query.clone());
     cluster.report(0, &report);
     cluster.run(1.5);
-    assert!(cluster.sites[383].view.inquiries.contains(&inquiry));
+    assert!(cluster.sites[383].view.stall_queries.contains(&stall_query));
 }
 
 #[test]
@@ -37,10 +37,10 @@ fn the_peer_of_a_message_is_asked_in_time_though_a_packet_is_lost() {
     cluster.report(599, &waiting_for(599, 1));
     let mut has_lost = false;
     cluster.run_with(8.0, |_, _, bytes| {
-        let is_inquiry = matches!(decode(bytes), Some(Packet { body: Body::Inquiries(_), .. }));
-        !is_inquiry || std::mem::replace(&mut has_lost, true)
+        let is_stall_query = matches!(decode(bytes), Some(Packet { body: Body::StallQueries(_), .. }));
+        !is_stall_query || std::mem::replace(&mut has_lost, true)
     });
-    assert!(!cluster.sites[1].view.inquiries.is_empty());
+    assert!(!cluster.sites[1].view.stall_queries.is_empty());
 }
 
 /// Node 0 waits, and the cut comes at four points in the round of its probes.
@@ -107,7 +107,7 @@ fn rebuild(cluster: &mut Cluster, first: Node, excluded: usize) {
 /// No packet about a communicator's agreement gets from `askers` to `mute`, by any route.
 fn run_with_mute(cluster: &mut Cluster, seconds: f64, askers: &[Node], mute: &[Node]) {
     cluster.run_with(seconds, |from, to, bytes| match decode(bytes) {
-        Some(Packet { route, body: Body::Agreement(key, _), .. }) if key.comm.id != crate::GroupId::JOB => {
+        Some(Packet { route, body: Body::Agreement(key, _), .. }) if key.comm.id != crate::CommId::JOB => {
             let from = if let Route::From(author) = route { author } else { from };
             !(askers.contains(&from) && mute.contains(&to) && !matches!(route, Route::To(_)))
         }
@@ -195,7 +195,7 @@ fn an_inquiry_reaches_a_node_with_one_link_left() {
     cluster.report(0, &waiting_for(0, lonely));
     cluster.report(lonely, &waiting_for(lonely, 1));
     cluster.run_with(5.0, passes);
-    assert_eq!([lonely, 1].map(|node| cluster.sites[node].view.inquiries.len()), [1, 1]);
+    assert_eq!([lonely, 1].map(|node| cluster.sites[node].view.stall_queries.len()), [1, 1]);
 }
 
 #[test]

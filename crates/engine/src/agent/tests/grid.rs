@@ -5,8 +5,8 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::entering;
+use crate::agent::control::{Purpose, View, decode, encode};
 use crate::agent::{Agent, AgentConfig, Vitals};
-use crate::control::{Purpose, View, decode, encode};
 use crate::range_set::RangeSet;
 
 const LOCALS: usize = 64;
@@ -39,8 +39,8 @@ fn shrink_columns(nodes: usize, frame_bytes: usize) -> (usize, usize) {
                 continue;
             }
             inboxes[node].drain(..).for_each(|(from, bytes)| _ = agent.receive(from, &bytes));
-            let actions = agent.turn(now, &[Vitals::BeatAt(now); LOCALS]);
-            due[node] = actions.next_turn;
+            let actions = agent.tick(now, &[Vitals::BeatAt(now); LOCALS]);
+            due[node] = actions.next_tick;
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
             actions.view.inspect(|view| views[node] = decode(view).expect("ranks can read it"));
         }
@@ -55,8 +55,8 @@ fn shrink_columns(nodes: usize, frame_bytes: usize) -> (usize, usize) {
             break;
         }
     }
-    let failed = healthy().fold(RangeSet::EMPTY, |all, node| all.union(&views[node].ledger.failed()));
-    let wronged = failed.below(nodes * LOCALS).filter(|position| !is_lost(position / LOCALS)).count();
+    let failed = healthy().fold(RangeSet::EMPTY, |all, node| all.union(&views[node].failure_log.failed()));
+    let wronged = failed.below(nodes * LOCALS).filter(|sorted_index| !is_lost(sorted_index / LOCALS)).count();
     let undecided = healthy().filter(|&node| views[node].decisions.len() < LOCALS).count();
     println!(
         "{nodes} nodes: longest datagram {longest} bytes, {wronged} healthy ranks out, {undecided} nodes undecided"

@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::cluster::Cluster;
 use super::entering;
-use crate::control::Purpose;
+use crate::agent::control::Purpose;
 
 const NODES: usize = 1000;
 
@@ -17,8 +17,8 @@ fn agree(is_late: impl Fn(usize) -> bool) {
     let mut run = |cluster: &mut Cluster, seconds| cluster.run_with(seconds, |_, _, _| rng.u8(..10) > 0);
     let enter = |cluster: &mut Cluster, node| cluster.report(node, &entering(Purpose::Agree, NODES));
     run(&mut cluster, 1.0);
-    let (late, early): (Vec<_>, Vec<_>) = (0..NODES).partition(|&node| is_late(node));
-    early.iter().for_each(|&node| enter(&mut cluster, node));
+    let (late, unexpected): (Vec<_>, Vec<_>) = (0..NODES).partition(|&node| is_late(node));
+    unexpected.iter().for_each(|&node| enter(&mut cluster, node));
     run(&mut cluster, if late.is_empty() { 0.0 } else { 30.0 });
     late.iter().for_each(|&node| enter(&mut cluster, node));
     let is_over = (0..SECONDS).any(|_| {
@@ -26,7 +26,7 @@ fn agree(is_late: impl Fn(usize) -> bool) {
         cluster.sites.iter().all(|site| !site.view.decisions.is_empty())
     });
     for site in &cluster.sites {
-        assert_eq!(site.view.ledger, Default::default(), "nobody is left out or gives up");
+        assert_eq!(site.view.failure_log, Default::default(), "nobody is left out or gives up");
     }
     assert!(is_over, "it goes on after {SECONDS} s");
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::agent::control::{View, decode};
 use crate::agent::{Agent, AgentConfig, Vitals};
-use crate::control::{View, decode};
 use crate::range_set::RangeSet;
 
 const STEP_MS: u64 = 50;
@@ -36,7 +36,7 @@ fn play(nodes: usize, locals: usize, mut pause: impl FnMut(usize, usize) -> Opti
             let beats = pauses[node * locals..][..locals].iter().map(beat);
             let vitals: Vec<_> = beats.map(|ms| Vitals::BeatAt(Duration::from_millis(ms))).collect();
             inboxes[node].drain(..).for_each(|(from, bytes)| _ = agent.receive(from, &bytes));
-            let actions = agent.turn(Duration::from_millis(ms), &vitals);
+            let actions = agent.tick(Duration::from_millis(ms), &vitals);
             sent.extend(actions.packets.into_iter().map(|(to, bytes)| (to, node, bytes)));
             if let Some(view) = actions.view {
                 let view: View = decode(&view).expect("ranks can read it");

@@ -3,8 +3,8 @@
 use super::cluster::{Cluster, State};
 use super::entering;
 use crate::agent::agreement::Message;
+use crate::agent::control::{Excuse, Purpose, Report, decode};
 use crate::agent::packet::{Body, Packet, Route};
-use crate::control::{Excuse, Purpose, Report, decode};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -51,8 +51,8 @@ fn a_decision_that_only_its_proposer_knows_of_stands() {
 fn a_proposer_that_is_cut_off_does_not_evict_the_slowest_on_the_strength_of_old_accepts() {
     let mut cluster = proposing(|node| node != 4);
     cluster.run_with(20.0, |from, to, _| from != 0 && to != 0);
-    assert_eq!(cluster.sites[0].view.ledger.evicted(), RangeSet::EMPTY);
-    assert_eq!(cluster.sites[4].view.ledger.evicted(), RangeSet::of(0));
+    assert_eq!(cluster.sites[0].view.failure_log.evicted(), RangeSet::EMPTY);
+    assert_eq!(cluster.sites[4].view.failure_log.evicted(), RangeSet::of(0));
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn a_proposer_that_wakes_cannot_have_a_forgotten_agreement_decided_again() {
     cluster.sites[0].state = State::Running;
     cluster
         .run_with(1.0, |_, _, bytes| matches!(decode(bytes), Some(Packet { body: Body::Agreement(..), .. })));
-    assert_eq!(cluster.sites[0].view.ledger.evicted(), RangeSet::of(0));
+    assert_eq!(cluster.sites[0].view.failure_log.evicted(), RangeSet::of(0));
 }
 
 #[test]
@@ -250,5 +250,5 @@ fn nobody_is_evicted_for_an_old_decision_that_nobody_needs_any_more() {
     }
     cluster.sites[1].state = State::Ending;
     cluster.run(15.0);
-    assert_eq!(cluster.sites[0].view.ledger.failed(), RangeSet::of(1));
+    assert_eq!(cluster.sites[0].view.failure_log.failed(), RangeSet::of(1));
 }

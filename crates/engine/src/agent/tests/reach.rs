@@ -4,9 +4,9 @@ use shoal_plan::Node;
 
 use super::cluster::Cluster;
 use super::{COMM, waiting_for};
-use crate::control::{Age, Inquiry, OpenCall, Report, Topic, Waits};
+use crate::agent::control::{Age, OpenCall, Report, StallQuery, Topic, Waits};
 use crate::range_set::RangeSet;
-use crate::signature::Signature;
+use crate::wire::signature::Signature;
 
 /// The promised ten, less what a rank takes to report a stall and to act on the view.
 const SECONDS: f64 = 9.4;
@@ -50,10 +50,10 @@ fn so_are_all_those_of_a_node_whose_own_interface_is_cut() {
 fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
     let mut cluster = started(257, 1);
     let mut report = waiting_for(0, 1);
-    report.waits.inquiries[0].about = (1..257).into();
+    report.waits.stall_queries[0].about = (1..257).into();
     cluster.report(0, &report);
     cluster.run(3.0);
-    assert!((1..257).all(|node| !cluster.sites[node].view.inquiries.is_empty()));
+    assert!((1..257).all(|node| !cluster.sites[node].view.stall_queries.is_empty()));
 }
 
 /// As when each rank of a full node waits for another peer, on two communicators.
@@ -61,18 +61,18 @@ fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
 fn inquiries_that_fill_several_packets_all_arrive_in_time() {
     const COUNT: usize = 128;
     let mut cluster = started(200, 1);
-    let inquiry = |number: usize| {
+    let stall_query = |number: usize| {
         let mut comm = COMM;
         comm.id = comm.id.successor(number as u64);
         let (askers, about) = (RangeSet::of(199), RangeSet::of(1));
-        Inquiry { comm, topic: Topic::Messages { is_long: false }, askers, about }
+        StallQuery { comm, topic: Topic::Messages { is_long: false }, askers, about }
     };
-    let waits = Waits { inquiries: (0..COUNT).map(inquiry).collect(), ..Waits::default() };
+    let waits = Waits { stall_queries: (0..COUNT).map(stall_query).collect(), ..Waits::default() };
     cluster.report(199, &Report { waits, ..Report::default() });
     cluster.run(1.0);
     // The awaited rank sounds the asker for as long as it is asked, so there must be no gap either.
     for _ in 0..18 {
-        assert_eq!(cluster.sites[1].view.inquiries.len(), COUNT, "at {:?}", cluster.now);
+        assert_eq!(cluster.sites[1].view.stall_queries.len(), COUNT, "at {:?}", cluster.now);
         cluster.run(0.5);
     }
 }
@@ -83,11 +83,12 @@ fn a_process_is_shown_every_node_that_asks_about_a_collective() {
     let mut cluster = started(3, 1);
     for rank in 0..2 {
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
-        let inquiry = Inquiry { comm: COMM, topic, askers: RangeSet::of(rank), about: RangeSet::of(2) };
-        let waits = Waits { inquiries: vec![inquiry], ..Waits::default() };
+        let stall_query =
+            StallQuery { comm: COMM, topic, askers: RangeSet::of(rank), about: RangeSet::of(2) };
+        let waits = Waits { stall_queries: vec![stall_query], ..Waits::default() };
         cluster.report(rank, &Report { waits, ..Report::default() });
         cluster.run(2.0);
     }
-    let askers: Vec<_> = cluster.sites[2].view.inquiries.iter().map(|it| it.askers.clone()).collect();
+    let askers: Vec<_> = cluster.sites[2].view.stall_queries.iter().map(|it| it.askers.clone()).collect();
     assert_eq!(askers, [(0..2).into()]);
 }

@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use super::cluster::Cluster;
 use super::entering;
-use crate::control::{Purpose, Report};
+use crate::agent::control::{Purpose, Report};
 
 /// An entry into an agreement on each of so many communicators, which have different proposers.
 fn entering_many(count: usize, nodes: usize) -> Report {
@@ -18,7 +18,7 @@ fn entering_many(count: usize, nodes: usize) -> Report {
 
 fn assert_all_decide(cluster: &Cluster, count: usize, case: &str) {
     for site in &cluster.sites {
-        assert_eq!(site.view.ledger, Default::default(), "{case}: somebody is left out or gives up");
+        assert_eq!(site.view.failure_log, Default::default(), "{case}: somebody is left out or gives up");
     }
     assert!(cluster.sites.iter().all(|site| site.view.decisions.len() == count), "{case}: it goes on");
 }

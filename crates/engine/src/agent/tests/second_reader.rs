@@ -7,8 +7,8 @@ use shoal_plan::Node;
 use super::cluster::{Cluster, State};
 use super::entering;
 use crate::agent::agreement::Message;
+use crate::agent::control::{Purpose, Report, decode, encode};
 use crate::agent::packet::{Body, Packet, Route};
-use crate::control::{Purpose, Report, decode, encode};
 
 fn started(nodes: usize, spares: usize) -> Cluster {
     let mut cluster = Cluster::new(nodes, spares);
@@ -58,7 +58,7 @@ fn a_request_for_spares_that_was_made_in_the_same_turn_as_its_release_holds_none
     cluster.run_with(1.0, |from, to, bytes| {
         if let Some(wanted) = wanted.pop_if(|_| (from, to) == (1, 2)) {
             let body = Body::Agreement(key, Message::Reserve { wanted, sent_at: Duration::from_secs(1) });
-            *bytes = encode(&Packet { route: Route::Direct, ledger: None, body });
+            *bytes = encode(&Packet { route: Route::Direct, failure_log: None, body });
         }
         true
     });
@@ -132,8 +132,8 @@ fn no_row_of_cuts_that_have_healed_gets_a_node_left_out() {
         let mut cluster = started(NODES, 0);
         let report = entering(Purpose::Shrink, NODES);
         // A rank that is in the call gives up if it is cut off for long.
-        let early = |&node: &Node| node != 4 && (node != victim || cut_s < 7.0);
-        (0..NODES).filter(early).for_each(|node| cluster.report(node, &report));
+        let unexpected = |&node: &Node| node != 4 && (node != victim || cut_s < 7.0);
+        (0..NODES).filter(unexpected).for_each(|node| cluster.report(node, &report));
         for _ in 0..5 {
             cluster.run_with(cut_s, |from, to, _| ![from, to].contains(&victim));
             cluster.run(heal_s);
@@ -141,7 +141,7 @@ fn no_row_of_cuts_that_have_healed_gets_a_node_left_out() {
         (0..NODES).for_each(|node| cluster.report(node, &report));
         cluster.run(5.0);
         for site in &cluster.sites {
-            assert!(site.view.ledger.failed().is_empty(), "node {victim}, cut for {cut_s} s");
+            assert!(site.view.failure_log.failed().is_empty(), "node {victim}, cut for {cut_s} s");
             assert_eq!(site.view.decisions.len(), 1);
         }
     }
@@ -162,11 +162,13 @@ fn a_shrink_passes_over_several_chairs_that_take_no_petition() {
                 cluster.sites[second / 5 - 1].state = State::Off;
             }
             cluster.run_with(1.0, |_, _, bytes| {
-                !matches!(decode(bytes), Some(Packet { body: Body::Agreement(_, Message::Petition(_)), .. }))
-                    && rng.u8(..10) > 0
+                !matches!(
+                    decode(bytes),
+                    Some(Packet { body: Body::Agreement(_, Message::EvictionRequest(_)), .. })
+                ) && rng.u8(..10) > 0
             });
         }
-        assert_eq!(cluster.sites[7].view.ledger.failed(), (8..9).into(), "seed {seed}");
+        assert_eq!(cluster.sites[7].view.failure_log.failed(), (8..9).into(), "seed {seed}");
         assert_eq!(cluster.sites[7].view.decisions.len(), 1, "seed {seed}");
     }
 }
@@ -186,12 +188,12 @@ fn a_node_that_was_left_out_doubts_it_whenever_its_launcher_ran_its_agent() {
             cluster.sites[2].state = state;
             cluster.run_with(seconds, |_, to, _| to != 2 || state != State::Frozen);
         }
-        assert!(cluster.sites[0].view.ledger.evicted().contains(2));
+        assert!(cluster.sites[0].view.failure_log.evicted().contains(2));
         cluster.sites[2].state = State::Running;
         for tenth in 0..50 {
             cluster.run_with(0.1, |_, _, _| false);
             let view = &cluster.sites[2].view;
-            let is_wary = view.is_in_doubt || view.ledger.evicted().contains(2);
+            let is_wary = view.is_in_doubt || view.failure_log.evicted().contains(2);
             assert!(is_wary, "{tenth} tenths after {first_s} s, {length_s} s and {last_s} s");
         }
     }

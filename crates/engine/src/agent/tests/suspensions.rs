@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::cluster::{Cluster, Site, State};
-use crate::control::{Report, Waits, ring_neighbours};
+use crate::agent::control::{Report, Waits, ring_neighbours};
 
 /// Node 0 resumes after `length_s`, and each other so many tenths of a second later. A tenth of all packets is lost.
 /// Returns whether anybody was taken for silent.
@@ -244,8 +244,8 @@ fn blames_the_other_half(nodes: usize, length: RangeInclusive<usize>, seed: u64)
     let (mut cluster, mut rng) = (Cluster::with_companion(nodes), Rng::with_seed(seed));
     let mut held = Vec::new();
     cluster.run(1.0 + rng.f64());
-    (0..12).any(|turn| {
-        let is_paused = |node: usize| node % 2 == turn % 2;
+    (0..12).any(|tick| {
+        let is_paused = |node: usize| node % 2 == tick % 2;
         for (node, site) in cluster.sites.iter_mut().enumerate() {
             site.state = if is_paused(node) { State::Frozen } else { State::Running };
         }

@@ -6,8 +6,8 @@ use shoal_plan::Node;
 use super::cluster::{Cluster, State};
 use super::entering;
 use crate::agent::agreement::Message;
+use crate::agent::control::{Purpose, Report, decode};
 use crate::agent::packet::{Body, Packet};
-use crate::control::{Purpose, Report, decode};
 use crate::range_set::RangeSet;
 
 /// Those of `members` that `enters` picks enter a shrink of their communicator, and leave any other.
@@ -39,7 +39,7 @@ fn message(bytes: &[u8]) -> Option<Message> {
 
 fn assert_all_hold_evicted(cluster: &Cluster, evicted: &RangeSet) {
     for (node, site) in cluster.sites.iter().enumerate() {
-        assert_eq!(site.view.ledger.evicted(), *evicted, "at node {node}");
+        assert_eq!(site.view.failure_log.evicted(), *evicted, "at node {node}");
     }
 }
 
@@ -51,7 +51,7 @@ fn a_minority_of_the_job_evicts_nobody_though_it_is_most_of_a_communicator() {
         cluster.run_with(15.0, |from, to, _| (from < 2) == (to < 2) || is_deaf_only && from < 2);
         cluster.run(3.0);
         assert_all_hold_evicted(&cluster, &RangeSet::EMPTY);
-        assert_eq!(cluster.sites[2].view.ledger.withdrawn, (0..2).into());
+        assert_eq!(cluster.sites[2].view.failure_log.withdrawn, (0..2).into());
     }
 }
 
@@ -72,7 +72,7 @@ fn half_of_a_pair_goes_on_where_most_of_the_job_is() {
     shrink(&mut cluster, &[3, 4], |node| node == 3);
     cluster.run(8.0);
     assert_eq!(left_out(&cluster, 3), Some(RangeSet::of(4)));
-    assert_eq!(cluster.sites[0].view.ledger.failed(), RangeSet::of(4));
+    assert_eq!(cluster.sites[0].view.failure_log.failed(), RangeSet::of(4));
 }
 
 /// Nodes 0 and 1 cannot hear each other's heartbeats for long enough, and the other three take turns with them. The cut
@@ -88,7 +88,7 @@ fn a_cut_that_moves_in_the_middle_of_a_vote_leaves_one_history_of_evictions() {
         let mut history = std::collections::BTreeMap::new();
         for tenth in 0..400 {
             cluster.run_with(0.1, |from, to, bytes| {
-                if matches!(message(bytes), Some(Message::Canvass | Message::Vote(_))) {
+                if matches!(message(bytes), Some(Message::BallotPhase | Message::Vote(_))) {
                     packets_left -= 1;
                     if packets_left == 0 {
                         let side = 1 - sides[2];
@@ -104,9 +104,9 @@ fn a_cut_that_moves_in_the_middle_of_a_vote_leaves_one_history_of_evictions() {
             if tenth > 72 && rng.u8(..150) == 0 {
                 cluster.sites[rng.usize(2..NODES)].state = State::Ending;
             }
-            for electorate in cluster.sites.iter().map(|site| &site.view.ledger.electorate) {
-                let first = history.entry(electorate.term).or_insert(electorate.evicted.clone());
-                assert_eq!(*first, electorate.evicted, "seed {seed}: a vote was carried in two ways");
+            for eviction_state in cluster.sites.iter().map(|site| &site.view.failure_log.eviction_state) {
+                let first = history.entry(eviction_state.term).or_insert(eviction_state.evicted.clone());
+                assert_eq!(*first, eviction_state.evicted, "seed {seed}: a vote was carried in two ways");
             }
         }
         let goes_on_alone = |node: Node| left_out(&cluster, node) == Some(RangeSet::of(1 - node));
@@ -169,12 +169,12 @@ fn many_communicators_share_the_votes_of_a_large_job() {
     for node in COLUMNS..NODES {
         assert_eq!(left_out(&cluster, node), Some(RangeSet::of(node % COLUMNS)), "at node {node}");
     }
-    let electorate = &cluster.sites[COLUMNS].view.ledger.electorate;
-    assert!(electorate.term <= 8, "it took {} votes", electorate.term);
+    let eviction_state = &cluster.sites[COLUMNS].view.failure_log.eviction_state;
+    assert!(eviction_state.term <= 8, "it took {} votes", eviction_state.term);
 }
 
 /// Node 0 is in no communicator here. It has heartbeats, but no packet of an agreement or a vote reaches it.
-fn run_with_a_deaf_chair(cluster: &mut Cluster, seconds: f64) {
+fn run_with_a_deaf_coordinator(cluster: &mut Cluster, seconds: f64) {
     cluster.run_with(seconds, |_, to, bytes| to != 0 || message(bytes).is_none());
 }
 
@@ -186,7 +186,7 @@ fn a_rebuild_passes_over_a_chair_that_takes_no_petition() {
     let mut report = entering(Purpose::Rebuild, 0);
     report.entries[0].participants.members = (2..5).into();
     (2..4).for_each(|node| cluster.report(node, &report));
-    run_with_a_deaf_chair(&mut cluster, 30.0);
+    run_with_a_deaf_coordinator(&mut cluster, 30.0);
     assert_eq!(left_out(&cluster, 2), Some(RangeSet::of(4)));
 }
 
@@ -197,7 +197,7 @@ fn many_communicators_pass_over_a_chair_that_takes_no_petition() {
         cluster.sites[first + 2].state = State::Off;
         shrink(&mut cluster, &[first, first + 1, first + 2], |node| node < first + 2);
     }
-    run_with_a_deaf_chair(&mut cluster, 30.0);
+    run_with_a_deaf_coordinator(&mut cluster, 30.0);
     for first in (1..25).step_by(3) {
         assert_eq!(left_out(&cluster, first), Some(RangeSet::of(first + 2)), "at node {first}");
     }
@@ -210,9 +210,9 @@ fn chairs_that_fail_in_turn_cost_no_healthy_rank() {
         let mut cluster = started(12);
         cluster.sites[11].state = State::Off;
         shrink(&mut cluster, &[9, 10, 11], |node| node < 11);
-        for chair in 0..4 {
+        for coordinator in 0..4 {
             cluster.run(gap);
-            cluster.sites[chair].state = State::Off;
+            cluster.sites[coordinator].state = State::Off;
         }
         cluster.run(10.0);
         assert_eq!(left_out(&cluster, 9), Some(RangeSet::of(11)), "{gap} s apart");
@@ -234,5 +234,5 @@ fn a_stopped_node_wakes_in_doubt_though_its_launcher_has_lately_run_its_agent() 
     cluster.sites[2].state = State::Running;
     cluster.run_with(0.1, |_, _, _| false);
     let view = &cluster.sites[2].view;
-    assert!(view.is_in_doubt || view.ledger.evicted().contains(2));
+    assert!(view.is_in_doubt || view.failure_log.evicted().contains(2));
 }

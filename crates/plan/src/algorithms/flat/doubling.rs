@@ -17,9 +17,9 @@
 
 use std::iter::successors;
 
+use crate::builder::{PlanBuilder, await_one, copy};
 use crate::limits::{LINE_BYTES, MESSAGE_BYTES, SAMPLED_NODES, UNCREDITED_BYTES};
-use crate::site::{Site, await_one, copy};
-use crate::{Candidate, Cost, Place, Problem, Rank, Rows, Space, Step, Strand};
+use crate::{BufferOffset, Candidate, Cost, Problem, Rank, Rows, Space, Step, Strand};
 
 const TAG: u8 = 0;
 
@@ -30,7 +30,7 @@ pub(super) fn candidate(problem: &Problem) -> Option<Candidate> {
     if layout.size() == 1 || !fits {
         return None;
     }
-    Some(Candidate::new(super::NAME.to_owned(), cost(problem), problem, |site| vec![strand(site)]))
+    Some(Candidate::new(super::NAME.to_owned(), cost(problem), problem, |builder| vec![strand(builder)]))
 }
 
 fn levels(size: usize) -> u32 {
@@ -84,7 +84,7 @@ fn cost(Problem { layout, call, machine }: &Problem) -> Cost {
     let (size, locals) = (layout.size(), layout.most_locals());
     let combine_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     // A partner on the node fetches the counter, and then the value.
-    let near_ns = 2 * machine.meeting_ns(usize::from(locals > 1));
+    let near_ns = 2 * machine.node_barrier_ns(usize::from(locals > 1));
     let mut cost = Cost { time_ns: combine_ns, ..Cost::default() };
     // An odd stride meets nodes of every alignment.
     let sample = (0..layout.nodes()).rev().step_by((layout.nodes() / SAMPLED_NODES) | 1);
@@ -110,48 +110,62 @@ struct Cells {
 }
 
 impl Cells {
-    fn place(&self, local: usize, cell: usize) -> Place {
+    fn place(&self, local: usize, cell: usize) -> BufferOffset {
         self.rows.row(cell * self.locals + local)
     }
 
     /// Makes one of this rank's cells known to `targets`.
-    fn tell(&self, site: &Site, cell: usize, targets: impl Iterator<Item = Rank>, steps: &mut Vec<Step>) {
-        let (from, bytes) = (self.place(site.local, cell), site.call.bytes);
+    fn tell(
+        &self,
+        builder: &PlanBuilder,
+        cell: usize,
+        targets: impl Iterator<Item = Rank>,
+        steps: &mut Vec<Step>,
+    ) {
+        let (from, bytes) = (self.place(builder.local, cell), builder.call.bytes);
         steps.push(Step::Signal { mark: cell + 1 });
-        let far = targets.filter(|&rank| site.layout.node_of(rank) != site.node);
+        let far = targets.filter(|&rank| builder.layout.node_of(rank) != builder.node);
         steps.extend(far.map(|to| Step::Send { to, tag: TAG, from, bytes }));
     }
 
     /// Fetches a cell that `source` tells of.
-    fn hear(&self, site: &Site, source: Rank, cell: usize, to: Place, steps: &mut Vec<Step>) {
-        if site.layout.node_of(source) != site.node {
-            return steps.push(Step::Receive { from: source, tag: TAG, to, bytes: site.call.bytes });
+    fn hear(
+        &self,
+        builder: &PlanBuilder,
+        source: Rank,
+        cell: usize,
+        to: BufferOffset,
+        steps: &mut Vec<Step>,
+    ) {
+        if builder.layout.node_of(source) != builder.node {
+            return steps.push(Step::Receive { from: source, tag: TAG, to, bytes: builder.call.bytes });
         }
-        let local = site.layout.local_of(source);
+        let local = builder.layout.local_of(source);
         steps.push(await_one(local, 0, cell + 1));
-        copy(steps, self.place(local, cell), to, site.call.bytes);
+        copy(steps, self.place(local, cell), to, builder.call.bytes);
     }
 }
 
-fn strand(site: &mut Site) -> Strand {
-    let (size, bytes) = (site.layout.size(), site.call.bytes);
+fn strand(builder: &mut PlanBuilder) -> Strand {
+    let (size, bytes) = (builder.layout.size(), builder.call.bytes);
     let count = 2 * levels(size) as usize;
     let stride = bytes.next_multiple_of(LINE_BYTES);
-    let cells = Cells { rows: site.shared(count * site.locals * stride).every(stride), locals: site.locals };
-    let place = |cell| if cell == count { Space::Output.at(0) } else { cells.place(site.local, cell) };
+    let cells =
+        Cells { rows: builder.shared(count * builder.locals * stride).every(stride), locals: builder.locals };
+    let place = |cell| if cell == count { Space::Output.at(0) } else { cells.place(builder.local, cell) };
     let mut steps = Vec::new();
-    copy(&mut steps, site.input(), place(0), bytes);
+    copy(&mut steps, builder.input(), place(0), bytes);
     for (level, own) in (0..).zip((0..count).step_by(2)) {
         let (other, to) = (own + 1, place(own + 2));
-        let Some(pair) = Siblings::new(size, level, site.rank) else {
+        let Some(pair) = Siblings::new(size, level, builder.rank) else {
             steps.push(Step::Fold { from: place(own).every(0), count: 1, to, bytes });
             continue;
         };
-        cells.tell(site, own, pair.partner().into_iter(), &mut steps);
+        cells.tell(builder, own, pair.partner().into_iter(), &mut steps);
         let told = if pair.partner().is_some() { own } else { other };
-        cells.hear(site, pair.source(), told, place(other), &mut steps);
-        cells.tell(site, other, pair.followers(), &mut steps);
-        let (left, right) = if site.rank < pair.right { (own, other) } else { (other, own) };
+        cells.hear(builder, pair.source(), told, place(other), &mut steps);
+        cells.tell(builder, other, pair.followers(), &mut steps);
+        let (left, right) = if builder.rank < pair.right { (own, other) } else { (other, own) };
         steps.push(Step::Combine { left: place(left), right: place(right), to, bytes });
     }
     Strand::once(steps)

@@ -22,8 +22,8 @@
 use std::ops::Range;
 
 use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed};
+use crate::builder::{PlanBuilder, await_one, cut};
 use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, STRANDS, TRANSPOSE_WINDOW_BYTES};
-use crate::site::{Site, await_one, cut};
 use crate::stream::WIDEST_WINDOWS;
 use crate::{Algorithm, Candidate, Cost, Node, Problem, Rank, Space, Step, Strand};
 
@@ -50,9 +50,9 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
     let Some(shape) = Shape::new(problem).filter(|_| is_served) else { return Vec::new() };
     let (schedule, handicap_ns) = (Schedule::new(problem), handicap_ns(problem));
     let variant = |(copies, local_ns)| {
-        let build = move |site: &mut Site| {
-            let mut strands = Vec::from(shape.local_strands(site, copies));
-            strands.extend(Pairs { site: site.clone(), schedule }.strands());
+        let build = move |builder: &mut PlanBuilder| {
+            let mut strands = Vec::from(shape.local_strands(builder, copies));
+            strands.extend(Pairs { builder: builder.clone(), schedule }.strands());
             strands
         };
         let cost = schedule.cost(problem, local_ns);
@@ -75,7 +75,7 @@ fn handicap_ns(problem: &Problem) -> usize {
 struct Schedule {
     /// How many pieces a block is cut into.
     pieces: usize,
-    turns: usize,
+    slab_count: usize,
     /// How many pieces may be on their way to one node while other calls go on.
     window_pieces: usize,
     /// How many may be on their way to one rank, which is how many strands it receives with.
@@ -86,14 +86,14 @@ impl Schedule {
     fn new(Problem { layout, call, machine }: &Problem) -> Self {
         let locals = layout.most_locals();
         let pieces = call.bytes.div_ceil(machine.slab_bytes().min(PIECE_BYTES));
-        let turns = (layout.nodes() - 1) * locals * pieces;
+        let slab_count = (layout.nodes() - 1) * locals * pieces;
         let window_bytes = machine.window_bytes().min(TRANSPOSE_WINDOW_BYTES);
         let piece_bytes = call.bytes.div_ceil(pieces);
-        let window_pieces = (window_bytes / piece_bytes).clamp(2, turns * locals + 2);
+        let window_pieces = (window_bytes / piece_bytes).clamp(2, slab_count * locals + 2);
         let receivers = (machine.round_trips_bytes().min(window_bytes) / piece_bytes / locals)
             .clamp(LEAST_RECEIVERS, MOST_RECEIVERS)
-            .min(turns);
-        Self { pieces, turns, window_pieces, receivers }
+            .min(slab_count);
+        Self { pieces, slab_count, window_pieces, receivers }
     }
 
     /// The whole call, of which the blocks that stay on their node take `local_ns`.
@@ -106,84 +106,87 @@ impl Schedule {
         let cores_ns = machine.socket_ns(messages, link_bytes, locals) + grants_ns + local_ns;
         let hops = 1 + 2 * grants.div_ceil(locals * self.receivers);
         // Nodes keep step, so a gap in a turn takes as long as a piece.
-        let turns_bytes = self.turns * locals * call.bytes.div_ceil(self.pieces);
-        let link_ns = machine.shared_link_ns(layout.size() - locals, link_bytes.max(turns_bytes));
+        let slabs_bytes = self.slab_count * locals * call.bytes.div_ceil(self.pieces);
+        let link_ns = machine.shared_link_ns(layout.size() - locals, link_bytes.max(slabs_bytes));
         let steady_ns = link_ns.max(cores_ns).max((hops - 1) * machine.hop_ns);
         let idle_one_in = if machine.slab_bytes() < PIECE_BYTES { SLOW_IDLE_ONE_IN } else { IDLE_ONE_IN };
-        let start_ns = machine.hop_ns + machine.meeting_ns(locals - 1);
+        let start_ns = machine.hop_ns + machine.node_barrier_ns(locals - 1);
         Cost { hops, link_bytes, time_ns: start_ns + steady_ns + link_ns / idle_one_in }
     }
 }
 
 #[derive(Clone)]
 struct Pairs {
-    site: Site,
+    builder: PlanBuilder,
     schedule: Schedule,
 }
 
 impl Pairs {
     fn strands(self) -> Vec<Strand> {
-        let (Schedule { turns, receivers, .. }, sender) = (self.schedule, self.clone());
-        let mut strands = vec![Strand::repeat(turns, move |turn, steps| sender.send(turn, steps))];
+        let (Schedule { slab_count, receivers, .. }, sender) = (self.schedule, self.clone());
+        let mut strands =
+            vec![Strand::repeat(slab_count, move |slab_index, steps| sender.send(slab_index, steps))];
         strands.extend((0..receivers).map(|first| {
-            let (pairs, rounds) = (self.clone(), (turns - first).div_ceil(receivers));
+            let (pairs, rounds) = (self.clone(), (slab_count - first).div_ceil(receivers));
             Strand::repeat(rounds, move |round, steps| pairs.receive(first + round * receivers, steps))
         }));
         strands
     }
 
     /// How many nodes on, and how many places on within that node, a rank sends in a turn.
-    fn shifts(&self, turn: usize) -> (usize, usize) {
-        let (block, places) = (turn / self.schedule.pieces, self.site.layout.most_locals());
+    fn shifts(&self, slab_index: usize) -> (usize, usize) {
+        let (block, places) = (slab_index / self.schedule.pieces, self.builder.layout.most_locals());
         (1 + block / places, block % places)
     }
 
     /// The rank that lies so many nodes and places on, unless that is a gap.
     fn rank_at(&self, node_shift: usize, place_shift: usize) -> Option<Rank> {
-        let Site { layout, node, local, .. } = &self.site;
+        let PlanBuilder { layout, node, local, .. } = &self.builder;
         let (node, place) =
             ((node + node_shift) % layout.nodes(), (local + place_shift) % layout.most_locals());
         (place < layout.locals(node)).then(|| layout.rank_at(node, place))
     }
 
     /// The part of a block that moves in a turn.
-    fn piece(&self, turn: usize) -> Range<usize> {
-        cut(self.site.call.bytes, self.schedule.pieces, turn % self.schedule.pieces)
+    fn piece(&self, slab_index: usize) -> Range<usize> {
+        cut(self.builder.call.bytes, self.schedule.pieces, slab_index % self.schedule.pieces)
     }
 
     /// The number of a piece among all that come to its node.
-    fn number(&self, node: Node, local: usize, turn: usize) -> usize {
-        turn * self.site.layout.locals(node) + local
+    fn number(&self, node: Node, local: usize, slab_index: usize) -> usize {
+        slab_index * self.builder.layout.locals(node) + local
     }
 
     /// The strand that receives in a turn.
-    fn receiver(&self, turn: usize) -> usize {
-        FIRST_RECEIVE + turn % self.schedule.receivers
+    fn receiver(&self, slab_index: usize) -> usize {
+        FIRST_RECEIVE + slab_index % self.schedule.receivers
     }
 
     /// The tags of a turn's piece and of its grant.
-    fn tags(&self, turn: usize) -> (u8, u8) {
-        (self.receiver(turn) as u8, (STRANDS + self.receiver(turn)) as u8)
+    fn tags(&self, slab_index: usize) -> (u8, u8) {
+        (self.receiver(slab_index) as u8, (STRANDS + self.receiver(slab_index)) as u8)
     }
 
-    fn send(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, (node_shift, place_shift)) = (&self.site, self.shifts(turn));
+    fn send(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(slab_index));
         let Some(to) = self.rank_at(node_shift, place_shift) else { return };
-        let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
-        if self.number(site.layout.node_of(to), site.layout.local_of(to), turn) >= self.schedule.window_pieces
+        let ((tag, grant_tag), piece) = (self.tags(slab_index), self.piece(slab_index));
+        if self.number(builder.layout.node_of(to), builder.layout.local_of(to), slab_index)
+            >= self.schedule.window_pieces
         {
             steps.push(Step::Receive { from: to, tag: grant_tag, to: Space::Shared.at(0), bytes: 0 });
         }
-        let from = site.input() + to * site.call.bytes + piece.start;
+        let from = builder.input() + to * builder.call.bytes + piece.start;
         steps.push(Step::Send { to, tag, from, bytes: piece.len() });
     }
 
-    fn receive(&self, turn: usize, steps: &mut Vec<Step>) {
-        let (site, (node_shift, place_shift)) = (&self.site, self.shifts(turn));
-        let (nodes, places) = (site.layout.nodes(), site.layout.most_locals());
+    fn receive(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(slab_index));
+        let (nodes, places) = (builder.layout.nodes(), builder.layout.most_locals());
         if let Some(from) = self.rank_at(nodes - node_shift, places - place_shift) {
-            let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
-            let (number, window) = (self.number(site.node, site.local, turn), self.schedule.window_pieces);
+            let ((tag, grant_tag), piece) = (self.tags(slab_index), self.piece(slab_index));
+            let (number, window) =
+                (self.number(builder.node, builder.local, slab_index), self.schedule.window_pieces);
             if let Some(oldest) = number.checked_sub(window) {
                 if let Some(widest) = number.checked_sub(WIDEST_WINDOWS * window) {
                     let (local, strand, mark) = self.arrival(widest);
@@ -193,15 +196,15 @@ impl Pairs {
                 steps.push(Step::Pace { local, strand, mark });
                 steps.push(Step::Send { to: from, tag: grant_tag, from: Space::Shared.at(0), bytes: 0 });
             }
-            let to = Space::Output.at(from * site.call.bytes + piece.start);
+            let to = Space::Output.at(from * builder.call.bytes + piece.start);
             steps.push(Step::Receive { from, tag, to, bytes: piece.len() });
         }
-        steps.push(Step::Signal { mark: turn + 1 });
+        steps.push(Step::Signal { mark: slab_index + 1 });
     }
 
     /// The rank, strand and mark which show that the node's piece of this number has arrived.
     fn arrival(&self, number: usize) -> (usize, usize, usize) {
-        let turn = number / self.site.locals;
-        (number % self.site.locals, self.receiver(turn), turn + 1)
+        let slab_index = number / self.builder.locals;
+        (number % self.builder.locals, self.receiver(slab_index), slab_index + 1)
     }
 }

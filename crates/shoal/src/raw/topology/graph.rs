@@ -84,7 +84,7 @@ impl Comm {
             self.size(),
         )?;
         let counts = sent_bytes.iter().chain(&received_bytes).copied().collect();
-        let call = Call::uneven(Flow::AllToAll, counts);
+        let call = Call::vector_coll(Flow::AllToAll, counts);
         let own =
             self.trade(signature, call, &sent, received_bytes.iter().sum::<usize>() / size_of::<Edge>())?;
 

@@ -20,8 +20,8 @@ use rustix::time::{ClockId, clock_gettime};
 use shoal_os::Region;
 use shoal_plan::Rank;
 
-use crate::fabric::bitmap;
-use crate::fabric::limits::APART_BYTES;
+use crate::shm::bitmap;
+use crate::shm::limits::APART_BYTES;
 
 /// How long a rank waits before others first give way to it. Giving way leaves a lock idle until the waiter next looks.
 const GRACE_MS: u64 = 50;

@@ -18,7 +18,7 @@ pub use self::locks::Access;
 use self::locks::Locks;
 use super::{Action, Comm, Result};
 use crate::Failure;
-use crate::fabric::limits::{PAGE_BYTES, WINDOW_BYTES};
+use crate::shm::limits::{PAGE_BYTES, WINDOW_BYTES};
 
 /// What one rank asks of a window.
 #[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
@@ -70,7 +70,7 @@ pub struct Window {
 impl Window {
     /// A collective on `parent`.
     pub fn new(parent: &Comm, own: Share) -> std::result::Result<Self, WindowError> {
-        if let nodes @ 2.. = parent.members().layout().nodes() {
+        if let nodes @ 2.. = parent.group().layout().nodes() {
             return Err(WindowError::SeveralNodes(nodes));
         }
         let (size, signature) = (parent.size(), Purpose::Window.signature());
@@ -79,23 +79,23 @@ impl Window {
         let (offsets, bytes) = lay_out(locks_bytes, &shares).ok_or(WindowError::TooLarge)?;
 
         let comm = parent.duplicate_as(signature)?;
-        let key =
-            (comm.rank() == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_room(bytes, size)));
+        let key = (comm.rank() == 0)
+            .then(|| comm.runtime.with(|engine| engine.fabric().reserve_segment(bytes, size)));
         let key = parent.share(signature, key.unwrap_or(0))?[0];
-        let room = comm.runtime.with(|engine| {
-            let room = engine.fabric().enter_room(key, bytes, size)?;
-            engine.fabric().map_room((&room, key), 0, bytes)
+        let segment = comm.runtime.with(|engine| {
+            let segment = engine.fabric().attach_segment(key, bytes, size)?;
+            engine.fabric().map_segment((&segment, key), 0, bytes)
         });
-        let room = room.inspect_err(|_| parent.reject())?.memory;
+        let segment = segment.inspect_err(|_| parent.reject())?.memory;
         // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
         parent.meet(signature).inspect_err(|error| comm.disown(error))?;
 
         let part = |(share, offset): (Share, usize)| Part {
-            memory: room.slice(offset, share.bytes),
+            memory: segment.slice(offset, share.bytes),
             unit_bytes: share.unit_bytes,
         };
         let parts = shares.into_iter().zip(offsets).map(part).collect();
-        Ok(Self { locks: Locks::new(room.slice(0, locks_bytes), comm.rank(), size), comm, parts })
+        Ok(Self { locks: Locks::new(segment.slice(0, locks_bytes), comm.rank(), size), comm, parts })
     }
 
     /// Its ranks.
@@ -112,7 +112,7 @@ impl Window {
     /// left out may still run, and nothing can stop its stores.
     pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);
-        self.comm.runtime.poll(|engine| engine.check_members(self.comm.group, "synchronizing a window"))
+        self.comm.runtime.poll(|engine| engine.check_members(self.comm.comm, "synchronizing a window"))
     }
 
     /// A barrier, after which every rank sees what any stored before it.
@@ -127,9 +127,9 @@ impl Window {
     pub fn lock(&self, targets: Range<Rank>, access: Access) -> Result<()> {
         let mut bid = self.locks.bid(targets, access);
         loop {
-            self.comm.runtime.with(|engine| engine.check_members(self.comm.group, "locking a window"))?;
+            self.comm.runtime.with(|engine| engine.check_members(self.comm.comm, "locking a window"))?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
-            self.comm.await_deed(obstacle.rank, || bid.is_clear_of(obstacle))?;
+            self.comm.await_call_kind(obstacle.rank, || bid.is_clear_of(obstacle))?;
         }
     }
 
@@ -153,7 +153,7 @@ fn lay_out(mut end: usize, shares: &[Share]) -> Option<(Vec<usize>, usize)> {
 impl Comm {
     /// Waits for something that `doer` does in shared memory. A receive from it stands meanwhile, for a message that
     /// is never sent, so the engine watches it as it does anybody who is waited for.
-    fn await_deed(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
+    fn await_call_kind(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
         let watch = self.start(Action::Receive { from: Some(doer), tag: None, space: Region::default() });
         self.runtime.poll_until(|engine| {
             // First, or a rank that has done it and left would seem to have left without.

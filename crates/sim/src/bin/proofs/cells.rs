@@ -5,7 +5,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_plan::{ALGORITHMS, Call, Candidate, Collective, Flow, Layout, Machine, Plan, Rank, candidates};
-use shoal_sim::cases::{Case, LENDERS, partial, rooted_at, rootless, with_loans};
+use shoal_sim::cases::{Case, SINGLE_COPY_RANKS, partial, rooted_at, rootless, with_single_copy};
 use shoal_sim::traffic;
 
 /// On no layout is it the first of its node, or on the first node.
@@ -34,7 +34,7 @@ pub struct Cell {
 }
 
 pub fn subjects() -> impl Iterator<Item = Subject> {
-    let uneven = [Flow::AllToAll, Flow::To(ROOT), Flow::From(ROOT)].map(Collective::Uneven);
+    let uneven = [Flow::AllToAll, Flow::To(ROOT), Flow::From(ROOT)].map(Collective::VectorColl);
     layouts().into_iter().flat_map(move |(name, layout)| {
         let layout = Arc::new(layout);
         let collectives = rootless().into_iter().chain(rooted_at(ROOT)).chain(partial(ROOT)).chain(uneven);
@@ -61,14 +61,14 @@ fn layouts() -> [(&'static str, Layout); 4] {
 }
 
 fn machine() -> Machine {
-    with_loans(Machine { hop_ns: 50_000, link_bytes_per_ms: 12_500_000, ..Machine::default() })
+    with_single_copy(Machine { hop_ns: 50_000, link_bytes_per_ms: 12_500_000, ..Machine::default() })
 }
 
 fn title(collective: Collective) -> String {
     let name = match collective {
-        Collective::Uneven(Flow::AllToAll) => "Alltoallv".to_owned(),
-        Collective::Uneven(Flow::To(_)) => "Gatherv".to_owned(),
-        Collective::Uneven(Flow::From(_)) => "Scatterv".to_owned(),
+        Collective::VectorColl(Flow::AllToAll) => "Alltoallv".to_owned(),
+        Collective::VectorColl(Flow::To(_)) => "Gatherv".to_owned(),
+        Collective::VectorColl(Flow::From(_)) => "Scatterv".to_owned(),
         Collective::Scan { is_exclusive: true, .. } => "Exscan".to_owned(),
         _ => format!("{collective:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
     };
@@ -79,7 +79,7 @@ impl Subject {
     /// Unless `all` are wanted, an algorithm has the variants that selection chooses when it is forced, at one size,
     /// where loans are allowed and where they are not.
     pub fn cells(&self, all: bool) -> Vec<Cell> {
-        if let Collective::Uneven(flow) = self.collective {
+        if let Collective::VectorColl(flow) = self.collective {
             return vec![self.uneven_cell(flow)];
         }
         let mut offers: Vec<_> = self.calls().into_iter().map(|call| self.offers(call)).collect();
@@ -98,8 +98,8 @@ impl Subject {
             let sizes = sizes.enumerate().filter(|(_, offered)| !offered.is_empty());
             let offered =
                 sizes.min_by_key(|(size, _)| size.abs_diff(self.best_size(name))).map(|(_, offered)| offered);
-            let (lenders, others): (Vec<_>, Vec<_>) = offered.into_iter().flatten().partition(Cell::lends);
-            cells.extend(others.into_iter().take(1).chain(lenders));
+            let (exposers, others): (Vec<_>, Vec<_>) = offered.into_iter().flatten().partition(Cell::exposes);
+            cells.extend(others.into_iter().take(1).chain(exposers));
         }
         cells
     }
@@ -208,7 +208,7 @@ impl Cell {
         self.candidate.as_ref().is_some_and(|candidate| candidate.answers_to(algorithm))
     }
 
-    fn lends(&self) -> bool {
-        LENDERS.iter().any(|name| self.is_of(name))
+    fn exposes(&self) -> bool {
+        SINGLE_COPY_RANKS.iter().any(|name| self.is_of(name))
     }
 }

@@ -26,8 +26,8 @@ fn reports_in(weather: Weather, bytes: usize) -> Vec<Report> {
         assert!(
             times.windows(2).all(|pair| pair[1] - pair[0] <= ms(500)) && times[times.len() - 1] >= ms(19_500)
         );
-        assert!(job.reports.iter().all(|report| (report.by, report.peer, report.groups) == (0, 1, 1)));
-        assert!(job.world().dials < 45, "seed {seed}: {} dials", job.world().dials);
+        assert!(job.reports.iter().all(|report| (report.by, report.peer, report.comms) == (0, 1, 1)));
+        assert!(job.world().connects < 45, "seed {seed}: {} dials", job.world().connects);
 
         job.world().weather = Weather::FINE;
         assert!(job.run_until(ms(4000), |job| job.in_flight == 0), "seed {seed}");
@@ -144,8 +144,8 @@ fn a_pause_of_the_sender_does_not_put_off_the_report_of_damage() {
             let mut job = pause_amid_damage(seed, ms(lead), ms(pause));
             let start = job.now() - ms(lead + pause);
             job.run_until(MINUTE, |job| !job.reports.is_empty());
-            let (time, groups) = (job.reports[0].time - start, job.reports[0].groups);
-            assert!(time >= LINK_TIMEOUT && groups == 1, "seed {seed}, {lead}, {pause}: {time:?}, {groups}");
+            let (time, comms) = (job.reports[0].time - start, job.reports[0].comms);
+            assert!(time >= LINK_TIMEOUT && comms == 1, "seed {seed}, {lead}, {pause}: {time:?}, {comms}");
             assert!(time <= ms(9200), "seed {seed}, {lead}, {pause}: late, after {time:?}");
         }
     }
@@ -259,7 +259,7 @@ fn other_traffic_puts_no_report_off_and_only_old_frames_are_blamed() {
     let mut job = Job::connected_pair(0);
     job.world().weather.passes_bytes = Some(1400);
     let (start, bulk) = (job.now(), Route { peer: 1, lane: Lane::Bulk });
-    [1, 2, 1].into_iter().for_each(|group| job.send_in(group, 0, bulk, 8000));
+    [1, 2, 1].into_iter().for_each(|comm| job.send_in(comm, 0, bulk, 8000));
     job.run_for(ms(2000));
     while job.reports.is_empty() {
         assert!(job.now() < start + IN_TIME);
@@ -268,7 +268,7 @@ fn other_traffic_puts_no_report_off_and_only_old_frames_are_blamed() {
         job.send(1, 0, 8);
         job.run_for(ms(50));
     }
-    assert_eq!(job.reports[0].groups, 2);
+    assert_eq!(job.reports[0].comms, 2);
 }
 
 #[test]

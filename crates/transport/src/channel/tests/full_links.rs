@@ -352,10 +352,10 @@ fn a_queue_that_has_drained_puts_off_no_report() {
 fn few_dials_go_into_a_deep_queue() {
     let mut job = deep_queue(0);
     job.run_for(ms(10_000));
-    let before = job.world().dials;
+    let before = job.world().connects;
     job.run_for(ms(10_000));
-    let dials = job.world().dials - before;
-    assert!(dials < 2 * SENDERS, "{dials} dials");
+    let connects = job.world().connects - before;
+    assert!(connects < 2 * SENDERS, "{connects} dials");
 }
 
 #[test]

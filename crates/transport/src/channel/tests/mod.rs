@@ -42,7 +42,7 @@ struct Report {
     time: Duration,
     by: Process,
     peer: Process,
-    groups: usize,
+    comms: usize,
     is_damaged: bool,
 }
 
@@ -115,18 +115,18 @@ impl Job {
         self.send_in(0, from, Route { peer: to, lane: Lane::Small }, bytes);
     }
 
-    fn send_in(&mut self, group: u64, from: Process, route: Route, bytes: usize) {
-        self.send_for(false, group, from, route, bytes);
+    fn send_in(&mut self, comm: u64, from: Process, route: Route, bytes: usize) {
+        self.send_for(false, comm, from, route, bytes);
     }
 
     /// Sends a copy, which does not last, of the memory that it returns. The channel may rely on that if it `is_steady`.
-    fn send_for(&mut self, is_steady: bool, group: u64, from: Process, route: Route, bytes: usize) -> Region {
+    fn send_for(&mut self, is_steady: bool, comm: u64, from: Process, route: Route, bytes: usize) -> Region {
         let member = &mut self.members[from];
         let number = member.sent.entry(route).or_default();
         let payload = pattern(*number, bytes);
         let region = &Region::zeroed(bytes);
         region.write(0, &payload);
-        let (header, copy) = (Header::bare_for(&payload, group, 0), &Region::zeroed(bytes));
+        let (header, copy) = (Header::bare_for(&payload, comm, 0), &Region::zeroed(bytes));
         copy.write(0, &payload);
         let lifetime = if is_steady { Lifetime::UntilReleased(At(region, 0)) } else { Lifetime::Call };
         member.channels.send(route, &header, Span { region: copy, offset: 0, bytes }, lifetime);
@@ -158,15 +158,19 @@ impl Job {
                         *number += 1;
                         self.in_flight -= 1;
                     }
-                    Arrival::Broken { peer, groups, is_damaged } => {
+                    Arrival::Broken { peer, comms, is_damaged } => {
                         let time = self.world.borrow().now;
-                        self.reports.push(Report { time, by: me, peer, groups: groups.len(), is_damaged });
+                        self.reports.push(Report { time, by: me, peer, comms: comms.len(), is_damaged });
                     }
                 }
             }
-            let Caps { connections, visitors, spares } = member.channels.caps;
+            let Caps { connections, pending_accepts, standbys } = member.channels.caps;
             let streams = self.world.borrow().hosts[me].streams.len();
-            assert!(streams <= connections + visitors + spares, "seed {}: {streams} streams", self.seed);
+            assert!(
+                streams <= connections + pending_accepts + standbys,
+                "seed {}: {streams} streams",
+                self.seed
+            );
         }
     }
 

@@ -99,7 +99,7 @@ fn crossed_dials_end_in_one_connection() {
         job.deliver_within(ms(1));
         job.assert_comes_to_rest();
         let world = job.world();
-        assert!(world.dials <= 2 && world.hosts.iter().all(|host| host.streams.len() == 1), "seed {seed}");
+        assert!(world.connects <= 2 && world.hosts.iter().all(|host| host.streams.len() == 1), "seed {seed}");
     }
 }
 
@@ -151,7 +151,7 @@ fn a_full_link_is_not_filled_further() {
     (1..SIZE).for_each(|peer| job.send(0, peer, 20_000));
     job.deliver_within(MINUTE);
     let world = job.world();
-    assert!(world.dials < SIZE + 20 && world.written_bytes < SIZE * 20_500, "{} dials", world.dials);
+    assert!(world.connects < SIZE + 20 && world.written_bytes < SIZE * 20_500, "{} dials", world.connects);
 }
 
 #[test]
@@ -163,7 +163,7 @@ fn a_receiver_may_be_stopped_for_minutes() {
         job.run_for(MINUTE);
         job.world().reset(0);
         job.run_for(MINUTE);
-        assert!(job.world().dials <= 4 && job.world().packets < 200, "{bytes} bytes");
+        assert!(job.world().connects <= 4 && job.world().packets < 200, "{bytes} bytes");
         job.members[1].mode = Mode::Waiting;
         job.deliver_within(ms(100));
     }
@@ -204,7 +204,7 @@ fn a_crowd_may_dial_a_receiver_that_accepts_nothing() {
 }
 
 /// Two nodes of 64, in which each process of the first has sent to its partner on the second.
-fn first_dials_of_a_node(weather: Weather, prepare: impl Fn(&mut World)) -> Job {
+fn first_connects_of_a_node(weather: Weather, prepare: impl Fn(&mut World)) -> Job {
     let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), weather, 0);
     prepare(&mut job.world());
     (0..64).for_each(|caller| job.send(caller, 64 + caller, 8));
@@ -213,19 +213,20 @@ fn first_dials_of_a_node(weather: Weather, prepare: impl Fn(&mut World)) -> Job 
 
 #[test]
 fn a_nodes_first_dials_go_at_the_pace_at_which_they_are_answered() {
-    let mut job = first_dials_of_a_node(Weather::FINE, |_| ());
-    assert_eq!(job.world().dials, 2);
+    let mut job = first_connects_of_a_node(Weather::FINE, |_| ());
+    assert_eq!(job.world().connects, 2);
     job.deliver_within(ms(100));
 
-    let mut job = first_dials_of_a_node(Weather { latency: ms(200), ..Weather::FINE }, |_| ());
+    let mut job = first_connects_of_a_node(Weather { latency: ms(200), ..Weather::FINE }, |_| ());
     job.run_for(ms(5000));
-    assert!((8..24).contains(&job.world().dials), "{} dials", job.world().dials);
+    assert!((8..24).contains(&job.world().connects), "{} dials", job.world().connects);
     job.deliver_within(MINUTE);
 }
 
 #[test]
 fn dials_that_get_no_answer_do_not_condemn_those_that_wait_behind_them() {
-    let mut job = first_dials_of_a_node(Weather::FINE, |world| (64..96).for_each(|it| world.jam(it, MINUTE)));
+    let mut job =
+        first_connects_of_a_node(Weather::FINE, |world| (64..96).for_each(|it| world.jam(it, MINUTE)));
     job.run_for(MINUTE - ms(1000));
     let reporters: Vec<_> = (0..64).filter(|&it| job.reports.iter().any(|report| report.by == it)).collect();
     assert_eq!((reporters, job.in_flight), ((0..32).collect(), 32));
@@ -364,7 +365,7 @@ fn a_dialler_may_stop_for_minutes_before_its_proof() {
         job.members[0].mode = Mode::Stopped;
         job.send(1, 0, 8);
         job.run_for(5 * MINUTE);
-        assert!(job.world().dials <= 2, "seed {seed}");
+        assert!(job.world().connects <= 2, "seed {seed}");
         job.members[0].mode = Mode::Waiting;
         job.deliver_within(ms(1000));
     }

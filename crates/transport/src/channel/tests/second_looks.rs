@@ -1,8 +1,8 @@
 //! The two rules by which a channel holds back: a silent connection behind a queue, and a sounding that has met nobody.
 
-use shoal_engine::GroupId;
+use shoal_engine::CommId;
 
-use super::limits::CROWDED_PATIENCE;
+use super::limits::CROWDED_TIMEOUT;
 use super::*;
 
 const SMALL: Route = Route { peer: 1, lane: Lane::Small };
@@ -20,7 +20,7 @@ fn a_silent_connection_behind_a_long_queue_is_kept_for_a_while_and_then_replaced
         let mut job = behind_a_queue(seed);
         job.world().kill_flows(0);
         job.send(0, 1, 8);
-        assert!(!job.run_until(CROWDED_PATIENCE - ms(500), |job| job.in_flight == 0), "seed {seed}");
+        assert!(!job.run_until(CROWDED_TIMEOUT - ms(500), |job| job.in_flight == 0), "seed {seed}");
         job.deliver_within(ms(2000));
     }
 }
@@ -55,7 +55,7 @@ fn a_sounding_that_finds_no_file_is_no_broken_link_though_the_two_have_met_befor
         job.world().reset(0);
         job.run_for(ms(100));
         job.world().hosts[needy].files = Some(0);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         job.run_for(ms(20_000));
         job.world().hosts[needy].files = None;
         job.deliver_within(ms(4000));
@@ -67,19 +67,19 @@ fn a_sounding_that_finds_no_file_is_no_broken_link_though_the_two_have_met_befor
 fn a_sounding_finds_a_link_that_opens_connections_and_passes_no_hello() {
     for seed in seeds(4) {
         let mut job = Job::new(2, Weather { passes_bytes: Some(10), ..Weather::FINE }, seed);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()), "seed {seed}");
     }
 }
 
 /// The packets of 20 exchanges of a frame each way, 1.6 s apart.
-fn packets_of_exchanges(group: u64) -> u64 {
+fn packets_of_exchanges(comm: u64) -> u64 {
     let mut job = Job::connected_pair(0);
     let before = job.world().packets;
     for _ in 0..20 {
-        job.send_in(group, 0, SMALL, 1500);
+        job.send_in(comm, 0, SMALL, 1500);
         job.deliver_within(ms(10));
-        job.send_in(group, 1, Route { peer: 0, ..SMALL }, 1500);
+        job.send_in(comm, 1, Route { peer: 0, ..SMALL }, 1500);
         job.run_for(ms(1600));
     }
     let packets = job.world().packets - before;
@@ -89,7 +89,7 @@ fn packets_of_exchanges(group: u64) -> u64 {
 
 #[test]
 fn the_acknowledgement_of_an_echo_rides_on_the_next_sounding() {
-    let [data, soundings] = [0, GroupId::SOUNDINGS.to_bits()].map(packets_of_exchanges);
+    let [data, soundings] = [0, CommId::SOUNDINGS.to_bits()].map(packets_of_exchanges);
     assert!(soundings + 19 <= data, "{soundings} packets, and {data} for data");
 }
 
@@ -98,7 +98,7 @@ fn lost_packets_do_not_make_a_lack_of_files_look_like_that() {
     for seed in seeds(16) {
         let mut job = Job::new(2, Weather { loss: 100, ..Weather::FINE }, seed);
         job.world().hosts[1].files = Some(0);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         job.run_for(MINUTE);
         assert!(job.reports.is_empty(), "seed {seed}");
     }

@@ -1,6 +1,6 @@
 //! Processes whose programs have left them few files, and hosts with small buffers.
 
-use shoal_engine::GroupId;
+use shoal_engine::CommId;
 
 use super::limits::LINK_TIMEOUT;
 use super::*;
@@ -82,7 +82,7 @@ fn a_sounding_that_finds_no_file_is_no_broken_link() {
         let (needy, has_data) = (seed as usize % 2, seed % 4 < 2);
         let mut job = Job::new(2, Weather::FINE, seed);
         job.world().hosts[needy].files = Some(0);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         job.run_for(ms(20_000 + 130 * (seed % 32)));
         if has_data {
             job.send(0, 1, 8);
@@ -98,7 +98,7 @@ fn data_behind_such_a_sounding_is_reported_in_time() {
     for needy in 0..2 {
         let mut job = Job::new(2, Weather::FINE, 0);
         job.world().hosts[needy].files = Some(0);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         job.run_for(ms(20_000));
         job.send(0, 1, 8);
         assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
@@ -111,7 +111,7 @@ fn so_it_is_whenever_it_comes() {
     for seed in seeds(32) {
         let mut job = Job::new(2, Weather::FINE, seed);
         job.world().hosts[1].files = Some(0);
-        job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
         job.run_for(ms(20_000 + 130 * (seed % 32)));
         job.send(0, 1, 8);
         assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()), "seed {seed}");
@@ -121,7 +121,7 @@ fn so_it_is_whenever_it_comes() {
 #[test]
 fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
     let mut job = Job::new(2, Weather { passes_bytes: Some(1400), ..Weather::FINE }, 0);
-    job.send_in(GroupId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
+    job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
     assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
 
@@ -264,7 +264,7 @@ fn a_long_wait_for_room_on_slow_or_lossy_links_is_no_stall() {
     for (seed, weather) in seeds(8).zip([slow, Weather { loss: 100, ..Weather::FINE }].into_iter().cycle()) {
         let mut job = crowded_table(29, 60, weather, seed);
         // With no room for a spare, a dial that takes seconds would be given up.
-        job.members[0].channels.caps.spares = 12;
+        job.members[0].channels.caps.standbys = 12;
         job.deliver_within(5 * MINUTE);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 use shoal_plan::Lane;
 
-use crate::link::{Clock, Dial, Ending, Interest, Link, Receipt, Span, Token};
+use crate::link::{Clock, Connect, Ending, Interest, Link, Receipt, Span, Token};
 
 const BUFFER_BYTES: usize = 128 << 10;
 const RTO: Duration = Duration::from_millis(200);
@@ -122,7 +122,7 @@ pub struct World {
     pub now: Duration,
     pub weather: Weather,
     pub hosts: Vec<Host>,
-    pub dials: usize,
+    pub connects: usize,
     pub packets: usize,
     pub written_bytes: usize,
     ends: Vec<End>,
@@ -133,10 +133,10 @@ pub struct World {
 
 impl World {
     pub fn new(hosts: usize, weather: Weather, seed: u64) -> Self {
-        let (dials, packets, written_bytes, ends, agenda, serial) = Default::default();
+        let (connects, packets, written_bytes, ends, agenda, serial) = Default::default();
         let hosts = (0..hosts).map(|_| Host::default()).collect();
         let now = Duration::from_secs(1000) + Duration::from_millis(seed * 37 % 600);
-        Self { now, weather, hosts, dials, packets, written_bytes, ends, agenda, serial, dice: seed }
+        Self { now, weather, hosts, connects, packets, written_bytes, ends, agenda, serial, dice: seed }
     }
 
     /// A number below `bound`.
@@ -331,7 +331,7 @@ impl Clock for Access {
 impl Link for Access {
     type Stream = usize;
 
-    fn connect(&mut self, peer: Process, _: Lane, _: Dial) -> io::Result<usize> {
+    fn connect(&mut self, peer: Process, _: Lane, _: Connect) -> io::Result<usize> {
         let world = &mut *self.0.borrow_mut();
         world.hosts[self.1].find_file()?;
         let index = world.ends.len();
@@ -341,7 +341,7 @@ impl Link for Access {
             ..End::default()
         }));
         world.hosts[self.1].streams.push(index);
-        world.dials += 1;
+        world.connects += 1;
         world.ends[index].sent_at = world.now;
         world.transmit(index, SYN_TIMEOUT);
         Ok(index)

@@ -64,12 +64,12 @@ fn resets_at_either_end_lose_nothing() {
 
 #[test]
 fn the_kernel_tells_a_shut_window_from_a_delivery() {
-    use crate::link::{Dial, Link};
+    use crate::link::{Connect, Link};
 
     let mut members = connected_pair();
     run_a_while(&mut members);
     let tcp = &mut members[0].network.channels.parts().0.inner;
-    let mut stream = tcp.connect(1, Lane::Bulk, Dial::Plain).unwrap();
+    let mut stream = tcp.connect(1, Lane::Bulk, Connect::Plain).unwrap();
     run_until(&mut [], |_| tcp.is_open(&mut stream).unwrap());
     tcp.write(&mut stream, &[io::IoSlice::new(&[0; 100])]).unwrap();
     run_until(&mut [], |_| tcp.receipt(&mut stream) == Default::default());

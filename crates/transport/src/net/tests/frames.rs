@@ -40,7 +40,7 @@ fn everyone_reaches_everyone_through_the_smallest_table() {
         for member in members.iter_mut().skip(stepper % SIZE) {
             member.step();
             let (_, caps, streams) = member.network.channels.parts();
-            assert!(streams.len() <= caps.connections + caps.visitors);
+            assert!(streams.len() <= caps.connections + caps.pending_accepts);
         }
     }
     deliver_all(&mut members);
@@ -107,8 +107,8 @@ fn only_the_small_lane_is_marked_at_both_ends_and_the_systems_congestion_control
 
 #[test]
 fn half_of_the_files_are_left_to_the_program() {
-    let Caps { connections, visitors, spares } = Caps::within(Some(1024), 2, 2);
-    assert!((400..=512 - 6).contains(&(connections + visitors + spares)));
+    let Caps { connections, pending_accepts, standbys: spares } = Caps::within(Some(1024), 2, 2);
+    assert!((400..=512 - 6).contains(&(connections + pending_accepts + spares)));
 }
 
 #[test]
@@ -118,8 +118,9 @@ fn the_sockets_in_reserve_come_out_of_the_other_half() {
         let node = Node { interfaces: vec![ip.into(); rails], ..Node::new(String::new(), ip, 0) };
         let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
         let directory = Directory::new(vec![node; 2], listings);
-        let Caps { connections, visitors, spares } = Network::caps(Some(limit), 1, &directory);
-        let sockets = connections + visitors + spares + Reserve::size(&directory, Some(limit));
+        let Caps { connections, pending_accepts, standbys: spares } =
+            Network::caps(Some(limit), 1, &directory);
+        let sockets = connections + pending_accepts + spares + Reserve::size(&directory, Some(limit));
         assert!(sockets + 6 < limit as usize / 2, "{sockets} sockets on {rails} rails, of {limit} files");
     }
 }
@@ -129,7 +130,7 @@ fn the_sockets_in_reserve_come_out_of_the_other_half() {
 fn a_crowd_dials_one_peer_a_few_at_a_time() {
     let mut members = job(65);
     members[1..].iter_mut().for_each(|member| member.send(0, Lane::Small, 8));
-    let dials: usize = members.iter_mut().map(Member::streams).sum();
-    assert!((1..members.len() / 2).contains(&dials), "{dials} dials");
+    let connects: usize = members.iter_mut().map(Member::streams).sum();
+    assert!((1..members.len() / 2).contains(&connects), "{connects} dials");
     deliver_all(&mut members);
 }

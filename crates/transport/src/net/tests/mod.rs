@@ -97,14 +97,14 @@ fn job(size: usize) -> Vec<Member> {
     job_on(size, None)
 }
 
-fn emulated_job(size: usize, link: Conditions) -> (Switchboard, Vec<Member>) {
+fn emulated_job(size: usize, link: Conditions) -> (EmulatedNetwork, Vec<Member>) {
     let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
-    let board = Switchboard::create(&names, link).unwrap();
+    let board = EmulatedNetwork::create(&names, link).unwrap();
     let members = job_on(size, Some(&board));
     (board, members)
 }
 
-fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
+fn job_on(size: usize, board: Option<&EmulatedNetwork>) -> Vec<Member> {
     // An address for each job, so that no other test can take the port of a member that has died.
     let [a, b, c, _] = getrandom::u32().unwrap().to_ne_bytes();
     let ip = Ipv4Addr::new(127, 1 + a % 254, b, c).into();
@@ -115,7 +115,7 @@ fn job_on(size: usize, board: Option<&Switchboard>) -> Vec<Member> {
     let secret = Secret::random().unwrap();
     let member = |(me, endpoint)| {
         let board =
-            board.map(|board| Switchboard::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
+            board.map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
         let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
         Member {
             network,

@@ -89,10 +89,11 @@ fn a_peer_gets_past_a_queue_that_strangers_keep_full() {
 #[test]
 fn a_signed_dial_with_another_secret_gets_no_answer() {
     let members = job(1);
-    let dial =
-        |secret: &Secret, patience| listeners::dial_signed(members[0].directory.address(0), secret, patience);
-    assert_eq!(dial(&Secret::random().unwrap(), A_WHILE).unwrap_err().kind(), io::ErrorKind::TimedOut);
-    dial(&members[0].secret, HANG).unwrap();
+    let connect = |secret: &Secret, patience| {
+        listeners::connect_signed(members[0].directory.address(0), secret, patience)
+    };
+    assert_eq!(connect(&Secret::random().unwrap(), A_WHILE).unwrap_err().kind(), io::ErrorKind::TimedOut);
+    connect(&members[0].secret, HANG).unwrap();
 }
 
 #[test]
@@ -102,7 +103,7 @@ fn callers_that_are_turned_away_are_reset_and_the_port_stays_ours() {
     let mut members = job(2);
     let (address, secret) = (members[1].directory.address(1), members[1].secret.clone());
     for _ in 0..2 {
-        let callers = [TcpStream::connect(address), listeners::dial_signed(address, &secret, HANG)];
+        let callers = [TcpStream::connect(address), listeners::connect_signed(address, &secret, HANG)];
         std::thread::sleep(A_WHILE / 10);
         members[1].network.channels.parts().0.turn_away();
         for caller in callers {

@@ -19,9 +19,9 @@ fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
 }
 
 /// Connects to the second member, and seals a hello for that connection.
-fn dial(members: &[Member], secret: &Secret, claim: Claim) -> (TcpStream, Hello) {
+fn connect(members: &[Member], secret: &Secret, claim: Claim) -> (TcpStream, Hello) {
     let stream = visit(members, b"");
-    let ends = Ends { dialler: stream.local_addr().unwrap(), listener: stream.peer_addr().unwrap() };
+    let ends = Ends { initiator: stream.local_addr().unwrap(), listener: stream.peer_addr().unwrap() };
     (stream, Hello::new(secret, claim, ends))
 }
 
@@ -41,7 +41,7 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
     for (secret, claim) in
         [(&theirs, CLAIM), (&ours, Claim { to: 2, ..CLAIM }), (&ours, Claim { from: 3, ..CLAIM })]
     {
-        let (mut stream, hello) = dial(&members, secret, claim);
+        let (mut stream, hello) = connect(&members, secret, claim);
         stream.write_all(hello.as_bytes()).unwrap();
         assert_eq!(dismissal(&mut members, stream), 0);
     }
@@ -56,7 +56,7 @@ fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
     let mut members = connected_pair();
     // It even comes from the port that it was sealed for, and with its proof.
     let replay_to = |members: &[Member]| {
-        let (mut stream, hello) = dial(members, &members[0].secret, CLAIM);
+        let (mut stream, hello) = connect(members, &members[0].secret, CLAIM);
         let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
         stream
             .write_all(&[hello.as_bytes(), &hello.proof(&members[0].secret), next_frame.as_bytes()].concat())
@@ -78,7 +78,7 @@ fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
 #[test]
 fn a_hello_that_is_passed_on_over_another_connection_is_told_nothing() {
     let mut members = job(2);
-    let (_own, hello) = dial(&members, &members[0].secret, CLAIM);
+    let (_own, hello) = connect(&members, &members[0].secret, CLAIM);
     let relay = visit(&members, hello.as_bytes());
     assert_eq!(dismissal(&mut members, relay), 0);
 }
@@ -86,7 +86,7 @@ fn a_hello_that_is_passed_on_over_another_connection_is_told_nothing() {
 #[test]
 fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
     let mut members = job(2);
-    let (mut recorder, hello) = dial(&members, &members[0].secret, CLAIM);
+    let (mut recorder, hello) = connect(&members, &members[0].secret, CLAIM);
     recorder.write_all(hello.as_bytes()).unwrap();
     run_until(&mut members, |members| members[1].streams() == 1);
     members[1].send(0, Lane::Small, 1000);
@@ -94,7 +94,7 @@ fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
     recorder.write_all(Prefix::new(0, 1, 0, Header::bare_for(&[], 0, 0)).as_bytes()).unwrap();
     assert!(dismissal(&mut members, recorder) < 1000);
 
-    let (mut replay, hello) = dial(&members, &members[0].secret, CLAIM);
+    let (mut replay, hello) = connect(&members, &members[0].secret, CLAIM);
     replay.write_all(hello.as_bytes()).unwrap();
     assert_eq!(dismissal(&mut members, replay), 0);
     assert_eq!((members[1].frames(), &members[1].seen[..]), (0, &[][..]));
@@ -136,6 +136,6 @@ fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
     flood.extend((0..50).map(|_| visit(&members, b"")));
     deliver_all(&mut members);
     run_until(&mut members, |members| members[1].network.channels.visits().0 > 100);
-    assert_eq!(members[1].network.channels.visits().1, Caps::within(Some(64), 2, 2).visitors);
+    assert_eq!(members[1].network.channels.visits().1, Caps::within(Some(64), 2, 2).pending_accepts);
     dismissal(&mut members, flood.pop().unwrap());
 }

@@ -6,14 +6,14 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::{Enrolled, Guest, pause};
-use crate::launch::limits::{CALL_PATIENCE, LINK_PATIENCE, SUCCESSION};
+use super::{Client, Enrolled, pause};
+use crate::launch::limits::{CALL_TIMEOUT, LINK_TIMEOUT, SUCCESSION};
 use crate::launch::machines::channel::Channel;
-use crate::launch::machines::door::{Answer, Call, Entrance};
+use crate::launch::machines::listener::{Answer, Call, Entrance};
 use crate::launch::machines::roll::{Entry, Roll};
 use crate::launch::machines::{port_of, tree};
 
-impl Guest {
+impl Client {
     pub(super) fn enrol(&self) -> Result<Enrolled> {
         let (mut post, mut refused_since) = (None, None);
         let (job, parent) = loop {
@@ -54,14 +54,14 @@ impl Guest {
             pause();
         };
         let (ip, listener) = post.expect("an answer follows a call");
-        let door = listener
-            .map(|listener| self.open_door(listener, tree::children(self.me, self.terms.machines).len()))
+        let entrance = listener
+            .map(|listener| self.open_listener(listener, tree::children(self.me, self.terms.machines).len()))
             .transpose()?;
         let address = parent.map_or(self.rendezvous.clone(), |address| address.to_string());
         let (roll, parent) = self.attach(&address, job).with_context(|| {
             format!("lost machine {} at {address} before the job began", tree::parent(self.me))
         })?;
-        Ok(Enrolled { roll, ip, door, parent: Some(parent) })
+        Ok(Enrolled { roll, ip, listener: entrance, parent: Some(parent) })
     }
 
     /// Calls machine 0 once. The first connection shows where to listen, which is kept in `post`. An inner
@@ -79,10 +79,12 @@ impl Guest {
                 post.insert((ip, has_children.then(|| self.listen_for_children(ip)).transpose()?))
             }
         };
-        let entry =
-            Entry { door: listener.as_ref().map(Entrance::local_addr).transpose()?, ..self.entry.clone() };
+        let entry = Entry {
+            listener: listener.as_ref().map(Entrance::local_addr).transpose()?,
+            ..self.entry.clone()
+        };
         let patience = self.deadline.saturating_duration_since(Instant::now());
-        channel.stream().set_read_timeout(Some(patience + CALL_PATIENCE))?;
+        channel.stream().set_read_timeout(Some(patience + CALL_TIMEOUT))?;
         let call = Call::Enrol { machine: self.me, terms: self.terms, entry, patience };
         Ok(channel.sending.send(&call).and_then(|()| channel.receiving.receive()))
     }
@@ -100,10 +102,10 @@ impl Guest {
     }
 
     fn attach(&self, address: &str, job: u64) -> io::Result<(Roll, Channel)> {
-        let deadline = Instant::now() + LINK_PATIENCE;
+        let deadline = Instant::now() + LINK_TIMEOUT;
         let attach_once = || {
             let mut channel = self.call(address)?;
-            channel.stream().set_read_timeout(Some(LINK_PATIENCE))?;
+            channel.stream().set_read_timeout(Some(LINK_TIMEOUT))?;
             channel.sending.send(&Call::Attach { machine: self.me, job })?;
             io::Result::Ok((channel.receiving.receive()?, channel))
         };

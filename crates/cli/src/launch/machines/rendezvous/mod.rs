@@ -17,16 +17,16 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 use shoal::directory::{Interface, Secret};
+use shoal::init::settings::Settings;
 use shoal::net::listeners;
-use shoal::settings::Settings;
 
 use super::channel::{self, Channel};
-use super::door::{self, Call, Door, Entrance};
+use super::listener::{self, Call, Entrance, Listener};
 use super::roll::{Entry, Roll, Terms, name_machines};
 use super::tree::{self, Neighbour};
 use super::{Listening, Machines, marks};
 use crate::launch::limits::{
-    CALL_PATIENCE, FIRST_CALL_PATIENCE, LINK_PATIENCE, REDIAL, RESERVED_FILES, STRANGERS, SUCCESSION,
+    CALL_TIMEOUT, FIRST_CALL_TIMEOUT, LINK_TIMEOUT, RECONNECT, RESERVED_FILES, STRANGERS, SUCCESSION,
 };
 use crate::launch::{Site, capacity, signals};
 use crate::shape::{Placement, Shape};
@@ -36,12 +36,12 @@ pub struct Meeting {
     pub listening: Listening,
     pub(super) parent: Option<Neighbour>,
     pub(super) children: Vec<Neighbour>,
-    pub(super) guest: Guest,
+    pub(super) client: Client,
 }
 
 /// This machine, on its way to the rendezvous.
 #[derive(Clone)]
-pub(super) struct Guest {
+pub(super) struct Client {
     pub me: usize,
     terms: Terms,
     entry: Entry,
@@ -58,7 +58,7 @@ pub(super) struct Guest {
 struct Enrolled {
     roll: Roll,
     ip: IpAddr,
-    door: Option<Door>,
+    listener: Option<Listener>,
     parent: Option<Channel>,
 }
 
@@ -82,7 +82,7 @@ impl Departure {
         let secret = channel::read_secret(&options.secret_file)
             .with_context(|| format!("--secret-file {}", options.secret_file.display()))?;
         let terms = Terms { machines, place, spares, name: fingerprint(&options.job) };
-        let launch = fingerprint((&secret.seal("marks", &[])[..], &options.rendezvous, me, &options.job));
+        let launch = fingerprint((&secret.mac("marks", &[])[..], &options.rendezvous, me, &options.job));
         ensure!(
             marks::add(&options.secret_file, launch),
             "machine {me} was launched with --job {} before, and cannot join that job again; for a new job or a retry, give all machines a new name",
@@ -94,16 +94,17 @@ impl Departure {
 
 /// Waits for all machines. This one holds `shape`.
 pub fn meet(departure: Departure, settings: &Settings, shape: Shape) -> Result<(Site, Meeting)> {
-    let guest = Guest::new(departure, settings, shape)?;
-    let Enrolled { roll, ip, door, parent } = if guest.me == 0 { guest.preside()? } else { guest.enrol()? };
-    let children = door.map_or(Ok(Vec::new()), |door| guest.await_children(door, &roll))?;
-    let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(guest.me)), channel });
-    let interfaces = if guest.interfaces.is_empty() { vec![ip.into()] } else { guest.interfaces.clone() };
-    let listening = Listening { interfaces, ports: guest.ports.clone() };
-    Ok((roll.site(guest.me, guest.terms)?, Meeting { listening, parent, children, guest }))
+    let client = Client::new(departure, settings, shape)?;
+    let Enrolled { roll, ip, listener, parent } =
+        if client.me == 0 { client.preside()? } else { client.enrol()? };
+    let children = listener.map_or(Ok(Vec::new()), |listener| client.await_children(listener, &roll))?;
+    let parent = parent.map(|channel| Neighbour { name: roll.describe(tree::parent(client.me)), channel });
+    let interfaces = if client.interfaces.is_empty() { vec![ip.into()] } else { client.interfaces.clone() };
+    let listening = Listening { interfaces, ports: client.ports.clone() };
+    Ok((roll.site(client.me, client.terms)?, Meeting { listening, parent, children, client }))
 }
 
-impl Guest {
+impl Client {
     fn new(departure: Departure, settings: &Settings, shape: Shape) -> Result<Self> {
         let Departure { options, secret, terms } = departure;
         let (ports, needed) = (options.ports.or(settings.ports.clone()), shape.ranks() + shape.0.len() + 1);
@@ -112,12 +113,11 @@ impl Guest {
             "this machine needs {needed} ports; widen --ports"
         );
         let given = options.address.unwrap_or(settings.addresses.clone());
-        let interfaces =
-            if given.is_empty() { Vec::new() } else { shoal::startup::choose_interfaces(&given)? };
+        let interfaces = if given.is_empty() { Vec::new() } else { shoal::init::choose_interfaces(&given)? };
         Ok(Self {
             me: options.machine as usize,
             terms,
-            entry: Entry { host: shoal::startup::host_name(), sizes: shape.0, door: None },
+            entry: Entry { host: shoal::init::host_name(), sizes: shape.0, listener: None },
             secret,
             rendezvous: options.rendezvous,
             interfaces,
@@ -127,12 +127,12 @@ impl Guest {
         })
     }
 
-    fn await_children(&self, door: Door, roll: &Roll) -> Result<Vec<Neighbour>> {
-        let deadline = Instant::now() + LINK_PATIENCE;
+    fn await_children(&self, listener: Listener, roll: &Roll) -> Result<Vec<Neighbour>> {
+        let deadline = Instant::now() + LINK_TIMEOUT;
         let mut missing: Vec<_> = tree::children(self.me, self.terms.machines).collect();
         let mut children = Vec::new();
         while !missing.is_empty() {
-            let call = door.next_call(deadline);
+            let call = listener.next_call(deadline);
             match call.ok_or_else(|| anyhow!("lost {} before the job began", name_machines(&missing)))? {
                 (Call::Attach { machine, job }, mut channel)
                     if job == roll.job && missing.contains(&machine) =>
@@ -142,10 +142,10 @@ impl Guest {
                     let _ = channel.sending.send(roll);
                     children.push(Neighbour { name: roll.describe(machine), channel });
                 }
-                other => door::refuse_latecomer(other, self.terms.name),
+                other => listener::refuse_latecomer(other, self.terms.name),
             }
         }
-        door.refuse_the_rest(self.terms.name)?;
+        listener.refuse_the_rest(self.terms.name)?;
         Ok(children)
     }
 
@@ -159,13 +159,13 @@ impl Guest {
         }
     }
 
-    fn open_door(&self, listener: Entrance, expected: usize) -> Result<Door> {
+    fn open_listener(&self, listener: Entrance, expected: usize) -> Result<Listener> {
         let files = RESERVED_FILES + expected + STRANGERS;
         ensure!(
             capacity::allow_files(files)?,
             "meeting {expected} machines needs {files} open files; raise `ulimit -Hn`"
         );
-        Ok(Door::open(listener, expected, self.secret.clone())?)
+        Ok(Listener::open(listener, expected, self.secret.clone())?)
     }
 
     /// A plain call that gets nowhere at once may be lost in a stranger's flood, so a signed one follows. If that fails
@@ -174,10 +174,10 @@ impl Guest {
         let is_verdict = |error: &io::Error| {
             matches!(error.kind(), ErrorKind::ConnectionRefused | ErrorKind::PermissionDenied)
         };
-        match self.call_once(address, false, FIRST_CALL_PATIENCE) {
+        match self.call_once(address, false, FIRST_CALL_TIMEOUT) {
             Err(error) if !is_verdict(&error) => self.call_once(address, true, SUCCESSION).or_else(|_| {
                 let left = self.deadline.saturating_duration_since(Instant::now());
-                self.call_once(address, false, left.clamp(SUCCESSION, CALL_PATIENCE))
+                self.call_once(address, false, left.clamp(SUCCESSION, CALL_TIMEOUT))
             }),
             outcome => outcome,
         }
@@ -187,7 +187,7 @@ impl Guest {
         let mut stream = Err(ErrorKind::NotFound.into());
         for address in address.to_socket_addrs()? {
             stream = stream.or_else(|_: io::Error| match is_signed {
-                true => listeners::dial_signed(address, &self.secret, patience),
+                true => listeners::connect_signed(address, &self.secret, patience),
                 false => TcpStream::connect_timeout(&address, patience),
             });
         }
@@ -206,5 +206,5 @@ fn fingerprint(value: impl Serialize) -> u64 {
 
 /// Of random length, so that machines which started together do not keep calling together.
 fn pause() {
-    thread::sleep(REDIAL.mul_f64(0.5 + fastrand::f64()));
+    thread::sleep(RECONNECT.mul_f64(0.5 + fastrand::f64()));
 }

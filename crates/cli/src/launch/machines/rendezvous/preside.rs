@@ -6,10 +6,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 
-use super::{Enrolled, Guest, pause};
+use super::{Client, Enrolled, pause};
 use crate::launch::limits::SUCCESSION;
 use crate::launch::machines::channel::Channel;
-use crate::launch::machines::door::{Answer, Call, Door, Entrance};
+use crate::launch::machines::listener::{Answer, Call, Entrance, Listener};
 use crate::launch::machines::roll::{Entry, Roll, Terms, name_machines};
 use crate::launch::machines::tree;
 
@@ -20,15 +20,15 @@ struct Seat {
     deadline: Instant,
 }
 
-impl Guest {
+impl Client {
     pub(super) fn preside(&self) -> Result<Enrolled> {
         let listener = self.listen_at_rendezvous().with_context(|| {
             format!("cannot listen at {}, which must be a free port of machine 0", self.rendezvous)
         })?;
         let bound = listener.local_addr()?;
-        let door = self.open_door(listener, self.terms.machines)?;
+        let entrance = self.open_listener(listener, self.terms.machines)?;
         let mut seats: Vec<_> = (0..self.terms.machines).map(|_| None).collect();
-        if let Err(error) = self.fill(&mut seats, &door) {
+        if let Err(error) = self.fill(&mut seats, &entrance) {
             for seat in seats.iter_mut().flatten() {
                 let _ = seat.channel.sending.send(&Answer::Cancelled(error.to_string()));
             }
@@ -39,11 +39,11 @@ impl Guest {
         let entries = [&self.entry].into_iter().chain(seats.iter().map(|seat| &seat.entry));
         let roll = Roll { job: fastrand::u64(..), entries: entries.cloned().collect() };
         for (machine, mut seat) in (1..).zip(seats) {
-            let parent = roll.entries[tree::parent(machine)].door;
+            let parent = roll.entries[tree::parent(machine)].listener;
             // One that has just gone will be missed by its parent.
             let _ = seat.channel.sending.send(&Answer::Proceed { job: roll.job, parent });
         }
-        Ok(Enrolled { roll, ip: self.ip_or(reached_at.ip()), door: Some(door), parent: None })
+        Ok(Enrolled { roll, ip: self.ip_or(reached_at.ip()), listener: Some(entrance), parent: None })
     }
 
     /// The job before may still hold the port. To give up at once would leave all others waiting for their deadline.
@@ -70,7 +70,7 @@ impl Guest {
     }
 
     /// Takes calls until every seat but the first is taken, or any machine's patience ends.
-    fn fill(&self, seats: &mut [Option<Seat>], door: &Door) -> Result<()> {
+    fn fill(&self, seats: &mut [Option<Seat>], listener: &Listener) -> Result<()> {
         let mut running_since = None;
         loop {
             let deadline = seats.iter().flatten().map(|seat| seat.deadline).fold(self.deadline, Instant::min);
@@ -87,7 +87,7 @@ impl Guest {
                     name_machines(&missing)
                 );
             }
-            match door.next_call(deadline) {
+            match listener.next_call(deadline) {
                 Some((Call::Enrol { terms, .. }, mut channel)) if terms.name != self.terms.name => {
                     let _ = channel.sending.send(&Answer::OtherJob);
                 }

@@ -1,0 +1,132 @@
+//! The supervisor's hold on its keepers.
+
+use std::env;
+use std::io::{self, BufReader};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use rustix::io::{FdFlags, fcntl_setfd};
+use shoal::emulation::EmulatedNetwork;
+use shoal::init::list_addresses;
+use shoal_os::process::{thread_with_stack, with_signals_blocked};
+use shoal_plan::Node;
+use shoal_pmi::{MAPPING_KEY, process_mapping};
+
+use super::limits::STACK_BYTES;
+use super::machines::Listening;
+use super::supervisor::Event;
+use super::wire::{self, Assignment, Order, Pairs, Report};
+use super::{Job, console};
+
+/// The keepers of a job. Orders to one that has gone are dropped: its [`Event::Left`] is on the way.
+pub struct Proxies(Vec<Proxy>);
+
+struct Proxy {
+    /// In ascending order.
+    nodes: Vec<Node>,
+    stream: Arc<UnixStream>,
+}
+
+impl Proxies {
+    /// Starts a keeper for each share of the nodes, and with it their ranks.
+    pub fn hire(
+        job: &Job,
+        shares: Vec<Vec<Node>>,
+        listening: Option<&Listening>,
+        emulated_network: Option<&EmulatedNetwork>,
+        events: &Sender<Event>,
+    ) -> io::Result<Self> {
+        let (layout, store) = (&job.site.layout, first_store(job));
+        let mut proxies = Vec::new();
+        for nodes in shares {
+            let (stream, theirs) = UnixStream::pair()?;
+            // Rank 0 is on node 0.
+            let input = if nodes[0] == 0 { console::input()? } else { Stdio::null() };
+            let mut command = proxy_command(job, listening, emulated_network)?;
+            command.stdin(input).stdout(OwnedFd::from(theirs));
+            let guard = with_signals_blocked(move || command.spawn())?;
+
+            let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
+            let (programs, store) = (job.programs.clone(), store.clone());
+            let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
+            let (size, has_other_machines) = (layout.size(), job.site.own.len() < layout.nodes());
+            let assignment =
+                Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
+            wire::send(&stream, &assignment)?;
+
+            let (stream, events, node) = (Arc::new(stream), events.clone(), nodes[0]);
+            proxies.push(Proxy { nodes, stream: stream.clone() });
+            thread_with_stack(STACK_BYTES).spawn(move || listen(node, guard, &stream, &events))?;
+        }
+        Ok(Self(proxies))
+    }
+
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Gives an order to the keeper of `node`, unless that is on another machine.
+    pub fn order(&self, node: Node, order: &Order) {
+        if let Some(proxy) = self.0.iter().find(|proxy| proxy.nodes.binary_search(&node).is_ok()) {
+            let _ = wire::send(&*proxy.stream, order);
+        }
+    }
+
+    pub fn order_all(&self, order: &Order) {
+        for proxy in &self.0 {
+            let _ = wire::send(&*proxy.stream, order);
+        }
+    }
+}
+
+fn first_store(job: &Job) -> (String, Pairs) {
+    let nodes: Vec<_> = (0..job.site.layout.size()).map(|rank| job.site.layout.node_of(rank)).collect();
+    let mapping = process_mapping(&nodes).map(|mapping| (MAPPING_KEY.to_owned(), mapping));
+    (job.site.store.clone(), mapping.into_iter().collect())
+}
+
+/// A keeper's environment is that of its ranks, less what differs among them.
+fn proxy_command(
+    job: &Job,
+    listening: Option<&Listening>,
+    emulated_network: Option<&EmulatedNetwork>,
+) -> io::Result<Command> {
+    let mut command = Command::new(env::current_exe()?);
+    // In a group of its own, a keeper outlives a signal to the supervisor's.
+    command.arg0("shoal").arg("guard").process_group(0);
+    command.env(
+        "SHOAL_ADDRESS",
+        listening.map_or("127.0.0.1".into(), |listening| list_addresses(&listening.interfaces)),
+    );
+    if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {
+        command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
+    }
+    command.env("SHOAL_SPARES", job.spares.to_string());
+    // Python buffers by itself, out of the library's reach.
+    command.env("PYTHONUNBUFFERED", env::var_os("PYTHONUNBUFFERED").unwrap_or("1".into()));
+    command.env_remove("SHOAL_EMULATION").env_remove("PMI_PORT");
+    if let Some(emulated_network) = emulated_network {
+        fcntl_setfd(emulated_network, FdFlags::empty())?;
+        command.env("SHOAL_EMULATION", emulated_network.as_fd().as_raw_fd().to_string());
+    }
+    Ok(command)
+}
+
+/// Passes on the reports of the keeper that has `node`. It waits for nothing else, so a keeper can always report.
+fn listen(node: Node, mut guard: Child, stream: &UnixStream, events: &Sender<Event>) {
+    let (mut stream, mut is_orderly) = (BufReader::new(stream), false);
+    while let Ok(report) = wire::receive(&mut stream) {
+        match report {
+            Report::Output(rank, stream, bytes) => console::forward(rank, stream, bytes),
+            Report::WantsReceipt => console::when_written(Event::ReceiptDue(node)),
+            Report::Farewell => is_orderly = true,
+            report => drop(events.send(Event::Report(report))),
+        }
+    }
+    let _ = guard.wait();
+    let _ = events.send(Event::Left { is_orderly });
+}

@@ -1,0 +1,138 @@
+//! A ward: one rank, as its keeper holds it.
+//!
+//! The process that the keeper starts may be a wrapper, such as a script or `timeout`. The rank is then also the process
+//! that calls `MPI_Init`. It is stopped if either is, and has ended once both have.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Pid, Signal, kill_process};
+use shoal_plan::{Node, Rank};
+
+use super::Source;
+use super::lines::Lines;
+use super::session::Session;
+use crate::launch::Program;
+use crate::launch::family::Process;
+use crate::launch::limits::{TICK, WRAPPED_POLL};
+use crate::launch::wire::{Assignment, Ending, Report, Stream};
+
+pub struct ChildRank {
+    pub rank: Rank,
+    pub node: Node,
+    /// None once it has been reaped.
+    pub pid: Option<Pid>,
+    pub group: Pid,
+    /// The process that has called `MPI_Init`, if that is another and has not ended.
+    pub wrapped: Option<Process>,
+    /// How the keeper's own child has ended, until that is reported.
+    pub ending: Option<Ending>,
+    pub is_child_stopped: bool,
+    is_reported_stopped: bool,
+    pub session: Session,
+    /// Indexed by [`Stream`].
+    pub lines: [Lines; 2],
+}
+
+impl ChildRank {
+    /// Starts a rank in its node's process group, or in a new one.
+    pub fn start(
+        assignment: &Assignment,
+        rank: Rank,
+        node: Node,
+        group: Option<Pid>,
+        handover: RawFd,
+    ) -> io::Result<Self> {
+        let (pmi, their_pmi) = UnixStream::pair()?;
+        let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
+        let number = Program::number(&assignment.programs, rank);
+        let (session, lines) = (Session::new(pmi, number)?, [Lines::new(output)?, Lines::new(errors)?]);
+        // Only this thread starts processes, so no other child can inherit this before it is closed again.
+        fcntl_setfd(&their_pmi, FdFlags::empty())?;
+
+        let mut command = assignment.programs[number].command();
+        command
+            .env("PMI_FD", their_pmi.as_raw_fd().to_string())
+            .env("PMI_RANK", rank.to_string())
+            .env("PMI_SIZE", assignment.size.to_string())
+            .env("SHOAL_HANDOVER", handover.to_string())
+            .env("SHOAL_NODE", &assignment.names[&node])
+            .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
+            .stdout(their_output)
+            .stderr(their_errors)
+            .process_group(Pid::as_raw(group));
+        shoal_os::launch::die_with_parent(&mut command);
+        shoal_os::launch::start_unblocked(&mut command);
+        let pid = Pid::from_child(&command.spawn()?);
+        Ok(Self {
+            rank,
+            node,
+            pid: Some(pid),
+            group: group.unwrap_or(pid),
+            wrapped: None,
+            ending: None,
+            is_child_stopped: false,
+            is_reported_stopped: false,
+            session,
+            lines,
+        })
+    }
+
+    /// What its keeper must watch, if it knows the ward by `index`.
+    pub fn sources(&self, index: usize) -> impl Iterator<Item = (BorrowedFd<'_>, Source)> {
+        let lines = |stream| (self.lines[stream as usize].file(), Source::Lines(index, stream));
+        let all = [(self.session.file(), Source::Pmi(index)), lines(Stream::Output), lines(Stream::Errors)];
+        all.into_iter().filter_map(|(file, source)| Some((file?, source)))
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        let wrapped = self.wrapped.as_ref().and_then(Process::again).map(|process| process.pid);
+        for pid in self.pid.into_iter().chain(wrapped) {
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    /// Notes which process has called `MPI_Init`.
+    pub fn note_holder(&mut self, pid: Pid) {
+        // A rank whose end has been reported cannot come back.
+        let is_there = self.pid.is_some() || self.ending.is_some();
+        self.wrapped = (is_there && self.pid != Some(pid)).then(|| Process::find(pid)).flatten();
+    }
+
+    pub fn look_at_wrapped(&mut self) {
+        self.wrapped = self.wrapped.as_ref().and_then(Process::again);
+    }
+
+    pub fn has_just_ended(&self) -> bool {
+        self.ending.is_some() && self.wrapped.is_none()
+    }
+
+    /// What has become of the rank since the last report. Its PMI requests must have been served.
+    pub fn news(&mut self) -> Option<Report> {
+        if self.pid.is_none() && self.wrapped.is_none() {
+            let ending = match self.ending.take()? {
+                Ending::Exited(status) if self.session.is_taken() => Ending::Unfinalized(status),
+                ending => ending,
+            };
+            return Some(Report::Ended(self.rank, ending));
+        }
+        let is_stopped = self.is_child_stopped || self.wrapped.as_ref().is_some_and(|it| it.is_stopped);
+        match (std::mem::replace(&mut self.is_reported_stopped, is_stopped), is_stopped) {
+            (false, true) => {
+                Some(Report::Stopped { rank: self.rank, has_finalized: self.session.has_finalized() })
+            }
+            (true, false) => Some(Report::Continued(self.rank)),
+            _ => None,
+        }
+    }
+
+    /// How soon to look for news of which no SIGCHLD will tell.
+    pub fn poll_interval(&self) -> Option<Duration> {
+        self.wrapped.as_ref().map(|it| if it.is_stopped || self.pid.is_none() { TICK } else { WRAPPED_POLL })
+    }
+}

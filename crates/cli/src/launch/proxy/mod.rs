@@ -1,0 +1,520 @@
+//! A keeper: the parent of some nodes' ranks, with one event loop.
+
+mod child;
+mod lines;
+mod sentinel;
+mod session;
+mod standby;
+
+use std::collections::HashSet;
+use std::io::{self, Read};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::fd::OwnedFd;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+use shoal_os::launch::group_of;
+use shoal_plan::{Node, Rank};
+use shoal_pmi::Server;
+use signal_hook::consts::{SIGCHLD, SIGSTOP};
+
+use self::child::ChildRank;
+use self::sentinel::Sentinel;
+use self::session::Request;
+use self::standby::Standby;
+use super::Program;
+use super::clock::Clock;
+use super::family::{self, Process};
+use super::limits::{
+    HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES, RECEIPT_BYTES, TICK,
+};
+use super::wire::{self, Assignment, Ending, Order, Pace, Report, Stream};
+
+/// What has become readable. Wards are named by their index.
+#[derive(Clone, Copy)]
+enum Source {
+    Supervisor,
+    Children,
+    /// The epoll that has the ranks' pipes.
+    Pipes,
+    Pmi(usize),
+    Lines(usize, Stream),
+}
+
+struct Proxy {
+    assignment: Assignment,
+    supervisor: UnixStream,
+    /// Gets a byte with each SIGCHLD.
+    children: UnixStream,
+    epoll: OwnedFd,
+    /// A second, for the ranks' output, which is left unread while the supervisor is behind with it.
+    pipes: OwnedFd,
+    /// Output that has been sent since the last request for a receipt.
+    unreceipted_bytes: usize,
+    receipts_owed: usize,
+    /// Indexed by the tokens given to either epoll.
+    sources: Vec<Source>,
+    child_ranks: Vec<ChildRank>,
+    server: Server,
+    standby: Standby,
+    sentinel: Sentinel,
+    /// The wards that are at the barrier.
+    waiting: Vec<usize>,
+    chunk: Vec<u8>,
+    /// When to look at what gives no sign of a change.
+    next_poll: Option<Instant>,
+    /// By Ctrl-Z.
+    is_suspended: bool,
+    /// Set by the order to finish.
+    lingering: Option<Lingering>,
+}
+
+/// The wait for what the ranks have left running.
+struct Lingering {
+    pace: Pace,
+    clock: Clock,
+    waited: Duration,
+}
+
+/// The token of [`Source::Pipes`], which is the first to be watched.
+const PIPES: epoll::EventData = epoll::EventData::new_u64(0);
+
+/// Serves the supervisor, whose stream is on standard output, until it is told to finish or that ends.
+pub fn keep() -> Result<()> {
+    let supervisor = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let assignment = wire::receive(&supervisor).context("only `shoal run` can start a keeper")?;
+    let orphans = family::adopt()?;
+    let mut proxy = Proxy::new(assignment, supervisor)?;
+    if let Err(error) = proxy.start_all().and_then(|()| proxy.serve()) {
+        proxy.report(Report::Trouble(proxy.explain(&error), exit_status(&error)));
+    }
+    proxy.kill_all();
+    drop(orphans);
+    (0..proxy.child_ranks.len()).for_each(|child| proxy.forward_rest(child));
+    if proxy.assignment.has_other_machines {
+        proxy.standby.finish();
+    }
+    proxy.report(Report::Farewell);
+    Ok(())
+}
+
+impl Proxy {
+    fn new(assignment: Assignment, supervisor: UnixStream) -> io::Result<Self> {
+        let (children, notifier) = UnixStream::pair()?;
+        signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
+        // All other signals stay blocked. Whoever signals every process of the job reaches the supervisor too.
+        shoal_os::launch::unblock(&[SIGCHLD]);
+        let (name, pairs) = assignment.store.clone();
+        let mut server = Server::new(name, assignment.size);
+        server.learn(pairs);
+        let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let pipes = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let mut sources = Vec::new();
+        watch(&epoll, &mut sources, &pipes, Source::Pipes)?;
+        watch(&epoll, &mut sources, &supervisor, Source::Supervisor)?;
+        watch(&epoll, &mut sources, &children, Source::Children)?;
+        let (child_ranks, waiting, chunk) = (Vec::new(), Vec::new(), vec![0; READ_BYTES]);
+        let standby = Standby::start()?;
+        Ok(Self {
+            assignment,
+            supervisor,
+            children,
+            epoll,
+            pipes,
+            unreceipted_bytes: 0,
+            receipts_owed: 0,
+            sources,
+            child_ranks,
+            server,
+            standby,
+            sentinel: Sentinel::default(),
+            waiting,
+            chunk,
+            next_poll: None,
+            is_suspended: false,
+            lingering: None,
+        })
+    }
+
+    fn start_all(&mut self) -> io::Result<()> {
+        for (rank, node) in self.assignment.ranks.clone() {
+            let child = self.start(self.child_ranks.len(), rank, node)?;
+            self.child_ranks.push(child);
+        }
+        self.sentinel.start();
+        Ok(())
+    }
+
+    fn start(&mut self, index: usize, rank: Rank, node: Node) -> io::Result<ChildRank> {
+        let child =
+            ChildRank::start(&self.assignment, rank, node, self.group(node), self.standby.descriptor())?;
+        for (file, source) in child.sources(index) {
+            let epoll = if matches!(source, Source::Lines(..)) { &self.pipes } else { &self.epoll };
+            watch(epoll, &mut self.sources, file, source)?;
+        }
+        Ok(child)
+    }
+
+    /// A node's process group, if a rank that has not been reaped is in it. Otherwise the number may have
+    /// become a stranger's.
+    fn group(&self, node: Node) -> Option<Pid> {
+        let is_in_group = |child: &ChildRank| child.pid.and_then(group_of) == Some(child.group);
+        self.child_ranks
+            .iter()
+            .rev()
+            .find(|child| child.node == node && is_in_group(child))
+            .map(|child| child.group)
+    }
+
+    fn serve(&mut self) -> io::Result<()> {
+        let (mut events, mut was_behind) = (Vec::with_capacity(PASS_EVENTS), false);
+        loop {
+            let alarm = self.next_poll.into_iter().chain(self.sentinel.next_due()).min();
+            let timeout = alarm.and_then(|time| Timespec::try_from(time - Instant::now()).ok());
+            retry_on_intr(|| epoll::wait(&self.epoll, spare_capacity(&mut events), timeout.as_ref()))?;
+            for event in events.drain(..) {
+                match self.sources[event.data.u64() as usize] {
+                    Source::Supervisor => match wire::receive(&self.supervisor) {
+                        Ok(order) => self.obey(order)?,
+                        Err(_) => return Ok(()),
+                    },
+                    Source::Children => {
+                        let _notices = self.children.read(&mut self.chunk)?;
+                        if !self.reap() && self.lingering.is_some() {
+                            return Ok(());
+                        }
+                    }
+                    Source::Pmi(child) => self.answer(child),
+                    Source::Pipes | Source::Lines(..) => self.forward_some()?,
+                }
+            }
+            self.pass_on_due();
+            if self.next_poll.take_if(|time| *time <= Instant::now()).is_some() {
+                self.poll_wrapped();
+                if self.is_done_lingering() {
+                    return Ok(());
+                }
+            }
+            if std::mem::replace(&mut was_behind, self.is_supervisor_behind()) != was_behind {
+                let interest = if was_behind { epoll::EventFlags::empty() } else { epoll::EventFlags::IN };
+                epoll::modify(&self.epoll, &self.pipes, PIPES, interest)?;
+            }
+        }
+    }
+
+    fn obey(&mut self, order: Order) -> io::Result<()> {
+        match order {
+            Order::Release(news) => {
+                self.server.learn(news);
+                self.waiting.drain(..).for_each(|child| self.child_ranks[child].session.release());
+            }
+            Order::SignalRank(rank, signal) => self.child_ranks[self.index_of(rank)].signal(numbered(signal)),
+            Order::SignalRanks(signal) => {
+                self.child_ranks.iter().for_each(|child| child.signal(numbered(signal)))
+            }
+            Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
+            Order::SignalAll(signal) => {
+                self.is_suspended = signal == SIGSTOP;
+                self.sentinel.hold(signal);
+            }
+            Order::Restart(rank) => self.restart(self.index_of(rank))?,
+            Order::Receipt => self.receipts_owed -= 1,
+            Order::Finish(pace) => {
+                let has_ranks =
+                    self.child_ranks.iter().any(|child| child.pid.is_some() || child.wrapped.is_some());
+                self.kill_all();
+                if has_ranks {
+                    // Their filters may have been stopped with them.
+                    self.signal_nodes(None, Signal::CONT);
+                }
+                self.lingering = Some(Lingering { pace, clock: Clock::start(), waited: Duration::ZERO });
+                self.poll_within(Duration::ZERO);
+            }
+        }
+        Ok(())
+    }
+
+    fn pass_on_due(&mut self) {
+        if self.sentinel.next_due().is_some_and(|due| due <= Instant::now()) {
+            self.reap();
+        }
+        while let Some((signal, was_broadcast)) = self.sentinel.release() {
+            if !was_broadcast {
+                self.signal_nodes(None, numbered(signal));
+            } else if let Some(proxy) = Process::find(process::getpid()) {
+                let missed = family::descendants().into_iter().filter(|it| !family::are_together(it, &proxy));
+                for member in missed.filter_map(|it| it.again()) {
+                    let _ = process::kill_process(member.pid, numbered(signal));
+                }
+            }
+        }
+    }
+
+    /// Signals each process of these nodes, or else of all, once: first their groups, and then whatever has left those.
+    fn signal_nodes(&mut self, nodes: Option<&[Node]>, signal: Signal) {
+        let is_meant = |node: &Node| nodes.is_none_or(|nodes| nodes.contains(node));
+        let own: Vec<_> = self.assignment.names.keys().copied().filter(is_meant).collect();
+        if own.is_empty() {
+            return;
+        }
+        let groups: Vec<_> = own.into_iter().filter_map(|node| self.group(node)).collect();
+        for &group in &groups {
+            let _ = process::kill_process_group(group, signal);
+        }
+        let mut family = family::descendants();
+        family.retain(|member| Some(member.pid) != self.sentinel.pid());
+        if nodes.is_some() {
+            let child_ranks = self.child_ranks.iter().filter(|child| is_meant(&child.node));
+            let mut kin: HashSet<_> = child_ranks
+                .flat_map(|child| child.pid.into_iter().chain(child.wrapped.as_ref().map(|it| it.pid)))
+                .collect();
+            family.retain(|member| {
+                if member.parent.is_some_and(|parent| kin.contains(&parent)) {
+                    kin.insert(member.pid);
+                }
+                kin.contains(&member.pid)
+            });
+        }
+        family.retain(|member| member.group.is_none_or(|group| !groups.contains(&group)));
+        for stray in family.iter().filter_map(Process::again) {
+            let _ = process::kill_process(stray.pid, signal);
+        }
+    }
+
+    fn poll_within(&mut self, time: Duration) {
+        self.next_poll = self.next_poll.into_iter().chain([Instant::now() + time]).min();
+    }
+
+    fn poll_wrapped(&mut self) {
+        for child in 0..self.child_ranks.len() {
+            if self.child_ranks[child].wrapped.is_some() {
+                self.report_news(child);
+            }
+        }
+    }
+
+    /// Whether the keeper has been told to finish, and need not or may not wait any longer for what its ranks have left
+    /// running. That includes daemons, since one may be archiving the result.
+    fn is_done_lingering(&mut self) -> bool {
+        let is_held_up = self.is_supervisor_behind() || self.is_suspended;
+        let Some(Lingering { pace, clock, waited }) = &mut self.lingering else { return false };
+        let step = clock.step();
+        if *pace == Pace::Hasty || !is_held_up {
+            *waited += step;
+        }
+        let (pace, waited) = (*pace, *waited);
+        if !self.reap() {
+            return true;
+        }
+        self.poll_within(TICK);
+        match pace {
+            Pace::Hasty => waited >= HASTY_LINGER,
+            Pace::Patient if waited < LINGER => false,
+            Pace::Patient => {
+                // It may be hidden, as another user's processes can be.
+                let name = family::descendants().into_iter().next().map_or("?".into(), |it| it.name);
+                self.report(Report::Leftover(name));
+                true
+            }
+        }
+    }
+
+    fn index_of(&self, rank: Rank) -> usize {
+        self.child_ranks
+            .iter()
+            .position(|child| child.rank == rank)
+            .expect("orders go to the rank's own keeper")
+    }
+
+    fn restart(&mut self, index: usize) -> io::Result<()> {
+        let ChildRank { rank, node, .. } = self.child_ranks[index];
+        self.child_ranks[index].signal(Signal::KILL);
+        self.await_end(index);
+        self.forward_rest(index);
+        self.child_ranks[index] = self.start(index, rank, node)?;
+        self.child_ranks[index].session.bar();
+        self.report(Report::Restarted(rank));
+        Ok(())
+    }
+
+    fn kill_all(&mut self) {
+        self.sentinel.dismiss();
+        self.child_ranks.iter().for_each(|child| child.signal(Signal::KILL));
+        (0..self.child_ranks.len()).for_each(|child| self.await_end(child));
+    }
+
+    /// For a ward that has been sent SIGKILL.
+    fn await_end(&mut self, child: usize) {
+        self.child_ranks[child].wrapped = None;
+        match self.child_ranks[child]
+            .pid
+            .map(|pid| retry_on_intr(|| process::waitpid(Some(pid), WaitOptions::empty())))
+        {
+            Some(Ok(Some((_, status)))) => self.note_change(child, status),
+            _ => self.report_news(child),
+        }
+    }
+
+    /// Returns whether any child is left.
+    fn reap(&mut self) -> bool {
+        self.sentinel.listen();
+        loop {
+            match process::wait(WaitOptions::NOHANG | WaitOptions::UNTRACED | WaitOptions::CONTINUED) {
+                Ok(Some((pid, status))) if Some(pid) == self.sentinel.pid() => {
+                    self.sentinel.note_change(status)
+                }
+                Ok(Some((pid, status))) => {
+                    // Any other child is an adopted orphan.
+                    if let Some(child) = self.child_ranks.iter().position(|child| child.pid == Some(pid)) {
+                        self.note_change(child, status);
+                    }
+                }
+                outcome => return outcome.err() != Some(Errno::CHILD),
+            }
+        }
+    }
+
+    fn note_change(&mut self, index: usize, status: WaitStatus) {
+        let child = &mut self.child_ranks[index];
+        child.is_child_stopped = status.stopped();
+        let exited = status.exit_status().map(|code| Ending::Exited(code as u8));
+        child.ending = exited.or(status.terminating_signal().map(Ending::Killed));
+        if child.ending.is_some() {
+            child.pid = None;
+            self.standby.note_end(child.rank);
+        }
+        self.report_news(index);
+    }
+
+    fn report_news(&mut self, child: usize) {
+        // Looked at first: the last words of what has ended by now, and an abort among them, come before the news of that.
+        self.child_ranks[child].look_at_wrapped();
+        if self.child_ranks[child].has_just_ended() {
+            self.forward_pending(child);
+        }
+        self.answer(child);
+        if let Some(news) = self.child_ranks[child].news() {
+            self.report(news);
+        }
+        if let Some(interval) = self.child_ranks[child].poll_interval() {
+            self.poll_within(interval);
+        }
+    }
+
+    fn answer(&mut self, child: usize) {
+        let rank = self.child_ranks[child].rank;
+        for request in self.child_ranks[child].session.serve(&mut self.server, &mut self.chunk) {
+            match request {
+                Request::Init(pid) => {
+                    self.child_ranks[child].note_holder(pid);
+                    if let Some(interval) = self.child_ranks[child].poll_interval() {
+                        self.poll_within(interval);
+                    }
+                }
+                Request::Barrier => self.enter_barrier(child),
+                Request::Withdraw => self.report(Report::Withdrew(rank)),
+                Request::Excuse(ranks) => self.report(Report::Excused(ranks)),
+                Request::Fail => self.report(Report::FinalizeFailed(rank)),
+                Request::Abort(code) => self.report(Report::Abort(rank, code)),
+                Request::Unknown(line) => {
+                    self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));
+                }
+            }
+        }
+    }
+
+    fn enter_barrier(&mut self, child: usize) {
+        self.waiting.push(child);
+        if self.waiting.len() == self.child_ranks.len() {
+            let news = self.server.news();
+            self.report(Report::Arrived(news));
+        } else if self.waiting.len() == 1 {
+            self.report(Report::Waiting);
+        }
+    }
+
+    fn is_supervisor_behind(&self) -> bool {
+        self.receipts_owed >= 2
+    }
+
+    /// Reads some of the pipes that have something. Epoll takes them in turn.
+    fn forward_some(&mut self) -> io::Result<()> {
+        let mut events = Vec::with_capacity(PASS_PIPES);
+        retry_on_intr(|| epoll::wait(&self.pipes, spare_capacity(&mut events), Some(&Timespec::default())))?;
+        for event in events {
+            if let Source::Lines(child, stream) = self.sources[event.data.u64() as usize] {
+                self.forward(child, stream);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a stream once, and says whether there was anything in it.
+    fn forward(&mut self, child: usize, stream: Stream) -> bool {
+        let lines = self.child_ranks[child].lines[stream as usize].read(&mut self.chunk);
+        lines.map(|lines| self.report_output(child, stream, lines)).is_some()
+    }
+
+    fn forward_pending(&mut self, child: usize) {
+        for stream in [Stream::Output, Stream::Errors] {
+            (0..LAST_READS).all(|_| self.forward(child, stream));
+        }
+    }
+
+    /// For a ward that will not be heard again, even if it has not finished its line.
+    fn forward_rest(&mut self, child: usize) {
+        self.forward_pending(child);
+        for stream in [Stream::Output, Stream::Errors] {
+            let rest = self.child_ranks[child].lines[stream as usize].close();
+            self.report_output(child, stream, rest);
+        }
+    }
+
+    fn report_output(&mut self, child: usize, stream: Stream, bytes: Vec<u8>) {
+        self.unreceipted_bytes += bytes.len();
+        if !bytes.is_empty() {
+            self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
+        }
+        if self.unreceipted_bytes >= RECEIPT_BYTES {
+            (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
+            self.report(Report::WantsReceipt);
+        }
+    }
+
+    /// If the supervisor has gone, the event loop will find the end of its stream.
+    fn report(&self, report: Report) {
+        let _ = wire::send(&self.supervisor, &report);
+    }
+
+    fn explain(&self, error: &io::Error) -> String {
+        let Assignment { programs, ranks, .. } = &self.assignment;
+        let (unstarted, _) = ranks.get(self.child_ranks.len()).unwrap_or(&ranks[0]);
+        let program = programs[Program::number(programs, *unstarted)].words[0].display();
+        let advice = match error.kind() {
+            io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
+            io::ErrorKind::PermissionDenied => "check that it is an executable file",
+            _ => "check the program, and the machine's limits on processes, files and memory",
+        };
+        format!("cannot run `{program}`: {error}; {advice}")
+    }
+}
+
+fn watch(epoll: &OwnedFd, sources: &mut Vec<Source>, file: impl AsFd, source: Source) -> io::Result<()> {
+    epoll::add(epoll, file, epoll::EventData::new_u64(sources.len() as u64), epoll::EventFlags::IN)?;
+    sources.push(source);
+    Ok(())
+}
+
+fn numbered(signal: i32) -> Signal {
+    shoal_os::launch::signal(signal).expect("the supervisor sends only signals that exist")
+}
+
+/// What a shell gives for a program that it cannot find, or cannot run.
+fn exit_status(error: &io::Error) -> u8 {
+    if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }
+}

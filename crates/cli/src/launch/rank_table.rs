@@ -1,0 +1,309 @@
+//! What has become of each rank, whether the job has gone on without those that are stopped, and its exit status.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use shoal_plan::Rank;
+
+use super::Site;
+use super::limits::{HARMLESS_PAUSE, STALL};
+use super::wire::Ending;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Running,
+    Stopped,
+    Ended,
+    /// On another machine.
+    Elsewhere,
+}
+
+pub struct RankTable {
+    entries: Vec<Entry>,
+    /// The number of ranks in each state.
+    counts: [usize; 4],
+    has_other_machines: bool,
+    /// Whether silence counts as a failure.
+    timeouts: bool,
+    /// How many ranks have ended while they ran as members of the job.
+    departures: usize,
+    /// It stands still while the job is suspended.
+    clock: Duration,
+    has_bystander_ended: bool,
+    /// Each bystander that has failed, in order.
+    failures: Vec<(Rank, Ending)>,
+    /// The same for victims.
+    victims_failures: Vec<(Rank, Ending)>,
+    /// Whether a rank has ended that was not killed and had not withdrawn.
+    has_member_exited: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    state: State,
+    /// Whether an injected fault has cost it its place in the job.
+    is_hit: bool,
+    /// Since when an injected fault has kept it stopped.
+    paused_since: Option<Instant>,
+    /// Whether it has said that the job has left it out, or had no use for it as a spare.
+    has_withdrawn: bool,
+    /// Whether the job has finished without it, so that its ending counts for nothing.
+    is_excused: bool,
+    has_failed_finalize: bool,
+    /// Its last stop.
+    stop: Stop,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stop {
+    /// The roster's own two, at the time.
+    clock: Duration,
+    departures: usize,
+    /// Nobody waits for such a rank, so the end of the others says nothing about it. It may be writing the result.
+    has_finalized: bool,
+}
+
+impl RankTable {
+    pub fn new(site: &Site, timeouts: bool) -> Self {
+        let size = site.layout.size();
+        let entry = |rank| Entry {
+            state: if site.holds(rank) { State::Running } else { State::Elsewhere },
+            is_hit: false,
+            paused_since: None,
+            has_withdrawn: false,
+            is_excused: false,
+            has_failed_finalize: false,
+            stop: Stop::default(),
+        };
+        let own = (0..size).filter(|&rank| site.holds(rank)).count();
+        Self {
+            entries: (0..size).map(entry).collect(),
+            counts: [own, 0, 0, size - own],
+            has_other_machines: own < size,
+            timeouts,
+            departures: 0,
+            clock: Duration::ZERO,
+            has_bystander_ended: false,
+            failures: Vec::new(),
+            victims_failures: Vec::new(),
+            has_member_exited: false,
+        }
+    }
+
+    pub fn count(&self, state: State) -> usize {
+        self.counts[state as usize]
+    }
+
+    /// Whether all of this machine's have.
+    pub fn have_all_ended(&self) -> bool {
+        self.count(State::Running) + self.count(State::Stopped) == 0
+    }
+
+    pub fn first(&self, state: State) -> Option<Rank> {
+        self.entries.iter().position(|entry| entry.state == state)
+    }
+
+    fn set(&mut self, rank: Rank, state: State) {
+        let before = std::mem::replace(&mut self.entries[rank].state, state);
+        self.counts[before as usize] -= 1;
+        self.counts[state as usize] += 1;
+    }
+
+    pub fn run(&mut self, rank: Rank) {
+        self.set(rank, State::Running);
+    }
+
+    pub fn stop(&mut self, rank: Rank, has_finalized: bool) {
+        self.set(rank, State::Stopped);
+        self.entries[rank].stop = Stop { clock: self.clock, departures: self.departures, has_finalized };
+    }
+
+    pub fn end(&mut self, rank: Rank, ending: Ending) {
+        let (status, is_victim) = (ending.status(), self.is_victim(rank));
+        let Entry { state, has_withdrawn, .. } = self.entries[rank];
+        self.departures += usize::from(state == State::Running && !has_withdrawn);
+        self.set(rank, State::Ended);
+        self.has_bystander_ended |= !is_victim;
+        // A wrapper reports a kill as a shell does.
+        self.has_member_exited |= status <= 128 && !has_withdrawn;
+        if status != 0 && is_victim {
+            self.victims_failures.push((rank, ending));
+        } else if status != 0 {
+            self.failures.push((rank, ending));
+        }
+    }
+
+    pub fn hit(&mut self, rank: Rank) {
+        self.entries[rank].is_hit = true;
+    }
+
+    pub fn withdraw(&mut self, rank: Rank) {
+        self.entries[rank].has_withdrawn = true;
+    }
+
+    /// Returns whether any of that is news.
+    pub fn excuse(&mut self, ranks: &[Range<Rank>]) -> bool {
+        let mut is_news = false;
+        for rank in ranks.iter().cloned().flatten() {
+            is_news |= !std::mem::replace(&mut self.entries[rank].is_excused, true);
+        }
+        is_news
+    }
+
+    pub fn note_failed_finalize(&mut self, rank: Rank) {
+        self.entries[rank].has_failed_finalize = true;
+    }
+
+    /// The first rank for which `MPI_Finalize` failed, and that the job has not finished without.
+    pub fn first_failed_finalize(&self) -> Option<Rank> {
+        self.entries.iter().position(|entry| entry.has_failed_finalize && !entry.is_excused)
+    }
+
+    pub fn inject_pause(&mut self, rank: Rank) {
+        self.entries[rank].paused_since.get_or_insert_with(Instant::now);
+    }
+
+    /// A rank that was paused only briefly is still a member, and answers for how it ends.
+    pub fn end_injected_pause(&mut self, rank: Rank) {
+        let entry = &mut self.entries[rank];
+        entry.is_hit |= entry.paused_since.take().is_some_and(|since| since.elapsed() > HARMLESS_PAUSE);
+    }
+
+    /// How a victim ends is not the job's concern, and its success is not the job's either.
+    pub fn is_victim(&self, rank: Rank) -> bool {
+        let entry = &self.entries[rank];
+        entry.is_hit || entry.paused_since.is_some() || entry.has_withdrawn
+    }
+
+    pub fn has_failure(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    pub fn failures(&self) -> impl Iterator<Item = (Rank, Ending)> {
+        self.unexcused(&self.failures)
+    }
+
+    fn unexcused(&self, failures: &[(Rank, Ending)]) -> impl Iterator<Item = (Rank, Ending)> {
+        failures.iter().copied().filter(|&(rank, _)| !self.entries[rank].is_excused)
+    }
+
+    /// Lets time pass, unless the job is merely suspended.
+    pub fn advance(&mut self, time: Duration, has_started: bool) {
+        if self.count(State::Running) > 0 || self.are_all_outlived(has_started, Duration::ZERO) {
+            self.clock += time;
+        }
+    }
+
+    /// Whether some ranks are stopped, and the job has ended without every one of them.
+    pub fn are_only_stragglers_left(&self, has_started: bool) -> bool {
+        self.count(State::Running) == 0 && !self.have_all_ended() && self.are_all_outlived(has_started, STALL)
+    }
+
+    /// Whether each stopped rank has been so for `patience`, and has missed the end of another that ran on.
+    fn are_all_outlived(&self, has_started: bool, patience: Duration) -> bool {
+        self.entries.iter().filter(|entry| entry.state == State::Stopped).all(|entry| {
+            if entry.paused_since.is_some() {
+                // Only a planned `resume` would wake it. But other machines may still be rehearsing its silence.
+                return self.departures > 0 || !self.has_other_machines;
+            }
+            // Before start-up is over the launcher is the only failure detector, and any rank's end will do.
+            let departures_before = if has_started { entry.stop.departures } else { 0 };
+            self.timeouts
+                && self.departures > departures_before
+                && (entry.has_withdrawn || !entry.stop.has_finalized)
+                && self.clock >= entry.stop.clock + patience
+        })
+    }
+
+    /// Victims' failures count only if there was nobody else. Otherwise `MPI_Finalize` tells whether the job did without them.
+    pub fn status(&self) -> u8 {
+        let failures = if self.has_bystander_ended { &self.failures } else { &self.victims_failures };
+        self.unexcused(failures).next().map_or(0, |(_, ending)| ending.status())
+    }
+
+    /// Whether ranks have failed here, and only those of other machines can tell if the job recovers from that.
+    pub fn needs_word_of_recovery(&self) -> bool {
+        self.status() != 0 && !self.has_member_exited
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_plan::Layout;
+
+    use super::*;
+
+    const CRASH: Ending = Ending::Killed(9);
+    const SUCCESS: Ending = Ending::Exited(0);
+
+    /// Whether a job of three ranks, after `story` and then `time`, is to be killed.
+    fn is_deserted(time: Duration, story: impl Fn(&mut RankTable)) -> bool {
+        let mut rank_table = RankTable::new(&Site::alone(Layout::block(&[3])), true);
+        story(&mut rank_table);
+        rank_table.advance(time, true);
+        rank_table.are_only_stragglers_left(true)
+    }
+
+    #[test]
+    fn a_stopped_rank_is_given_up_only_if_others_have_ended_since_and_it_stays_stopped() {
+        let story = |rank_table: &mut RankTable| {
+            rank_table.stop(0, false);
+            rank_table.end(1, SUCCESS);
+            rank_table.end(2, SUCCESS);
+        };
+        assert!(is_deserted(STALL, story) && !is_deserted(STALL / 2, story));
+    }
+
+    #[test]
+    fn a_job_that_has_lost_a_rank_may_be_suspended_for_any_time() {
+        assert!(!is_deserted(STALL * 100, |rank_table| {
+            rank_table.stop(2, false);
+            rank_table.end(0, CRASH);
+            rank_table.stop(1, false);
+        }));
+    }
+
+    #[test]
+    fn neither_an_idle_spare_nor_a_rank_that_is_killed_in_its_sleep_has_gone_on() {
+        assert!(!is_deserted(STALL * 100, |rank_table| {
+            rank_table.stop(0, false);
+            rank_table.stop(1, false);
+            rank_table.withdraw(2);
+            rank_table.end(2, SUCCESS);
+            rank_table.end(1, CRASH);
+        }));
+    }
+
+    #[test]
+    fn a_recovery_excuses_only_the_ranks_that_it_names() {
+        let mut rank_table = RankTable::new(&Site::alone(Layout::block(&[3])), true);
+        rank_table.end(1, CRASH);
+        rank_table.end(0, SUCCESS);
+        assert_eq!(rank_table.status(), 137);
+        assert!(rank_table.excuse(&[Range { start: 1, end: 2 }]));
+        assert_eq!(rank_table.status(), 0);
+        rank_table.end(2, Ending::Killed(11));
+        assert_eq!(rank_table.status(), 139);
+    }
+
+    #[test]
+    fn a_rank_that_has_finalized_is_waited_for() {
+        assert!(!is_deserted(STALL * 100, |rank_table| {
+            rank_table.stop(0, true);
+            rank_table.end(1, SUCCESS);
+            rank_table.end(2, SUCCESS);
+        }));
+    }
+
+    #[test]
+    fn the_time_of_a_suspension_is_not_held_against_the_last_to_wake() {
+        assert!(!is_deserted(STALL / 2, |rank_table| {
+            (0..3).for_each(|rank| rank_table.stop(rank, false));
+            rank_table.advance(STALL * 100, true);
+            for rank in 0..2 {
+                rank_table.run(rank);
+                rank_table.end(rank, SUCCESS);
+            }
+        }));
+    }
+}

@@ -1,0 +1,516 @@
+//! What ranks and their node's [agent](crate::agent) tell each other.
+//!
+//! They share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one [`View`] for the
+//! whole node. So nothing is lost or repeated when another process takes the agent over.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Node, Rank};
+
+use crate::CommId;
+use crate::comm::create::failed::FailedCreate;
+use crate::error::Failure;
+use crate::range_set::RangeSet;
+use crate::task::RollCall;
+use crate::wire::signature::Signature;
+
+/// A process's index when the job is sorted by node. Every set of processes here holds these, so that a node is one
+/// range whatever the placement.
+pub(crate) type SortedIndex = usize;
+
+/// A communicator's name across the job. Disjoint communicators may share an id, but not a first member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CommKey {
+    pub id: CommId,
+    pub first: SortedIndex,
+}
+
+/// What one rank wants its agent to know.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub phase: Phase,
+    /// Raised when the rank needs to know that the agent has read this far. The view echoes it.
+    pub receipt: u32,
+    pub abort: Option<Abort>,
+    /// It began as a spare, and has been given a rank.
+    pub is_recruited: bool,
+    /// What the view's [`FailureLog::recovered`] does not show yet.
+    pub recovered: RangeSet,
+    /// The errors that it has found and the view does not show yet.
+    pub errors: Vec<ErrorBroadcast>,
+    /// The agreements that it has entered.
+    pub entries: Vec<Entry>,
+    /// The agreements that it has been asked about, and will not enter.
+    pub excuses: Vec<(AgreementKey, Excuse)>,
+    pub waits: Waits,
+    /// While it waits or is waited for: the nodes to which its frames are stuck, and for how long they have been.
+    pub stuck_links: Vec<(Node, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    ActiveComms,
+    /// An idle spare, or a rank in `MPI_Finalize`: the job may end as far as it is concerned.
+    Done,
+    /// It has come through the last barrier, so every process is done.
+    Finished,
+}
+
+/// What a rank has been waiting for since [`STALL`](crate::limits::STALL) or longer.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Waits {
+    pub stall_queries: Vec<StallQuery>,
+    /// The nodes of the communicators in which a collective is open.
+    pub collective_nodes: RangeSet,
+    /// Those of them that its part in the collectives is known to need.
+    pub partner_nodes: RangeSet,
+    /// The process [sounds](crate::fault::Soundings) more than one link.
+    pub sounds_many: bool,
+    /// The nodes of the peers that it is waiting for just now.
+    pub awaited_nodes: RangeSet,
+}
+
+/// Something that some members of a communicator keep telling others while it holds: as a rule, that they are being
+/// waited for. Those that will never come answer it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StallQuery {
+    pub comm: CommKey,
+    pub topic: Topic,
+    pub askers: RangeSet,
+    pub about: RangeSet,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    Collective(OpenCall),
+    /// `is_long`: a warning or the deadline is near, so the asker wants to know who is itself waiting.
+    Messages {
+        is_long: bool,
+    },
+    Agreement {
+        number: u64,
+    },
+    /// The reverse: the asker is waited for, but has no such communicator. If it is `expecting` one, it may have soon.
+    NoSuchComm {
+        expecting: bool,
+        failed_creates: Vec<FailedCreate>,
+    },
+    /// The asker's channel is broken, and holds frames for communicators that it has forgotten, or answers.
+    Stuck {
+        is_damaged: bool,
+    },
+    /// To spares: a rebuild has given you ranks.
+    Welcome(MemberList),
+    /// The asker has sent [inquiries](crate::fault::Overflow) by the channels, which a computing process would not read.
+    Overflow,
+    /// The asker waits in a muster. Has any of its members left, or rejected it?
+    RollCall(RollCall),
+    /// There has been a fault since the asker got the communicator. Has the call that made it failed for you?
+    Made,
+}
+
+/// One of the parts that list a communicator's processes by rank. A large one in no simple order would not fit a packet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct MemberList {
+    pub part: usize,
+    pub parts: usize,
+    /// The first and the length of each run of consecutive processes.
+    pub runs: Vec<(u32, u32)>,
+}
+
+/// A collective that `rank` has entered, and that has not ended there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OpenCall {
+    pub signature: Signature,
+    pub rank: Rank,
+    pub age: Age,
+}
+
+/// How long a collective has been open, in steps, so that the view does not change with every second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Age {
+    Stalled,
+    PastWarning,
+    PastDeadline,
+}
+
+/// Why a communicator refuses collectives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct CommError {
+    /// The first that this member learnt of.
+    pub failure: Failure,
+    /// Point to point is refused too.
+    pub revoked: bool,
+}
+
+/// A verdict on its way to all of a communicator's members.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ErrorBroadcast {
+    pub comm: CommKey,
+    /// Set if it is about a broken link, of which both ends must hear even if the communicator is closed already.
+    pub link: Option<[Node; 2]>,
+    pub comm_error: CommError,
+    pub author: SortedIndex,
+    /// The nodes that pass it on: the communicator's, or all if it must go round a broken link.
+    pub nodes: RangeSet,
+}
+
+impl ErrorBroadcast {
+    /// Notices with the same subject have the same effect, so the first stands for all.
+    pub fn subject(&self) -> Subject {
+        (self.comm, self.link, self.comm_error.revoked)
+    }
+}
+
+pub(crate) type Subject = (CommKey, Option<[Node; 2]>, bool);
+
+/// One agreement: a communicator's are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct AgreementKey {
+    pub comm: CommKey,
+    pub number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    Agree,
+    Shrink,
+    Rebuild,
+    /// The rank has not called it by the deadline. This matches no call, so the agreement fails.
+    Overdue,
+}
+
+/// What a rank brings to an agreement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub key: AgreementKey,
+    pub participants: Participants,
+    pub purpose: Purpose,
+    /// For each side of an intercommunicator. The side that the rank is not on has all ones.
+    pub flags: [u32; 2],
+    /// How many failures it has acknowledged.
+    pub acknowledged: usize,
+}
+
+/// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Participants {
+    pub members: RangeSet,
+    /// How many more members the communicator has, which earlier agreements did without.
+    pub excluded: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Excuse {
+    /// The rank has freed the communicator or finalized.
+    Departed,
+    /// It has already had the decision, whose digest this is.
+    Decided(u32),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Decision {
+    /// The AND of those of each side. If there are no sides, the first counts.
+    pub flags: [u32; 2],
+    pub failed: RangeSet,
+    pub departed: RangeSet,
+    /// The fewest failures that any participant had acknowledged.
+    pub acknowledged: usize,
+    /// Two participants that made different calls.
+    pub mismatch: Option<[(SortedIndex, Purpose); 2]>,
+    /// For a rebuild: a spare for each missing member, or else all that are left.
+    pub spares: RangeSet,
+}
+
+/// What the agent knows that concerns its node's ranks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct View {
+    pub failure_log: FailureLog,
+    /// The processes that have not been heard of for [`SILENCE`](crate::limits::SILENCE), and have not failed.
+    pub silent: RangeSet,
+    /// For each [rail](crate::JobConfig::rails), the nodes that are alive, but that TCP does not reach by it from here.
+    /// It is empty while no link is broken.
+    pub broken_links: Vec<RangeSet>,
+    /// The ends of links that have long been failing, by the last word of the first end, which has since gone quiet.
+    pub abandoned_links: Vec<[Node; 2]>,
+    /// The processes whose nodes have been unheard for so long that they may be deaf. It is empty while there is no error.
+    pub distrusted: RangeSet,
+    pub errors: Vec<ErrorBroadcast>,
+    pub stall_queries: Vec<StallQuery>,
+    pub decisions: Vec<(AgreementKey, Decision)>,
+    /// The [`Report::receipt`] of each of the node's processes.
+    pub receipts: Vec<u32>,
+    pub has_heard_all_nodes: bool,
+    /// Only a few of the node's processes sound many links, and its last ping has met no queue.
+    pub link_has_room: bool,
+    /// How often the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is stalled.
+    pub link_strain: u32,
+    /// The nodes whose links have lately had deep queues. It is empty while no wait is stalled.
+    pub swamped_nodes: RangeSet,
+    /// The others may have gone on without this node, and it cannot know yet.
+    pub is_in_doubt: bool,
+    /// While it is in doubt, the processes on the nodes that it has not heard lately.
+    pub unheard: RangeSet,
+    /// No process is still at work, except silent ones.
+    pub may_finalize: bool,
+    /// The same, with more patience for the silent.
+    pub may_dismiss_spares: bool,
+    /// While `may_finalize`: the processes that failed or fell silent at work, and are not [recovered](FailureLog::recovered).
+    pub lost: RangeSet,
+}
+
+/// The facts about the job that are never taken back.
+///
+/// It always travels whole, which makes its news causal: whoever hears of a death also hears of every eviction and
+/// every vote that the dead process's node knew of. So a minority that finds all the others dead also finds out whether
+/// they first went on without it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FailureLog {
+    /// Confirmed by their own nodes.
+    pub dead: RangeSet,
+    /// Those that their own nodes have taken out, since an agreement of theirs could get no decision.
+    pub withdrawn: RangeSet,
+    /// Those that their own nodes know to have failed before `MPI_Finalize`. To save room it leaves out the `recovered`.
+    pub unfinished: RangeSet,
+    /// Those that the program has done without: a shrink or a rebuild left them out, or a rank acknowledged their failure.
+    pub recovered: RangeSet,
+    pub recruited: RangeSet,
+    pub eviction_state: EvictionState,
+    pub abort: Option<Abort>,
+    /// Every process has reached `MPI_Finalize`, or failed.
+    pub is_finished: bool,
+}
+
+/// A call to end the job. The least stands for all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Abort {
+    /// Others may have gone on without its author. It then ends only the nodes that hear it and are in doubt too.
+    pub is_in_doubt: bool,
+    pub author: SortedIndex,
+    pub code: i32,
+}
+
+/// What the job's votes have decided, and how the next one stands.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EvictionState {
+    /// How many motions have been carried. The two sets follow from that.
+    pub term: u32,
+    pub evicted: RangeSet,
+    /// The spares that have a vote, as every other process has from the start.
+    pub enrolled: RangeSet,
+    /// The highest of this term. A node that holds it votes in no lower one.
+    pub ballot: Ballot,
+    /// The motion of this term that has the highest ballot.
+    pub eviction_proposal: Option<(Ballot, EvictionProposal)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct EvictionProposal {
+    pub evicted: RangeSet,
+    pub enrolled: RangeSet,
+}
+
+/// One node's attempt at a decision, in Paxos.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: u32,
+    pub proposer: Node,
+}
+
+/// How far the job's votes have got in one ledger.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    pub term: u32,
+    pub ballot: Ballot,
+    /// That ballot has its motion, and so is in its second phase.
+    pub is_moved: bool,
+}
+
+impl FailureLog {
+    pub fn evicted(&self) -> RangeSet {
+        self.eviction_state.evicted.clone()
+    }
+
+    pub fn failed(&self) -> RangeSet {
+        self.eviction_state.evicted.union(&self.dead).union(&self.withdrawn)
+    }
+
+    /// Takes in another's facts, but no abort by a process that is evicted here.
+    pub fn merge(&mut self, other: &Self) {
+        let abort = other.abort.filter(|abort| !self.eviction_state.evicted.contains(abort.author));
+        self.abort = self.abort.into_iter().chain(abort).min();
+        self.dead.add(&other.dead);
+        self.withdrawn.add(&other.withdrawn);
+        self.recovered.add(&other.recovered);
+        self.unfinished = self.unfinished.union(&other.unfinished).without(&self.recovered);
+        self.recruited.add(&other.recruited);
+        self.eviction_state.merge(&other.eviction_state);
+        self.is_finished |= other.is_finished;
+    }
+}
+
+impl EvictionState {
+    pub fn stage(&self) -> Stage {
+        let is_moved = self.eviction_proposal.as_ref().is_some_and(|(ballot, _)| *ballot == self.ballot);
+        Stage { term: self.term, ballot: self.ballot, is_moved }
+    }
+
+    /// The next term, in which the motion holds.
+    pub fn carried(self) -> Self {
+        let (_, eviction_proposal) = self.eviction_proposal.unwrap_or_default();
+        Self {
+            term: self.term.saturating_add(1),
+            evicted: self.evicted.union(&eviction_proposal.evicted),
+            enrolled: self.enrolled.union(&eviction_proposal.enrolled),
+            ..Self::default()
+        }
+    }
+
+    fn merge(&mut self, other: &Self) {
+        let moved_in = |it: &Self| it.eviction_proposal.as_ref().map(|&(ballot, _)| ballot);
+        if other.term > self.term {
+            self.clone_from(other);
+        } else if other.term == self.term {
+            self.ballot = self.ballot.max(other.ballot);
+            if moved_in(other) > moved_in(self) {
+                self.eviction_proposal.clone_from(&other.eviction_proposal);
+            }
+        }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("plain data has an encoding")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(bytes).ok()
+}
+
+pub(crate) fn digest(value: &impl Serialize) -> u32 {
+    crate::wire::checksum(&encode(value))
+}
+
+/// The `most` nodes that have the longest times, each with its longest, in ascending order of node.
+pub(crate) fn longest_by_node(
+    times: impl Iterator<Item = (Node, Duration)>,
+    most: usize,
+) -> Vec<(Node, Duration)> {
+    let mut times: Vec<_> = times.collect();
+    times.sort_unstable_by_key(|&(node, time)| (node, Reverse(time)));
+    times.dedup_by_key(|&mut (node, _)| node);
+    times.sort_by_key(|&(_, time)| Reverse(time));
+    times.truncate(most);
+    times.sort_unstable();
+    times
+}
+
+/// Indices 1, 2, 4, ... places ahead of `own` on a ring of `count`, and then as far behind it. News that everybody
+/// passes to these reaches all in a logarithmic number of hops, round all but a very unlucky set of failures.
+pub(crate) fn ring_neighbours(own: usize, count: usize) -> Vec<usize> {
+    let distances = (0..usize::BITS).map(|power| 1 << power).take_while(|&distance| distance < count);
+    let steps = distances.clone().chain(distances.map(|distance| count - distance));
+    let mut neighbours = Vec::new();
+    for neighbour in steps.map(|step| (own + step) % count) {
+        if !neighbours.contains(&neighbour) {
+            neighbours.push(neighbour);
+        }
+    }
+    neighbours
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first motion has been carried.
+    fn eviction(evicted: SortedIndex) -> FailureLog {
+        let eviction_state = eviction_proposal(0, 1, evicted).eviction_state.carried();
+        FailureLog { eviction_state, ..FailureLog::default() }
+    }
+
+    fn eviction_proposal(term: u32, round: u32, evicted: SortedIndex) -> FailureLog {
+        let (ballot, evicted) = (Ballot { round, proposer: 0 }, RangeSet::of(evicted));
+        let eviction_proposal = Some((ballot, EvictionProposal { evicted, ..EvictionProposal::default() }));
+        FailureLog {
+            eviction_state: EvictionState { term, ballot, eviction_proposal, ..EvictionState::default() },
+            ..FailureLog::default()
+        }
+    }
+
+    fn death(dead: SortedIndex) -> FailureLog {
+        FailureLog { dead: RangeSet::of(dead), unfinished: RangeSet::of(dead), ..FailureLog::default() }
+    }
+
+    fn abort(author: SortedIndex) -> FailureLog {
+        FailureLog { abort: Some(Abort { is_in_doubt: false, author, code: 3 }), ..FailureLog::default() }
+    }
+
+    fn merged<'a>(failure_logs: impl IntoIterator<Item = &'a FailureLog>) -> FailureLog {
+        let mut all = FailureLog::default();
+        failure_logs.into_iter().for_each(|failure_log| all.merge(failure_log));
+        all
+    }
+
+    #[test]
+    fn an_evicted_process_can_neither_evict_nor_abort_but_can_die() {
+        let (majority, outcast) = (eviction(4), merged([&eviction_proposal(0, 9, 1), &abort(4), &death(4)]));
+        assert_eq!(merged([&majority, &outcast]), merged([&majority, &death(4)]));
+    }
+
+    #[test]
+    fn what_a_process_did_before_its_eviction_travels_with_that() {
+        let known = merged([&abort(1), &eviction(1)]);
+        assert_eq!((known.evicted(), known.abort), (RangeSet::of(1), abort(1).abort));
+        assert_eq!(merged([&known]), known);
+    }
+
+    #[test]
+    fn a_minority_hears_of_its_eviction_with_the_death_of_whoever_evicted_it() {
+        let majority = merged([&eviction(4), &death(0)]);
+        let relay = merged([&death(0), &majority]);
+        assert_eq!(merged([&death(1), &relay]).evicted(), RangeSet::of(4));
+    }
+
+    /// Neighbours compare digests, and would otherwise tell each other the news for ever.
+    #[test]
+    fn facts_that_do_not_conflict_give_one_ledger_in_any_order_and_however_often() {
+        let rest = FailureLog {
+            withdrawn: RangeSet::of(8),
+            unfinished: RangeSet::of(8),
+            recovered: RangeSet::of(3),
+            recruited: RangeSet::of(9),
+            is_finished: true,
+            ..FailureLog::default()
+        };
+        let moved = |round, evicted| {
+            let mut failure_log = eviction_proposal(1, round, evicted);
+            failure_log.eviction_state.evicted = RangeSet::of(5);
+            failure_log
+        };
+        let mut facts = [
+            eviction(5),
+            moved(1, 6),
+            moved(2, 7),
+            eviction_proposal(0, 3, 4),
+            death(3),
+            abort(1),
+            abort(2),
+            rest,
+        ];
+        let all = merged(&facts);
+        assert_eq!(all.failed(), [3, 5, 8].into_iter().collect());
+        assert_eq!((&all.unfinished, &all.recovered), (&RangeSet::of(8), &RangeSet::of(3)));
+        assert_eq!(all.eviction_state, moved(2, 7).eviction_state);
+        assert_eq!((all.abort, &all.recruited, all.is_finished), (abort(1).abort, &RangeSet::of(9), true));
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            rng.shuffle(&mut facts);
+            assert_eq!(merged(facts.iter().chain(&facts[..3])), all);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Noticing that a program has changed what it gave to a pending collective, as a destructor does that frees it.
+//!
+//! A send has [one seal](crate::p2p), which its receiver checks. That would not do here, since ranks mix their data
+//! long before anybody has seen the whole of one's. So a collective that outlives the program's call gets a seal for each
+//! block of what its rank brings. A step that reads some of that takes a copy of the blocks around it, checks them, and
+//! uses the copy. So nothing unchecked reaches another rank, and no plan passes on what it has put in an output.
+//!
+//! A rank that [lends](crate::coll::single_copy) its data lends the seals too. A call in place renews those of the blocks that it writes.
+
+use std::ops::Range;
+
+use crate::limits::GUARDED_BLOCK_BYTES;
+use crate::worker::Worker;
+use crate::{At, Buffer, Fabric};
+
+const GUARD_BYTES: usize = size_of::<u32>();
+
+/// The checksums of some data's blocks. They do not say where it lies, so it may move.
+#[derive(Clone)]
+pub(crate) struct BufferGuards<M> {
+    pub table: Buffer<M>,
+    /// The size of the data.
+    pub bytes: usize,
+    /// A part of it that goes nowhere, so that the program may change it. No seal covers it.
+    pub gap: Range<usize>,
+}
+
+/// A checked copy of some blocks, to be [recycled](Worker::recycle).
+pub(crate) struct Excerpt<M> {
+    pub blocks: Buffer<M>,
+    /// Where in them the part that was asked for starts.
+    pub offset: usize,
+}
+
+impl<M> Excerpt<M> {
+    pub fn at(&self) -> At<'_, M> {
+        At(&self.blocks.memory, self.offset)
+    }
+}
+
+impl<M: Clone> BufferGuards<M> {
+    pub fn of<F: Fabric<Memory = M>>(
+        worker: &mut Worker<F>,
+        data: At<M>,
+        bytes: usize,
+        gap: Range<usize>,
+    ) -> Self {
+        let guards = Self { table: worker.spare_buffer(in_table(&(0..bytes)).len()), bytes, gap };
+        for block in blocks(0..bytes) {
+            let sum = sum(&mut worker.fabric, At(data.0, data.1 + block.start), &block, &guards.gap);
+            guards.set(&mut worker.fabric, &block, sum);
+        }
+        guards
+    }
+
+    /// `None` if the blocks around `part` have changed.
+    pub fn excerpt<F: Fabric<Memory = M>>(
+        &self,
+        worker: &mut Worker<F>,
+        data: At<M>,
+        part: Range<usize>,
+    ) -> Option<Excerpt<M>> {
+        let around = around(&part, self.bytes);
+        let blocks = worker.keep(At(data.0, data.1 + around.start), around.len());
+        let guards = At(&self.table.memory, in_table(&around).start);
+        hold(&mut worker.fabric, guards, At(&blocks.memory, 0), around.clone(), &self.gap)
+            .then(|| Excerpt { blocks, offset: part.start - around.start })
+    }
+
+    /// Whether all of the data is as it was.
+    pub fn hold<F: Fabric<Memory = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
+        hold(fabric, At(&self.table.memory, 0), data, 0..self.bytes, &self.gap)
+    }
+
+    /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a seal that
+    /// is broken stays so.
+    pub fn renew<F: Fabric<Memory = M>, T>(
+        &self,
+        worker: &mut Worker<F>,
+        data: At<M>,
+        part: Range<usize>,
+        write: impl FnOnce(&mut Worker<F>) -> T,
+    ) -> T {
+        let touched = || blocks(around(&part, self.bytes));
+        let is_whole = |block: &Range<usize>| part.start <= block.start && block.end <= part.end;
+        let ends = [touched().next(), touched().skip(1).last()].map(|block| {
+            let block = block.filter(|block| !is_whole(block))?;
+            Some((self.excerpt(worker, data, block.clone())?.blocks, block))
+        });
+        let result = write(worker);
+        for block in touched().filter(is_whole) {
+            let sum = sum(&mut worker.fabric, At(data.0, data.1 + block.start), &block, &self.gap);
+            self.set(&mut worker.fabric, &block, sum);
+        }
+        for (copy, block) in ends.into_iter().flatten() {
+            let (start, end) = (part.start.max(block.start), part.end.min(block.end));
+            worker.copy(At(data.0, data.1 + start), At(&copy.memory, start - block.start), end - start);
+            let sum = sum(&mut worker.fabric, At(&copy.memory, 0), &block, &self.gap);
+            self.set(&mut worker.fabric, &block, sum);
+            worker.recycle(copy);
+        }
+        result
+    }
+
+    fn set<F: Fabric<Memory = M>>(&self, fabric: &mut F, block: &Range<usize>, sum: u32) {
+        fabric.write(At(&self.table.memory, in_table(block).start), &sum.to_le_bytes());
+    }
+}
+
+/// The whole blocks that have some of `part`, in data of `bytes`.
+pub(crate) fn around(part: &Range<usize>, bytes: usize) -> Range<usize> {
+    part.start / GUARDED_BLOCK_BYTES * GUARDED_BLOCK_BYTES
+        ..part.end.next_multiple_of(GUARDED_BLOCK_BYTES).min(bytes)
+}
+
+/// Where the seals of some whole blocks lie.
+pub(crate) fn in_table(blocks: &Range<usize>) -> Range<usize> {
+    blocks.start / GUARDED_BLOCK_BYTES * GUARD_BYTES..blocks.end.div_ceil(GUARDED_BLOCK_BYTES) * GUARD_BYTES
+}
+
+/// Whether some whole blocks fit their seals. `seals` and `data` are where those of the first lie.
+pub(crate) fn hold<F: Fabric>(
+    fabric: &mut F,
+    guards: At<F::Memory>,
+    data: At<F::Memory>,
+    range: Range<usize>,
+    gap: &Range<usize>,
+) -> bool {
+    blocks(range).enumerate().all(|(index, block)| {
+        let mut guard = [0; GUARD_BYTES];
+        fabric.read(At(guards.0, guards.1 + index * GUARD_BYTES), &mut guard);
+        sum(fabric, At(data.0, data.1 + index * GUARDED_BLOCK_BYTES), &block, gap).to_le_bytes() == guard
+    })
+}
+
+/// The checksum of a block that lies at `data`, without what it has of `gap`.
+#[inline]
+fn sum<F: Fabric>(fabric: &mut F, data: At<F::Memory>, block: &Range<usize>, gap: &Range<usize>) -> u32 {
+    let [start, end] = [gap.start, gap.end].map(|at| at.clamp(block.start, block.end) - block.start);
+    if start == end {
+        return fabric.checksum(data, block.len());
+    }
+    let before = if start > 0 { fabric.checksum(data, start) } else { 0 };
+    if end < block.len() {
+        fabric.extend_checksum(before, At(data.0, data.1 + end), block.len() - end)
+    } else {
+        before
+    }
+}
+
+fn blocks(Range { start, end }: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    (start..end).step_by(GUARDED_BLOCK_BYTES).map(move |start| start..end.min(start + GUARDED_BLOCK_BYTES))
+}

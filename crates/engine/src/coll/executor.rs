@@ -1,0 +1,677 @@
+//! Runs the steps of one plan.
+
+use std::cell::OnceCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use shoal_plan::limits::MARK_BITS;
+use shoal_plan::limits::{STAMP_BYTES, counter_offset, exposed_buffer_offset};
+use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Plan, Rank, Space, Step, Strand};
+
+use super::buffer_guard::{BufferGuards, Excerpt};
+use super::{Operator, OperatorOf, Upcall, UserFunction};
+use crate::coll::single_copy::{Reading, SingleCopyReader};
+use crate::comm::peer_table::PeerTable;
+use crate::error::{Cause, Failure};
+use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES};
+use crate::wire::Frame;
+use crate::wire::signature::Signature;
+use crate::worker::Worker;
+use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
+
+/// A frame that came before its `Receive`.
+pub(super) struct Unexpected<M> {
+    pub from: Rank,
+    pub signature: Signature,
+    pub tag: u8,
+    pub data: Buffer<M>,
+}
+
+/// What the places of a plan mean in one call.
+pub(super) struct Spaces<'a, F: Fabric> {
+    /// By [`Space`].
+    pub memory: [Option<&'a F::Memory>; 4],
+    /// Where the data that has seals starts, and those.
+    pub guarded: Option<(BufferOffset, &'a BufferGuards<F::Memory>)>,
+    pub shared_offset: usize,
+    /// Which of the call's plans is running. All but uneven calls have only one.
+    pub stage: u64,
+    pub operator: Option<&'a OperatorOf<F>>,
+    pub request: Request,
+    pub signature: Signature,
+}
+
+/// What a step reads.
+enum Source<'a, M> {
+    Plain(At<'a, M>),
+    Checked(Excerpt<M>),
+}
+
+impl<M: Clone> Source<'_, M> {
+    #[inline(always)]
+    fn at(&self) -> At<'_, M> {
+        match self {
+            Self::Plain(at) => *at,
+            Self::Checked(excerpt) => excerpt.at(),
+        }
+    }
+
+    #[inline(always)]
+    fn release<F: Fabric<Memory = M>>(self, worker: &mut Worker<F>) {
+        if let Self::Checked(excerpt) = self {
+            worker.recycle(excerpt.blocks);
+        }
+    }
+}
+
+impl<'a, F: Fabric> Spaces<'a, F> {
+    /// What `bytes` at `place` have of the sealed data, counted from its start, unless that is nothing.
+    #[inline(always)]
+    fn guarded_part(&self, place: BufferOffset, bytes: usize) -> Option<Range<usize>> {
+        let (start, guards) = self.guarded.filter(|(start, _)| start.space == place.space)?;
+        let [from, to] = [place.offset, place.offset + bytes].map(|at| at.saturating_sub(start.offset));
+        Some(from..to.min(guards.bytes)).filter(|part| !part.is_empty())
+    }
+
+    #[inline(always)]
+    fn source(
+        &self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        place: BufferOffset,
+        bytes: usize,
+    ) -> Result<Source<'a, F::Memory>, Failure> {
+        match self.guarded_part(place, bytes).filter(|part| part.len() == bytes).zip(self.guarded) {
+            Some((part, (start, guards))) => guards
+                .excerpt(worker, self.at(start), part)
+                .map(Source::Checked)
+                .ok_or_else(|| peer_table.blame(peer_table.rank, Cause::Changed)),
+            None => Ok(Source::Plain(self.at(place))),
+        }
+    }
+
+    /// Has `write` fill `bytes` at `place`.
+    #[inline(always)]
+    fn writing<T>(
+        &self,
+        worker: &mut Worker<F>,
+        place: BufferOffset,
+        bytes: usize,
+        write: impl FnOnce(&mut Worker<F>, At<'a, F::Memory>) -> T,
+    ) -> T {
+        let to = self.at(place);
+        match self.guarded_part(place, bytes).zip(self.guarded) {
+            Some((part, (start, guards))) => {
+                guards.renew(worker, self.at(start), part, |worker| write(worker, to))
+            }
+            None => write(worker, to),
+        }
+    }
+
+    /// Sealed data goes in slices, so that its copies are small.
+    #[inline(always)]
+    fn copy(
+        &self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        [from, to]: [BufferOffset; 2],
+        bytes: usize,
+        is_output_uncached: bool,
+    ) -> Result<(), Failure> {
+        if self.guarded_part(from, bytes).is_none() {
+            self.store(worker, self.at(from), to, bytes, is_output_uncached);
+            return Ok(());
+        }
+        for done in (0..bytes).step_by(SLICE_BYTES) {
+            let bytes = SLICE_BYTES.min(bytes - done);
+            let slice = self.source(worker, peer_table, from + done, bytes)?;
+            self.store(worker, slice.at(), to + done, bytes, is_output_uncached);
+            slice.release(worker);
+        }
+        Ok(())
+    }
+
+    fn at(&self, place: BufferOffset) -> At<'a, F::Memory> {
+        let memory = self.memory[place.space as usize].expect("a call has the buffers that its plan names");
+        At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
+    }
+
+    /// Where one of the node's ranks posts its loan.
+    fn board(&self, locals: usize, local: usize) -> At<'a, F::Memory> {
+        self.at(Space::Shared.at(exposed_buffer_offset(locals, local)))
+    }
+
+    #[inline(always)]
+    pub fn store(
+        &self,
+        worker: &mut Worker<F>,
+        payload: At<F::Memory>,
+        to: BufferOffset,
+        bytes: usize,
+        is_output_uncached: bool,
+    ) {
+        if bytes > 0 {
+            self.writing(worker, to, bytes, |worker, at| {
+                match is_output_uncached && to.space == Space::Output {
+                    true => worker.fabric.copy_uncached(payload, at, bytes),
+                    false => worker.fabric.copy(payload, at, bytes),
+                }
+            });
+        }
+    }
+
+    fn operator(&self) -> &'a OperatorOf<F> {
+        self.operator.expect("a reduction has an operator")
+    }
+
+    fn counter_value(&self, mark: usize, peer_table: &PeerTable) -> Result<u64, Failure> {
+        let value = counter_value(self.signature.number(), self.stage, mark);
+        value.ok_or_else(|| peer_table.blame(peer_table.rank, Cause::TooManyRounds))
+    }
+}
+
+pub(super) struct Context<'a, F: Fabric> {
+    pub worker: &'a mut Worker<F>,
+    pub peer_table: &'a mut PeerTable,
+    pub unexpected: &'a mut Vec<Unexpected<F::Memory>>,
+    pub spaces: Spaces<'a, F>,
+    pub lane: Lane,
+}
+
+/// A plan and how far it has got. It is kept between calls, so that a repeated call allocates nothing.
+pub(super) struct RunningPlan<M> {
+    strand_states: Vec<StrandState<M>>,
+    unfinished: usize,
+    pub scratch_bytes: usize,
+    pub shared_bytes: usize,
+    pub is_output_uncached: bool,
+    partners: [OnceCell<Vec<Rank>>; 2],
+}
+
+impl<M: Clone> RunningPlan<M> {
+    pub fn new(plan: Plan, call: &Call, peer_table: &PeerTable) -> Self {
+        let (local, locals) = (peer_table.layout().local_of(peer_table.rank), peer_table.neighbours().len());
+        let is_output_uncached = matches!(
+            call.collective,
+            Collective::Allgather
+                | Collective::Allgatherv
+                | Collective::Alltoall
+                | Collective::VectorColl(Flow::AllToAll)
+        ) && call.output_bytes(peer_table.rank, peer_table.size())
+            >= UNCACHED_OUTPUT_BYTES;
+        let strand_state = |(number, strand): (usize, Strand)| {
+            let rounds = strand.rounds();
+            let (steps, strand) = match strand.into_steps() {
+                Ok(steps) => (steps, None),
+                Err(strand) => (Vec::new(), Some(strand)),
+            };
+            StrandState {
+                strand,
+                rounds,
+                locals,
+                is_output_uncached,
+                counter: Space::Shared.at(counter_offset(locals, number, local)),
+                round: 0,
+                written: None,
+                steps,
+                next: 0,
+                ready: 0,
+                listening: Vec::new(),
+                receiving_until: 0,
+                reader: SingleCopyReader::default(),
+                upcall: None,
+            }
+        };
+        let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
+        let strand_states =
+            strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(strand_state);
+        Self {
+            strand_states: strand_states.collect(),
+            unfinished: 0,
+            scratch_bytes,
+            shared_bytes,
+            is_output_uncached,
+            partners: Default::default(),
+        }
+    }
+
+    /// Its steps and lists. What a strand's writer has captured is left out, since it cannot be seen from here.
+    pub fn heap_bytes(&self) -> usize {
+        fn bytes<T>(list: &Vec<T>) -> usize {
+            list.capacity() * size_of::<T>()
+        }
+        let steps = self
+            .strand_states
+            .iter()
+            .map(|strand_state| bytes(&strand_state.steps) + bytes(&strand_state.listening));
+        let partners = self.partners.iter().filter_map(OnceCell::get).map(bytes);
+        bytes(&self.strand_states) + steps.chain(partners).sum::<usize>()
+    }
+
+    pub fn rewind(&mut self) {
+        self.strand_states.iter_mut().for_each(|strand_state| strand_state.enter(0));
+        self.unfinished = self.strand_states.len();
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.unfinished == 0
+    }
+
+    /// Gives each strand one turn. Returns whether any moved.
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        let mut moved = false;
+        for strand_state in self.strand_states.iter_mut().filter(|strand_state| !strand_state.is_finished()) {
+            moved |= strand_state.advance(context)?;
+            self.unfinished -= usize::from(strand_state.is_finished());
+        }
+        Ok(moved)
+    }
+
+    /// Where a frame belongs, if a strand is listening for it. It then counts as received.
+    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
+        self.strand_states.iter_mut().find_map(|strand_state| strand_state.claim(from, tag, bytes))
+    }
+
+    /// Whether any strand has a message ahead of it in its present round.
+    pub fn expects_network(&self) -> bool {
+        let unfinished = self.strand_states.iter().filter(|strand_state| !strand_state.is_finished());
+        unfinished
+            .flat_map(|strand_state| &strand_state.steps[strand_state.next..])
+            .any(|step| matches!(step, Step::Send { .. } | Step::Receive { .. }))
+    }
+
+    pub fn needs_network(&self) -> bool {
+        self.strand_states
+            .iter()
+            .any(|strand_state| matches!(strand_state.step(), Some(Step::Send { .. } | Step::Receive { .. })))
+    }
+
+    /// One rank of each node that the first rounds, or all, send to or receive from. Only a stall pays for finding them.
+    pub fn partners(&self, layout: &Layout, of_all_rounds: bool) -> &[Rank] {
+        self.partners[usize::from(of_all_rounds)].get_or_init(|| {
+            let rounds = if of_all_rounds { SOUNDED_ROUNDS } else { PARTNER_ROUNDS };
+            let (mut partners, mut written) = (Vec::new(), Vec::new());
+            for strand_state in &self.strand_states {
+                for round in 0..strand_state.rounds.min(rounds) {
+                    let steps = match &strand_state.strand {
+                        Some(strand) => {
+                            strand.write_round(round, &mut written);
+                            &written
+                        }
+                        None => &strand_state.steps,
+                    };
+                    partners.extend(steps.iter().filter_map(|step| match *step {
+                        Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => Some(peer),
+                        _ => None,
+                    }));
+                }
+            }
+            partners.sort_unstable_by_key(|&peer| layout.node_of(peer));
+            partners.dedup_by_key(|peer| layout.node_of(*peer));
+            partners
+        })
+    }
+
+    pub fn awaited(&self, peer_table: &PeerTable, with_receivers: bool, each: &mut impl FnMut(Rank)) {
+        let (layout, node) = (peer_table.layout(), peer_table.layout().node_of(peer_table.rank));
+        for strand_state in &self.strand_states {
+            // Among adjacent `Receive`s the cursor stays at the first, even once that has had its frame.
+            let current = strand_state.step().filter(|_| strand_state.listening.is_empty());
+            for step in current
+                .into_iter()
+                .chain(strand_state.listening.iter().map(|&index| &strand_state.steps[index]))
+            {
+                match *step {
+                    Step::Await { ref locals, .. } => {
+                        each(layout.rank_at(node, locals.start + strand_state.ready))
+                    }
+                    Step::Fetch { local, .. } => each(layout.rank_at(node, local)),
+                    Step::Pace { local, .. } => each(layout.rank_at(node, local)),
+                    Step::Send { to, .. } if with_receivers => each(to),
+                    Step::Receive { from, .. } => each(from),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+struct StrandState<M> {
+    /// None if it has given all its steps to `steps`, so that they are not held twice.
+    strand: Option<Strand>,
+    rounds: usize,
+    locals: usize,
+    is_output_uncached: bool,
+    counter: BufferOffset,
+    round: usize,
+    /// The round that `steps` holds. A strand of one round is written only once.
+    written: Option<usize>,
+    steps: Vec<Step>,
+    next: usize,
+    /// At an `Await`: how many of its ranks have been seen.
+    ready: usize,
+    /// At adjacent `Receive`s: those that are still open, and the step after the last.
+    listening: Vec<usize>,
+    receiving_until: usize,
+    reader: SingleCopyReader,
+    /// At a user's arithmetic.
+    upcall: Option<Arc<Upcall<M>>>,
+}
+
+impl<M: Clone> StrandState<M> {
+    fn enter(&mut self, round: usize) {
+        (self.round, self.next, self.receiving_until) = (round, 0, 0);
+        if let Some(strand) = &self.strand
+            && !self.is_finished()
+            && self.written.replace(round) != Some(round)
+        {
+            strand.write_round(round, &mut self.steps);
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.round == self.rounds
+    }
+
+    /// Posting an upcall counts as moving, so that a caller wakes up for it.
+    fn position(&self) -> (usize, usize, bool) {
+        (self.round, self.next, self.upcall.is_some())
+    }
+
+    fn step(&self) -> Option<&Step> {
+        self.steps.get(self.next).filter(|_| !self.is_finished())
+    }
+
+    fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        let (start, mut work_bytes) = (self.position(), 0);
+        while !self.is_finished() {
+            match self.steps.get(self.next) {
+                None => self.enter(self.round + 1),
+                // What has been done is published before the strand gives way.
+                Some(step) if work_bytes >= SLICE_BYTES && !matches!(step, Step::Signal { .. }) => {
+                    break;
+                }
+                Some(_) => match self.perform(context)? {
+                    Some(bytes) => work_bytes += bytes,
+                    None => break,
+                },
+            }
+        }
+        Ok(self.position() != start)
+    }
+
+    /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
+    fn perform<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+        let Context { worker, peer_table, spaces, .. } = context;
+        let work_bytes = match self.steps[self.next] {
+            Step::Copy { from, to, count, bytes } => {
+                for row in 0..count {
+                    spaces.copy(
+                        worker,
+                        peer_table,
+                        [from.row(row), to.row(row)],
+                        bytes,
+                        self.is_output_uncached,
+                    )?;
+                }
+                count * bytes
+            }
+            Step::Combine { left, right, to, bytes } => {
+                match spaces.operator() {
+                    Operator::Predefined(kernel) => {
+                        let left = spaces.source(worker, peer_table, left, bytes)?;
+                        let right = spaces.source(worker, peer_table, right, bytes)?;
+                        spaces.writing(worker, to, bytes, |worker, to| {
+                            worker.fabric.combine(kernel, [left.at(), right.at()], to, bytes)
+                        });
+                        left.release(worker);
+                        right.release(worker);
+                    }
+                    Operator::User(function) => {
+                        return self.delegate(context, function, [left, right].into_iter(), to, bytes);
+                    }
+                }
+                bytes
+            }
+            Step::Fold { from, count, to, bytes } => {
+                match spaces.operator() {
+                    Operator::Predefined(kernel) => {
+                        let rows = spaces.source(
+                            worker,
+                            peer_table,
+                            from.first,
+                            (count - 1) * from.stride + bytes,
+                        )?;
+                        spaces.writing(worker, to, bytes, |worker, to| {
+                            worker.fabric.fold(kernel, rows.at(), from.stride, count, to, bytes)
+                        });
+                        rows.release(worker);
+                    }
+                    Operator::User(_) if count == 1 && from.first == to => {}
+                    Operator::User(_) if count == 1 => {
+                        spaces.copy(worker, peer_table, [from.first, to], bytes, false)?
+                    }
+                    Operator::User(function) => {
+                        let rows = (0..count).map(|row| from.row(row));
+                        return self.delegate(context, function, rows, to, bytes);
+                    }
+                }
+                count * bytes
+            }
+            Step::Signal { mark } => {
+                let counter = Counter {
+                    value: spaces.counter_value(mark, context.peer_table)?,
+                    signature: spaces.signature.0,
+                };
+                worker.fabric.signal(spaces.at(self.counter), counter);
+                0
+            }
+            Step::Pace { local, strand, mark } => {
+                let is_paced = !worker.requests.may_fill_link(spaces.request);
+                if is_paced && !self.has_reached(context, local, strand, mark)? {
+                    return Ok(None);
+                }
+                0
+            }
+            Step::Await { ref locals, strand, mark } => {
+                for local in locals.start + self.ready..locals.end {
+                    if !self.has_reached(context, local, strand, mark)? {
+                        return Ok(None);
+                    }
+                    self.ready += 1;
+                }
+                self.ready = 0;
+                0
+            }
+            Step::Expose { from, bytes } => {
+                let board = spaces.board(self.locals, peer_table.layout().local_of(peer_table.rank));
+                let guards =
+                    spaces.guarded.filter(|&(start, _)| start == from).map(|(_, guards)| guards.clone());
+                let exposed = worker.single_copy.expose(
+                    &mut worker.fabric,
+                    spaces.request,
+                    board,
+                    spaces.at(from),
+                    bytes,
+                    guards,
+                );
+                exposed.map_err(|cause| peer_table.blame(peer_table.rank, cause))?;
+                0
+            }
+            Step::Fetch { local, offset, to, bytes } => {
+                let exposer =
+                    peer_table.layout().rank_at(peer_table.layout().node_of(peer_table.rank), local);
+                let (board, to) = (spaces.board(self.locals, local), spaces.at(to));
+                let reading = Reading {
+                    request: spaces.request,
+                    lane: context.lane,
+                    exposer,
+                    board,
+                    offset,
+                    to,
+                    bytes,
+                };
+                if !self.reader.fetch(worker, peer_table, reading) {
+                    return Ok(None);
+                }
+                bytes
+            }
+            Step::Send { to, tag, from, bytes } => {
+                let lane = if bytes == 0 { Lane::Small } else { context.lane };
+                if lane == Lane::Bulk && peer_table.is_congested(worker, to, lane) {
+                    return Ok(None);
+                }
+                let frame = Frame::Collective { signature: spaces.signature, tag };
+                // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
+                let is_steady = lane == Lane::Bulk && from.space == Space::Input;
+                let lifetime =
+                    if is_steady { Lifetime::UntilReleased(spaces.at(from)) } else { Lifetime::Call };
+                // The place of an empty message means nothing, and may be in a buffer that the call lacks.
+                let payload = spaces.source(
+                    worker,
+                    peer_table,
+                    if bytes == 0 { Space::Shared.at(0) } else { from },
+                    bytes,
+                )?;
+                peer_table.send_for(lifetime, worker, (to, lane), frame, payload.at(), bytes);
+                payload.release(worker);
+                bytes
+            }
+            Step::Receive { .. } => return self.receive(context),
+            Step::Stamp { to, digest } => {
+                worker.fabric.write(spaces.at(to), &digest.to_le_bytes());
+                0
+            }
+            Step::Verify { from, at, digest } => {
+                let mut stamp = [0; STAMP_BYTES];
+                worker.fabric.read(spaces.at(at), &mut stamp);
+                (stamp == digest.to_le_bytes())
+                    .then_some(0)
+                    .ok_or_else(|| peer_table.blame(from, Cause::Counts))?
+            }
+        };
+        self.next += 1;
+        Ok(Some(work_bytes))
+    }
+
+    /// Has a caller do the step's arithmetic, and passes the step once that is done.
+    #[cold]
+    fn delegate<F: Fabric<Memory = M>>(
+        &mut self,
+        Context { worker, peer_table, spaces, .. }: &mut Context<F>,
+        function: &Arc<dyn UserFunction<M>>,
+        rows: impl Iterator<Item = BufferOffset>,
+        to: BufferOffset,
+        bytes: usize,
+    ) -> Result<Option<usize>, Failure> {
+        let Some(upcall) = &self.upcall else {
+            let rows: Vec<_> =
+                rows.map(|row| spaces.source(worker, peer_table, row, bytes)).collect::<Result<_, _>>()?;
+            self.upcall =
+                Some(Upcall::post(worker, spaces.request, function, rows.iter().map(Source::at), bytes));
+            rows.into_iter().for_each(|row| row.release(worker));
+            return Ok(None);
+        };
+        if !upcall.is_done() {
+            return Ok(None);
+        }
+        spaces.writing(worker, to, bytes, |worker, to| upcall.collect(worker, to));
+        (self.upcall, self.next) = (None, self.next + 1);
+        Ok(Some(bytes))
+    }
+
+    /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
+    fn receive<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+        let mut work_bytes = 0;
+        if self.receiving_until <= self.next {
+            let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
+            self.receiving_until = self.next + run.count();
+            self.listening.extend(self.next..self.receiving_until);
+            let mut index = 0;
+            while let Some(unexpected) = context.unexpected.get(index).filter(|_| !self.listening.is_empty())
+            {
+                let ours = unexpected.signature == context.spaces.signature;
+                let Some(to) = ours
+                    .then(|| self.claim(unexpected.from, unexpected.tag, unexpected.data.bytes))
+                    .flatten()
+                else {
+                    index += 1;
+                    continue;
+                };
+                let to = to.map_err(|cause| context.peer_table.blame(unexpected.from, cause))?;
+                let data = context.unexpected.remove(index).data;
+                context.spaces.store(
+                    context.worker,
+                    At(&data.memory, 0),
+                    to,
+                    data.bytes,
+                    self.is_output_uncached,
+                );
+                work_bytes += data.bytes;
+                context.worker.recycle(data);
+            }
+        }
+        Ok(self.listening.is_empty().then(|| {
+            self.next = self.receiving_until;
+            work_bytes
+        }))
+    }
+
+    fn claim(
+        &mut self,
+        sender: Rank,
+        sent_tag: u8,
+        sent_bytes: usize,
+    ) -> Option<Result<BufferOffset, Cause>> {
+        let (position, to) =
+            self.listening.iter().enumerate().find_map(|(position, &index)| match self.steps[index] {
+                Step::Receive { from, tag, to, bytes } if (from, tag) == (sender, sent_tag) => {
+                    Some((position, if bytes == sent_bytes { Ok(to) } else { Err(Cause::Counts) }))
+                }
+                _ => None,
+            })?;
+        self.listening.remove(position);
+        Some(to)
+    }
+
+    /// Whether a counter has reached `mark` in this very call.
+    fn has_reached<F: Fabric<Memory = M>>(
+        &self,
+        context: &mut Context<F>,
+        local: usize,
+        strand: usize,
+        mark: usize,
+    ) -> Result<bool, Failure> {
+        let Context { worker, peer_table, spaces, .. } = context;
+        let counter =
+            worker.fabric.observe(spaces.at(Space::Shared.at(counter_offset(self.locals, strand, local))));
+        let wanted = spaces.counter_value(mark, peer_table)?;
+        // The signature is whole only once the value has been raised in this call.
+        if counter.value >> 32 != wanted >> 32 {
+            return Ok(false);
+        }
+        let (theirs, ours) = (Signature(counter.signature), spaces.signature);
+        if theirs.contradicts(ours) {
+            let other = peer_table.layout().rank_at(peer_table.layout().node_of(peer_table.rank), local);
+            return Err(peer_table.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }));
+        }
+        Ok(theirs == ours && counter.value >= wanted)
+    }
+}
+
+/// Counters are never reset: the call's number and stage, above the mark, make earlier marks void. `None` if the mark is too large.
+#[inline(always)]
+fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
+    (mark < 1 << MARK_BITS).then_some(number << 32 | stage << MARK_BITS | mark as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::counter_value;
+
+    #[test]
+    fn a_mark_that_would_spill_into_the_stage_is_refused() {
+        assert!(counter_value(7, 0, (1 << 30) - 1).unwrap() < counter_value(7, 1, 0).unwrap());
+        assert_eq!(counter_value(7, 0, 1 << 30), None);
+    }
+}

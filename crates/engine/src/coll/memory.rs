@@ -1,0 +1,191 @@
+//! The memory that a lane's plans run in: two halves of the group's room, and private scratch.
+//!
+//! A room is vast, and a job may have thousands. So a lane maps only as much of a half as its plans claim, when they
+//! first do. It keeps that for the next call, but of the lanes that hold much, only those that ran last. Unmapping
+//! leaves the room's contents alone, so ranks need not agree on any of this.
+
+use std::collections::VecDeque;
+use std::io;
+
+use shoal_plan::Lane;
+use shoal_plan::limits::SHARED_BYTES;
+
+use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
+use crate::{CommId, Engine, Fabric, Mapped};
+
+/// Two halves for each lane.
+pub(crate) const SEGMENT_BYTES: usize = 4 * SHARED_BYTES;
+
+pub(super) struct LaneMemory<M> {
+    halves: [Option<Mapped<M>>; 2],
+    scratch: Option<M>,
+    scratch_bytes: usize,
+    /// How much of that is in [`LargeLanes::scratch_bytes`].
+    counted_bytes: usize,
+}
+
+impl<M> Default for LaneMemory<M> {
+    fn default() -> Self {
+        Self { halves: [None, None], scratch: None, scratch_bytes: 0, counted_bytes: 0 }
+    }
+}
+
+impl<M> LaneMemory<M> {
+    #[inline(always)]
+    pub fn half(&self, half: usize) -> Option<&Mapped<M>> {
+        self.halves[half].as_ref()
+    }
+
+    #[inline(always)]
+    pub fn scratch(&self) -> Option<&M> {
+        self.scratch.as_ref()
+    }
+
+    /// Whether it is more than an idle lane may keep.
+    #[inline(always)]
+    pub fn is_large(&self) -> bool {
+        self.mapped_bytes(0) + self.mapped_bytes(1) + self.scratch_bytes > IDLE_LANE_BYTES
+    }
+
+    #[inline(always)]
+    pub fn reserve_scratch<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, bytes: usize) {
+        if bytes > self.scratch_bytes {
+            (self.scratch, self.scratch_bytes) = (Some(fabric.allocate(bytes)), bytes);
+        }
+    }
+
+    /// By how much the scratch has grown since it was last counted.
+    pub fn count_scratch(&mut self) -> usize {
+        self.scratch_bytes - std::mem::replace(&mut self.counted_bytes, self.scratch_bytes)
+    }
+
+    /// Makes sure of the first `bytes` of a half.
+    #[inline(always)]
+    pub fn map_half<F: Fabric<Memory = M>>(
+        &mut self,
+        fabric: &mut F,
+        (segment, key): &(M, u64),
+        lane: Lane,
+        half: usize,
+        bytes: usize,
+    ) -> io::Result<()> {
+        if bytes > self.mapped_bytes(half) {
+            // Doubling bounds how often calls that grow have to fault all their pages in again.
+            let bytes = bytes.max(2 * self.mapped_bytes(half)).min(SHARED_BYTES);
+            let offset = (2 * lane as usize + half) * SHARED_BYTES;
+            self.halves[half] = Some(fabric.map_segment((segment, *key), offset, bytes)?);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn mapped_bytes(&self, half: usize) -> usize {
+        self.half(half).map_or(0, |mapped| mapped.bytes)
+    }
+}
+
+/// The lanes that have ended a call with [much](LaneMemory::is_large) memory.
+#[derive(Default)]
+pub(crate) struct LargeLanes {
+    /// The latest first.
+    recent: VecDeque<(CommId, Lane)>,
+    /// How many of the first still have their memory.
+    mapped: usize,
+    /// How many the program seems to use in turn.
+    rotation: usize,
+    /// At least the private memory that they have kept from calls that have ended.
+    pub(super) scratch_bytes: usize,
+}
+
+impl LargeLanes {
+    pub(super) fn note_use(&mut self, comm: CommId, lane: Lane) {
+        if let Some(index) = self.recent.iter().position(|&other| other == (comm, lane)) {
+            self.recent.remove(index);
+            self.mapped += usize::from(index >= self.mapped);
+            self.rotation = self.rotation.max(index + 1).min(ROTATING_LANES);
+        } else {
+            self.recent.truncate(self.mapped.max(ROTATING_LANES - 1));
+            self.mapped += 1;
+            self.rotation = self.rotation.saturating_sub(1);
+        }
+        self.recent.push_front((comm, lane));
+    }
+
+    /// The stalest lane that has its memory, if too many have. It then counts as having none.
+    #[inline(always)]
+    fn take_stale(&mut self) -> Option<(CommId, Lane)> {
+        (self.mapped > self.rotation.max(LARGE_LANES)).then(|| {
+            self.mapped -= 1;
+            self.recent[self.mapped]
+        })
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// The private memory that is kept only to be used again.
+    #[inline(always)]
+    pub fn idle_bytes(&self) -> usize {
+        self.worker.pinned_bytes() + self.worker.large_lanes.scratch_bytes
+    }
+
+    /// Gives that up. Nothing needs its contents.
+    #[cold]
+    pub fn take_idle_memory(&mut self) -> Vec<F::Memory> {
+        let mut idle = Vec::new();
+        self.worker.release_payloads();
+        self.worker.empty_pool(&mut idle);
+        self.worker.large_lanes.scratch_bytes = 0;
+        for (comm, lane) in &self.worker.large_lanes.recent {
+            let Some(comm) = self.comms.get_mut(comm) else { continue };
+            let lane_queue = &mut comm.collectives.lane_queues[*lane as usize];
+            // One that is running is counted again when its call ends.
+            lane_queue.memory.counted_bytes = 0;
+            if lane_queue.current.is_none() {
+                lane_queue.memory.scratch_bytes = 0;
+                idle.extend(lane_queue.memory.scratch.take());
+            }
+        }
+        idle
+    }
+
+    /// Takes the memory from all but the latest of the large lanes.
+    #[inline(always)]
+    pub(crate) fn unmap_stale_lanes(&mut self) {
+        while let Some((comm, lane)) = self.worker.large_lanes.take_stale() {
+            self.unmap_lane(comm, lane);
+        }
+    }
+
+    /// One that is running is noted again when its call ends.
+    #[cold]
+    fn unmap_lane(&mut self, comm: CommId, lane: Lane) {
+        let lane_queue =
+            self.comms.get_mut(&comm).map(|comm| &mut comm.collectives.lane_queues[lane as usize]);
+        if let Some(lane_queue) = lane_queue.filter(|lane_queue| lane_queue.current.is_none()) {
+            lane_queue.memory = LaneMemory::default();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many lanes lose their memory while these groups each make a call.
+    fn unmapped(lanes: &mut LargeLanes, comms: std::ops::Range<usize>) -> usize {
+        let call = |comm: usize| {
+            lanes.note_use(CommId(comm as u64), Lane::Bulk);
+            std::iter::from_fn(|| lanes.take_stale()).count()
+        };
+        comms.map(call).sum()
+    }
+
+    #[test]
+    fn lanes_keep_their_memory_for_as_long_as_they_are_used_in_turn() {
+        let mut lanes = LargeLanes::default();
+        let turns = [(); 3].map(|()| unmapped(&mut lanes, 0..ROTATING_LANES));
+        assert_eq!(turns, [ROTATING_LANES - LARGE_LANES, 0, 0]);
+        unmapped(&mut lanes, 1000..2000);
+        assert_eq!(lanes.mapped, LARGE_LANES);
+    }
+}

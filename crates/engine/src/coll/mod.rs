@@ -1,0 +1,553 @@
+//! A group's collectives: numbering them, queueing them on their lanes, and routing frames to them.
+//!
+//! Each lane runs one call at a time, in alternate halves of its part of the room. No plan finishes before all
+//! members have started it, so when call n + 2 starts here, everybody is done with call n, and its half is free
+//! without any acknowledgement.
+
+pub(crate) mod buffer_guard;
+mod executor;
+mod memory;
+pub(crate) mod observation;
+mod plans;
+pub(crate) mod single_copy;
+mod upcall;
+mod vector;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Rank, Space};
+
+use self::buffer_guard::BufferGuards;
+use self::executor::{Context, RunningPlan, Spaces, Unexpected};
+use self::memory::LaneMemory;
+pub(crate) use self::memory::{LargeLanes, SEGMENT_BYTES};
+use self::plans::Plans;
+pub use self::upcall::{Operator, Upcall, UserFunction};
+use self::vector::VectorColl;
+use crate::comm::peer_table::PeerTable;
+use crate::error::{Cause, Failure};
+use crate::limits::REMEMBERED_EXCHANGE_RUNS;
+use crate::wire::signature::Signature;
+use crate::worker::Worker;
+use crate::{At, Fabric, Observation, Outcome, Request};
+
+pub(crate) type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
+
+/// A collective with its buffers, which must be as large as the call says.
+pub struct Invocation<F: Fabric> {
+    /// What to do.
+    pub call: Call,
+    /// The send buffer, if the call has one.
+    pub input: Option<F::Memory>,
+    /// The receive buffer, if the call has one.
+    pub output: Option<F::Memory>,
+    /// A reduction's operator, and the code by which members compare it.
+    pub operator: Option<(OperatorOf<F>, u16)>,
+}
+
+impl<F: Fabric> Invocation<F> {
+    pub(crate) fn barrier() -> Self {
+        let call = Call::BARRIER;
+        Self { call, input: None, output: None, operator: None }
+    }
+
+    fn at(&self, BufferOffset { space, offset }: BufferOffset) -> Option<At<'_, F::Memory>> {
+        let buffer = if space == Space::Input { &self.input } else { &self.output };
+        buffer.as_ref().map(|buffer| At(buffer, offset))
+    }
+
+    /// What the members compare, numbered 0.
+    #[inline(always)]
+    pub(crate) fn signature(&self) -> Signature {
+        Signature::new(0, &self.call, self.operator.as_ref().map_or(0, |operator| operator.1))
+    }
+}
+
+struct Pending<F: Fabric> {
+    request: Request,
+    signature: Signature,
+    invocation: Invocation<F>,
+    /// It keeps its place, and all behind it wait, until it is released.
+    is_held: bool,
+    guard: Guard<F::Memory>,
+}
+
+/// What keeps a call from passing on data that the program has changed since it started.
+enum Guard<M> {
+    /// Nothing does: the main thread is blocked in the call.
+    Absent,
+    /// It is held, and an earlier stage has yet to write its data.
+    Due,
+    /// It brings nothing, or runs on a copy.
+    Needless,
+    /// The seals of what it brings, and where that lies.
+    Guarded(BufferOffset, BufferGuards<M>),
+}
+
+impl<F: Fabric> Pending<F> {
+    #[inline]
+    fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+        let Guard::Due = self.guard else { return };
+        let call = &self.invocation.call;
+        let in_output = call.offset_in_output(peer_table.rank, peer_table.size());
+        let start = in_output.map_or(Space::Input.at(0), |offset| Space::Output.at(offset));
+        let bytes = call.contribution_bytes(peer_table.rank, peer_table.size());
+        let Some(data) = self.invocation.at(start).filter(|_| bytes > 0) else {
+            self.guard = Guard::Needless;
+            return;
+        };
+        // A broadcast has an input only if an earlier stage has kept its data from the program until now.
+        let is_broadcast = matches!(call.collective, Collective::Broadcast { .. });
+        let withheld = self.invocation.at(Space::Input.at(0)).filter(|_| is_broadcast);
+        // The root of a scatter in place may work on its own block meanwhile, since that is not sent.
+        let keeps_block = call.in_place && matches!(call.collective, Collective::Scatter { .. });
+        let gap = if keeps_block { call.block(peer_table.rank, peer_table.size()) } else { 0..0 };
+        self.guard = Guard::Guarded(start, BufferGuards::of(worker, withheld.unwrap_or(data), bytes, gap));
+        if let Some(withheld) = withheld {
+            worker.copy(withheld, data, bytes);
+        }
+    }
+
+    /// Whether it has nothing to pass on that the program may have changed. It reads all that is sealed.
+    fn is_sound(&self, fabric: &mut F) -> bool {
+        match &self.guard {
+            Guard::Absent => false,
+            Guard::Due | Guard::Needless => true,
+            Guard::Guarded(start, guards) => {
+                self.invocation.at(*start).is_some_and(|data| guards.hold(fabric, data))
+            }
+        }
+    }
+}
+
+/// Where the running call's program is.
+#[derive(Clone, Copy)]
+enum Current {
+    Cached(usize),
+    VectorColl,
+}
+
+/// One lane's calls. The first of the queue is running if `current` is set.
+struct LaneQueue<F: Fabric> {
+    queue: VecDeque<Pending<F>>,
+    current: Option<Current>,
+    finished: usize,
+    plans: Plans<F::Memory>,
+    memory: LaneMemory<F::Memory>,
+    vector_coll: Option<Box<VectorColl<F>>>,
+}
+
+impl<F: Fabric> Default for LaneQueue<F> {
+    fn default() -> Self {
+        let (queue, plans, memory) = Default::default();
+        Self { queue, current: None, finished: 0, plans, memory, vector_coll: None }
+    }
+}
+
+impl<F: Fabric> LaneQueue<F> {
+    /// Finds or makes the plan for the first call of the queue, and sets it to its first step.
+    fn start(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+        let invocation @ Invocation { call, .. } = &self.queue[0].invocation;
+        if let Collective::VectorColl(_) = call.collective {
+            self.vector_coll
+                .get_or_insert_with(|| Box::new(VectorColl::new(worker, peer_table)))
+                .start(worker, peer_table, invocation);
+            self.current = Some(Current::VectorColl);
+            return;
+        }
+        let index = self.plans.find(worker, peer_table, call, self.queue[0].signature);
+        self.plans[index].rewind();
+        self.current = Some(Current::Cached(index));
+    }
+
+    /// Goes on from a program that has finished. False if its call has no other.
+    fn proceed(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> Result<bool, Failure> {
+        self.finished = self.finished.wrapping_add(1);
+        match (self.current, &mut self.vector_coll) {
+            (Some(Current::VectorColl), Some(uneven)) => {
+                uneven.proceed(worker, peer_table, &self.queue[0].invocation.call)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Gets the memory for a program that is about to run.
+    #[inline(always)]
+    fn prepare(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        segment: &(F::Memory, u64),
+        lane: Lane,
+    ) -> Result<(), Failure> {
+        let &RunningPlan { scratch_bytes, shared_bytes, .. } =
+            self.running_plan().expect("it has just been started");
+        // An uneven call's preludes bring their own.
+        if let Some(Current::Cached(_)) = self.current {
+            self.memory.reserve_scratch(&mut worker.fabric, scratch_bytes);
+        }
+        let mapped = self.memory.map_half(&mut worker.fabric, segment, lane, self.finished % 2, shared_bytes);
+        mapped.map_err(|_| peer_table.blame(peer_table.rank, Cause::Exhausted))
+    }
+
+    /// The running call's program and memory.
+    #[inline(always)]
+    fn running(&mut self) -> Option<(&mut RunningPlan<F::Memory>, Spaces<'_, F>)> {
+        let (current, pending) = (self.current?, self.queue.front()?);
+        let Invocation { input, output, operator, .. } = &pending.invocation;
+        let buffers = [input.as_ref(), output.as_ref(), self.memory.scratch()];
+        let shared = self.memory.half(self.finished % 2)?;
+        let mut guarded = match &pending.guard {
+            Guard::Guarded(start, guards) => Some((*start, guards)),
+            _ => None,
+        };
+        let (running_plan, stage, [input, output, scratch]) = match current {
+            Current::Cached(index) => (&mut self.plans[index], 0, buffers),
+            Current::VectorColl => {
+                let uneven = self.vector_coll.as_mut()?;
+                let (stage, (running_plan, stocks)) = (uneven.stage as u64, uneven.running());
+                guarded = guarded.filter(|_| stocks.is_none());
+                (running_plan, stage, stocks.map_or(buffers, |stocks| stocks.map(Some)))
+            }
+        };
+        let spaces = Spaces {
+            memory: [input, output, scratch, Some(&shared.memory)],
+            guarded,
+            stage,
+            shared_offset: shared.offset,
+            operator: operator.as_ref().map(|operator| &operator.0),
+            signature: pending.signature,
+            request: pending.request,
+        };
+        Some((running_plan, spaces))
+    }
+
+    fn running_plan(&self) -> Option<&RunningPlan<F::Memory>> {
+        match self.current? {
+            Current::Cached(index) => Some(&self.plans[index]),
+            Current::VectorColl => self.vector_coll.as_deref().map(VectorColl::running_plan),
+        }
+    }
+}
+
+pub(crate) struct Collectives<F: Fabric> {
+    /// How many have been called here.
+    pub calls: u64,
+    /// The latest runs of their numbers that were exchanges. Those may end while another member is in some other call.
+    exchanges: VecDeque<Range<u64>>,
+    /// Its handle and key, which are unknown until the node's first member has said where it is.
+    pub segment: Option<(F::Memory, u64)>,
+    lane_queues: [LaneQueue<F>; 2],
+    /// Frames that came before their `Receive`. Plans bound them, and no peer is more than one call ahead.
+    unexpected: Vec<Unexpected<F::Memory>>,
+}
+
+impl<F: Fabric> Collectives<F> {
+    pub fn new() -> Self {
+        Self {
+            calls: 0,
+            exchanges: VecDeque::new(),
+            segment: None,
+            lane_queues: Default::default(),
+            unexpected: Vec::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.lane_queues.iter().all(|lane_queue| lane_queue.queue.is_empty())
+    }
+
+    /// Whether a plan has finished here, which shows that every member has the group.
+    pub fn has_finished_any(&self) -> bool {
+        self.lane_queues.iter().any(|lane_queue| lane_queue.finished > 0)
+    }
+
+    /// The pending calls. A running one looks its buffers up at each step, so they may be replaced.
+    pub fn invocations(&mut self) -> impl Iterator<Item = (Request, &mut Invocation<F>)> {
+        let calls = self.lane_queues.iter_mut().flat_map(|lane_queue| &mut lane_queue.queue);
+        calls.map(|pending| (pending.request, &mut pending.invocation))
+    }
+
+    /// Whether those of the pending calls that `matter` will pass on only what they were given.
+    pub fn are_sound(&self, fabric: &mut F, matter: impl Fn(Request) -> bool) -> bool {
+        let calls = self.lane_queues.iter().flat_map(|lane_queue| &lane_queue.queue);
+        calls.filter(|pending| matter(pending.request)).all(|pending| pending.is_sound(fabric))
+    }
+
+    pub fn forget_plans(&mut self) {
+        for lane_queue in &mut self.lane_queues {
+            lane_queue.plans.forget();
+            lane_queue.vector_coll.iter_mut().for_each(|uneven| uneven.forget_plans());
+        }
+    }
+
+    pub fn prefer(&mut self, algorithm: Option<String>) {
+        for lane_queue in &mut self.lane_queues {
+            lane_queue.plans.algorithm = Some(algorithm.clone());
+        }
+        self.forget_plans();
+    }
+
+    /// Gives back the memory of a group that will make no more calls.
+    pub fn retire(&mut self) {
+        *self = Self { calls: self.calls, exchanges: std::mem::take(&mut self.exchanges), ..Self::new() };
+    }
+
+    /// Gives an exchange its place in the order of calls.
+    pub fn count_exchange(&mut self, peer_table: &PeerTable) -> Result<(), Failure> {
+        self.calls += 1;
+        match self.exchanges.back_mut() {
+            Some(run) if run.end == self.calls => run.end += 1,
+            _ => {
+                if self.exchanges.len() == REMEMBERED_EXCHANGE_RUNS {
+                    self.exchanges.pop_front();
+                }
+                self.exchanges.push_back(self.calls..self.calls + 1);
+            }
+        }
+        self.unexpected
+            .iter()
+            .try_for_each(|unexpected| self.compare(peer_table, unexpected.from, unexpected.signature))
+    }
+
+    /// This member's call in the same position as `theirs`, if it is remembered as an exchange.
+    fn exchange_at(&self, theirs: Signature) -> Option<Signature> {
+        let run = self.exchanges.get(self.exchanges.partition_point(|run| theirs.is_beyond(run.end - 1)))?;
+        theirs.is_beyond(run.start - 1).then(|| Signature::exchange(theirs.number()))
+    }
+
+    pub fn enqueue(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        request: Request,
+        signature: Signature,
+        mut invocation: Invocation<F>,
+        is_held: bool,
+    ) -> Result<(), Failure> {
+        let (call, mut guard) =
+            (&mut invocation.call, if worker.is_guarding { Guard::Due } else { Guard::Absent });
+        if call.in_place
+            && matches!(call.collective, Collective::Alltoall | Collective::VectorColl(Flow::AllToAll))
+        {
+            // Blocks arrive in another order than they leave, so they would overwrite unsent ones.
+            call.in_place = false;
+            let (bytes, output) =
+                (call.input_bytes(peer_table.rank, peer_table.size()), invocation.output.as_ref());
+            let input = worker.fabric.allocate(bytes);
+            output.inspect(|output| worker.copy(At(output, 0), At(&input, 0), bytes));
+            (invocation.input, guard) = (Some(input), Guard::Needless);
+        }
+        let lane = call.lane(peer_table.size());
+        let mut pending = Pending { request, signature, invocation, is_held, guard };
+        if !is_held {
+            pending.guard(worker, peer_table);
+        }
+        self.lane_queues[lane as usize].queue.push_back(pending);
+        self.unexpected
+            .iter()
+            .try_for_each(|unexpected| self.compare(peer_table, unexpected.from, unexpected.signature))
+    }
+
+    /// Lets a held call run. Returns its lane, unless it has failed.
+    pub fn release(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        request: Request,
+    ) -> Option<Lane> {
+        let (pending, lane) = self.find(request)?;
+        pending.guard(worker, peer_table);
+        pending.is_held = false;
+        Some(lane)
+    }
+
+    /// Says that a held call's data is there already.
+    pub fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, request: Request) {
+        if let Some((pending, _)) = self.find(request) {
+            pending.guard(worker, peer_table);
+        }
+    }
+
+    fn find(&mut self, request: Request) -> Option<(&mut Pending<F>, Lane)> {
+        self.lane_queues.iter_mut().zip([Lane::Small, Lane::Bulk]).find_map(|(lane_queue, lane)| {
+            Some((lane_queue.queue.iter_mut().find(|pending| pending.request == request)?, lane))
+        })
+    }
+
+    /// Holds a call of another member's against the one in the same position here, if that is pending or an exchange.
+    pub fn compare(&self, peer_table: &PeerTable, other: Rank, theirs: Signature) -> Result<(), Failure> {
+        let contradicting = self.lane_queues.iter().find_map(|lane_queue| {
+            let index =
+                lane_queue.queue.partition_point(|pending| theirs.is_beyond(pending.signature.number()));
+            Some(lane_queue.queue.get(index)?.signature).filter(|ours| ours.contradicts(theirs))
+        });
+        contradicting.or_else(|| self.exchange_at(theirs)).map_or(Ok(()), |ours| {
+            Err(peer_table.blame(other, Cause::Mismatch { culprits: theirs, witnesses: ours }))
+        })
+    }
+
+    /// Runs a lane's calls as far as they go, for a bounded time. Returns whether anything moved.
+    #[inline(always)]
+    pub fn advance(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        lane: Lane,
+    ) -> Result<bool, Failure> {
+        let (lane_queue, mut moved) = (&mut self.lane_queues[lane as usize], false);
+        while let (Some(segment), Some(pending)) = (&self.segment, lane_queue.queue.front()) {
+            let request = pending.request;
+            if lane_queue.current.is_none() {
+                if pending.is_held {
+                    break;
+                }
+                lane_queue.start(worker, peer_table);
+                lane_queue.prepare(worker, peer_table, segment, lane)?;
+            }
+            let (running_plan, spaces) = lane_queue.running().expect("it has just been started");
+            moved |= running_plan.advance(&mut Context {
+                worker,
+                peer_table,
+                unexpected: &mut self.unexpected,
+                spaces,
+                lane,
+            })?;
+            if !running_plan.is_finished() {
+                break;
+            }
+            moved = true;
+            worker.single_copy.settle(request);
+            if lane == Lane::Bulk {
+                worker.release_payloads();
+            }
+            if lane_queue.proceed(worker, peer_table)? {
+                lane_queue.prepare(worker, peer_table, segment, lane)?;
+            } else {
+                if lane_queue.memory.is_large() {
+                    worker.large_lanes.note_use(peer_table.id, lane);
+                    worker.large_lanes.scratch_bytes += lane_queue.memory.count_scratch();
+                }
+                lane_queue.current = None;
+                if let Some(Pending { guard: Guard::Guarded(_, guards), .. }) = lane_queue.queue.pop_front() {
+                    worker.recycle(guards.table);
+                }
+                worker.requests.complete(request, Ok(Outcome::Done));
+                worker.observe(|fabric| Observation::Ended { request, at: fabric.now() });
+            }
+        }
+        Ok(moved)
+    }
+
+    /// Takes a frame to its `Receive`, or keeps it until that is reached.
+    pub fn deliver(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        (from, signature, tag): (Rank, Signature, u8),
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) -> Result<(), Failure> {
+        for lane_queue in &mut self.lane_queues {
+            if let Some((running_plan, spaces)) = lane_queue.running()
+                && spaces.signature == signature
+                && let Some(to) = running_plan.claim(from, tag, bytes)
+            {
+                let to = to.map_err(|cause| peer_table.blame(from, cause))?;
+                spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
+                return Ok(());
+            }
+        }
+        self.compare(peer_table, from, signature)?;
+        self.unexpected.push(Unexpected { from, signature, tag, data: worker.keep(payload, bytes) });
+        Ok(())
+    }
+
+    /// Ends every pending call with an error, and lets go of its buffers. No other call will run, so the plans go too.
+    pub fn fail(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, failure: Failure) {
+        self.unexpected.clear();
+        worker.release_payloads();
+        for lane_queue in &mut self.lane_queues {
+            // Its memory outlives the loans.
+            let mut ended = std::mem::take(lane_queue);
+            lane_queue.finished = ended.finished;
+            for pending in ended.queue.drain(..) {
+                let error = peer_table.error(
+                    worker,
+                    failure,
+                    &pending.signature.describe(worker.config.describe_operator),
+                );
+                worker.single_copy.cancel(&mut worker.fabric, pending.request);
+                worker.upcalls.retain(|upcall| upcall.request != pending.request);
+                worker.requests.complete(pending.request, Err(error));
+            }
+        }
+    }
+
+    pub fn running_on(&self, lane: Lane) -> Option<Request> {
+        self.lane_queues[lane as usize].queue.front().map(|pending| pending.request)
+    }
+
+    /// The request, signature and arguments of the longest-standing call.
+    pub fn oldest(&self) -> Option<(Request, Signature, &Call)> {
+        let fronts = self.lane_queues.iter().filter_map(|lane_queue| lane_queue.queue.front());
+        let oldest = fronts.min_by_key(|pending| pending.request.serial)?;
+        Some((oldest.request, oldest.signature, &oldest.invocation.call))
+    }
+
+    /// Whether this is the request of the call that was made last, and that has not ended.
+    pub fn is_latest(&self, request: Request) -> bool {
+        let mut backs = self.lane_queues.iter().filter_map(|lane_queue| lane_queue.queue.back());
+        backs.any(|it| it.request == request && it.signature.has_number(self.calls))
+    }
+
+    pub fn expects_network(&self) -> bool {
+        self.lane_queues.iter().filter_map(LaneQueue::running_plan).any(RunningPlan::expects_network)
+    }
+
+    /// `None` if no call is running on the lane.
+    pub fn lane_needs_network(&self, lane: Lane) -> Option<bool> {
+        self.lane_queues[lane as usize].running_plan().map(RunningPlan::needs_network)
+    }
+
+    pub fn needs_network(&self) -> bool {
+        self.lane_queues.iter().filter_map(LaneQueue::running_plan).any(RunningPlan::needs_network)
+    }
+
+    /// Ranks of other nodes that this member's short call needs. If it has yet to enter one, they are those of its
+    /// last, since models repeat a call.
+    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
+        let lane_queue = &self.lane_queues[Lane::Small as usize];
+        let running_plan = lane_queue.running_plan().or_else(|| lane_queue.plans.latest());
+        running_plan.map_or(&[][..], |running_plan| running_plan.partners(layout, false)).iter().copied()
+    }
+
+    /// Ranks of other nodes that the running calls, short or long, need at any point.
+    pub fn all_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
+        self.lane_queues
+            .iter()
+            .filter_map(LaneQueue::running_plan)
+            .flat_map(|it| it.partners(layout, true))
+            .copied()
+    }
+
+    /// Names the members that the running calls are waiting for.
+    pub fn awaited(&self, peer_table: &PeerTable, each: impl FnMut(Rank)) {
+        self.name_peers(peer_table, true, each);
+    }
+
+    /// The same without those that they only wait to send to.
+    pub fn sources(&self, peer_table: &PeerTable, each: impl FnMut(Rank)) {
+        self.name_peers(peer_table, false, each);
+    }
+
+    fn name_peers(&self, peer_table: &PeerTable, with_receivers: bool, mut each: impl FnMut(Rank)) {
+        if self.segment.is_none() && !self.is_idle() {
+            peer_table.neighbours().take(1).for_each(&mut each);
+        }
+        for running_plan in self.lane_queues.iter().filter_map(LaneQueue::running_plan) {
+            running_plan.awaited(peer_table, with_receivers, &mut each);
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The buffers that running collectives have lent, and reading those of others.
+//!
+//! A loan is posted in the group's room, in the shape of a counter. The fabric recalls all of a process's loans at
+//! once, but a failure in one group must not fail a call of another. So a recall takes every posting down, and
+//! puts up again those that are still good. A reader that finds none waits, for the new one or for the news of
+//! what closed the group.
+//!
+//! The system may refuse a read at any time, as when the program enters a sandbox. The reader then sends the lender on an
+//! *errand* for each piece, which comes back in a frame. No lender finishes before its readers, so it is still in the call.
+//!
+//! Data that has [seals](crate::coll::buffer_guard) is checked by its reader, who finds a *notice* of them beside the posting.
+//! If they do not hold it sends an errand, and the lender finds out for itself.
+
+use std::ops::Range;
+
+use shoal_plan::limits::COUNTER_BYTES;
+use shoal_plan::{Lane, Rank};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use crate::coll::buffer_guard::{self, BufferGuards, Excerpt};
+use crate::comm::peer_table::PeerTable;
+use crate::error::Cause;
+use crate::limits::PACKED_EXPOSED_BUFFER_BYTES;
+use crate::wire::Frame;
+use crate::worker::Worker;
+use crate::{At, Buffer, Counter, ExposedBuffer, Fabric, Process, Request};
+
+/// A posting's counter is odd while it is up.
+fn is_up(posting: Counter) -> bool {
+    posting.value % 2 == 1
+}
+
+/// What follows a posting. It is written first, so the posting's counter publishes it.
+#[derive(FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+struct Trailer {
+    /// The size of the lent data, or 0 if it has no seals.
+    guarded_bytes: u64,
+    gap: [u64; 2],
+    table: ExposedBuffer,
+}
+
+struct Posting<M> {
+    request: Request,
+    board: (M, usize),
+    buffer: (M, usize),
+    bytes: usize,
+    guards: Option<BufferGuards<M>>,
+    exposed_buffer: ExposedBuffer,
+}
+
+impl<M> Posting<M> {
+    fn put_up<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) -> Option<()> {
+        self.exposed_buffer = fabric.expose(At(&self.buffer.0, self.buffer.1))?;
+        let trailer = match &self.guards {
+            Some(BufferGuards { table, bytes, gap }) => Trailer {
+                guarded_bytes: *bytes as u64,
+                gap: [gap.start as u64, gap.end as u64],
+                table: fabric.expose(At(&table.memory, 0))?,
+            },
+            None => Trailer::new_zeroed(),
+        };
+        fabric.write(At(&self.board.0, self.board.1 + COUNTER_BYTES), trailer.as_bytes());
+        self.write(fabric, true);
+        Some(())
+    }
+
+    /// The loan stays when it is taken down, so that a torn reading never names other memory.
+    fn write<F: Fabric<Memory = M>>(&self, fabric: &mut F, up: bool) {
+        let board = At(&self.board.0, self.board.1);
+        let before = fabric.observe(board);
+        let value = before.value + if is_up(before) == up { 2 } else { 1 };
+        fabric.signal(board, Counter { value, signature: self.exposed_buffer });
+    }
+}
+
+/// A piece that this process has asked a lender for.
+struct CopyFallback<M> {
+    number: u64,
+    request: Request,
+    piece: Option<Buffer<M>>,
+}
+
+pub(crate) struct SingleCopy<M> {
+    postings: Vec<Posting<M>>,
+    /// At most one for each strand that is running.
+    fallbacks: Vec<CopyFallback<M>>,
+    fallbacks_sent: u64,
+}
+
+impl<M: Clone> SingleCopy<M> {
+    pub fn new() -> Self {
+        Self { postings: Vec::new(), fallbacks: Vec::new(), fallbacks_sent: 0 }
+    }
+
+    /// Lends `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
+    pub fn expose<F: Fabric<Memory = M>>(
+        &mut self,
+        fabric: &mut F,
+        request: Request,
+        board: At<M>,
+        from: At<M>,
+        bytes: usize,
+        guards: Option<BufferGuards<M>>,
+    ) -> Result<(), Cause> {
+        let [board, mut buffer] = [board, from].map(|At(memory, offset)| (memory.clone(), offset));
+        if bytes <= PACKED_EXPOSED_BUFFER_BYTES && fabric.is_fragmented(from.0) {
+            buffer = (fabric.allocate(bytes), 0);
+            fabric.copy(from, At(&buffer.0, 0), bytes);
+        }
+        let mut posting =
+            Posting { request, board, buffer, bytes, guards, exposed_buffer: ExposedBuffer::default() };
+        posting.put_up(fabric).ok_or(Cause::Unreadable)?;
+        self.postings.push(posting);
+        Ok(())
+    }
+
+    /// Forgets the loan of a call that has finished, and so has no readers left.
+    pub fn settle(&mut self, request: Request) {
+        self.postings.retain(|posting| posting.request != request);
+    }
+
+    /// Recalls the loan of a call that has failed, if it made one.
+    pub fn cancel<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, request: Request) {
+        self.fallbacks.retain(|fallback| fallback.request != request);
+        if let Some(index) = self.postings.iter().position(|posting| posting.request == request) {
+            self.postings.swap_remove(index).write(fabric, false);
+            self.recall(fabric);
+        }
+    }
+
+    /// What each call has lent. While the loans are [suspended](Self::suspend), it may be replaced by a copy.
+    pub fn exposed(&mut self) -> impl Iterator<Item = (Request, &mut M)> {
+        self.postings.iter_mut().map(|posting| (posting.request, &mut posting.buffer.0))
+    }
+
+    /// Recalls all that this process has lent. The collectives' readers wait for the next [`recall`](Self::recall).
+    pub fn suspend<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+        self.postings.iter().for_each(|posting| posting.write(fabric, false));
+        fabric.withdraw_exposed();
+    }
+
+    /// Recalls all that this process has lent, except to the collectives that are still running.
+    pub fn recall<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+        self.suspend(fabric);
+        for posting in &mut self.postings {
+            posting.put_up(fabric).expect("a fabric that has lent once lends again");
+        }
+    }
+}
+
+impl<F: Fabric> Worker<F> {
+    /// Sends a reader the next piece of `wanted`, which is part of what `request` has lent.
+    #[cold]
+    pub fn run_fallback(
+        &mut self,
+        peer_table: &mut PeerTable,
+        (reader, lane): (Rank, Lane),
+        request: Request,
+        fallback: u64,
+        wanted: Range<usize>,
+    ) -> Result<(), Cause> {
+        let covers = |posting: &&Posting<_>| posting.request == request && wanted.end <= posting.bytes;
+        let Some(posting) = self.single_copy.postings.iter().find(covers) else { return Ok(()) };
+        let ((memory, start), bytes) =
+            (posting.buffer.clone(), wanted.len().min(peer_table.frame_bytes(self, reader)));
+        let frame = Frame::Fetched { fallback };
+        let Some(guards) = posting.guards.clone() else {
+            peer_table.send(self, reader, lane, frame, At(&memory, start + wanted.start), bytes);
+            return Ok(());
+        };
+        let piece = wanted.start..wanted.start + bytes;
+        let excerpt = guards.excerpt(self, At(&memory, start), piece).ok_or(Cause::Changed)?;
+        peer_table.send(self, reader, lane, frame, excerpt.at(), bytes);
+        self.recycle(excerpt.blocks);
+        Ok(())
+    }
+
+    /// Reads `part` of what is lent at `board`. False if that failed.
+    fn read_exposed(
+        &mut self,
+        exposer: Process,
+        exposed_buffer: ExposedBuffer,
+        board: At<F::Memory>,
+        part: Range<usize>,
+        to: At<F::Memory>,
+    ) -> bool {
+        let mut trailer = Trailer::new_zeroed();
+        self.fabric.read(At(board.0, board.1 + COUNTER_BYTES), trailer.as_mut_bytes());
+        if trailer.guarded_bytes == 0 {
+            return self.fabric.fetch(exposer, exposed_buffer, part.start, to, part.len());
+        }
+        if part.end as u64 > trailer.guarded_bytes {
+            return false;
+        }
+        let around = buffer_guard::around(&part, trailer.guarded_bytes as usize);
+        let in_table = buffer_guard::in_table(&around);
+        let (blocks, table) = (self.spare_buffer(around.len()), self.spare_buffer(in_table.len()));
+        let excerpt = Excerpt { blocks, offset: part.start - around.start };
+        let (data, guards) = (At(&excerpt.blocks.memory, 0), At(&table.memory, 0));
+        let gap = trailer.gap[0] as usize..trailer.gap[1] as usize;
+        let is_sound = self.fabric.fetch(exposer, exposed_buffer, around.start, data, around.len())
+            && self.fabric.fetch(exposer, trailer.table, in_table.start, guards, in_table.len())
+            && buffer_guard::hold(&mut self.fabric, guards, data, around, &gap);
+        if is_sound {
+            self.copy(excerpt.at(), to, part.len());
+        }
+        self.recycle(excerpt.blocks);
+        self.recycle(table);
+        is_sound
+    }
+
+    /// Keeps what an errand has brought, unless its call has failed meanwhile.
+    #[cold]
+    pub fn take_fetched(&mut self, number: u64, payload: At<F::Memory>, bytes: usize) {
+        if let Some(index) = self.single_copy.fallbacks.iter().position(|fallback| fallback.number == number)
+        {
+            self.single_copy.fallbacks[index].piece = Some(self.keep(payload, bytes));
+        }
+    }
+}
+
+/// What one step reads of another rank's loan.
+pub(crate) struct Reading<'a, M> {
+    pub request: Request,
+    pub lane: Lane,
+    pub exposer: Rank,
+    /// Where the loan is posted.
+    pub board: At<'a, M>,
+    pub offset: usize,
+    pub to: At<'a, M>,
+    pub bytes: usize,
+}
+
+/// How far one strand has got with a [`Reading`].
+#[derive(Default)]
+pub(crate) struct SingleCopyReader {
+    done_bytes: usize,
+    fallback: Option<u64>,
+}
+
+impl SingleCopyReader {
+    /// False if it has to be tried again.
+    pub fn fetch<F: Fabric>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        reading: Reading<F::Memory>,
+    ) -> bool {
+        let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes } = reading;
+        if let Some(number) = self.fallback {
+            let is_back = |fallback: &CopyFallback<_>| fallback.number == number && fallback.piece.is_some();
+            let Some(index) = worker.single_copy.fallbacks.iter().position(is_back) else { return false };
+            let piece = worker.single_copy.fallbacks.swap_remove(index).piece.expect("it is back");
+            worker.copy(At(&piece.memory, 0), At(memory, start + self.done_bytes), piece.bytes);
+            (self.done_bytes, self.fallback) = (self.done_bytes + piece.bytes, None);
+            worker.recycle(piece);
+        }
+        let (offset, to, bytes) =
+            (offset + self.done_bytes, At(memory, start + self.done_bytes), bytes - self.done_bytes);
+        let posting = worker.fabric.observe(board);
+        if !is_up(posting) {
+            return false;
+        }
+        if bytes == 0
+            || worker.read_exposed(
+                peer_table.group.process(exposer),
+                posting.signature,
+                board,
+                offset..offset + bytes,
+                to,
+            )
+        {
+            self.done_bytes = 0;
+            return true;
+        }
+        // A lender that has died or given up does not answer, and then the news of that ends the call.
+        worker.single_copy.fallbacks_sent += 1;
+        let fallback = *self.fallback.insert(worker.single_copy.fallbacks_sent);
+        worker.single_copy.fallbacks.push(CopyFallback { number: fallback, request, piece: None });
+        let nothing = worker.nothing.clone();
+        peer_table.send(worker, exposer, lane, Frame::Fetch { fallback, offset, bytes }, At(&nothing, 0), 0);
+        false
+    }
+}

@@ -1,0 +1,170 @@
+//! A call whose plan depends on the counts of the node's other ranks. It goes in stages, each a plan that is run like
+//! a call of its own, in the next half of the lane's room. All but the last are *preludes*: collectives of the node
+//! alone.
+
+use std::sync::Arc;
+
+use shoal_plan::{Call, Collective, CountExchange, Layout};
+use zerocopy::IntoBytes;
+
+use super::executor::RunningPlan;
+use crate::comm::peer_table::PeerTable;
+use crate::error::{Cause, Failure};
+use crate::limits::vector_plans;
+use crate::worker::Worker;
+use crate::{At, Fabric, Invocation};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// Each rank says which of the kept plans were made for the counts that it has now. If all name one, it serves.
+    Poll,
+    /// Each rank gets a slice of everybody's entries to add up.
+    Deal,
+    /// Each gets its sums.
+    Return,
+    Exchange,
+}
+
+/// Memory that is replaced when it is too small.
+struct Stock<M>(M, usize);
+
+impl<M> Stock<M> {
+    fn ensure<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, bytes: usize) {
+        if bytes > self.1 {
+            *self = Self(fabric.allocate(bytes), bytes);
+        }
+    }
+}
+
+/// A lane's uneven calls.
+pub(super) struct VectorColl<F: Fabric> {
+    pub stage: Stage,
+    /// This node, as if it were a group.
+    node: Arc<Layout>,
+    /// No more than eleven: a poll, and two for each flow and the node's part in it.
+    preludes: Vec<(Call, RunningPlan<F::Memory>)>,
+    /// Their input, output and scratch.
+    stocks: [Stock<F::Memory>; 3],
+    /// The node's ranks replace these in step, so the plans in one position belong together.
+    kept: Vec<Option<RunningPlan<F::Memory>>>,
+    /// The call and the `may_expose` that each was made for, unless it has been forgotten.
+    calls: Vec<Option<(Call, bool)>>,
+    /// Whether the running call's input is fit to be lent.
+    may_expose: bool,
+    oldest: usize,
+    /// The running program, among the preludes or the kept.
+    current: usize,
+}
+
+impl<F: Fabric> VectorColl<F> {
+    pub fn new(worker: &mut Worker<F>, peer_table: &PeerTable) -> Self {
+        Self {
+            stage: Stage::Poll,
+            node: Arc::new(Layout::block(&[peer_table.neighbours().len()])),
+            preludes: Vec::new(),
+            stocks: [(); 3].map(|()| Stock(worker.fabric.allocate(size_of::<u64>()), size_of::<u64>())),
+            kept: (0..vector_plans(peer_table.size())).map(|_| None).collect(),
+            calls: vec![None; vector_plans(peer_table.size())],
+            may_expose: false,
+            oldest: 0,
+            current: 0,
+        }
+    }
+
+    pub fn forget_plans(&mut self) {
+        self.calls.fill(None);
+    }
+
+    pub fn running_plan(&self) -> &RunningPlan<F::Memory> {
+        match self.stage {
+            Stage::Exchange => self.kept[self.current].as_ref().expect("it has been planned"),
+            _ => &self.preludes[self.current].1,
+        }
+    }
+
+    /// The running program, and its input, output and scratch unless they are the caller's.
+    pub fn running(&mut self) -> (&mut RunningPlan<F::Memory>, Option<[&F::Memory; 3]>) {
+        match self.stage {
+            Stage::Exchange => (self.kept[self.current].as_mut().expect("it has been planned"), None),
+            _ => (&mut self.preludes[self.current].1, Some(self.stocks.each_ref().map(|stock| &stock.0))),
+        }
+    }
+
+    pub fn start(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, invocation: &Invocation<F>) {
+        let Invocation { call, input, output, .. } = invocation;
+        // Only a reader's output matters, but this rank's is likely to be like it.
+        self.may_expose = worker.config.machine.fetch_bytes_per_ms > 0
+            && !input.iter().chain(output).any(|buffer| worker.fabric.is_scattered(buffer));
+        let fits = |kept: &Option<(Call, bool)>| {
+            kept.as_ref().is_some_and(|(other, may_expose)| (other, *may_expose) == (call, self.may_expose))
+        };
+        let ballot = self.calls.iter().rev().fold(0, |ballot, kept| ballot << 1 | u64::from(fits(kept)));
+        self.run_prelude(worker, peer_table, Stage::Poll, &[ballot]);
+    }
+
+    /// Starts the stage after the one that has finished. False if that was the last.
+    pub fn proceed(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        call: &Call,
+    ) -> Result<bool, Failure> {
+        let tally = || CountExchange::new(peer_table.layout(), call, peer_table.rank);
+        match self.stage {
+            Stage::Poll => match self.answer(worker).into_iter().fold(u64::MAX, |all, ballot| all & ballot) {
+                0 => self.run_prelude(worker, peer_table, Stage::Deal, &tally().entries()),
+                ballots => self.exchange(ballots.trailing_zeros() as usize),
+            },
+            Stage::Deal => {
+                let replies = tally().add_up(&self.answer(worker), self.may_expose);
+                self.run_prelude(worker, peer_table, Stage::Return, &replies);
+            }
+            Stage::Return => {
+                let plan = tally().plan(&self.answer(worker), &worker.config.machine);
+                let plan = plan.map_err(|_| peer_table.blame(peer_table.rank, Cause::Counts))?;
+                self.kept[self.oldest] = Some(RunningPlan::new(plan, call, peer_table));
+                self.calls[self.oldest] = Some((call.clone(), self.may_expose));
+                self.exchange(self.oldest);
+                self.oldest = (self.oldest + 1) % self.kept.len();
+            }
+            Stage::Exchange => return Ok(false),
+        }
+        Ok(true)
+    }
+
+    fn exchange(&mut self, position: usize) {
+        (self.stage, self.current) = (Stage::Exchange, position);
+        self.running().0.rewind();
+    }
+
+    fn run_prelude(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, stage: Stage, words: &[u64]) {
+        let call = match stage {
+            Stage::Poll => Call::new(Collective::Allgather, size_of_val(words)),
+            _ => Call::new(Collective::Alltoall, size_of_val(words) / self.node.size()),
+        };
+        let known = self.preludes.iter().position(|prelude| prelude.0 == call);
+        (self.stage, self.current) =
+            (stage, known.unwrap_or_else(|| self.plan_prelude(worker, peer_table, call)));
+        worker.fabric.write(At(&self.stocks[0].0, 0), words.as_bytes());
+        self.running().0.rewind();
+    }
+
+    #[cold]
+    fn plan_prelude(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, call: Call) -> usize {
+        let (local, locals) = (peer_table.layout().local_of(peer_table.rank), self.node.size());
+        let plan = shoal_plan::choose(&self.node, &call, &worker.config.machine, None).plan(local);
+        let sizes = [call.input_bytes(local, locals), call.output_bytes(local, locals), plan.scratch_bytes];
+        self.stocks.iter_mut().zip(sizes).for_each(|(stock, bytes)| stock.ensure(&mut worker.fabric, bytes));
+        let running_plan = RunningPlan::new(plan, &Call::BARRIER, peer_table);
+        self.preludes.push((call, running_plan));
+        self.preludes.len() - 1
+    }
+
+    /// The output of the prelude that has finished.
+    fn answer(&self, worker: &mut Worker<F>) -> Vec<u64> {
+        let bytes = self.preludes[self.current].0.output_bytes(0, self.node.size());
+        let mut words = vec![0u64; bytes / size_of::<u64>()];
+        worker.fabric.read(At(&self.stocks[1].0, 0), words.as_mut_bytes());
+        words
+    }
+}

@@ -1,0 +1,380 @@
+//! Making a group without the rest of its parent.
+//!
+//! A frame for an unknown group is kept only while some group is expected, so nobody may found this one before all
+//! its members are in the call. They report up a tree, by messages on the parent. The root then coins a name, which
+//! comes down the same way.
+//!
+//! A failure closes the parent, as in any collective. But the [whole job](CommId::JOB) must serve again, however many
+//! have failed. There bad news takes the place of whichever letters a member still owes. So each call sends exactly one
+//! each way along every edge of the tree, and none can be taken for a later call's.
+//!
+//! After a while each member that waits calls the [roll](super::roll_call). One that has left may have taken part, unless this
+//! member, or the one above it, has yet to report.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Node, Rank};
+
+use super::invalid::{Address, is_invalid_create};
+use super::query::{CreateQuestion, Schedule};
+use super::roll_call::{Place, RollCall, Title};
+use crate::comm::create::PendingCreate;
+use crate::comm::create::failed::Origin;
+use crate::error::{Cause, Failure};
+use crate::limits::{
+    CREATE_FROM_GROUP_RADIX, FROM_GROUP_MESSAGE_BYTES, FROM_GROUP_QUERY_PERIOD, LEADER_QUERY_PERIOD,
+    LINK_TIMEOUT, ROLL_CALL_AFTER, STALL,
+};
+use crate::task::deadline::StallDeadline;
+use crate::task::{Ending, Work, control_message};
+use crate::worker::Worker;
+use crate::{Buffer, CommId, Engine, Fabric, Group, Outcome, Process, Request, SendMode, Tag};
+
+pub(crate) const CALL: &str = "making a group";
+
+/// A parent may be the bridge of a connection too, whose tag may be the same. This is above all that a program can give.
+const FIRST_TAG_IN_PARENT: Tag = 1 << 32;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CreateReply {
+    name: u64,
+    /// Of what its author takes to be the members and the tag.
+    digest: u64,
+    origin: Origin,
+    /// The highest that any member has given the call.
+    place: Place,
+}
+
+type News = Result<CreateReply, Failure>;
+
+pub(crate) struct CreateFromGroup<M> {
+    group: Arc<Group>,
+    pub address: Address,
+    /// This member's own, until one comes from above.
+    reply: CreateReply,
+    pending_create: PendingCreate,
+    /// The neighbours in the tree that have yet to be heard.
+    unheard: Vec<Neighbour<M>>,
+    /// Those that are still owed a letter.
+    above: Option<Rank>,
+    below: Vec<Rank>,
+    /// Whether the parent was closed before the call.
+    was_closed: bool,
+    /// What had been announced of the parent before the call.
+    old_failures: Vec<Failure>,
+    create_queries: Schedule,
+    deadline: StallDeadline,
+    roll_call: RollCall,
+    /// The first member that was found to have left.
+    departed_member: Option<Rank>,
+}
+
+struct Neighbour<M> {
+    rank: Rank,
+    is_below: bool,
+    receive: Request,
+    control_message: Buffer<M>,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts making a group of some members of `parent`, this one among them, which ends in [`Outcome::Created`].
+    /// The others do not call. Calls that are under way together differ in `tag`.
+    pub fn create_from_group(&mut self, parent: CommId, group: Arc<Group>, tag: Tag) -> Request {
+        let title = Title { members: group.digest(0), tag };
+        let digest = group.digest(tag);
+        let rank = group.rank_of(self.config().me).expect("a process musters only groups that it is in");
+        let in_parent = |rank| self.group(parent).rank_of(group.process(rank)).expect("it is in the parent");
+        let above = rank.checked_sub(1).map(|rank| in_parent(rank / CREATE_FROM_GROUP_RADIX));
+        let below: Vec<_> = (rank * CREATE_FROM_GROUP_RADIX + 1..group.size())
+            .take(CREATE_FROM_GROUP_RADIX)
+            .map(in_parent)
+            .collect();
+        let address = match parent {
+            CommId::JOB => Address { comm: parent, tag, members: Some(title.members) },
+            _ => Address { comm: parent, tag: tag + FIRST_TAG_IN_PARENT, members: None },
+        };
+        if parent == CommId::JOB {
+            for &peer in below.iter().chain(&above) {
+                self.clear_invalid_creates(address, peer);
+            }
+            if self.is_barred(address, self.config().me) {
+                return self.refuse_barred(parent, CALL, "label or other members");
+            }
+        }
+        self.with_comm(parent, |comm, _| comm.creates_from_group += 1);
+        let (roll_call, origin) = (self.next_roll(parent, title), self.next_attempt(parent, digest));
+        let reply = CreateReply { name: self.new_context_id(), digest, origin, place: roll_call.place };
+        let pending_create = PendingCreate::Of(reply.origin);
+        self.pending_creates.push_back(pending_create);
+        let unheard = (below.iter().copied().chain(above))
+            .map(|rank| self.listen_to(address, rank, Some(rank) != above))
+            .collect();
+        let was_closed = self.comms[&parent].error_state.comm_error.is_some();
+        let deadline = StallDeadline::new(&mut self.worker, CALL);
+        let (old_failures, create_queries) =
+            (self.announced(parent).collect(), Schedule::new(self.worker.clock, FROM_GROUP_QUERY_PERIOD));
+        self.begin(
+            parent,
+            Work::CreateFromGroup(CreateFromGroup {
+                group,
+                address,
+                reply,
+                pending_create,
+                unheard,
+                above,
+                below,
+                was_closed,
+                old_failures,
+                create_queries,
+                deadline,
+                roll_call,
+                departed_member: None,
+            }),
+        )
+    }
+
+    fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Memory> {
+        let control_message = control_message::blank(self, FROM_GROUP_MESSAGE_BYTES);
+        let pattern = address.pattern(rank);
+        let receive = self
+            .with_comm(address.comm, |comm, worker| comm.receive(worker, pattern, control_message.clone()));
+        Neighbour { rank, is_below, receive, control_message }
+    }
+
+    /// The failures that members of a group are telling each other of.
+    fn announced(&self, id: CommId) -> impl Iterator<Item = Failure> {
+        self.worker
+            .view
+            .errors
+            .iter()
+            .filter(move |error_broadcast| error_broadcast.comm.id == id)
+            .map(|error_broadcast| error_broadcast.comm_error.failure)
+    }
+}
+
+impl<M> CreateFromGroup<M> {
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        self.unheard.iter().map(|neighbour| neighbour.receive)
+    }
+}
+
+impl<M: Clone> CreateFromGroup<M> {
+    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: CommId) -> Ending {
+        let heard = self.listen(engine, parent);
+        if heard.is_ok() && self.create_queries.take_turn(engine.worker.clock) {
+            self.remind(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
+        }
+        let result = match heard {
+            Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
+            Ok(()) => {
+                let above = self.above.take();
+                self.tell(engine, parent, above, Ok(self.reply));
+                if !self.unheard.is_empty() {
+                    return None;
+                }
+                self.tell(engine, parent, self.below.iter().copied(), Ok(self.reply));
+                let CreateReply { name, origin, .. } = self.reply;
+                if parent == CommId::JOB {
+                    engine.settle_among(&self.group);
+                }
+                let id = engine.found(origin.name(name), self.group.clone(), &[origin]);
+                engine.new_comms.add(id);
+                Ok(Outcome::Created(id))
+            }
+            Err(failure) => {
+                self.give_up(engine, parent, failure);
+                let error = engine.comms[&parent].peer_table.error(&engine.worker, failure, CALL);
+                engine.miscarry(self.reply.origin, &error);
+                Err(error)
+            }
+        };
+        engine.with_comm(parent, |comm, _| comm.creates_from_group -= 1);
+        engine.end_roll(
+            parent,
+            self.roll_call.title,
+            heard.map(|()| self.reply.place).map_err(|it| it.cause),
+        );
+        engine.stop_expecting(self.pending_create);
+        Some(result)
+    }
+
+    fn remind<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
+        let (name, has_parent) = (self.departed_member.map(|_| self.reply.name), parent != CommId::JOB);
+        let departed_member = self.departed_member.map(|rank| engine.group(parent).process(rank));
+        let is_overdue = self.deadline.is_overdue(&engine.worker);
+        let question = CreateQuestion { name, departed_member, is_stuck, is_overdue, has_parent };
+        for neighbour in self.unheard.iter().filter(|_| is_stuck || departed_member.is_some() || !has_parent)
+        {
+            engine.remind(self.address, neighbour.rank, question);
+        }
+    }
+
+    /// Takes in the letters that have come, and finds out whether the others still can.
+    fn listen<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: CommId,
+    ) -> Result<(), Failure> {
+        let waited = self.deadline.waited(&engine.worker);
+        let intercomm_coll =
+            |it: &Neighbour<M>| engine.intercomm_coll_with(self.address, it.rank, it.receive, waited);
+        self.obstacle(engine, parent)
+            .or_else(|| self.unheard.iter().find_map(intercomm_coll))
+            .map_or(Ok(()), Err)?;
+        while let Some(index) =
+            self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
+        {
+            let neighbour = self.unheard.swap_remove(index);
+            let (reply, peer_table) = (neighbour.read(engine, parent)?, &engine.comms[&parent].peer_table);
+            if reply.digest != self.reply.digest {
+                return Err(peer_table.blame(neighbour.rank, Cause::OtherGroup));
+            }
+            if neighbour.is_below {
+                self.reply.origin.attempt = self.reply.origin.attempt.max(reply.origin.attempt);
+                self.reply.place = self.reply.place.max(reply.place);
+            } else {
+                self.reply = reply;
+            }
+        }
+        self.call_roll(engine, parent, waited).map_or(Ok(()), Err)?;
+        let (worker, comm) = (&mut engine.worker, &engine.comms[&parent]);
+        let departure = self.unheard.iter().find_map(|neighbour| comm.prognosis(worker, neighbour.receive));
+        let awaited = self.unheard.iter().filter(|neighbour| neighbour.is_below || self.above.is_none());
+        let lateness =
+            || self.deadline.check(worker, &comm.peer_table, awaited.map(|neighbour| neighbour.rank));
+        departure.or_else(lateness).map_or(Ok(()), Err)
+    }
+
+    /// The failure, if a member has rejected the call, or left without taking part.
+    fn call_roll<F: Fabric<Memory = M>>(
+        &mut self,
+        engine: &mut Engine<F>,
+        parent: CommId,
+        waited: Duration,
+    ) -> Option<Failure> {
+        if waited < ROLL_CALL_AFTER || self.unheard.is_empty() {
+            return None;
+        }
+        if let Some(culprit) = engine.call_roll(parent, &self.group, self.roll_call) {
+            return Some(Failure { cause: Cause::InvalidArgument, culprit, witness: culprit });
+        }
+        let comm = &engine.comms[&parent];
+        if self.departed_member.is_none() {
+            self.departed_member = Some(comm.first_to_have_left(&self.group)?);
+            self.create_queries = Schedule::new(engine.worker.clock, LEADER_QUERY_PERIOD);
+        }
+        let is_foretold =
+            engine.create_queries.forecast.take_if(|forecast| forecast.0 == self.reply.name).is_some();
+        let departed_member =
+            self.departed_member.filter(|_| is_foretold || self.unheard.iter().any(|it| it.is_below))?;
+        Some(comm.blame_departed_member(departed_member, &self.reply.origin))
+    }
+
+    /// What has closed the parent, if that concerns the new group. The job's group has only its first verdict, and no later
+    /// news need come by way of the tree, where a member that computes would hold it up.
+    fn obstacle<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
+        let comm = &engine.comms[&parent];
+        let Some(comm_error) = comm.error_state.comm_error else {
+            return self.abandoned_link(engine, parent);
+        };
+        if parent != CommId::JOB || comm_error.revoked {
+            return Some(comm_error.failure);
+        }
+        let is_member = |&process: &Rank| self.group.rank_of(process).is_some();
+        let loss = comm.failed.iter().copied().find(is_member).and_then(|rank| comm.peer_table.broken(rank));
+        // An old accusation may have been of a pause that is long over, and an outsider's may be its own node's fault.
+        let first = Some(comm_error.failure).filter(|failure| {
+            let witness = self.first_on(&engine.worker, engine.worker.node_of(failure.witness));
+            !self.was_closed && is_member(&failure.culprit) && witness.is_some()
+        });
+        let silence = || {
+            let culprit =
+                engine.first_silent(&self.group).filter(|_| self.deadline.waited(&engine.worker) >= STALL)?;
+            Some(comm.peer_table.blame(culprit, Cause::Silent { whole_node: false }))
+        };
+        let is_new_break = |failure: &Failure| {
+            failure.cause.breaks_link()
+                && [failure.culprit, failure.witness].iter().all(is_member)
+                && !self.old_failures.contains(failure)
+        };
+        let new_break = || engine.announced(parent).find(is_new_break);
+        loss.or(first).or_else(silence).or_else(new_break).or_else(|| self.abandoned_link(engine, parent))
+    }
+
+    /// The ends of a broken link announce it. If they fall silent first, the call must not wait for that to count too.
+    fn abandoned_link<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
+        let worker = &engine.worker;
+        let first_on = |node| engine.group(parent).rank_of(self.first_on(worker, node)?);
+        let mut links =
+            worker.view.abandoned_links.iter().filter(|_| self.deadline.waited(worker) >= LINK_TIMEOUT);
+        let (witness, culprit) = links.find_map(|&[a, b]| first_on(a).zip(first_on(b)))?;
+        Some(Failure { cause: Cause::LinkDown, culprit, witness })
+    }
+
+    fn first_on<F: Fabric>(&self, worker: &Worker<F>, node: Node) -> Option<Process> {
+        let first =
+            self.group.sorted_indices(&worker.everybody).within(worker.sorted_indices_on(node)).first()?;
+        Some(worker.everybody.layout().rank_at_sorted(first))
+    }
+
+    fn give_up<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId, failure: Failure) {
+        let is_crossed = failure.cause == Cause::Crossed;
+        if is_crossed {
+            self.remind(engine, parent, true);
+            let peers: Vec<_> = self.unheard.iter().map(|it| engine.group(parent).process(it.rank)).collect();
+            engine.reject_crossed_calls(self.address, &peers);
+        }
+        if parent == CommId::JOB {
+            self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
+            // A neighbour that rejects the call must use up those letters.
+            if !is_crossed {
+                self.remind(engine, parent, false);
+            }
+        } else {
+            engine.with_comm(parent, |comm, worker| comm.close(worker, failure));
+            self.unheard.iter().for_each(|neighbour| engine.cancel(neighbour.receive));
+        }
+        self.unheard.iter().for_each(|neighbour| engine.detach(neighbour.receive));
+    }
+
+    fn tell<F: Fabric<Memory = M>>(
+        &self,
+        engine: &mut Engine<F>,
+        parent: CommId,
+        ranks: impl IntoIterator<Item = Rank>,
+        news: News,
+    ) {
+        for rank in ranks {
+            let (address, control_message) = (
+                (rank, self.address.control_message_tag(), SendMode::Standard),
+                control_message::of(engine, &news),
+            );
+            let (send, _) =
+                engine.with_comm(parent, |comm, worker| comm.send(worker, address, control_message));
+            engine.detach(send);
+        }
+    }
+}
+
+impl<M> Neighbour<M> {
+    fn read<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId) -> News {
+        let received = engine.take(self.receive).expect("it is complete");
+        let (news, comm) =
+            (control_message::read::<_, News>(engine, &self.control_message), &engine.comms[&parent]);
+        if received.is_err() {
+            let comm_error = comm.error_state.comm_error.map(|comm_error| comm_error.failure);
+            return Err(comm
+                .peer_table
+                .broken(self.rank)
+                .or(comm_error)
+                .expect("only a failure fails a receive"));
+        }
+        if received.as_ref().is_ok_and(is_invalid_create) {
+            return Err(Failure { cause: Cause::InvalidArgument, culprit: self.rank, witness: self.rank });
+        }
+        news.filter(|news| news.err().is_none_or(|failure| failure.fits(comm.peer_table.size())))
+            .unwrap_or(Err(comm.peer_table.blame(self.rank, Cause::OtherGroup)))
+    }
+}

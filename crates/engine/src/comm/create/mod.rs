@@ -1,0 +1,254 @@
+//! How groups begin and end.
+//!
+//! A member that is done first may send to a new group before another has it. So everybody *expects* the group before
+//! entering the call that makes it, and keeps frames for unknown groups for as long.
+
+pub(crate) mod failed;
+pub(crate) mod from_group;
+pub(crate) mod intercomm;
+pub(crate) mod intercomm_failure;
+pub(crate) mod invalid;
+pub(crate) mod query;
+pub(crate) mod roll_call;
+
+use std::sync::Arc;
+
+use self::failed::Origin;
+use crate::comm::peer_table::PeerTable;
+use crate::comm::{Comm, CommState};
+use crate::limits::RETIRED_COMMS;
+use crate::wire::signature::Signature;
+use crate::{CommId, Engine, Error, Fabric, Group, Invocation, Outcome, Request};
+
+/// A coined name is a process's number, and below it a count of this many bits.
+const CONTEXT_COUNT_BITS: u32 = 40;
+
+/// What follows a hidden barrier or agreement.
+pub(crate) enum Continuation {
+    Duplicate(Expected, Arc<Group>),
+    /// A duplicate that this member does not want.
+    Decline(Expected, Arc<Group>),
+    /// An agreement whose result this member does not want.
+    Discard,
+    /// With its parent.
+    Shadow(Expected, CommId),
+    /// A group takes another algorithm.
+    Choose(CommId, Option<String>),
+    Finalize,
+}
+
+/// A group that is being made. Other members may finish first and send to it.
+#[derive(Debug)]
+#[must_use = "it ends with create_group or forgo_group"]
+pub struct Expected {
+    parent: CommId,
+    number: u64,
+}
+
+/// What a process knows beforehand of a group that it is making.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PendingCreate {
+    /// The call, which its name will show.
+    Of(Origin),
+    /// Nothing, since two groups are being joined. But their call ends with the first collective of the whole.
+    Joint,
+    /// Nothing, since this is an idle spare.
+    Welcome,
+}
+
+impl Expected {
+    pub(crate) fn origin(&self) -> Origin {
+        Origin::collective(self.parent, self.number)
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts making a group with the same members, which ends in [`Outcome::Created`].
+    pub fn duplicate(&mut self, comm: CommId) -> Request {
+        self.duplicate_as(comm, Signature::duplication(0))
+    }
+
+    /// The same under a [`Purpose`](crate::Purpose)'s signature.
+    pub fn duplicate_as(&mut self, comm: CommId, signature: Signature) -> Request {
+        let continuation = Continuation::Duplicate(self.expect_comm(comm), self.group(comm).clone());
+        self.after_barrier(comm, |number| signature.numbered(number), continuation)
+    }
+
+    /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either group.
+    pub fn decline_duplicate(&mut self, comm: CommId) {
+        let continuation = Continuation::Decline(self.expect_comm(comm), self.group(comm).clone());
+        let request = self.after_barrier(comm, Signature::duplication, continuation);
+        self.detach(request);
+    }
+
+    /// Lets an agreement of `group` run to its end with nobody to collect it. Any group that it makes is closed at once.
+    pub(crate) fn discard(&mut self, comm: CommId, agreement: Request) {
+        let request = self.worker.requests.open(comm, false);
+        self.follow_up(request, comm, agreement, Continuation::Discard);
+        self.detach(request);
+    }
+
+    pub(crate) fn after_barrier(
+        &mut self,
+        comm: CommId,
+        sign: impl FnOnce(u64) -> Signature,
+        continuation: Continuation,
+    ) -> Request {
+        let request = self.worker.requests.open(comm, false);
+        let barrier = self.with_comm(comm, |comm, worker| comm.call(worker, Invocation::barrier(), sign));
+        self.follow_up(request, comm, barrier, continuation);
+        request
+    }
+
+    pub(crate) fn run_continuation(
+        &mut self,
+        continuation: Continuation,
+        barrier: Result<Outcome, Error>,
+    ) -> Result<Outcome, Error> {
+        match (continuation, barrier) {
+            (Continuation::Duplicate(expected, group), Ok(_)) => {
+                Ok(Outcome::Created(self.create(expected, 0, group)))
+            }
+            (Continuation::Decline(expected, group), Ok(_)) => {
+                let duplicate = self.create(expected, 0, group);
+                self.reject(duplicate);
+                self.free(duplicate);
+                Ok(Outcome::Done)
+            }
+            (Continuation::Shadow(expected, parent), Ok(_)) => {
+                let shadow = self.create(expected, 0, self.group(parent).clone());
+                self.attach(shadow, parent);
+                Ok(Outcome::Created(shadow))
+            }
+            (Continuation::Duplicate(expected, _) | Continuation::Decline(expected, _), Err(error)) => {
+                self.tell_of_lost_duplicate(expected.parent, expected.number, &error);
+                self.forgo_comm(expected, Some(&error));
+                Err(error)
+            }
+            (Continuation::Shadow(expected, _), Err(error)) => {
+                self.forgo_comm(expected, Some(&error));
+                Err(error)
+            }
+            (Continuation::Discard, result) => {
+                if let Ok(Outcome::Created(comm)) = result {
+                    self.reject(comm);
+                    self.free(comm);
+                }
+                Ok(Outcome::Done)
+            }
+            (Continuation::Choose(comm, algorithm), result) => {
+                result.inspect(|_| self.with_comm(comm, |comm, _| comm.collectives.prefer(algorithm)))
+            }
+            (Continuation::Finalize, result) => result.inspect(|_| self.finish()),
+        }
+    }
+
+    /// Announces that the next collective on `parent` will say who is in some new groups.
+    pub fn expect_comm(&mut self, parent: CommId) -> Expected {
+        let expected = self.next_expected(parent);
+        self.pending_creates.push_back(PendingCreate::Of(expected.origin()));
+        expected
+    }
+
+    pub(crate) fn next_expected(&self, parent: CommId) -> Expected {
+        Expected { parent, number: self.comms[&parent].collectives.calls + 1 }
+    }
+
+    /// Whether `id` could be among the groups that are being made, given whether a member is in its first collective.
+    /// A process that said so of any name would leave unanswered a member that it may itself be waiting for.
+    pub(crate) fn may_yet_make(&self, id: CommId, is_in_first_call: bool) -> bool {
+        self.pending_creates.iter().any(|pending_create| match pending_create {
+            PendingCreate::Of(origin) => origin.may_name(id),
+            PendingCreate::Joint => is_in_first_call,
+            PendingCreate::Welcome => true,
+        })
+    }
+
+    /// This process gets none of the expected groups: it is in none, or the collective has ended in `error`.
+    pub fn forgo_comm(&mut self, expected: Expected, error: Option<&Error>) {
+        error.inspect(|error| self.miscarry(expected.origin(), error));
+        self.stop_expecting(PendingCreate::Of(expected.origin()));
+    }
+
+    /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
+    pub fn create_comm(&mut self, expected: Expected, colour: u64, group: Arc<Group>) -> CommId {
+        let id = self.create(expected, colour, group);
+        self.new_comms.add(id);
+        id
+    }
+
+    fn create(&mut self, expected: Expected, colour: u64, group: Arc<Group>) -> CommId {
+        let origin = expected.origin();
+        let id = self.found(origin.name(colour), group, &[origin]);
+        self.stop_expecting(PendingCreate::Of(origin));
+        id
+    }
+
+    /// A name that no process of the job has coined before.
+    pub(crate) fn new_context_id(&mut self) -> u64 {
+        self.names += 1;
+        (self.worker.config.me as u64) << CONTEXT_COUNT_BITS | self.names
+    }
+
+    /// The group of this process's side, which is made and freed with the whole.
+    pub(crate) fn side(&self, whole: CommId) -> CommId {
+        whole.side(self.group(whole).side_of(self.rank(whole)).start)
+    }
+
+    pub(crate) fn found(&mut self, id: CommId, group: Arc<Group>, origins: &[Origin]) -> CommId {
+        let rank = group.rank_of(self.worker.config.me).expect("a process makes only groups that it is in");
+        if group.boundary() > 0 {
+            let side = group.side_of(rank);
+            let processes = side.clone().map(|rank| group.process(rank));
+            self.found(
+                id.side(side.start),
+                Arc::new(Group::new(processes, &self.worker.config.nodes)),
+                origins,
+            );
+        }
+        self.worker.departed_members.retain(|&process| group.rank_of(process).is_none());
+        let mut comm = Comm::new(&mut self.worker, PeerTable::new(id, group, rank));
+        comm.origins = origins.to_vec();
+        for (process, fate) in self.worker.failed.clone() {
+            comm.lose(&mut self.worker, process, fate);
+        }
+        self.excluded.inspect(|&cause| comm.guard(&mut self.worker, cause));
+        for error_broadcast in
+            self.worker.view.errors.clone().iter().filter(|error_broadcast| error_broadcast.comm.id == id)
+        {
+            comm.take_error_broadcast(&mut self.worker, error_broadcast);
+        }
+        self.comms.insert(id, Box::new(comm));
+        self.create_queries.created_at = self.worker.requests.next_serial;
+        id
+    }
+
+    /// Leaves a group without waiting for anybody. Its pending requests still complete.
+    pub fn free(&mut self, comm: CommId) {
+        self.with_comm(comm, |comm, worker| {
+            comm.state = CommState::Left;
+            // By the next beat it may be forgotten.
+            comm.examine_again(worker);
+        });
+        self.retire(comm);
+    }
+
+    pub(crate) fn retire(&mut self, id: CommId) {
+        if self.comms.get_mut(&id).is_some_and(|comm| comm.try_retire()) {
+            self.retired.push_back(id);
+            let side = self.side(id);
+            if self.comms.get(&side).is_some_and(|side| side.state == CommState::InUse) {
+                self.free(side);
+            }
+        }
+        while self.retired.len() > RETIRED_COMMS
+            && let Some(oldest) = self.retired.pop_front()
+        {
+            self.active_comms.forget(oldest);
+            self.new_comms.forget(oldest);
+            if let Some(comm) = self.comms.remove(&oldest) {
+                self.answers.bury(&comm);
+            }
+        }
+    }
+}

@@ -1,0 +1,324 @@
+//! Errors that a process has not told those who wait for it to make a group, since it does not know who they are.
+//!
+//! A muster of the job has no parent to close, and the leaders of a connection know of each other only by their
+//! arguments. So whoever waits long for a letter sends *reminders*, which say where the letter is to go. Two kinds of
+//! process act on one:
+//!
+//! - One that has [rejected](super::invalid) such a call, for its invalid arguments, now plays its part on that edge.
+//! - A leader that has yet to come sends a *forecast*, if members have [told it](crate::comm::create::intercomm_failure) that their call
+//!   has failed. The waiter gives up, and leaves its letters for the call that is still to be made.
+//!
+//! Reminders also show two that have long waited for each other in different calls, as when they give different tags.
+//! Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects the other's.
+//! A muster is also crossed with a blocking collective of its parent, and that closes the parent.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use super::from_group::CALL;
+use super::invalid::{Address, is_invalid_create};
+use crate::comm::{Comm, CommState};
+use crate::error::{Cause, Failure, Finding};
+use crate::fault::Answer;
+use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_CREATE_QUERIES};
+use crate::task::Work;
+use crate::{CommId, Engine, Fabric, Group, Process, Request, Tag};
+
+/// It is no frame of the group's, so two that cross do not make each other look out of date.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct CreateQuery {
+    /// With the group that it is sent by, these are the call's [`Address`].
+    tag: Tag,
+    members: Option<u64>,
+    question: CreateQuestion,
+    /// How many such calls the sender has given up on before this one, which the receiver has yet to make too.
+    earlier: usize,
+    /// How many of the group's frames the sender has had from the receiver.
+    heard: u32,
+    /// How many collectives the sender has started in the group.
+    calls: u64,
+}
+
+impl CreateQuery {
+    fn address(self, comm: CommId) -> Address {
+        Address { comm, tag: self.tag, members: self.members }
+    }
+}
+
+/// What a waiter says of its call.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CreateQuestion {
+    /// What one that wants a forecast has coined.
+    pub name: Option<u64>,
+    /// A member of its muster that has left. If the receiver has yet to enter the call, that one cannot have taken part.
+    pub departed_member: Option<Process>,
+    /// It has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
+    pub is_stuck: bool,
+    /// It has waited for [`LATE_WARNING`].
+    pub is_overdue: bool,
+    /// An error closes the group that the letters go by, so no rejection is kept of such a call.
+    pub has_parent: bool,
+}
+
+/// The last reminder of one that this process has had nothing to say to.
+#[derive(Clone, Copy)]
+struct Waiter {
+    comm: CommId,
+    rank: Rank,
+    create_query: CreateQuery,
+    heard_at: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct CreateQueries {
+    /// One that has given up sends no more reminders.
+    unanswered: VecDeque<Waiter>,
+    /// The latest to arrive: the name that the waiting leader coined, and the failure.
+    pub(crate) forecast: Option<(u64, Finding)>,
+    /// How many requests had been made when this process last got a new group.
+    pub created_at: u64,
+}
+
+/// When a call is to send its next reminders.
+pub(crate) struct Schedule {
+    due: Duration,
+    interval: Duration,
+}
+
+impl Schedule {
+    pub fn new(now: Duration, interval: Duration) -> Self {
+        Self { due: now + STALL, interval }
+    }
+
+    pub fn take_turn(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.due;
+        if is_due {
+            self.due = now + self.interval;
+        }
+        is_due
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Those who are known to have waited for this process in vain, and to whom a rejection can be played.
+    pub(crate) fn unanswered_waiters(&self) -> Vec<(Address, Rank)> {
+        let is_owed = |it: &&Waiter| {
+            !it.create_query.question.has_parent && self.is_awaited(it.comm, it.rank, it.create_query)
+        };
+        let waiters = self.create_queries.unanswered.iter().filter(is_owed);
+        waiters.map(|it| (it.create_query.address(it.comm), it.rank)).collect()
+    }
+
+    /// For a call that has `waited` so long.
+    pub(crate) fn is_stuck(&self, waited: Duration) -> bool {
+        waited >= CROSSED_AFTER && !self.worker.fabric.has_other_callers()
+    }
+
+    /// The failure, if `peer` is stuck waiting for this process, which is stuck waiting for it in `receive`.
+    pub(crate) fn intercomm_coll_with(
+        &self,
+        address: Address,
+        peer: Rank,
+        receive: Request,
+        waited: Duration,
+    ) -> Option<Failure> {
+        let id = address.comm;
+        let (stuck_for, process) = (waited.checked_sub(CROSSED_AFTER)?, self.group(id).process(peer));
+        let is_crossed = |waiter: &Waiter| {
+            waiter.create_query.question.is_stuck
+                && waiter.heard_at + stuck_for >= self.worker.clock
+                && self.group(waiter.comm).process(waiter.rank) == process
+                && self.is_unanswered(waiter.comm, waiter.rank, waiter.create_query)
+        };
+        // A long letter may take any time to arrive, once it has been matched.
+        let incoming = &self.comms[&id].incoming;
+        let is_unmatched = || incoming.count_posted(address.pattern(peer)) > 0 && !incoming.awaits_window();
+        // The peer may have noticed first, and rejected this call.
+        let is_rejected =
+            self.worker.requests.peek(receive).is_some_and(|it| it.as_ref().is_ok_and(is_invalid_create));
+        (self.create_queries.unanswered.iter().any(is_crossed)
+            && (is_rejected || is_unmatched())
+            && self.is_stuck(waited))
+        .then(|| self.comms[&id].peer_table.blame(peer, Cause::Crossed))
+    }
+
+    /// Whether `from` is stuck waiting for this process, which is blocked in a collective that `from` has yet to enter.
+    fn crosses_collective(&self, id: CommId, from: Rank, create_query: CreateQuery) -> bool {
+        let (comm, Some(blocking)) = (&self.comms[&id], self.worker.requests.blocking) else { return false };
+        let task = self.tasks.get(&blocking.index).filter(|task| task.request == blocking);
+        let is_latest = |request| comm.collectives.is_latest(request);
+        let needs_latest = match task.map(|task| &task.work) {
+            Some(Work::Continuation(barrier, _)) => is_latest(*barrier),
+            Some(Work::Sequence(sequence)) => sequence.parts().any(is_latest),
+            _ => is_latest(blocking),
+        };
+        create_query.question.is_stuck
+            && create_query.question.has_parent
+            && create_query.calls < comm.collectives.calls
+            && needs_latest
+            && self.is_unanswered(id, from, create_query)
+            && !comm.outgoing.has_any_for(from)
+            && !self.worker.fabric.has_other_callers()
+    }
+
+    /// Says that a letter of this call is awaited from `peer`, unless one has come or is coming.
+    pub(crate) fn remind(&mut self, address: Address, peer: Rank, question: CreateQuestion) {
+        let Address { comm: id, tag, members } = address;
+        self.with_comm(id, |comm, worker| {
+            let posted = comm.incoming.count_posted(address.pattern(peer));
+            let Some(earlier) = posted.checked_sub(1) else { return };
+            let heard = comm.peer_table.channel_mut(peer).frames_received();
+            let calls = comm.collectives.calls;
+            worker.send_answer(
+                comm.peer_table.group.process(peer),
+                id,
+                &Answer::CreateQuery(CreateQuery { tag, members, question, earlier, heard, calls }),
+            );
+        });
+    }
+
+    /// Acts on the reminders and forecasts that have arrived.
+    #[cold]
+    pub(crate) fn heed_create_queries(&mut self) {
+        for (id, from, answer) in std::mem::take(&mut self.worker.create_queries) {
+            match answer {
+                Answer::CreateQuery(create_query) if self.is_awaited(id, from, create_query) => {
+                    self.heed(id, from, create_query)
+                }
+                Answer::Forecast(name, finding) if finding.failure.fits(self.config().nodes.len()) => {
+                    self.create_queries.forecast = Some((name, finding));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// False if this process is in the call, or has sent anything since, which may be the very letter.
+    fn is_unanswered(&self, id: CommId, from: Rank, create_query: CreateQuery) -> bool {
+        self.comms.get(&id).is_some_and(|comm| {
+            comm.state != CommState::Retired
+                && comm.peer_table.channel(from).unwrap_or_default().frames_sent() == create_query.heard
+                && comm.incoming.count_posted(create_query.address(id).pattern(from)) == 0
+        })
+    }
+
+    /// Whether `from` has made a call with this address that this process has yet to make, whatever else they have exchanged.
+    fn has_control_message(&self, address: Address, from: Rank) -> bool {
+        let pattern = address.pattern(from);
+        self.comms
+            .get(&address.comm)
+            .is_some_and(|it| it.state != CommState::Retired && it.incoming.has_unexpected(pattern))
+    }
+
+    fn is_awaited(&self, id: CommId, from: Rank, create_query: CreateQuery) -> bool {
+        self.is_unanswered(id, from, create_query) || self.has_control_message(create_query.address(id), from)
+    }
+
+    /// It replaces that one's earlier reminders, except those whose letters are still here.
+    fn remember_waiter(&mut self, comm: CommId, rank: Rank, create_query: CreateQuery) {
+        self.worker.read_clock();
+        let mut waiters = std::mem::take(&mut self.create_queries.unanswered);
+        waiters.retain_mut(|old| {
+            let is_same = (old.comm, old.rank) == (comm, rank);
+            old.create_query.question.is_stuck &= !is_same;
+            let address = old.create_query.address(comm);
+            !is_same || address != create_query.address(comm) && self.has_control_message(address, rank)
+        });
+        if waiters.len() == UNANSWERED_CREATE_QUERIES {
+            waiters.pop_front();
+        }
+        waiters.push_back(Waiter { comm, rank, create_query, heard_at: self.worker.clock });
+        self.create_queries.unanswered = waiters;
+    }
+
+    /// Whether this process has entered the call in which `peer` waits, and has not ended it.
+    pub(crate) fn is_in_call(&self, address: Address, peer: Rank) -> bool {
+        self.tasks.values().any(|task| match &task.work {
+            Work::Connection(connection) => connection.swaps_with(address, peer),
+            Work::CreateFromGroup(create_from_group) => create_from_group.address == address,
+            _ => false,
+        })
+    }
+
+    /// A waiter [spares](crate::task::deadline) one that waits itself. So in a ring of different calls nobody would be named.
+    fn confess_lateness(&mut self, address: Address, waiter: Rank) {
+        let is_known = |old: &Waiter| {
+            (old.create_query.address(old.comm), old.rank) == (address, waiter)
+                && old.create_query.question.is_overdue
+        };
+        let comm = &self.comms[&address.comm];
+        if comm.tasks > 0
+            && !self.create_queries.unanswered.iter().any(is_known)
+            && !self.is_in_call(address, waiter)
+        {
+            self.worker.warn_of_lateness(&comm.peer_table.group, comm.peer_table.rank, CALL, LATE_WARNING);
+        }
+    }
+
+    fn heed(&mut self, id: CommId, from: Rank, create_query: CreateQuery) {
+        if self.crosses_collective(id, from, create_query) {
+            return self.with_comm(id, |comm, worker| {
+                comm.close(worker, comm.peer_table.blame(from, Cause::Crossed))
+            });
+        }
+        let address = create_query.address(id);
+        if !create_query.question.has_parent && self.is_barred(address, from) {
+            for _ in 0..=create_query.earlier {
+                self.play(address, from);
+            }
+            return;
+        }
+        while !create_query.question.has_parent && self.play_if_owed(address, from) {
+            if !self.has_control_message(address, from) {
+                return;
+            }
+        }
+        if create_query.question.is_overdue {
+            self.confess_lateness(address, from);
+        }
+        self.remember_waiter(id, from, create_query);
+        let waiter = self.group(id).process(from);
+        let forecast = || match create_query.question.departed_member {
+            Some(culprit) => {
+                let failure = Failure { cause: Cause::Departed, culprit, witness: waiter };
+                (self.comms[&id].creates_from_group == 0 && failure.fits(self.config().nodes.len()))
+                    .then(|| failure.found_among(&self.worker.everybody))
+            }
+            None if self.is_in_call(address, from) => None,
+            None => self.forecast_for(waiter, create_query.earlier),
+        };
+        if let Some(name) = create_query.question.name
+            && let Some(finding) = forecast()
+        {
+            self.worker.send_answer(waiter, id, &Answer::Forecast(name, finding));
+        }
+    }
+
+    /// The failure of a connection that this process has yet to lead, and that may be with `waiter` after
+    /// so many `earlier` ones. It is none of the waiter's concern once the program has moved on: it is recovering, or has made a
+    /// group since.
+    fn forecast_for(&self, waiter: Process, earlier: usize) -> Option<Finding> {
+        let is_owed = |comm: &&Comm<F>| {
+            comm.joining.count_failed_calls(waiter, self.create_queries.created_at) > earlier
+                && comm.state == CommState::InUse
+                && comm.peer_table.group.rank_of(waiter).is_none()
+                && !comm.agreements.is_pending()
+                && !comm.peer_table.is_forewarned.get()
+        };
+        let comm =
+            self.comms.values().map(Box::as_ref).filter(is_owed).min_by_key(|comm| comm.peer_table.id)?;
+        Some(comm.error_state.comm_error?.failure.found_among(&comm.peer_table.group))
+    }
+
+    /// One of `members`, other than this process, that has not been heard of for too long.
+    pub(crate) fn first_silent(&self, group: &Group) -> Option<Process> {
+        if self.worker.view.silent.is_empty() {
+            return None;
+        }
+        let silent = group.sorted_indices(&self.worker.everybody).intersection(&self.worker.view.silent);
+        self.worker.processes(&silent).into_iter().find(|&process| process != self.config().me)
+    }
+}

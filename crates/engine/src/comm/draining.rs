@@ -1,0 +1,51 @@
+//! Seeing freed sends and receives through when the process finalizes, since the program has no other way to wait for them.
+//!
+//! One that has a match simply ends. One that has none is given up when its peer has departed, or at a
+//! [stalemate](crate::fault::stalemate).
+
+use shoal_plan::Rank;
+
+use super::Comm;
+use crate::worker::Worker;
+use crate::{CommId, Fabric, Request};
+
+impl<F: Fabric> Comm<F> {
+    fn frames(&self) -> u64 {
+        self.peer_table.posted_frames + self.peer_table.taken_frames
+    }
+
+    /// Whether it has been at rest since the last beat, by when this member's messages to itself have come.
+    fn is_calm(&self) -> bool {
+        self.is_at_rest() && self.watch.frames == Some(self.frames())
+    }
+
+    fn freed_receives(&self, worker: &Worker<F>) -> impl Iterator<Item = (Request, Option<Rank>)> {
+        let receives = self.incoming.programs_receives().filter(|_| self.peer_table.id != CommId::JOB);
+        receives.filter(|&(request, _)| worker.requests.is_freed(request))
+    }
+
+    /// Whether a freed receive may yet get its message, or a freed send its receive.
+    pub fn is_draining(&self, worker: &Worker<F>) -> bool {
+        let may_be_taken = |to| !self.is_calm() || to != self.peer_table.rank && !self.has_taken_all(to);
+        self.outgoing.receivers_of_freed_sends(&worker.requests).any(may_be_taken)
+            || self.freed_receives(worker).any(|(_, source)| {
+                !self.is_calm()
+                    || match source {
+                        Some(source) => source != self.peer_table.rank && !self.has_sent_all(source),
+                        None => self.error_state.comm_error.is_none() && self.hopes().next().is_some(),
+                    }
+            })
+    }
+
+    /// Once draining is over, the freed receives that are left have no message. So they lose none, however they end.
+    pub fn forget_freed_receives(&self, worker: &mut Worker<F>) {
+        for request in self.freed_receives(worker).map(|(request, _)| request).collect::<Vec<_>>() {
+            worker.requests.drop_error_of(request);
+        }
+    }
+
+    /// For each beat of a process that is finalizing.
+    pub(crate) fn note_frames(&mut self) {
+        self.watch.frames = Some(self.frames());
+    }
+}

@@ -1,0 +1,181 @@
+//! Who is in a group, and what the group is called.
+
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use serde::{Deserialize, Serialize};
+use shoal_plan::{Layout, Rank, RankMap};
+
+use crate::Process;
+use crate::range_set::RangeSet;
+
+/// One incarnation of one group: the *epoch* that every frame carries. A rebuilt group has a new one.
+///
+/// It is a hash of the group's ancestry, so members arrive at it without talking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CommId(pub(crate) u64);
+
+impl CommId {
+    /// What a frame that belongs to no group carries.
+    pub(crate) const NONE: Self = Self(0);
+    /// The first group of all but the spares.
+    pub const WORLD: Self = Self(1);
+    /// A process by itself.
+    pub const ALONE: Self = Self(2);
+    /// Every process, spares included. It meets only to start and to finalize.
+    pub const JOB: Self = Self(3);
+    /// What soundings carry, which only test a link. It is no group.
+    pub const SOUNDINGS: Self = Self(4);
+
+    /// As one word.
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        self.0
+    }
+
+    /// The reverse of [`to_bits`](Self::to_bits).
+    pub fn from_bits(bits: u64) -> Self {
+        Self(bits)
+    }
+
+    pub(crate) fn child(self, lineage: [u64; 2]) -> Self {
+        Self(digest(self.0, lineage))
+    }
+
+    /// The group that the agreement with this number makes.
+    pub(crate) fn successor(self, number: u64) -> Self {
+        self.child([BY_AGREEMENT, number])
+    }
+
+    /// The group of the side that starts at `first`. Only whether that is 0 matters.
+    pub(crate) fn side(self, first: Rank) -> Self {
+        Self(self.0.wrapping_add((1 + u64::from(first > 0)) << SERIAL_BITS))
+    }
+
+    /// Two groups that are joined have no call in common to name the whole after, so one has coined a name.
+    pub(crate) fn named(name: u64) -> Self {
+        Self::JOB.child([BY_NAME, name])
+    }
+}
+
+/// The groups of [one call](crate::comm::create::failed::Origin::name) differ in so many low bits. The next two tell the side.
+pub(crate) const SERIAL_BITS: u32 = 38;
+
+// These stand where a group that a collective makes has that call's number.
+const BY_AGREEMENT: u64 = u64::MAX;
+const BY_NAME: u64 = u64::MAX - 2;
+
+fn digest(seed: u64, words: impl IntoIterator<Item = u64>) -> u64 {
+    words.into_iter().fold(seed, |hash, word| scramble(scramble(hash) ^ word))
+}
+
+/// The finaliser of SplitMix64.
+fn scramble(word: u64) -> u64 {
+    let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
+    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}
+
+/// The processes of a group, by rank.
+///
+/// An intercommunicator is one group with two *sides*, so a failure on either closes all of it.
+#[derive(Debug)]
+pub struct Group {
+    processes: RankMap,
+    /// The processes in ascending order, and the rank of each.
+    sorted: RankMap,
+    ranks: RankMap,
+    layout: Arc<Layout>,
+    /// The first rank of the second side, or 0 if there are no sides.
+    boundary: Rank,
+    /// The members and their nodes as the agent knows them. Only a stall or an agreement pays for these.
+    sorted_indices: OnceLock<RangeSet>,
+    nodes: OnceLock<RangeSet>,
+}
+
+impl Group {
+    /// `nodes` gives the node of each process of the job.
+    pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &RankMap) -> Self {
+        let processes: RankMap = processes.into_iter().map(|process| process as u32).collect();
+        let layout =
+            Arc::new(Layout::new(processes.slice(0..processes.len()).map(|process| nodes.at(process))));
+        let mut ranks: Vec<_> = (0..processes.len() as u32).collect();
+        ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
+        let sorted = ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect();
+        let (ranks, sorted_indices, nodes) = (ranks.into_iter().collect(), OnceLock::new(), OnceLock::new());
+        Self { processes, sorted, ranks, layout, boundary: 0, sorted_indices, nodes }
+    }
+
+    /// The same processes, of which those from `boundary` on are a second side. With 0 there are no sides.
+    pub fn divided_at(self, boundary: Rank) -> Self {
+        Self { boundary, ..self }
+    }
+
+    /// The first rank of the second side, or 0 if there are no sides.
+    #[inline]
+    pub fn boundary(&self) -> Rank {
+        self.boundary
+    }
+
+    /// The ranks on the side of `rank`, which are all if there are no sides.
+    pub fn side_of(&self, rank: Rank) -> Range<Rank> {
+        if rank < self.boundary { 0..self.boundary } else { self.boundary..self.size() }
+    }
+
+    /// The ranks that `rank` has messages with: the other side, or all if there are no sides.
+    pub fn peers_of(&self, rank: Rank) -> Range<Rank> {
+        match self.boundary {
+            boundary if boundary == 0 || rank < boundary => boundary..self.size(),
+            boundary => 0..boundary,
+        }
+    }
+
+    pub(crate) fn digest(&self, seed: u64) -> u64 {
+        digest(seed, self.processes().chain([self.boundary]).map(|word| word as u64))
+    }
+
+    /// The number of ranks.
+    pub fn size(&self) -> usize {
+        self.processes.len()
+    }
+
+    /// The process that has `rank`.
+    #[inline]
+    pub fn process(&self, rank: Rank) -> Process {
+        self.processes.at(rank)
+    }
+
+    /// The processes, by rank.
+    pub fn processes(&self) -> impl ExactSizeIterator<Item = Process> + Clone {
+        self.processes.slice(0..self.size())
+    }
+
+    /// The rank of `process`, if it is a member.
+    #[inline]
+    pub fn rank_of(&self, process: Process) -> Option<Rank> {
+        if process < self.size() && self.process(process) == process {
+            return Some(process);
+        }
+        self.sorted.search(0..self.size(), process).map(|index| self.ranks.at(index))
+    }
+
+    /// Each member's [position](crate::agent::control::SortedIndex) among `everybody`.
+    pub(crate) fn sorted_indices(&self, everybody: &Self) -> &RangeSet {
+        let by_node =
+            (0..self.size()).map(|sorted_rank| self.process(self.layout.rank_at_sorted(sorted_rank)));
+        self.sorted_indices
+            .get_or_init(|| by_node.map(|process| everybody.layout.sorted_rank_of(process)).collect())
+    }
+
+    /// The job's nodes that have a member.
+    pub(crate) fn nodes(&self, everybody: &Self) -> &RangeSet {
+        let firsts = (0..self.layout.nodes()).map(|node| self.process(self.layout.rank_at(node, 0)));
+        self.nodes.get_or_init(|| firsts.map(|process| everybody.layout.node_of(process)).collect())
+    }
+
+    /// Which ranks share a node.
+    pub fn layout(&self) -> &Arc<Layout> {
+        &self.layout
+    }
+}

@@ -1,0 +1,308 @@
+//! Starting a group's sends and receives, and knowing when they can never complete.
+
+use std::time::Duration;
+
+use shoal_plan::Rank;
+
+use super::Comm;
+use crate::comm::peer_table::PeerTable;
+use crate::error::{Cause, Failure};
+use crate::limits::{POLLED_SOURCES, SEARCH_PAUSE, SHORTEST_SEARCH};
+use crate::p2p::{BufferGuard, Claim, Pattern, guard_of};
+use crate::worker::Worker;
+use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
+
+/// Probes in vain, with no request started or ended among them. A caller that sleeps between its probes is waiting too.
+#[derive(Clone, Copy)]
+pub(crate) struct Search {
+    history: u64,
+    first_at: Duration,
+    last_at: Duration,
+}
+
+impl Search {
+    pub fn goes_on<F: Fabric>(self, worker: &Worker<F>) -> bool {
+        self.history == worker.requests.history()
+            && self.last_at >= self.first_at + SHORTEST_SEARCH
+            && worker.clock < self.last_at + SEARCH_PAUSE
+    }
+}
+
+/// Whom a request waits for, until it is matched.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Counterpart {
+    Sender(Option<Rank>),
+    Receiver(Rank),
+}
+
+impl<F: Fabric> Comm<F> {
+    #[inline(always)]
+    pub fn try_send(&mut self, worker: &mut Worker<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+        if self.obstacle(Some(to)).is_some() {
+            return false;
+        }
+        if to == self.peer_table.rank
+            && self.incoming.try_take_own(worker, self.outgoing.messages_sent(to), (to, tag), data)
+        {
+            return true;
+        }
+        !self.is_trade(to, data.bytes) && self.outgoing.try_send(worker, &mut self.peer_table, to, tag, data)
+    }
+
+    #[inline(always)]
+    fn is_trade(&mut self, to: Rank, bytes: usize) -> bool {
+        self.outgoing.may_trade(bytes) && self.incoming.expects(to)
+    }
+
+    /// Also returns whether the message is held for lack of credit.
+    #[inline(always)]
+    pub fn send(
+        &mut self,
+        worker: &mut Worker<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Memory>,
+    ) -> (Request, bool) {
+        let guard = worker.is_guarding.then(|| guard_of(&mut worker.fabric, &data));
+        self.send_under(guard, worker, address, data)
+    }
+
+    /// The same with a seal that was made earlier.
+    #[inline(always)]
+    pub fn send_under(
+        &mut self,
+        guard: Option<BufferGuard>,
+        worker: &mut Worker<F>,
+        address: (Rank, Tag, SendMode),
+        data: Buffer<F::Memory>,
+    ) -> (Request, bool) {
+        let (to, tag, mode) = address;
+        let request =
+            worker.requests.open(self.peer_table.id, worker.is_remote(self.peer_table.group.process(to)));
+        if let Some(failure) = self.obstacle(Some(to)) {
+            worker.requests.complete(
+                request,
+                Err(self.peer_table.message_error(worker, failure, &format!("send to rank {to}"))),
+            );
+            return (request, false);
+        }
+        if mode == SendMode::Standard
+            && self.is_trade(to, data.bytes)
+            && self
+                .outgoing
+                .try_trade(worker, &mut self.peer_table, request, (to, tag), &data, guard)
+                .is_some()
+        {
+            return (request, false);
+        }
+        (request, self.outgoing.send(worker, &mut self.peer_table, request, address, data, guard))
+    }
+
+    #[inline(always)]
+    pub fn receive(
+        &mut self,
+        worker: &mut Worker<F>,
+        pattern: Pattern,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
+        if let Some(key) = self.incoming.choose(pattern) {
+            self.incoming.receive_unexpected(worker, &mut self.peer_table, key, (request, pattern), buffer);
+        } else if let Some(failure) = self.obstacle(pattern.source) {
+            worker
+                .requests
+                .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
+        } else {
+            self.incoming.post(worker, &mut self.peer_table, request, pattern, buffer);
+        }
+        request
+    }
+
+    pub fn receive_claimed(
+        &mut self,
+        worker: &mut Worker<F>,
+        claim: Claim,
+        buffer: Buffer<F::Memory>,
+    ) -> Request {
+        let pattern = claim.pattern();
+        let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
+        if !self.incoming.receive_claimed(worker, &mut self.peer_table, request, claim, buffer) {
+            let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
+            worker
+                .requests
+                .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
+        }
+        request
+    }
+
+    #[inline(always)]
+    fn may_be_remote(&self, worker: &Worker<F>, source: Option<Rank>) -> bool {
+        match source {
+            Some(source) => worker.is_remote(self.peer_table.group.process(source)),
+            None => self.peer_table.layout().nodes() > 1,
+        }
+    }
+
+    pub fn probe(
+        &mut self,
+        worker: &mut Worker<F>,
+        pattern: Pattern,
+        insist: bool,
+    ) -> Result<Option<Envelope>, Error> {
+        let found = self.incoming.probe(worker, &mut self.peer_table, pattern);
+        worker.is_seeking_afar = found.is_none() && self.may_be_remote(worker, pattern.source);
+        if found.is_some() {
+            self.sought.iter_mut().for_each(|sought| sought.retain(|&source| source != pattern.source));
+            self.search = None;
+            return Ok(found);
+        }
+        let (history, last_at) = (worker.requests.history(), worker.clock);
+        let first_at =
+            self.search.filter(|search| search.history == history).map_or(last_at, |it| it.first_at);
+        self.search = Some(Search { history, first_at, last_at });
+        if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
+            self.sought[0].push(pattern.source);
+        }
+        let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
+        let failure = self.obstacle(pattern.source).or_else(hopeless);
+        failure.map_or(Ok(None), |failure| {
+            Err(self.peer_table.message_error(worker, failure, &pattern.describe()))
+        })
+    }
+
+    /// Why no message can pass to or from `peer`, or from any rank.
+    #[inline(always)]
+    pub(super) fn obstacle(&self, peer: Option<Rank>) -> Option<Failure> {
+        let comm_error = self.error_state.comm_error?;
+        if comm_error.revoked {
+            Some(comm_error.failure)
+        } else {
+            peer.map_or(self.unacknowledged, |peer| self.peer_table.broken(peer))
+        }
+    }
+
+    /// Why waiting for `peer`, or for any rank, would last for ever although nothing has failed.
+    fn hopelessness(&self, worker: &Worker<F>, peer: Option<Rank>) -> Option<Failure> {
+        let failure = self.last_departure(peer)?;
+        // This rank is a sender too. Its frames, and the asks for what it holds, wait for the next pass.
+        let may_hear_itself = || !worker.loopback.is_empty() || self.incoming.has_unasked();
+        if peer.is_none() && (worker.fabric.has_other_callers() || may_hear_itself()) {
+            return None;
+        }
+        Some(failure)
+    }
+
+    /// The same, unless this process sends the message itself.
+    pub fn last_departure(&self, peer: Option<Rank>) -> Option<Failure> {
+        let last = match peer {
+            Some(peer) => Some(peer).filter(|&peer| self.has_sent_all(peer)),
+            None if self.hopes().next().is_some() => None,
+            None => self
+                .peer_table
+                .group
+                .peers_of(self.peer_table.rank)
+                .rev()
+                .find(|&rank| rank != self.peer_table.rank),
+        }?;
+        Some(self.peer_table.broken(last).unwrap_or(self.peer_table.blame(last, Cause::Departed)))
+    }
+
+    /// The members that might yet send something.
+    pub(crate) fn hopes(&self) -> impl Iterator<Item = Rank> {
+        let PeerTable { rank, .. } = self.peer_table;
+        let peers = self.peer_table.group.peers_of(rank);
+        (1..self.peer_table.size())
+            .map(move |distance| (rank + distance) % self.peer_table.size())
+            .filter(move |&peer| peers.contains(&peer) && !self.has_sent_all(peer))
+    }
+
+    /// The receives that have no match, and the sends that have not been pulled.
+    pub fn unmatched(&self) -> impl Iterator<Item = (Request, Counterpart)> {
+        let receives = self.incoming.unmatched().map(|(request, from)| (request, Counterpart::Sender(from)));
+        receives.chain(self.outgoing.unpulled().map(|(request, to)| (request, Counterpart::Receiver(to))))
+    }
+
+    /// Those that might yet match a request, up to `most`.
+    pub fn live_peers(&self, counterpart: Counterpart, most: usize) -> Vec<Rank> {
+        match counterpart {
+            Counterpart::Sender(None) => self.hopes().take(most).collect(),
+            Counterpart::Sender(Some(from)) if self.has_sent_all(from) => Vec::new(),
+            Counterpart::Receiver(to) if self.has_taken_all(to) => Vec::new(),
+            Counterpart::Sender(Some(peer)) | Counterpart::Receiver(peer) => vec![peer],
+        }
+    }
+
+    /// Why a pending request can never complete, if that is so.
+    pub fn prognosis(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
+        self.hopelessness(worker, self.peer_of(worker, request, |to| self.has_taken_all(to))?)
+    }
+
+    /// All the unmatched requests that have a [prognosis](Self::prognosis), found in one pass.
+    pub fn hopeless_requests(&self, worker: &Worker<F>) -> impl Iterator<Item = (Request, Failure)> {
+        self.unmatched().filter_map(|(request, counterpart)| {
+            let peer = match counterpart {
+                Counterpart::Sender(from) => from,
+                Counterpart::Receiver(to) => Some(self.has_taken_all(to).then_some(to)?),
+            };
+            Some((request, self.hopelessness(worker, peer)?))
+        })
+    }
+
+    /// The prognosis, if the peer is a [deserter](Worker::departed_members).
+    pub fn betrayal(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
+        let mut departed_members =
+            worker.departed_members.iter().filter_map(|&process| self.peer_table.group.rank_of(process));
+        // Finding the request is slow, so it comes last.
+        departed_members.clone().find(|&rank| self.has_sent_all(rank))?;
+        self.prognosis(worker, request).filter(|failure| departed_members.any(|rank| rank == failure.culprit))
+    }
+
+    /// The prognosis, unless this process sends the message itself.
+    pub fn bereavement(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
+        self.last_departure(self.peer_of(worker, request, |to| self.has_taken_all(to))?)
+    }
+
+    /// The source of an unmatched receive, or the receiver of a pending send if `among` picks it.
+    fn peer_of(
+        &self,
+        worker: &Worker<F>,
+        request: Request,
+        among: impl Fn(Rank) -> bool,
+    ) -> Option<Option<Rank>> {
+        match self.outgoing.receiver_of(&worker.requests, request) {
+            Some(to) => among(to).then_some(Some(to)),
+            None => self.incoming.pattern_of(request).map(|pattern| pattern.source),
+        }
+    }
+
+    /// Fails a request for its deadline, if it is an unmatched receive or a send. Returns whether it was.
+    pub fn expire(&mut self, worker: &mut Worker<F>, request: Request) -> bool {
+        let Some(peer) = self.peer_of(worker, request, |_| true) else { return false };
+        let failure = self.peer_table.blame(peer.unwrap_or(self.peer_table.rank), Cause::Overdue);
+        if self.incoming.pattern_of(request).is_some() {
+            self.give_up(worker, request, failure);
+        } else {
+            // No later message may follow one that is lost.
+            self.fail_peer(worker, failure.culprit, failure);
+        }
+        true
+    }
+
+    pub fn give_up(&mut self, worker: &mut Worker<F>, request: Request, failure: Failure) {
+        if self.incoming.pattern_of(request).is_some() {
+            return self
+                .incoming
+                .fail_posted(worker, &self.peer_table, failure, |posted, _| posted == request);
+        }
+        // The other sends to that member fail too, but the program may have meant to cancel them.
+        for (other, _) in self.outgoing.unpulled().filter(|&(it, to)| to == failure.culprit && it != request)
+        {
+            worker.requests.note_collateral(other);
+        }
+        if self.peer_table.is_spent(failure.culprit) {
+            self.outgoing.fail(worker, &self.peer_table, failure, |to| to == failure.culprit);
+        } else {
+            // It may still be listening, and no later message may follow one that is lost.
+            self.fail_peer(worker, failure.culprit, failure);
+        }
+    }
+}

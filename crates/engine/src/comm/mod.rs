@@ -1,0 +1,255 @@
+//! One group: its state, its collectives, and the frames that arrive for it.
+
+pub(crate) mod active;
+pub(crate) mod create;
+mod draining;
+pub(crate) mod group;
+mod messages;
+pub(crate) mod peer_table;
+pub(crate) mod shadow;
+pub(crate) mod standing;
+
+use shoal_plan::{Lane, Rank};
+
+use self::active::Listing;
+use self::create::failed::Origin;
+use self::create::intercomm_failure::Joining;
+pub(crate) use self::messages::Counterpart;
+use self::messages::Search;
+use self::peer_table::PeerTable;
+use crate::coll::{Collectives, SEGMENT_BYTES};
+use crate::error::{Cause, Failure};
+use crate::fault::Agreements;
+use crate::fault::departure::Departure;
+use crate::fault::error_state::ErrorState;
+use crate::fault::stalled_waits::Watch;
+use crate::limits::RAISED_ALLOWANCE_BYTES;
+use crate::p2p::{Incoming, Outgoing};
+use crate::wire::signature::Signature;
+use crate::wire::{Frame, FromReceiver, FromSender, Header};
+use crate::worker::Worker;
+use crate::{At, CommId, Fabric, Invocation, Request};
+
+/// How far this member is from being done with a group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CommState {
+    InUse,
+    /// It will start nothing more, but has requests to finish.
+    Left,
+    /// It only answers questions.
+    Retired,
+}
+
+pub(crate) struct Comm<F: Fabric> {
+    pub peer_table: PeerTable,
+    pub collectives: Collectives<F>,
+    pub incoming: Incoming<F::Memory>,
+    pub outgoing: Outgoing<F::Memory>,
+    pub error_state: ErrorState,
+    pub(crate) watch: Watch,
+    pub(crate) departure: Option<Box<Departure>>,
+    pub agreements: Agreements,
+    pub joining: Joining,
+    pub state: CommState,
+    /// The calls that made it and might have failed for others: one, or one for each side.
+    pub origins: Vec<Origin>,
+    /// Set if it is an [annex](crate::comm::shadow).
+    pub parent: Option<CommId>,
+    /// The compound requests that are under way, and those of them that make a group of some members.
+    pub tasks: usize,
+    pub creates_from_group: usize,
+    pub listing: Listing,
+    /// Failed members in the order of discovery, and how many the program has acknowledged.
+    pub failed: Vec<Rank>,
+    pub acknowledged: usize,
+    /// What makes receives from any rank fail, until it is acknowledged.
+    pub(crate) unacknowledged: Option<Failure>,
+    /// The sources that probes have tried in vain in this beat and in the one before.
+    pub(crate) sought: [Vec<Option<Rank>>; 2],
+    pub(crate) search: Option<Search>,
+}
+
+impl<F: Fabric> Comm<F> {
+    pub fn new(worker: &mut Worker<F>, peer_table: PeerTable) -> Self {
+        let mut comm = Self {
+            incoming: Incoming::new(peer_table.size()),
+            peer_table,
+            collectives: Collectives::new(),
+            outgoing: Outgoing::new(),
+            error_state: ErrorState::default(),
+            watch: Watch::default(),
+            departure: None,
+            agreements: Agreements::default(),
+            joining: Joining::default(),
+            state: CommState::InUse,
+            origins: Vec::new(),
+            parent: None,
+            tasks: 0,
+            creates_from_group: 0,
+            listing: Listing::default(),
+            failed: Vec::new(),
+            acknowledged: 0,
+            unacknowledged: None,
+            sought: Default::default(),
+            search: None,
+        };
+        let neighbours: Vec<_> = comm.peer_table.neighbours().collect();
+        if neighbours[0] == comm.peer_table.rank {
+            let key = worker.fabric.reserve_segment(SEGMENT_BYTES, neighbours.len());
+            neighbours[1..]
+                .iter()
+                .for_each(|&rank| comm.peer_table.tell(worker, rank, Frame::SharedSegment { key }));
+            comm.attach_segment(worker, key);
+        }
+        comm
+    }
+
+    fn attach_segment(&mut self, worker: &mut Worker<F>, key: u64) {
+        let sharers = self.peer_table.neighbours().len();
+        match worker.fabric.attach_segment(key, SEGMENT_BYTES, sharers) {
+            Ok(segment) => {
+                self.collectives.segment = Some((segment, key)).filter(|_| self.state != CommState::Retired)
+            }
+            Err(_) => self.close(worker, self.peer_table.blame(self.peer_table.rank, Cause::Exhausted)),
+        }
+    }
+
+    /// `sign` makes the signature from the call's number.
+    pub fn call(
+        &mut self,
+        worker: &mut Worker<F>,
+        invocation: Invocation<F>,
+        sign: impl FnOnce(u64) -> Signature,
+    ) -> Request {
+        let lane = invocation.call.lane(self.peer_table.size());
+        let request = self.enqueue(worker, invocation, sign, false);
+        self.advance(worker, lane);
+        request
+    }
+
+    /// Gives a call its place without running it.
+    #[inline(always)]
+    pub fn enqueue(
+        &mut self,
+        worker: &mut Worker<F>,
+        invocation: Invocation<F>,
+        sign: impl FnOnce(u64) -> Signature,
+        is_held: bool,
+    ) -> Request {
+        let request = worker.requests.open(self.peer_table.id, false);
+        self.collectives.calls += 1;
+        let signature = sign(self.collectives.calls);
+        if let Some(comm_error) = self.error_state.comm_error {
+            let call = signature.describe(worker.config.describe_operator);
+            worker.requests.complete(request, Err(self.peer_table.error(worker, comm_error.failure, &call)));
+        } else if let Err(failure) =
+            self.collectives.enqueue(worker, &self.peer_table, request, signature, invocation, is_held)
+        {
+            self.close(worker, failure);
+        }
+        request
+    }
+
+    pub fn release(&mut self, worker: &mut Worker<F>, call: Request) {
+        if let Some(lane) = self.collectives.release(worker, &self.peer_table, call) {
+            self.advance(worker, lane);
+        }
+    }
+
+    /// Ends the pending collectives without a word to anybody. No more may be called.
+    pub fn abandon_calls(&mut self, worker: &mut Worker<F>) {
+        self.collectives.fail(
+            worker,
+            &self.peer_table,
+            self.peer_table.blame(self.peer_table.rank, Cause::Departed),
+        );
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.has_work()
+    }
+
+    pub fn advance(&mut self, worker: &mut Worker<F>, lane: Lane) -> bool {
+        let mut moved =
+            self.collectives.advance(worker, &mut self.peer_table, lane).unwrap_or_else(|failure| {
+                self.close(worker, failure);
+                true
+            });
+        if lane == Lane::Bulk {
+            moved |= self.outgoing.advance(worker, &mut self.peer_table)
+                | self.incoming.advance(worker, &mut self.peer_table);
+        }
+        moved
+    }
+
+    #[inline(always)]
+    pub fn deliver(
+        &mut self,
+        worker: &mut Worker<F>,
+        from: Rank,
+        lane: Lane,
+        header: &Header,
+        payload: At<F::Memory>,
+    ) {
+        let frame = match self.peer_table.admit(from, lane, header) {
+            Ok(Some(frame)) => frame,
+            Ok(None) => return,
+            Err(cause) => return self.fail_peer(worker, from, self.peer_table.blame(from, cause)),
+        };
+        let (comm_error, bytes) = (self.error_state.comm_error, header.length());
+        match frame {
+            Frame::Answer | Frame::Sounding | Frame::Echo { .. } | Frame::StallQuery { .. } => {}
+            Frame::SharedSegment { key } => self.attach_segment(worker, key),
+            // Its allowance has been lowered, and it has no use for any of what it was lent.
+            Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })
+                if self.state == CommState::Retired =>
+            {
+                let bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(allowance_bytes);
+                self.peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
+            }
+            Frame::Sender(FromSender::Retract { number }) if self.state == CommState::Retired => {
+                self.peer_table.tell(worker, from, Frame::Receiver(FromReceiver::Retracted { number }));
+            }
+            _ if self.state == CommState::Retired
+                || comm_error.is_some_and(|comm_error| comm_error.revoked) => {}
+            Frame::Collective { .. } if comm_error.is_some() => {}
+            Frame::Collective { signature, tag } => {
+                if let Err(failure) =
+                    self.collectives.deliver(worker, &self.peer_table, (from, signature, tag), payload, bytes)
+                {
+                    self.close(worker, failure);
+                }
+            }
+            Frame::Fetch { fallback, offset, bytes } => {
+                let wanted = offset..offset.saturating_add(bytes);
+                if let Some(request) = self.collectives.running_on(lane)
+                    && let Err(cause) =
+                        worker.run_fallback(&mut self.peer_table, (from, lane), request, fallback, wanted)
+                {
+                    self.close(worker, self.peer_table.blame(self.peer_table.rank, cause));
+                }
+            }
+            Frame::Fetched { fallback } => worker.take_fetched(fallback, payload, bytes),
+            Frame::Sender(frame) => {
+                self.incoming.hear(worker, &mut self.peer_table, from, frame, payload, bytes)
+            }
+            Frame::Receiver(frame) => self.outgoing.hear(worker, &mut self.peer_table, from, frame),
+        }
+    }
+
+    /// Gives back a left group's memory if nothing is unfinished. Returns whether it did.
+    pub fn try_retire(&mut self) -> bool {
+        let unfinished = self.incoming.waits().next().is_some() || self.outgoing.waits().next().is_some();
+        let done = self.state == CommState::Left
+            && self.tasks == 0
+            && self.collectives.is_idle()
+            && !self.agreements.is_pending()
+            && !unfinished;
+        if done {
+            self.collectives.retire();
+            (self.incoming, self.outgoing, self.state) =
+                (Incoming::new(self.peer_table.size()), Outgoing::new(), CommState::Retired);
+        }
+        done
+    }
+}

@@ -1,0 +1,243 @@
+//! A group's members as this one reaches them: by rank, with every frame numbered.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shoal_plan::limits::MESSAGE_BYTES;
+use shoal_plan::{Lane, Layout, Rank};
+
+use crate::agent::control::CommKey;
+use crate::error::{Cause, Failure};
+use crate::wire::{Frame, Header};
+use crate::worker::Worker;
+use crate::{At, CommId, Error, Event, Fabric, Group, Lifetime, PeerMap};
+
+/// Frames so far on each lane. They wrap.
+type Counts = [u32; 2];
+
+/// The traffic with one other member.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Channel {
+    sent: Counts,
+    received: Counts,
+    /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
+    is_broken: bool,
+    /// The member has left the group, and everything that it sent has arrived.
+    pub departed: bool,
+    /// The same, but a receive of its own may yet take a message.
+    pub only_listens: bool,
+    /// It has said that it is [itself waiting](crate::fault::Answer::Waiting).
+    pub is_waiting: bool,
+}
+
+/// The frames that have passed between two members, as one of them counts them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FrameCounts {
+    sent: Counts,
+    received: Counts,
+}
+
+impl FrameCounts {
+    /// As the other counts them, once none is on its way.
+    pub fn mirrored(self) -> Self {
+        Self { sent: self.received, received: self.sent }
+    }
+}
+
+impl Channel {
+    pub fn frame_counts(&self) -> FrameCounts {
+        FrameCounts { sent: self.sent, received: self.received }
+    }
+
+    /// On both lanes together. It wraps.
+    pub fn frames_sent(&self) -> u32 {
+        self.sent[0].wrapping_add(self.sent[1])
+    }
+
+    /// Likewise.
+    pub fn frames_received(&self) -> u32 {
+        self.received[0].wrapping_add(self.received[1])
+    }
+}
+
+pub(crate) struct PeerTable {
+    pub id: CommId,
+    pub group: Arc<Group>,
+    pub rank: Rank,
+    /// Only for members that have been talked to.
+    channels: PeerMap<Option<Channel>>,
+    /// What broke each broken one.
+    breaks: FxHashMap<Rank, Failure>,
+    /// How many point-to-point frames have been sent to all members together, and received from them.
+    pub posted_frames: u64,
+    pub taken_frames: u64,
+    /// How many frames of any kind have been received.
+    admitted_frames: u64,
+    pub is_revoked: bool,
+    /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
+    /// not depend on how soon another member revokes.
+    pub is_forewarned: Cell<bool>,
+}
+
+impl PeerTable {
+    pub fn new(id: CommId, group: Arc<Group>, rank: Rank) -> Self {
+        Self {
+            id,
+            group,
+            rank,
+            channels: PeerMap::default(),
+            breaks: FxHashMap::default(),
+            posted_frames: 0,
+            taken_frames: 0,
+            admitted_frames: 0,
+            is_revoked: false,
+            is_forewarned: Cell::new(false),
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.group.size()
+    }
+
+    pub fn layout(&self) -> &Arc<Layout> {
+        self.group.layout()
+    }
+
+    /// The members on this node, by local number.
+    pub fn neighbours(&self) -> impl ExactSizeIterator<Item = Rank> + Clone {
+        self.layout().ranks_on(self.layout().node_of(self.rank))
+    }
+
+    /// This member's neighbours in a binary tree of the ranks.
+    pub fn tree_neighbours(&self) -> impl Iterator<Item = Rank> {
+        (2 * self.rank + 1..self.size()).take(2).chain(self.rank.checked_sub(1).map(|rank| rank / 2))
+    }
+
+    pub fn channel(&self, peer: Rank) -> Option<Channel> {
+        self.channels.get(peer)
+    }
+
+    #[inline(always)]
+    pub fn channel_mut(&mut self, peer: Rank) -> &mut Channel {
+        self.channels.entry(peer).get_or_insert_default()
+    }
+
+    pub fn broken(&self, peer: Rank) -> Option<Failure> {
+        self.breaks.get(&peer).copied()
+    }
+
+    pub fn break_channel(&mut self, peer: Rank, failure: Failure) {
+        self.channel_mut(peer).is_broken = true;
+        self.breaks.insert(peer, failure);
+    }
+
+    /// How many frames have been received that are not point to point.
+    pub fn call_frames(&self) -> u64 {
+        self.admitted_frames - self.taken_frames
+    }
+
+    /// Whether nothing more will come from `peer`.
+    pub fn is_spent(&self, peer: Rank) -> bool {
+        self.channel(peer).is_some_and(|channel| channel.departed || channel.is_broken)
+    }
+
+    /// Whether no more messages will come from `peer`, though it may yet take some.
+    pub fn has_sent_all(&self, peer: Rank) -> bool {
+        self.is_spent(peer) || self.channel(peer).is_some_and(|channel| channel.only_listens)
+    }
+
+    /// A failure that this member has seen for itself.
+    pub fn blame(&self, culprit: Rank, cause: Cause) -> Failure {
+        Failure { cause, culprit, witness: self.rank }
+    }
+
+    pub fn error<F: Fabric>(&self, worker: &Worker<F>, failure: Failure, call: &str) -> Error {
+        let error = failure.found_among(&self.group).to_error(&worker.config, call);
+        if self.is_forewarned.get() { error.after_revocation() } else { error }
+    }
+
+    /// The same for point to point, which a revocation ends though its peers live.
+    pub fn message_error<F: Fabric>(&self, worker: &Worker<F>, failure: Failure, call: &str) -> Error {
+        let error = self.error(worker, failure, call);
+        if self.is_revoked { error.after_revocation() } else { error }
+    }
+
+    #[inline(always)]
+    pub fn frame_bytes<F: Fabric>(&self, worker: &Worker<F>, to: Rank) -> usize {
+        if to == self.rank { MESSAGE_BYTES } else { worker.fabric.frame_bytes(self.group.process(to)) }
+    }
+
+    pub fn is_congested<F: Fabric>(&self, worker: &mut Worker<F>, to: Rank, lane: Lane) -> bool {
+        to != self.rank && worker.fabric.is_congested(self.group.process(to), lane)
+    }
+
+    pub fn key<F: Fabric>(&self, worker: &Worker<F>) -> CommKey {
+        CommKey { id: self.id, first: worker.sorted_index(self.group.process(0)) }
+    }
+
+    /// Sends a frame without payload.
+    pub fn tell<F: Fabric>(&mut self, worker: &mut Worker<F>, to: Rank, frame: Frame) {
+        let nothing = worker.nothing.clone();
+        self.send(worker, to, Lane::Small, frame, At(&nothing, 0), 0);
+    }
+
+    #[inline(always)]
+    pub fn send<F: Fabric>(
+        &mut self,
+        worker: &mut Worker<F>,
+        to: Rank,
+        lane: Lane,
+        frame: Frame,
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) {
+        self.send_for(Lifetime::Call, worker, (to, lane), frame, payload, bytes);
+    }
+
+    /// The same for a payload that may stay as it is for longer.
+    #[inline(always)]
+    pub fn send_for<F: Fabric>(
+        &mut self,
+        lifetime: Lifetime<F::Memory>,
+        worker: &mut Worker<F>,
+        (to, lane): (Rank, Lane),
+        frame: Frame,
+        payload: At<F::Memory>,
+        bytes: usize,
+    ) {
+        let process = self.group.process(to);
+        let channel = self.channel_mut(to);
+        if channel.is_broken {
+            return;
+        }
+        let sequence = channel.sent[lane as usize];
+        channel.sent[lane as usize] = sequence.wrapping_add(1);
+        self.posted_frames += u64::from(frame.is_point_to_point());
+        let header = Header::new(self.id, frame, bytes, sequence);
+        if to == self.rank {
+            let payload = (worker.keep(payload, bytes).memory, 0);
+            return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
+        }
+        worker.send_frame(process, lane, header, payload, lifetime);
+    }
+
+    /// Lets a frame in. `Ok(None)` if the channel is broken already. Channels lose nothing, so an error is a bug or
+    /// damage that no checksum caught: the numbers are a last check that must never fail.
+    #[inline(always)]
+    pub fn admit(&mut self, from: Rank, lane: Lane, header: &Header) -> Result<Option<Frame>, Cause> {
+        let channel = self.channel_mut(from);
+        if channel.is_broken {
+            return Ok(None);
+        }
+        if header.sequence != channel.received[lane as usize] {
+            return Err(Cause::LinkDown);
+        }
+        channel.received[lane as usize] = header.sequence.wrapping_add(1);
+        let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
+        self.admitted_frames += 1;
+        self.taken_frames += u64::from(frame.is_point_to_point());
+        Ok(Some(frame))
+    }
+}

@@ -1,0 +1,77 @@
+//! Finding out whether a member that has forgotten the group took part in a stalled collective.
+//!
+//! Such a *deserter* no longer knows how many collectives it called, so the others work it out. The news of it is passed
+//! by the channels to whoever a stalled call waits for, and on from there. If the deserter never entered the call, that
+//! trail ends in one of two proofs:
+//!
+//! - a member has yet to enter the call, so nobody can have finished it;
+//! - a member needs something from a deserter, of whose frames all have arrived.
+//!
+//! If it did take part there is no such proof, and the call ends in its own time.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::{Lane, Rank};
+
+use crate::Fabric;
+use crate::comm::Comm;
+use crate::error::Cause;
+use crate::fault::Answer;
+use crate::limits::QUESTION_PERIOD;
+use crate::worker::Worker;
+
+pub(crate) struct Departure {
+    /// The first that this member heard of.
+    departed_member: Rank,
+    ask_at: Duration,
+    /// For each that has answered, the lanes on which it has.
+    drained: FxHashMap<Rank, [bool; 2]>,
+}
+
+impl<F: Fabric> Comm<F> {
+    /// The news comes from a member that has entered so many collectives.
+    pub fn hear_of_departed_member(&mut self, worker: &mut Worker<F>, departed_member: Rank, calls: u64) {
+        if self.is_late() || calls > self.collectives.calls {
+            self.close(worker, self.peer_table.blame(departed_member, Cause::Departed));
+        }
+        let news =
+            || Box::new(Departure { departed_member, ask_at: Duration::ZERO, drained: FxHashMap::default() });
+        self.departure.get_or_insert_with(news);
+    }
+
+    pub(crate) fn note_drained(&mut self, peer: Rank, lane: Lane) {
+        if let Some(departure) = &mut self.departure {
+            departure.drained.entry(peer).or_default()[lane as usize] = true;
+        }
+    }
+
+    /// For each beat in which a collective is stalled.
+    pub(crate) fn follow_up_departure(&mut self, worker: &mut Worker<F>) {
+        let Some(departure) = &mut self.departure else { return };
+        let mut sources = Vec::new();
+        self.collectives.sources(&self.peer_table, |peer| sources.push(peer));
+        let is_drained = |peer: &Rank| departure.drained.get(peer) == Some(&[true; 2]);
+        let (gone, others): (Vec<_>, Vec<_>) = sources.into_iter().partition(is_drained);
+        if worker.clock >= departure.ask_at {
+            departure.ask_at = worker.clock + QUESTION_PERIOD;
+            let question = Answer::Question(Some((departure.departed_member, self.collectives.calls)));
+            for peer in others {
+                worker.send_answer(self.peer_table.group.process(peer), self.peer_table.id, &question);
+            }
+        }
+        if gone.is_empty() {
+            return;
+        }
+        // What has arrived may not have been looked at yet.
+        if self.advance(worker, Lane::Small) | self.advance(worker, Lane::Bulk) {
+            return;
+        }
+        let mut culprit = None;
+        self.collectives
+            .sources(&self.peer_table, |peer| culprit = culprit.or(gone.contains(&peer).then_some(peer)));
+        if let Some(culprit) = culprit {
+            self.close(worker, self.peer_table.blame(culprit, Cause::Departed));
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! What a failure does to a group: which calls it ends, and which channels it breaks.
+
+use shoal_plan::Rank;
+
+use crate::agent::control::{CommError, CommKey, ErrorBroadcast, View};
+use crate::comm::Comm;
+use crate::comm::create::failed::Origin;
+use crate::error::{Cause, Failure};
+use crate::limits::REPORTED_ERRORS;
+use crate::losses::Unattended;
+use crate::worker::{Fate, Worker};
+use crate::{CommId, Fabric, Process};
+
+/// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
+#[derive(Default)]
+pub(crate) struct ErrorState {
+    pub comm_error: Option<CommError>,
+    /// Another group announces errors for this one, which is an annex or a side of one.
+    pub is_quiet: bool,
+    /// The number of the earliest call that has failed to make a duplicate here. They run in turn, so no later one can
+    /// have ended anywhere. But a later one may be the first to be seen to fail.
+    first_lost_duplicate: Option<u64>,
+    /// [`Worker::recoveries`] when the group was closed.
+    recoveries: u64,
+}
+
+fn is_in_failure_log(comm_error: &CommError) -> bool {
+    matches!(comm_error.failure.cause, Cause::Dead | Cause::LeftOut)
+}
+
+impl<F: Fabric> Comm<F> {
+    /// Refuses collectives from now on, here and everywhere.
+    pub fn close(&mut self, worker: &mut Worker<F>, failure: Failure) {
+        self.raise(worker, CommError { failure, revoked: false });
+    }
+
+    /// Adopts a verdict that was reached here, and announces it if it is news.
+    pub fn raise(&mut self, worker: &mut Worker<F>, comm_error: CommError) {
+        if self.adopt(worker, comm_error) && !self.error_state.is_quiet {
+            self.announce(worker);
+        }
+    }
+
+    /// Returns whether it was news.
+    fn adopt(&mut self, worker: &mut Worker<F>, comm_error: CommError) -> bool {
+        let known = self.error_state.comm_error;
+        let is_news = known.is_none_or(|known| comm_error.revoked && !known.revoked);
+        if is_news {
+            self.error_state.comm_error =
+                Some(CommError { revoked: comm_error.revoked, ..known.unwrap_or(comm_error) });
+            worker.has_new_comm_error = true;
+            if known.is_none() {
+                self.error_state.recoveries = worker.recoveries;
+            }
+            if comm_error.failure.cause == Cause::Departed && comm_error.failure.fits(self.peer_table.size())
+            {
+                let departed_member = self.peer_table.group.process(comm_error.failure.culprit);
+                if !worker.departed_members.contains(&departed_member) {
+                    worker.departed_members.push(departed_member);
+                }
+            }
+            worker.outages.closed_comms += u64::from(comm_error.failure.cause.breaks_link());
+            self.enforce(worker, comm_error.failure);
+            if comm_error.revoked && !self.error_state.is_quiet && self.peer_table.size() > 1 {
+                let error_broadcast =
+                    self.error_broadcast(worker, self.error_state.comm_error.unwrap_or(comm_error));
+                worker.revocations.keep(error_broadcast, self.peer_table.group.clone(), worker.fabric.now());
+            }
+        }
+        is_news
+    }
+
+    /// Has the agent tell all members of the verdict, unless it is doing so already or they will find it in the ledger.
+    pub(crate) fn announce(&self, worker: &mut Worker<F>) {
+        if let Some(comm_error) = self
+            .error_state
+            .comm_error
+            .filter(|comm_error| comm_error.revoked || !is_in_failure_log(comm_error))
+        {
+            self.post_error_broadcast(worker, comm_error);
+        }
+    }
+
+    /// Closes the duplicate that this member has failed to get from the call with this number, for any who did get it.
+    pub fn close_lost_duplicate(&mut self, worker: &mut Worker<F>, call: u64, failure: Failure) {
+        if self.error_state.first_lost_duplicate.is_some_and(|first| first <= call) {
+            return;
+        }
+        self.error_state.first_lost_duplicate = Some(call);
+        let comm_error = CommError { failure, revoked: false };
+        if !is_in_failure_log(&comm_error) {
+            let duplicate = Origin::collective(self.peer_table.id, call).name(0);
+            let comm = CommKey { id: duplicate, ..self.peer_table.key(worker) };
+            self.post(
+                worker,
+                ErrorBroadcast { comm, link: None, ..self.error_broadcast(worker, comm_error) },
+            );
+        }
+    }
+
+    fn error_broadcast(&self, worker: &Worker<F>, comm_error: CommError) -> ErrorBroadcast {
+        let Failure { cause, culprit, witness } = comm_error.failure;
+        let [a, b] = [culprit, witness].map(|rank| worker.node_of(self.peer_table.group.process(rank)));
+        let nodes = match cause.breaks_link() && !comm_error.revoked && a != b {
+            true => (0..worker.everybody.layout().nodes()).into(),
+            false => self.peer_table.group.nodes(&worker.everybody).clone(),
+        };
+        ErrorBroadcast {
+            comm: self.peer_table.key(worker),
+            link: (cause.breaks_link() && !comm_error.revoked).then_some([a.min(b), a.max(b)]),
+            comm_error,
+            author: worker.sorted_index(worker.config.me),
+            nodes,
+        }
+    }
+
+    fn post_error_broadcast(&self, worker: &mut Worker<F>, comm_error: CommError) {
+        self.post(worker, self.error_broadcast(worker, comm_error));
+    }
+
+    fn post(&self, worker: &mut Worker<F>, error_broadcast: ErrorBroadcast) {
+        let is_same = |known: &ErrorBroadcast| known.subject() == error_broadcast.subject();
+        if let Some(place) = worker.unreported_errors.iter().position(is_same) {
+            // Somebody has asked for it, so it must not wait until thousands before it have been reported.
+            if place >= REPORTED_ERRORS {
+                worker.unreported_errors[..=place].rotate_right(1);
+            }
+        } else if self.peer_table.size() > 1 && !worker.view.errors.iter().any(is_same) {
+            worker.unreported_errors.push(error_broadcast);
+            worker.has_new_comm_error = true;
+        }
+    }
+
+    /// Takes in what another member has announced.
+    pub fn take_error_broadcast(&mut self, worker: &mut Worker<F>, error_broadcast: &ErrorBroadcast) {
+        let (failure, layout) = (error_broadcast.comm_error.failure, self.peer_table.layout().clone());
+        if error_broadcast.comm != self.peer_table.key(worker) || !failure.fits(layout.size()) {
+            return;
+        }
+        self.adopt(
+            worker,
+            CommError { failure: self.believed(worker, failure), ..error_broadcast.comm_error },
+        );
+        // All members at both ends of a broken link stop using it, whichever of them found the fault.
+        let [own, a, b] =
+            [self.peer_table.rank, failure.culprit, failure.witness].map(|rank| layout.node_of(rank));
+        if error_broadcast.link.is_some() && a != b && (own == a || own == b) {
+            layout.ranks_on(a + b - own).for_each(|peer| self.break_channel(worker, peer, failure));
+        }
+    }
+
+    /// A deaf node's revocation holds. But if it names a rank as silent that is heard here, its own silence is the cause.
+    fn believed(&self, worker: &Worker<F>, failure: Failure) -> Failure {
+        let [culprit, witness] = [failure.culprit, failure.witness]
+            .map(|rank| worker.sorted_index(self.peer_table.group.process(rank)));
+        let View { distrusted, silent, .. } = &worker.view;
+        let is_heard = !distrusted.contains(culprit) && !silent.contains(culprit);
+        if matches!(failure.cause, Cause::Silent { .. }) && is_heard && distrusted.contains(witness) {
+            return self.peer_table.blame(failure.witness, Cause::Silent { whole_node: true });
+        }
+        failure
+    }
+
+    /// Ends what the verdict forbids.
+    fn enforce(&mut self, worker: &mut Worker<F>, news: Failure) {
+        let Some(comm_error) = self.error_state.comm_error else { return };
+        worker.requests.wake_all();
+        self.collectives.fail(worker, &self.peer_table, comm_error.failure);
+        if comm_error.revoked {
+            self.peer_table.is_revoked = true;
+            self.incoming.fail(worker, &self.peer_table, comm_error.failure);
+            self.outgoing.fail(worker, &self.peer_table, comm_error.failure, |_| true);
+            worker.requests.losses.note_revocation(self.peer_table.id);
+        } else if news.cause.loses_messages() || matches!(news.cause, Cause::Unmade { .. }) {
+            self.fail_wildcards(worker, news);
+        }
+    }
+
+    /// Takes note that a process has failed for good, if it is a member.
+    pub fn lose(&mut self, worker: &mut Worker<F>, process: Process, fate: Fate) {
+        if let Some(rank) = self.peer_table.group.rank_of(process) {
+            if !self.agreements.has_done_without(worker.sorted_index(process)) {
+                self.failed.push(rank);
+            }
+            worker.requests.wake_all();
+            let failure =
+                self.peer_table.blame(rank, if fate == Fate::Dead { Cause::Dead } else { Cause::LeftOut });
+            self.fail_peer(worker, rank, failure);
+            self.fail_wildcards(worker, failure);
+        }
+    }
+
+    /// Refuses everything, because this process itself is out.
+    pub fn guard(&mut self, worker: &mut Worker<F>, cause: Cause) {
+        let failure = self.peer_table.blame(self.peer_table.rank, cause);
+        self.error_state.comm_error = Some(CommError { failure, revoked: true });
+        self.enforce(worker, failure);
+    }
+
+    /// Stops all traffic with `peer`, which also closes the group.
+    pub fn fail_peer(&mut self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
+        self.close(worker, failure);
+        if failure.cause.breaks_link() && !self.peer_table.is_revoked {
+            self.post_error_broadcast(worker, CommError { failure, revoked: false });
+        }
+        self.break_channel(worker, peer, failure);
+    }
+
+    /// Ends the sends that still read the program's memory, and recalls their loans. A receiver is told when it asks.
+    pub fn abandon_sends(&mut self, worker: &mut Worker<F>) {
+        for peer in self.outgoing.readers().collect::<Vec<_>>() {
+            let culprit = if self.has_taken_all(peer) { peer } else { self.peer_table.rank };
+            self.break_channel(worker, peer, self.peer_table.blame(culprit, Cause::Departed));
+        }
+    }
+
+    fn break_channel(&mut self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
+        if self.peer_table.broken(peer).is_none() {
+            self.keep_error_of_completed_sends(worker, peer, failure);
+            self.peer_table.break_channel(peer, failure);
+            worker.anybody_spent = true;
+            worker.requests.wake_all();
+            self.incoming.fail_sender(worker, &self.peer_table, peer, failure);
+            self.outgoing.fail(worker, &self.peer_table, failure, |to| to == peer);
+            self.fail_wildcards(worker, failure);
+        }
+    }
+
+    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it are stuck.
+    /// That no longer matters if the program has recovered since the group was closed.
+    fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
+        let process = self.peer_table.group.process(peer);
+        let is_stuck = || worker.fabric.stuck_peers().iter().any(|&(stuck, _)| stuck == process);
+        if (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. } | Cause::Overdue))
+            && self.peer_table.id != CommId::JOB
+            && self.error_state.recoveries == worker.recoveries
+            && self.peer_table.posted_frames > 0
+            && self.peer_table.channel(peer).is_some_and(|channel| channel.frames_sent() > 0)
+            && (self.outgoing.has_copies_for(peer) || is_stuck())
+        {
+            let error = self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
+            worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);
+        }
+    }
+
+    fn fail_wildcards(&mut self, worker: &mut Worker<F>, failure: Failure) {
+        self.unacknowledged = Some(failure);
+        self.incoming.fail_posted(worker, &self.peer_table, failure, |_, pattern| pattern.source.is_none());
+    }
+
+    pub fn acknowledge(&mut self, count: usize) -> usize {
+        self.acknowledged = self.acknowledged.max(count.min(self.failed.len()));
+        if count > 0 && self.acknowledged == self.failed.len() {
+            self.unacknowledged = None;
+        }
+        self.acknowledged
+    }
+}

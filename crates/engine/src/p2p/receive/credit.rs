@@ -1,0 +1,137 @@
+//! Returning credit to senders, and lending them more from a reserve.
+//!
+//! In a large group the first allowance is small, but few members send much to any one. If many do, the reserve goes
+//! round: it is recalled from those that have run dry, and wildcards drain those that have it first.
+
+use shoal_plan::Rank;
+
+use super::{Incoming, Pattern};
+use crate::Fabric;
+use crate::comm::peer_table::PeerTable;
+use crate::limits::{
+    DEFERRED_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+};
+use crate::wire::FromReceiver;
+use crate::worker::Worker;
+
+impl<M: Clone> Incoming<M> {
+    /// Takes note that so much of a sender's credit is no longer in use.
+    #[inline(always)]
+    pub(super) fn free_credit<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+        bytes: usize,
+    ) {
+        let (first_bytes, inbox) = (self.first_bytes, self.inbox(source));
+        let bytes = bytes as u32;
+        let repaid_bytes = bytes.min(inbox.recalled_bytes);
+        inbox.recalled_bytes -= repaid_bytes;
+        inbox.owed_bytes += bytes - repaid_bytes;
+        let is_due = inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4;
+        if is_due && !self.may_defer(source) {
+            if self.window.has_room(worker, peer_table) {
+                self.pay(worker, peer_table, source);
+            } else {
+                self.unpaid.insert(source);
+            }
+        }
+        self.reserve_bytes += repaid_bytes as usize;
+    }
+
+    pub(super) fn resume_paying<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+    ) {
+        while let Some(source) = self.unpaid.first().filter(|_| self.window.has_room(worker, peer_table)) {
+            self.pay(worker, peer_table, source);
+        }
+    }
+
+    /// Most of a flood's senders have no more to send, and paying each would mean dialling it again. One that runs
+    /// out of credit says that it holds, and is paid then.
+    fn may_defer(&self, source: Rank) -> bool {
+        self.first_bytes < DEFERRED_BYTES
+            && self.unexpected.is_flooded()
+            && !self.raised.contains(&source)
+            && !self.holders.contains(source)
+    }
+
+    fn allowance_bytes(&mut self, source: Rank) -> usize {
+        self.first_bytes + self.inbox(source).raise_bytes as usize
+    }
+
+    fn pay<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        let bytes = std::mem::take(&mut self.inbox(source).owed_bytes) as usize;
+        let allowance_bytes = self.allowance_bytes(source);
+        self.unpaid.remove(source);
+        self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
+    }
+
+    pub(super) fn raise_allowance<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.allowance_bytes(source));
+        if (1..=self.exposable_bytes()).contains(&more_bytes) {
+            self.reserve_bytes -= more_bytes;
+            self.raised.insert(source);
+            let inbox = self.inbox(source);
+            inbox.raise_bytes += more_bytes as u32;
+            inbox.owed_bytes += more_bytes as u32;
+            self.pay(worker, peer_table, source);
+        } else if more_bytes > 0
+            && self.holders.contains(source)
+            && let Some(&idle) = self.raised.iter().find(|&&rank| self.is_drained(rank))
+        {
+            self.lower_allowance(worker, peer_table, idle);
+        }
+    }
+
+    /// In the largest groups a flood takes most of what a rank may hold. So there most of the reserve is lent only
+    /// while the receiver keeps up, as it does with its neighbours.
+    fn exposable_bytes(&self) -> usize {
+        let is_behind = self.first_bytes < SPARING_ALLOWANCE_BYTES && self.unexpected.len() > 1;
+        self.reserve_bytes.saturating_sub(if is_behind { SPARED_BYTES } else { 0 })
+    }
+
+    /// Credit that is recalled any sooner is stuck in messages that wildcards no longer prefer.
+    fn is_drained(&self, source: Rank) -> bool {
+        !self.holders.contains(source)
+            && self.unexpected.range((source, 0)..=(source, u64::MAX)).next().is_none()
+    }
+
+    /// The sender answers with a refund of what it has beyond the new allowance. The rest is in its messages.
+    fn lower_allowance<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        self.raised.remove(&source);
+        let inbox = self.inbox(source);
+        inbox.recalled_bytes += std::mem::take(&mut inbox.raise_bytes);
+        let owed_bytes = std::mem::take(&mut inbox.owed_bytes);
+        self.pay(worker, peer_table, source);
+        self.free_credit(worker, peer_table, source, owed_bytes as usize);
+    }
+
+    /// While senders queue for the reserve, their messages cost a round trip each, and those of the others none.
+    pub(super) fn find_raised(&self, pattern: Pattern) -> Option<(Rank, u64)> {
+        let is_contended = self.holders.len() > self.raised.len() && !self.raised.is_empty();
+        if !is_contended || pattern != (Pattern { source: None, tag: None }) || self.raised_run >= RAISED_RUN
+        {
+            return None;
+        }
+        self.raised.iter().find_map(|&source| self.find(Pattern { source: Some(source), tag: None }))
+    }
+}

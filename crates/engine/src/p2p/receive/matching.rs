@@ -1,0 +1,117 @@
+//! Which message goes to which receive.
+
+use shoal_plan::Rank;
+
+use super::unexpected_queue::Key;
+use super::unexpected_store::Unexpected;
+use super::{Incoming, Pattern, Posted};
+use crate::comm::peer_table::PeerTable;
+use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
+use crate::worker::Worker;
+use crate::{At, Buffer, Envelope, Fabric, Outcome, Tag};
+
+impl<M: Clone> Incoming<M> {
+    /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
+    #[inline(always)]
+    pub fn choose(&mut self, pattern: Pattern) -> Option<Key> {
+        if self.unexpected.is_empty() {
+            return None;
+        }
+        let preferred = self.find_raised(pattern);
+        let key = preferred.or_else(|| self.find(pattern))?;
+        if preferred.is_some() {
+            self.raised_run += 1;
+        } else if pattern.source.is_none() {
+            self.raised_run = 0;
+            self.favourite = match self.favourite {
+                (source, 0) if source == key.0 => (source + 1, WILDCARD_BURST),
+                (source, left) if source == key.0 => (source, left - 1),
+                _ => (key.0, WILDCARD_BURST),
+            };
+        }
+        Some(key)
+    }
+
+    /// The first unexpected message that a new receive may take.
+    pub(super) fn find(&self, pattern: Pattern) -> Option<Key> {
+        if self.unexpected.is_empty() {
+            return None;
+        }
+        let start = (pattern.source.unwrap_or(self.favourite.0), 0);
+        let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
+        let is_free = |number: u64, envelope: &Envelope| {
+            number < self.turn(envelope.source)
+                || pattern.tag.is_some() && self.posted.find(envelope).is_none()
+        };
+        let takes = |(key, unexpected): (Key, &Unexpected<M>)| {
+            let envelope = unexpected.envelope(key.0);
+            (pattern.matches(&envelope) && is_free(key.1, &envelope) && !self.is_barred(key)).then_some(key)
+        };
+        let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
+        onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
+    }
+
+    /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide
+    /// needs. False unless that is posted, and all the `earlier` messages to itself have arrived.
+    #[inline(never)]
+    pub fn try_take_own<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        earlier: u64,
+        (source, tag): (Rank, Tag),
+        data: &Buffer<M>,
+    ) -> bool {
+        let envelope = Envelope { source, tag, bytes: data.bytes };
+        let is_in_turn = self.turn(source) == earlier
+            && !self.transfers.contains_key(&source)
+            && self.retracted.is_empty();
+        let fits = |posted: &Posted<M>| data.bytes <= posted.buffer.bytes.min(FETCH_BYTES);
+        let Some((place, _)) = self.posted.find(&envelope).filter(|found| is_in_turn && fits(found.1)) else {
+            return false;
+        };
+        let Posted { request, buffer, .. } = self.posted.remove(place);
+        worker.copy(At(&data.memory, 0), At(&buffer.memory, 0), data.bytes);
+        worker.requests.complete(request, Ok(Outcome::Received(envelope)));
+        true
+    }
+
+    /// Whether a recent receive names `source` and has yet to complete.
+    pub fn expects(&self, source: Rank) -> bool {
+        self.posted.latest().take(TRADE_RECEIVES).any(|posted| posted.pattern.source == Some(source))
+            || self.transfers.contains_key(&source)
+    }
+
+    pub(super) fn turn(&self, source: Rank) -> u64 {
+        self.inboxes.get(source).turn
+    }
+
+    /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
+    /// that is out of turn and due to a receive for any tag must wait, and so must those behind it.
+    pub(super) fn settle<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+        mut first: u64,
+    ) {
+        while !self.posted.is_empty() {
+            let Some((key, (place, posted))) = self
+                .unexpected
+                .range((source, first)..=(source, u64::MAX))
+                .find_map(|(key, unexpected)| Some((key, self.posted.find(&unexpected.envelope(source))?)))
+            else {
+                return;
+            };
+            if self.is_barred(key) {
+                return;
+            }
+            if key.1 >= self.turn(source) && posted.pattern.tag.is_none() {
+                // The answer brings this sender's messages back here, even if that receive has gone by then.
+                return self.ask(worker, peer_table, source, None);
+            }
+            let posted = self.posted.remove(place);
+            self.match_unexpected(worker, peer_table, key, posted);
+            first = key.1;
+        }
+    }
+}

@@ -1,0 +1,471 @@
+//! The receiver's half: posting receives, and taking in what senders say.
+
+mod asking;
+mod claim;
+mod credit;
+mod credit_window;
+mod ending;
+mod matching;
+mod posted_queue;
+mod rank_set;
+mod unexpected_queue;
+mod unexpected_store;
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use shoal_plan::Rank;
+
+use self::asking::Asks;
+pub use self::claim::Claim;
+use self::credit_window::CreditWindow;
+use self::posted_queue::{Posted, PostedQueue};
+use self::rank_set::RankSet;
+use self::unexpected_queue::Key;
+use self::unexpected_store::UnexpectedStore;
+use super::buffer_guard::Sums;
+use super::rendezvous::{Transfer, Transfers};
+use super::{
+    Buffer, BufferGuard, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part,
+};
+use crate::comm::peer_table::PeerTable;
+use crate::limits::{
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, UNEXPECTED_BYTES,
+};
+use crate::wire::{Frame, FromReceiver, FromSender};
+use crate::worker::Worker;
+use crate::{At, ExposedBuffer, Fabric, Outcome, PeerMap, Request};
+
+/// What a receive or a probe will accept. `None` is the wildcard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Pattern {
+    pub source: Option<Rank>,
+    pub tag: Option<Tag>,
+}
+
+impl Pattern {
+    pub fn admits(self, source: Rank) -> bool {
+        self.source.is_none_or(|wanted| wanted == source)
+    }
+
+    fn matches(self, envelope: &Envelope) -> bool {
+        self.admits(envelope.source)
+            && self.tag.map_or(envelope.tag < FIRST_OWN_TAG, |wanted| wanted == matched_part(envelope.tag))
+    }
+
+    pub fn describe(self) -> String {
+        self.source.map_or("receive from any rank".to_owned(), |source| format!("receive from rank {source}"))
+    }
+}
+
+/// Where a message's data is.
+enum Data<T> {
+    Here(T),
+    AtSender(Option<(ExposedBuffer, Option<BufferGuard>)>),
+    /// At the sender but for its head, which is here or on its way.
+    Begun(Option<T>),
+}
+
+/// A message as it is matched.
+struct Arrival<T> {
+    number: u64,
+    envelope: Envelope,
+    data: Data<T>,
+    cost_bytes: usize,
+}
+
+/// What is known of one sender.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Inbox {
+    /// Every message before this one has arrived.
+    turn: u64,
+    /// One more than the highest number that has. It is beyond `turn` only after answers out of turn.
+    seen: u64,
+    /// What it has of the reserve, beyond its first allowance.
+    raise_bytes: u32,
+    /// Credit that has been freed and not yet returned.
+    owed_bytes: u32,
+    /// Credit that goes back to the reserve instead, as it is freed.
+    recalled_bytes: u32,
+}
+
+pub(crate) struct Incoming<M> {
+    posted: PostedQueue<M>,
+    unexpected: UnexpectedStore<M>,
+    /// The offers on the shelf that are retracted, until their senders confirm it.
+    retracted: BTreeSet<Key>,
+    inboxes: PeerMap<Inbox>,
+    /// Only for senders that have any.
+    transfers: FxHashMap<Rank, Transfers<M>>,
+    /// An empty list that keeps its memory for the next sender, so that a long message allocates nothing.
+    no_transfers: Transfers<M>,
+    /// What each sender's next offer is lent under.
+    next_exposed: FxHashMap<Rank, (ExposedBuffer, Option<BufferGuard>)>,
+    /// The senders that hold messages.
+    holders: RankSet,
+    asks: Asks,
+    window: CreditWindow,
+    /// What waits for the window: senders whose credit is due, and whether a wildcard has holders yet to ask.
+    unpaid: RankSet,
+    has_unasked: bool,
+    /// The senders whose memory is being read.
+    exposers: Vec<Rank>,
+    /// Every sender's first allowance.
+    first_bytes: usize,
+    reserve_bytes: usize,
+    /// The senders that have a share of the reserve, and for how many matches in a row wildcards have preferred them.
+    raised: BTreeSet<Rank>,
+    raised_run: usize,
+    /// The sender that wildcards try first, and for how many more matches.
+    favourite: (Rank, usize),
+}
+
+impl<M: Clone> Incoming<M> {
+    pub fn new(group_size: usize) -> Self {
+        let first_bytes = first_allowance_bytes(group_size);
+        let (posted, unexpected, inboxes, holders, exposers, raised, favourite) = Default::default();
+        let (transfers, next_exposed, asks, window, unpaid, has_unasked) = Default::default();
+        let (reserve_bytes, raised_run) = (UNEXPECTED_BYTES, 0);
+        Self {
+            posted,
+            unexpected,
+            retracted: BTreeSet::new(),
+            inboxes,
+            transfers,
+            no_transfers: Transfers::new(),
+            next_exposed,
+            holders,
+            asks,
+            window,
+            unpaid,
+            has_unasked,
+            exposers,
+            first_bytes,
+            reserve_bytes,
+            raised,
+            raised_run,
+            favourite,
+        }
+    }
+
+    /// Matches a receive with the message that has been [chosen](Self::choose) for it.
+    #[inline(always)]
+    pub fn receive_unexpected<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        key: Key,
+        (request, pattern): (Request, Pattern),
+        buffer: Buffer<M>,
+    ) {
+        self.match_unexpected(worker, peer_table, key, Posted { request, pattern, buffer });
+    }
+
+    #[inline(always)]
+    pub fn post<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        request: Request,
+        pattern: Pattern,
+        buffer: Buffer<M>,
+    ) {
+        self.posted.push(Posted { request, pattern, buffer });
+        self.ask_holders(worker, peer_table, pattern);
+    }
+
+    pub fn probe<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        pattern: Pattern,
+    ) -> Option<Envelope> {
+        let key = self.find_raised(pattern).or_else(|| self.find(pattern));
+        let found = key.map(|key| self.unexpected.envelope(key));
+        if found.is_none() {
+            self.ask_holders(worker, peer_table, pattern);
+        }
+        found
+    }
+
+    #[inline(always)]
+    pub fn hear<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+        frame: FromSender,
+        payload: At<M>,
+        bytes: usize,
+    ) {
+        match frame {
+            FromSender::Eager { number, tag } => {
+                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
+                let inbox = self.inboxes.entry(source);
+                // Most come in turn to a receive that waits, and need no record.
+                if (inbox.turn, inbox.seen) == (number, number)
+                    && !self.transfers.contains_key(&source)
+                    && self.retracted.is_empty()
+                    && let Some((place, Posted { request, buffer, .. })) = self.posted.find(&envelope)
+                    && bytes <= buffer.bytes
+                {
+                    (inbox.turn, inbox.seen) = (number + 1, number + 1);
+                    worker.copy(payload, At(&buffer.memory, 0), bytes);
+                    worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
+                    self.posted.remove(place);
+                    return self.free_credit(worker, peer_table, source, cost_bytes);
+                }
+                self.arrive(
+                    worker,
+                    peer_table,
+                    Arrival { number, envelope, data: Data::Here(payload), cost_bytes },
+                );
+            }
+            FromSender::Rts { number, tag, bytes, asked } => {
+                let (envelope, data) =
+                    (Envelope { source, tag, bytes }, Data::AtSender(self.next_exposed.remove(&source)));
+                asked.inspect(|&tag| self.asks.remove(source, [tag; 2]));
+                let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
+                self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
+                // With more credit the next such message would come whole, or with its head.
+                if bytes <= EAGER_BYTES || worker.is_remote(peer_table.group.process(source)) {
+                    self.raise_allowance(worker, peer_table, source);
+                }
+                let still_wanted =
+                    |tag: &_| self.posted.iter().any(|p| p.pattern.admits(source) && p.pattern.tag == *tag);
+                if let Some(tag) = asked.filter(still_wanted) {
+                    self.ask_holders(worker, peer_table, Pattern { source: Some(source), tag });
+                }
+            }
+            FromSender::RtsWithHead { number, tag, bytes } => {
+                let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(HEAD_BYTES));
+                self.arrive(
+                    worker,
+                    peer_table,
+                    Arrival { number, envelope, data: Data::Begun(None), cost_bytes },
+                );
+                if bytes <= FAR_EAGER_BYTES {
+                    self.raise_allowance(worker, peer_table, source);
+                }
+            }
+            FromSender::Head { .. } if bytes != HEAD_BYTES => {}
+            FromSender::Head { number } => {
+                if !self.unexpected.put_head(worker, (source, number), payload) {
+                    self.with_transfers(source, |transfers| {
+                        transfers.store_head(worker, peer_table, number, payload)
+                    });
+                }
+            }
+            FromSender::Refund { bytes } => {
+                self.free_credit(worker, peer_table, source, bytes.min(RAISED_ALLOWANCE_BYTES))
+            }
+            FromSender::Retract { number } => self.answer_retraction(worker, peer_table, (source, number)),
+            FromSender::Cancelled { number } => self.forget(worker, peer_table, (source, number)),
+            FromSender::ExposedBuffer(exposed_buffer, guard) => {
+                _ = self.next_exposed.insert(source, (exposed_buffer, guard))
+            }
+            FromSender::Backlog { holding, turn } => {
+                self.note_backlog(worker, peer_table, source, holding, turn)
+            }
+            FromSender::Fragment { number, offset, guard } => self.with_transfers(source, |transfers| {
+                transfers.store(worker, peer_table, (number, offset, guard), payload, bytes)
+            }),
+        }
+    }
+
+    fn arrive<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        arrival: Arrival<At<M>>,
+    ) {
+        let (source, number) = (arrival.envelope.source, arrival.number);
+        let inbox = self.inbox(source);
+        let (turn, in_order) = (inbox.turn, number == inbox.turn && number == inbox.seen);
+        inbox.turn += u64::from(number == turn);
+        inbox.seen = inbox.seen.max(number.saturating_add(1));
+        if in_order
+            && !self.is_barred((source, number))
+            && let Some((place, _)) = self.posted.find(&arrival.envelope)
+        {
+            let posted = self.posted.remove(place);
+            return self.accept(worker, peer_table, arrival, posted);
+        }
+        self.posted.file_unmatched();
+        worker.has_unexpected_message = true;
+        self.unexpected.put(worker, arrival);
+        if !in_order {
+            self.settle(worker, peer_table, source, turn);
+        }
+    }
+
+    fn match_unexpected<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        key: Key,
+        posted: Posted<M>,
+    ) {
+        let unexpected = self.unexpected.take(key);
+        let cell = self.unexpected.cell_of(&unexpected);
+        self.accept(worker, peer_table, UnexpectedStore::view(key, &unexpected, cell.as_ref()), posted);
+        self.unexpected.release(worker, unexpected);
+    }
+
+    #[inline(always)]
+    fn accept<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        arrival: Arrival<At<M>>,
+        posted: Posted<M>,
+    ) {
+        let Arrival { number, envelope, data, cost_bytes } = arrival;
+        let (source, bytes) = (envelope.source, envelope.bytes.min(posted.buffer.bytes));
+        let (request, any_tag, buffer) =
+            (posted.request, posted.pattern.tag.is_none(), Buffer { bytes, ..posted.buffer });
+        let mut transfer = Transfer {
+            request,
+            number,
+            envelope,
+            buffer,
+            stored_bytes: 0,
+            awaits_head: false,
+            exposed_buffer: None,
+            guard: None,
+            sums: Sums::default(),
+            any_tag,
+        };
+        match data {
+            Data::Here(payload) => {
+                worker.copy(payload, At(&transfer.buffer.memory, 0), bytes);
+                transfer.stored_bytes = bytes;
+            }
+            Data::AtSender(Some((exposed_buffer, guard))) if bytes > 0 => {
+                (transfer.exposed_buffer, transfer.guard) = (Some(exposed_buffer), guard);
+                if !self.exposers.contains(&source) {
+                    self.exposers.push(source);
+                }
+            }
+            Data::Begun(head) => {
+                peer_table.tell(worker, source, Frame::Receiver(FromReceiver::Cts { number, bytes }));
+                transfer.stored_bytes = HEAD_BYTES.min(bytes);
+                match head {
+                    Some(head) => transfer.store_head(worker, head),
+                    None => transfer.awaits_head = true,
+                }
+            }
+            Data::AtSender(_) => {
+                peer_table.tell(worker, source, Frame::Receiver(FromReceiver::Cts { number, bytes }))
+            }
+        }
+        self.with_transfers(
+            source,
+            #[inline(always)]
+            |transfers| transfers.add(worker, peer_table, transfer),
+        );
+        self.free_credit(worker, peer_table, source, cost_bytes);
+    }
+
+    #[inline(always)]
+    fn inbox(&mut self, source: Rank) -> &mut Inbox {
+        self.inboxes.entry(source)
+    }
+
+    #[inline(always)]
+    fn with_transfers<T>(&mut self, source: Rank, act: impl FnOnce(&mut Transfers<M>) -> T) -> T {
+        let Some(transfers) = self.transfers.get_mut(&source) else {
+            let outcome = act(&mut self.no_transfers);
+            if !self.no_transfers.is_empty() {
+                self.transfers.insert(source, std::mem::replace(&mut self.no_transfers, Transfers::new()));
+            }
+            return outcome;
+        };
+        let outcome = act(transfers);
+        if transfers.is_empty() {
+            self.no_transfers = self.transfers.remove(&source).expect("it has just been used");
+        }
+        outcome
+    }
+
+    /// Whether a receive with this pattern still waits for a match. Unlike `pattern_of`, it does not read all the others.
+    pub fn is_posted(&self, request: Request, pattern: Pattern) -> bool {
+        self.posted.has(request, pattern)
+    }
+
+    /// How many receives with this very pattern wait for a match.
+    pub fn count_posted(&self, pattern: Pattern) -> usize {
+        self.posted.iter().filter(|posted| posted.pattern == pattern).count()
+    }
+
+    /// Whether a message has come for which no receive has been posted.
+    pub fn has_unexpected(&self, pattern: Pattern) -> bool {
+        self.find(pattern).is_some()
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.exposers.is_empty() || self.awaits_window()
+    }
+
+    /// Whether a message has been matched, and its data is still to come.
+    pub fn has_transfers(&self) -> bool {
+        !self.transfers.is_empty()
+    }
+
+    pub fn awaits_window(&self) -> bool {
+        self.has_unasked || !self.unpaid.is_empty()
+    }
+
+    pub fn advance<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+    ) -> bool {
+        if self.awaits_window() && self.window.has_room(worker, peer_table) {
+            self.resume_paying(worker, peer_table);
+            self.resume_asking(worker, peer_table);
+        }
+        let mut exposers = std::mem::take(&mut self.exposers);
+        exposers
+            .retain(|&from| self.with_transfers(from, |transfers| transfers.fetch(worker, peer_table, from)));
+        self.exposers = exposers;
+        !self.exposers.is_empty()
+    }
+
+    /// The senders that unfinished receives wait for, with the receives' serial numbers.
+    pub fn waits(&self) -> impl Iterator<Item = (Option<Rank>, u64)> {
+        let matched = self
+            .transfers
+            .iter()
+            .filter_map(|(&from, transfers)| Some((Some(from), transfers.oldest()?.serial)));
+        self.posted.iter().map(|posted| (posted.pattern.source, posted.request.serial)).chain(matched)
+    }
+
+    /// The unfinished receives that are not the library's own, with their senders.
+    pub fn programs_receives(&self) -> impl Iterator<Item = (Request, Option<Rank>)> {
+        let matched = self.transfers.values().flat_map(Transfers::iter);
+        let matched = matched.map(|it| (it.request, Some(it.envelope.source), Some(it.envelope.tag)));
+        let posted = self.posted.iter().map(|it| (it.request, it.pattern.source, it.pattern.tag));
+        matched.chain(posted).filter(|it| it.2 < Some(FIRST_OWN_TAG)).map(|it| (it.0, it.1))
+    }
+
+    /// The unfinished receives, whether each has a tag that a program could give, and its memory, which may be replaced by a copy.
+    pub fn buffers(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
+        let matched = self.transfers.values_mut().flat_map(Transfers::iter_mut);
+        let matched = matched.map(|it| (it.request, Some(it.envelope.tag), &mut it.buffer));
+        let posted = self.posted.iter_mut().map(|it| (it.request, it.pattern.tag, &mut it.buffer));
+        matched
+            .chain(posted)
+            .map(|(request, tag, buffer)| (request, tag < Some(FIRST_OWN_TAG), &mut buffer.memory))
+    }
+
+    /// The receives that wait for a match, with their sources.
+    pub fn unmatched(&self) -> impl Iterator<Item = (Request, Option<Rank>)> {
+        self.posted.iter().map(|posted| (posted.request, posted.pattern.source))
+    }
+
+    pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
+        self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
+    }
+}

@@ -1,0 +1,225 @@
+//! The receives that wait for a message, of which a message takes the oldest that it matches.
+//!
+//! Most messages match one of the first few, so the receives stand in line. When a message has passed over many, those
+//! are *filed* by their patterns, and no later message passes over them again. All that are filed are older than the line.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+
+use super::Pattern;
+use crate::limits::SKIPPED_RECEIVES;
+use crate::p2p::{FIRST_OWN_TAG, matched_part};
+use crate::{Buffer, Envelope, Request};
+
+pub(super) struct Posted<M> {
+    pub request: Request,
+    pub pattern: Pattern,
+    pub buffer: Buffer<M>,
+}
+
+pub(super) struct PostedQueue<M> {
+    line: VecDeque<Posted<M>>,
+    /// No list is empty.
+    filed: FxHashMap<Pattern, VecDeque<Posted<M>>>,
+    /// Whether a pattern with a wildcard has been filed since there were last none at all.
+    has_filed_wildcards: bool,
+}
+
+/// Where a receive was found. It holds until the queue is changed.
+#[derive(Clone, Copy)]
+pub(super) enum Place {
+    InLine(usize),
+    FirstOf(Pattern),
+}
+
+/// Each list is in the order of its requests.
+fn index_in<M>(list: &VecDeque<Posted<M>>, request: Request) -> Option<usize> {
+    list.binary_search_by_key(&request.serial, |posted| posted.request.serial).ok()
+}
+
+impl<M> Default for PostedQueue<M> {
+    fn default() -> Self {
+        Self { line: VecDeque::new(), filed: FxHashMap::default(), has_filed_wildcards: false }
+    }
+}
+
+impl<M> PostedQueue<M> {
+    pub fn is_empty(&self) -> bool {
+        self.line.is_empty() && self.filed.is_empty()
+    }
+
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = &Posted<M>> {
+        self.line.iter().chain(self.filed.values().flatten())
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Posted<M>> {
+        self.line.iter_mut().chain(self.filed.values_mut().flatten())
+    }
+
+    /// Those that are in line, the newest first.
+    pub fn latest(&self) -> impl Iterator<Item = &Posted<M>> {
+        self.line.iter().rev()
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, posted: Posted<M>) {
+        self.line.push_back(posted);
+    }
+
+    /// The receive that a message would get.
+    #[inline(always)]
+    pub fn find(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
+        match self.line.front() {
+            Some(first) if self.filed.is_empty() && first.pattern.matches(envelope) => {
+                Some((Place::InLine(0), first))
+            }
+            _ => self.search(envelope),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
+        if !self.filed.is_empty()
+            && let Some(posted) = self.find_filed(envelope)
+        {
+            return Some((Place::FirstOf(posted.pattern), posted));
+        }
+        let index = self.line.iter().position(|posted| posted.pattern.matches(envelope))?;
+        Some((Place::InLine(index), &self.line[index]))
+    }
+
+    fn find_filed(&self, envelope: &Envelope) -> Option<&Posted<M>> {
+        let first_of = |source, tag| self.filed.get(&Pattern { source, tag })?.front();
+        let (source, tag) = (Some(envelope.source), Some(matched_part(envelope.tag)));
+        if !self.has_filed_wildcards {
+            return first_of(source, tag);
+        }
+        let any_tag =
+            [source, None].map(|source| first_of(source, None).filter(|_| envelope.tag < FIRST_OWN_TAG));
+        let matches = [first_of(source, tag), first_of(None, tag)].into_iter().chain(any_tag);
+        matches.flatten().min_by_key(|posted| posted.request.serial)
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, place: Place) -> Posted<M> {
+        // Receives mostly match in order, and `pop_front` is far shorter than `remove`.
+        let removed =
+            if let Place::InLine(0) = place { self.line.pop_front() } else { self.remove_other(place) };
+        removed.expect("it has just been found")
+    }
+
+    #[inline(never)]
+    fn remove_other(&mut self, place: Place) -> Option<Posted<M>> {
+        match place {
+            Place::InLine(index) => self.line.remove(index).inspect(|_| self.file_if_many(index)),
+            Place::FirstOf(pattern) => self.remove_filed(pattern, 0),
+        }
+    }
+
+    fn remove_filed(&mut self, pattern: Pattern, index: usize) -> Option<Posted<M>> {
+        let Entry::Occupied(mut list) = self.filed.entry(pattern) else { return None };
+        let removed = list.get_mut().remove(index);
+        if list.get().is_empty() {
+            list.remove();
+        }
+        removed
+    }
+
+    /// Takes note that a message has matched none.
+    #[inline]
+    pub fn file_unmatched(&mut self) {
+        self.file_if_many(self.line.len());
+    }
+
+    fn file_if_many(&mut self, skipped: usize) {
+        if skipped <= SKIPPED_RECEIVES {
+            return;
+        }
+        self.has_filed_wildcards &= !self.filed.is_empty();
+        for posted in self.line.drain(..skipped) {
+            self.has_filed_wildcards |= posted.pattern.source.is_none() || posted.pattern.tag.is_none();
+            self.filed.entry(posted.pattern).or_insert_with(|| VecDeque::with_capacity(1)).push_back(posted);
+        }
+    }
+
+    /// Whether the receive of a request is here, given its pattern.
+    pub fn has(&self, request: Request, pattern: Pattern) -> bool {
+        let mut lists = [&self.line].into_iter().chain(self.filed.get(&pattern));
+        lists.any(|list| index_in(list, request).is_some())
+    }
+
+    /// Removes the receive of a request. False if it is not here. Without its `pattern`, all the files may be read.
+    pub fn withdraw(&mut self, request: Request, pattern: Option<Pattern>) -> bool {
+        if let Some(index) = index_in(&self.line, request) {
+            return self.line.remove(index).is_some();
+        }
+        let look = |(&pattern, list)| Some((pattern, index_in(list, request)?));
+        let found = match pattern {
+            Some(pattern) => self.filed.get_key_value(&pattern).and_then(look),
+            None => self.filed.iter().find_map(look),
+        };
+        found.and_then(|(pattern, index)| self.remove_filed(pattern, index)).is_some()
+    }
+
+    pub fn retain(&mut self, mut keeps: impl FnMut(&Posted<M>) -> bool) {
+        self.filed.retain(|_, list| {
+            list.retain(&mut keeps);
+            !list.is_empty()
+        });
+        self.line.retain(keeps);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::CommId;
+    use crate::request::Requests;
+
+    #[test]
+    fn a_message_gets_the_oldest_receive_that_it_matches_whether_or_not_that_is_filed() {
+        let (mut queue, mut requests) = (PostedQueue::default(), Requests::default());
+        let (mut plain, mut filed_matches) = (Vec::<(Request, Pattern)>::new(), 0);
+        let mut seed = 1u64;
+        let mut below = |limit: usize| {
+            seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1);
+            (seed >> 40) as usize % limit
+        };
+        for step in 0..50_000 {
+            // The queue grows and drains in turn, and has wildcards every other time.
+            let (posts, has_wildcards) = (if step / 1000 % 2 == 0 { 7 } else { 1 }, step / 2000 % 2 == 0);
+            let (source, tag) = (below(8), [0, 1, 2, 3, FIRST_OWN_TAG][below(5)]);
+            if below(10) < posts {
+                let mut is_named = || !has_wildcards || below(8) > 0;
+                let pattern =
+                    Pattern { source: is_named().then_some(source), tag: is_named().then_some(tag) };
+                let request = requests.open(CommId::WORLD, false);
+                queue.push(Posted { request, pattern, buffer: Buffer { memory: (), bytes: 0 } });
+                plain.push((request, pattern));
+            } else if below(20) == 0 && !plain.is_empty() {
+                let (request, pattern) = plain.remove(below(plain.len()));
+                assert!(queue.has(request, pattern));
+                assert!(queue.withdraw(request, (step % 2 == 0).then_some(pattern)));
+                assert!(!queue.withdraw(request, None));
+                assert!(!queue.has(request, pattern));
+            } else {
+                let envelope = Envelope { source, tag, bytes: 0 };
+                let index = plain.iter().position(|(_, pattern)| pattern.matches(&envelope));
+                let place = queue.find(&envelope).map(|(place, _)| place);
+                filed_matches += usize::from(matches!(place, Some(Place::FirstOf(_))));
+                assert_eq!(
+                    place.map(|place| queue.remove(place).request),
+                    index.map(|index| plain.remove(index).0)
+                );
+                if place.is_none() {
+                    queue.file_unmatched();
+                }
+            }
+            assert_eq!((queue.iter().count(), queue.is_empty()), (plain.len(), plain.is_empty()));
+        }
+        assert!(filed_matches > 1000, "only {filed_matches} were found among the filed");
+    }
+}

@@ -1,0 +1,249 @@
+//! Where messages wait for their receives. Every member may have some here, so the commonest take few bytes.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use shoal_plan::Rank;
+
+use super::unexpected_queue::{Key, UnexpectedQueue};
+use super::{Arrival, Data};
+use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, TIDIED_HOLES};
+use crate::p2p::{Buffer, Envelope, eager_cost_bytes};
+use crate::worker::Worker;
+use crate::{At, Fabric};
+
+/// The first two are for tags that fit in 32 bits, as all the program's do.
+pub(super) enum Unexpected<M> {
+    /// Whole, in a cell.
+    Tiny {
+        tag: u32,
+        bytes: u8,
+        cell: usize,
+    },
+    /// At its sender, and not lent.
+    Announced {
+        tag: u32,
+        bytes: usize,
+        cost_bytes: u16,
+    },
+    Other(Box<Arrival<Buffer<M>>>),
+}
+
+impl<M> Unexpected<M> {
+    pub fn envelope(&self, source: Rank) -> Envelope {
+        match *self {
+            Self::Tiny { tag, bytes, .. } => Envelope { source, tag: tag.into(), bytes: bytes.into() },
+            Self::Announced { tag, bytes, .. } => Envelope { source, tag: tag.into(), bytes },
+            Self::Other(ref arrival) => arrival.envelope,
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        match self {
+            Self::Tiny { .. } => true,
+            Self::Announced { .. } => false,
+            Self::Other(arrival) => matches!(arrival.data, Data::Here(_)),
+        }
+    }
+}
+
+pub(super) struct UnexpectedStore<M> {
+    messages: UnexpectedQueue<Unexpected<M>>,
+    /// Those that have been claimed, which no search finds.
+    aside: BTreeMap<Key, Unexpected<M>>,
+    /// One for each of [`CELL_BYTES`].
+    pools: [CellPool<M>; CELL_BYTES.len()],
+    /// How many holes there were when the fabric last tidied.
+    tidied_holes: usize,
+}
+
+impl<M> Default for UnexpectedStore<M> {
+    fn default() -> Self {
+        let pool = |cell_bytes| CellPool { cell_bytes, chunks: Vec::new(), cells: 0, free_cells: Vec::new() };
+        Self {
+            messages: UnexpectedQueue::default(),
+            aside: BTreeMap::new(),
+            pools: CELL_BYTES.map(pool),
+            tidied_holes: 0,
+        }
+    }
+}
+
+impl<M: Clone> UnexpectedStore<M> {
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.messages.len() == 0
+    }
+
+    pub fn is_flooded(&self) -> bool {
+        self.messages.len() > FLOODED_MESSAGES
+    }
+
+    pub fn envelope(&self, key: Key) -> Envelope {
+        self.messages.get(key).expect("it has just been found").envelope(key.0)
+    }
+
+    pub fn range(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &Unexpected<M>)> {
+        self.messages.range(keys)
+    }
+
+    /// A sender's messages, with those that are set aside.
+    pub fn all_from(&self, source: Rank) -> impl Iterator<Item = (Key, &Unexpected<M>)> {
+        let keys = (source, 0)..=(source, u64::MAX);
+        self.range(keys.clone()).chain(self.aside.range(keys).map(|(&key, unexpected)| (key, unexpected)))
+    }
+
+    pub fn set_aside(&mut self, key: Key) {
+        let unexpected = self.take(key);
+        self.aside.insert(key, unexpected);
+    }
+
+    pub fn is_set_aside(&self, key: Key) -> bool {
+        self.aside.contains_key(&key)
+    }
+
+    pub fn put<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, arrival: Arrival<At<M>>) {
+        let Arrival { number, envelope, data, cost_bytes } = arrival;
+        let Envelope { source, tag, bytes } = envelope;
+        let other = |data| Unexpected::Other(Box::new(Arrival { number, envelope, data, cost_bytes }));
+        let unexpected = match (data, u32::try_from(tag).ok()) {
+            (Data::Here(payload), tag) => match tag.zip(pool_for(bytes)) {
+                Some((tag, pool)) => Unexpected::Tiny {
+                    tag,
+                    bytes: bytes as u8,
+                    cell: self.pools[pool].store(worker, payload, bytes),
+                },
+                None => other(Data::Here(worker.keep(payload, bytes))),
+            },
+            (Data::AtSender(None), Some(tag)) => {
+                Unexpected::Announced { tag, bytes, cost_bytes: cost_bytes as u16 }
+            }
+            (Data::AtSender(exposed_buffer), _) => other(Data::AtSender(exposed_buffer)),
+            (Data::Begun(head), _) => other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES)))),
+        };
+        self.messages.insert((source, number), unexpected);
+        self.tidy_if_due(worker);
+    }
+
+    pub fn discard<F: Fabric<Memory = M>>(mut self, worker: &mut Worker<F>) {
+        self = Self { tidied_holes: self.tidied_holes, ..Self::default() };
+        self.tidy_if_due(worker);
+    }
+
+    /// A flood takes much of what a rank may hold. It should not come on top of what an earlier call has left idle,
+    /// nor leave as much to the next.
+    #[inline(always)]
+    fn tidy_if_due<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+        let holes = self.messages.holes();
+        if holes.abs_diff(self.tidied_holes) >= TIDIED_HOLES {
+            self.tidied_holes = holes;
+            worker.fabric.tidy();
+        }
+    }
+
+    /// False if the message is not here, having been matched.
+    pub fn put_head<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, key: Key, head: At<M>) -> bool {
+        let unexpected = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
+        let Some(Unexpected::Other(arrival)) = unexpected else { return false };
+        arrival.data = Data::Begun(Some(worker.keep(head, HEAD_BYTES)));
+        true
+    }
+
+    /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
+    pub fn take(&mut self, key: Key) -> Unexpected<M> {
+        self.messages.remove(key).or_else(|| self.aside.remove(&key)).expect("it has just been found")
+    }
+
+    /// Where a tiny message's cell is.
+    pub fn cell_of(&self, unexpected: &Unexpected<M>) -> Option<(M, usize)> {
+        let &Unexpected::Tiny { bytes, cell, .. } = unexpected else { return None };
+        let At(chunk, offset) = self.pools[pool_for(bytes.into())?].locate(cell);
+        Some((chunk.clone(), offset))
+    }
+
+    pub fn view<'a>(
+        (source, number): Key,
+        unexpected: &'a Unexpected<M>,
+        cell: Option<&'a (M, usize)>,
+    ) -> Arrival<At<'a, M>> {
+        let (data, cost_bytes) = match unexpected {
+            Unexpected::Tiny { bytes, .. } => {
+                let (chunk, offset) = cell.expect("a tiny message has a cell");
+                (Data::Here(At(chunk, *offset)), eager_cost_bytes((*bytes).into()))
+            }
+            Unexpected::Announced { cost_bytes, .. } => (Data::AtSender(None), (*cost_bytes).into()),
+            Unexpected::Other(arrival) => {
+                let data = match &arrival.data {
+                    Data::Here(copy) => Data::Here(At(&copy.memory, 0)),
+                    Data::AtSender(exposed_buffer) => Data::AtSender(*exposed_buffer),
+                    Data::Begun(head) => Data::Begun(head.as_ref().map(|copy| At(&copy.memory, 0))),
+                };
+                (data, arrival.cost_bytes)
+            }
+        };
+        Arrival { number, envelope: unexpected.envelope(source), data, cost_bytes }
+    }
+
+    pub fn release<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, unexpected: Unexpected<M>) {
+        match unexpected {
+            Unexpected::Tiny { bytes, cell, .. } => {
+                self.pools[pool_for(bytes.into()).expect("it was put in one")].free(cell)
+            }
+            Unexpected::Announced { .. } => {}
+            Unexpected::Other(arrival) => {
+                if let Data::Here(copy) | Data::Begun(Some(copy)) = arrival.data {
+                    worker.recycle(copy);
+                }
+            }
+        }
+        self.tidy_if_due(worker);
+    }
+}
+
+fn pool_for(bytes: usize) -> Option<usize> {
+    CELL_BYTES.iter().position(|&cell_bytes| bytes <= cell_bytes)
+}
+
+/// Cells of one size. An allocation for each would take several times as much.
+struct CellPool<M> {
+    cell_bytes: usize,
+    /// Each has [`CHUNK_CELLS`] cells.
+    chunks: Vec<M>,
+    /// How many cells have been used, and those of them that are free again.
+    cells: usize,
+    free_cells: Vec<u32>,
+}
+
+impl<M: Clone> CellPool<M> {
+    fn locate(&self, cell: usize) -> At<'_, M> {
+        At(&self.chunks[cell / CHUNK_CELLS], cell % CHUNK_CELLS * self.cell_bytes)
+    }
+
+    fn store<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        payload: At<M>,
+        bytes: usize,
+    ) -> usize {
+        let cell = self.free_cells.pop().map(|cell| cell as usize).unwrap_or_else(|| {
+            if self.cells == self.chunks.len() * CHUNK_CELLS {
+                self.chunks.push(worker.fabric.allocate(CHUNK_CELLS * self.cell_bytes));
+            }
+            self.cells += 1;
+            self.cells - 1
+        });
+        worker.copy(payload, self.locate(cell), bytes);
+        cell
+    }
+
+    fn free(&mut self, cell: usize) {
+        self.free_cells.push(cell as u32);
+        if self.free_cells.len() == self.cells && self.chunks.len() > 1 {
+            self.chunks.truncate(1);
+            (self.cells, self.free_cells) = (0, Vec::new());
+        }
+    }
+}

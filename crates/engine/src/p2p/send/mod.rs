@@ -1,0 +1,697 @@
+//! The sender's half: spending credit, holding what has none, and streaming what is pulled.
+
+mod trade;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_plan::{Lane, Rank};
+
+use super::{
+    Buffer, BufferGuard, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, guard_of, matched_part,
+};
+use crate::comm::peer_table::PeerTable;
+use crate::error::Failure;
+use crate::limits::{
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, NEAR_FRAGMENT_BYTES,
+    SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, TRADE_ABSTENTIONS,
+};
+use crate::request::Requests;
+use crate::wire::{Frame, FromReceiver, FromSender};
+use crate::worker::Worker;
+use crate::{At, Fabric, Lifetime, Outcome, Request};
+
+struct Message<M> {
+    number: u64,
+    tag: Tag,
+    mode: SendMode,
+    data: Buffer<M>,
+    guard: Option<BufferGuard>,
+    request: Request,
+    /// The request has completed, and `data` is a copy.
+    buffered: bool,
+    /// That copy counts among the host's overdrafts.
+    is_overdraft: bool,
+    /// The receiver has been asked to forget it, and has not answered. Only that answer may complete the request.
+    is_retracted: bool,
+    is_remote: bool,
+    /// What has left without being pulled.
+    head_bytes: usize,
+}
+
+impl<M: Clone> Message<M> {
+    fn new(
+        number: u64,
+        tag: Tag,
+        mode: SendMode,
+        data: Buffer<M>,
+        guard: Option<BufferGuard>,
+        request: Request,
+    ) -> Self {
+        let (buffered, is_overdraft, is_retracted, is_remote, head_bytes) = Default::default();
+        Self {
+            number,
+            tag,
+            mode,
+            data,
+            guard,
+            request,
+            buffered,
+            is_overdraft,
+            is_retracted,
+            is_remote,
+            head_bytes,
+        }
+    }
+
+    /// Completes a short standard send that cannot leave yet, if there is room for a copy.
+    fn buffer<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+        let bytes = self.data.bytes;
+        let fits =
+            bytes <= EAGER_BYTES && worker.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
+        if fits && self.mode == SendMode::Standard {
+            self.complete_with_copy(worker);
+        }
+    }
+
+    fn complete_with_copy<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+        if self.buffered || self.is_retracted {
+            return;
+        }
+        worker.release_payloads();
+        self.is_overdraft = worker.buffered_bytes > SEND_BUFFER_BYTES;
+        worker.overdrafts += usize::from(self.is_overdraft);
+        worker.buffered_bytes += eager_cost_bytes(self.data.bytes);
+        worker.buffered_remote += usize::from(self.is_remote);
+        (self.data, self.buffered) = (worker.keep(At(&self.data.memory, 0), self.data.bytes), true);
+        worker.requests.complete(self.request, Ok(Outcome::Done));
+    }
+
+    fn end<F: Fabric<Memory = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::Error>) {
+        worker.release_payloads();
+        if self.buffered {
+            worker.buffered_bytes -= eager_cost_bytes(self.data.bytes);
+            worker.buffered_remote -= usize::from(self.is_remote);
+            worker.overdrafts -= usize::from(self.is_overdraft);
+            worker.recycle(self.data);
+        } else {
+            worker.requests.complete(self.request, result);
+        }
+    }
+}
+
+/// All that is unfinished towards one receiver.
+struct Outbox<M> {
+    to: Rank,
+    next_number: u64,
+    credit_bytes: usize,
+    allowance_bytes: usize,
+    held: BTreeMap<u64, Message<M>>,
+    held_by_tag: BTreeSet<(Tag, u64)>,
+    /// Patterns that were asked for and that nothing held matches yet.
+    wanted: FxHashSet<Option<Tag>>,
+    announced: BTreeMap<u64, Message<M>>,
+    /// The number of the last message that was [traded](trade).
+    last_traded: Option<u64>,
+    /// Pulled messages, with what remains to be sent of each.
+    cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
+}
+
+impl<M: Clone> Outbox<M> {
+    fn new(to: Rank, allowance_bytes: usize) -> Self {
+        let (held, held_by_tag, wanted, announced, cleared) = Default::default();
+        let credit_bytes = allowance_bytes;
+        Self {
+            to,
+            next_number: 0,
+            credit_bytes,
+            allowance_bytes,
+            held,
+            held_by_tag,
+            wanted,
+            announced,
+            last_traded: None,
+            cleared,
+        }
+    }
+
+    fn messages(&self) -> impl Iterator<Item = &Message<M>> {
+        self.cleared.iter().map(|cleared| &cleared.0).chain(self.announced.values()).chain(self.held.values())
+    }
+
+    /// Whether the message with this number is unfinished, and is that of `request`.
+    fn has(&self, number: u64, request: Request) -> bool {
+        let cleared = || self.cleared.iter().map(|cleared| &cleared.0).find(|it| it.number == number);
+        let found = self.held.get(&number).or_else(|| self.announced.get(&number)).or_else(cleared);
+        found.is_some_and(|message| message.request == request)
+    }
+
+    /// Sends a message in its turn, or gives it back for lack of credit.
+    fn dispatch<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        message: Message<M>,
+    ) -> Option<Message<M>> {
+        let bytes = message.data.bytes;
+        if self.travels_whole(worker, peer_table, message.mode, bytes) {
+            if self.credit_bytes < eager_cost_bytes(bytes) {
+                return Some(message);
+            }
+            if self.send_whole_if_intact(worker, peer_table, &message) {
+                message.end(worker, Ok(Outcome::Done));
+                return None;
+            }
+        }
+        if bytes > HEAD_BYTES
+            && message.is_remote
+            && self.can_send_head(peer_table.frame_bytes(worker, self.to))
+        {
+            self.rts_with_head(worker, peer_table, message);
+        } else {
+            let Some(left_bytes) = self.credit_bytes.checked_sub(ENVELOPE_BYTES) else {
+                return Some(message);
+            };
+            self.credit_bytes = left_bytes;
+            self.rts(worker, peer_table, message, None);
+        }
+        None
+    }
+
+    #[inline(always)]
+    fn travels_whole<F: Fabric<Memory = M>>(
+        &self,
+        worker: &Worker<F>,
+        peer_table: &PeerTable,
+        mode: SendMode,
+        bytes: usize,
+    ) -> bool {
+        mode == SendMode::Standard
+            && (bytes <= EAGER_BYTES
+                || bytes <= FAR_EAGER_BYTES && worker.is_remote(peer_table.group.process(self.to)))
+            && bytes <= peer_table.frame_bytes(worker, self.to)
+            && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
+    }
+
+    /// False for lack of credit.
+    #[inline(always)]
+    fn send_whole<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        number: u64,
+        tag: Tag,
+        data: &Buffer<M>,
+    ) -> bool {
+        let Some(left_bytes) = self.credit_bytes.checked_sub(eager_cost_bytes(data.bytes)) else {
+            return false;
+        };
+        self.credit_bytes = left_bytes;
+        let frame = Frame::Sender(FromSender::Eager { number, tag });
+        peer_table.send(worker, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
+        true
+    }
+
+    /// A whole message has no seal on its way, so a copy is checked here. One that fails is offered, for its receiver to refuse.
+    fn send_whole_if_intact<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        &Message { number, tag, ref data, guard, .. }: &Message<M>,
+    ) -> bool {
+        let Some(guard) = guard else { return self.send_whole(worker, peer_table, number, tag, data) };
+        let copy = worker.keep(At(&data.memory, 0), data.bytes);
+        let has_left = guard_of(&mut worker.fabric, &copy) == guard
+            && self.send_whole(worker, peer_table, number, tag, &copy);
+        worker.recycle(copy);
+        has_left
+    }
+
+    /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
+    fn can_send_head(&self, frame_bytes: usize) -> bool {
+        HEAD_BYTES <= frame_bytes
+            && self.announced.is_empty()
+            && self.cleared.is_empty()
+            && eager_cost_bytes(HEAD_BYTES) <= self.credit_bytes.min(self.allowance_bytes / 2)
+    }
+
+    /// A frame is handled only once it is whole, so in the offer's own frame the head would delay the pull.
+    fn rts_with_head<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        message: Message<M>,
+    ) {
+        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
+        self.credit_bytes -= eager_cost_bytes(HEAD_BYTES);
+        peer_table.tell(worker, self.to, Frame::Sender(FromSender::RtsWithHead { number, tag, bytes }));
+        let head = Frame::Sender(FromSender::Head { number });
+        peer_table.send(worker, self.to, Lane::Small, head, At(&message.data.memory, 0), HEAD_BYTES);
+        self.announced.insert(number, Message { head_bytes: HEAD_BYTES, ..message });
+    }
+
+    /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
+    /// a large ring, and a sender with a core to itself and nothing to do but send to this receiver.
+    fn prefers_ring<F: Fabric<Memory = M>>(
+        &self,
+        worker: &Worker<F>,
+        peer_table: &PeerTable,
+        bytes: usize,
+    ) -> bool {
+        bytes > EAGER_BYTES
+            && worker.requests.pending <= 1 + self.announced.len() + self.cleared.len()
+            && worker.config.machine.crowding == 1
+            && peer_table.frame_bytes(worker, self.to) >= 2 * NEAR_FRAGMENT_BYTES
+    }
+
+    fn rts<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        mut message: Message<M>,
+        asked: Option<Option<Tag>>,
+    ) {
+        message.buffer(worker);
+        let Message { number, tag, data: Buffer { bytes, .. }, .. } = message;
+        let nearby = self.to != peer_table.rank && !message.is_remote;
+        if nearby
+            && bytes > 0
+            && !self.prefers_ring(worker, peer_table, bytes)
+            && !worker.fabric.is_fragmented(&message.data.memory)
+            && let Some(exposed_buffer) = worker.fabric.expose(At(&message.data.memory, 0))
+        {
+            peer_table.tell(
+                worker,
+                self.to,
+                Frame::Sender(FromSender::ExposedBuffer(exposed_buffer, message.guard)),
+            );
+        }
+        peer_table.tell(worker, self.to, Frame::Sender(FromSender::Rts { number, tag, bytes, asked }));
+        self.announced.insert(number, message);
+    }
+
+    fn hold<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        mut message: Message<M>,
+    ) {
+        message.buffer(worker);
+        // The call has yet to return, so a copy is sound.
+        message.guard = message.guard.filter(|_| !message.buffered);
+        let tag = matched_part(message.tag);
+        self.held_by_tag.insert((tag, message.number));
+        self.held.insert(message.number, message);
+        if self.held.len() == 1 {
+            self.report_backlog(worker, peer_table);
+        }
+        if self.wanted.remove(&Some(tag)) {
+            self.answer(worker, peer_table, Some(tag));
+        }
+    }
+
+    /// Sends held messages while the credit lasts.
+    fn release<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
+        let before = self.held.len();
+        while let Some((number, message)) = self.held.pop_first() {
+            let tag = matched_part(message.tag);
+            if let Some(message) = self.dispatch(worker, peer_table, message) {
+                self.held.insert(number, message);
+                break;
+            }
+            self.held_by_tag.remove(&(tag, number));
+        }
+        if self.held.len() < before {
+            self.report_backlog(worker, peer_table);
+        }
+    }
+
+    fn answer<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        pattern: Option<Tag>,
+    ) {
+        let number = match pattern {
+            Some(tag) => self.held_by_tag.range((tag, 0)..=(tag, u64::MAX)).next().map(|&(_, number)| number),
+            None => self.held.keys().next().copied(),
+        };
+        if let Some(message) = number.and_then(|number| self.held.remove(&number)) {
+            let was_first = self.held.keys().next().is_none_or(|&first| first > message.number);
+            self.held_by_tag.remove(&(matched_part(message.tag), message.number));
+            self.rts(worker, peer_table, message, Some(pattern));
+            if was_first {
+                self.report_backlog(worker, peer_table);
+            }
+        } else if !self.held.is_empty() {
+            self.wanted.insert(pattern);
+        }
+    }
+
+    /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
+    fn retract<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        number: u64,
+    ) {
+        if let Some(message) = self.announced.get_mut(&number) {
+            if peer_table.is_spent(self.to) {
+                self.end_retracted(worker, number);
+            } else if !std::mem::replace(&mut message.is_retracted, true) {
+                peer_table.tell(worker, self.to, Frame::Sender(FromSender::Retract { number }));
+            }
+        } else if let Some(message) = self.held.remove(&number) {
+            self.held_by_tag.remove(&(matched_part(message.tag), message.number));
+            message.end(worker, Ok(Outcome::Cancelled));
+            self.report_backlog(worker, peer_table);
+            self.release(worker, peer_table);
+        }
+    }
+
+    fn end_retracted<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, number: u64) {
+        if let Some(message) = self.announced.remove(&number) {
+            message.end(worker, Ok(Outcome::Cancelled));
+        }
+    }
+
+    /// When a backlog ends, both sides forget what was asked.
+    fn report_backlog<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
+        let first = self.held.keys().next().copied();
+        if first.is_none() {
+            self.wanted.clear();
+        }
+        let backlog =
+            FromSender::Backlog { holding: first.is_some(), turn: first.unwrap_or(self.next_number) };
+        peer_table.tell(worker, self.to, Frame::Sender(backlog));
+    }
+
+    /// Sends one piece of the first pulled message, if the link has room.
+    fn stream<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
+        let Some((message, rest)) = self.cleared.front_mut() else { return false };
+        if peer_table.is_congested(worker, self.to, Lane::Bulk) {
+            return false;
+        }
+        let is_far = worker.is_remote(peer_table.group.process(self.to));
+        let fragment_bytes = if is_far { FRAGMENT_BYTES } else { NEAR_FRAGMENT_BYTES };
+        let bytes = rest.len().min(fragment_bytes).min(peer_table.frame_bytes(worker, self.to));
+        let frame = Frame::Sender(FromSender::Fragment {
+            number: message.number,
+            offset: rest.start,
+            guard: message.guard,
+        });
+        let fragment = At(&message.data.memory, rest.start);
+        peer_table.send_for(
+            Lifetime::UntilReleased(fragment),
+            worker,
+            (self.to, Lane::Bulk),
+            frame,
+            fragment,
+            bytes,
+        );
+        rest.start += bytes;
+        if rest.start == rest.end
+            && let Some((message, _)) = self.cleared.pop_front()
+        {
+            message.end(worker, Ok(Outcome::Done));
+        }
+        true
+    }
+}
+
+pub(crate) struct Outgoing<M> {
+    outboxes: FxHashMap<Rank, Outbox<M>>,
+    /// The receivers that have pulled something.
+    streaming: Vec<Rank>,
+    /// How many more messages are not to be [traded](trade).
+    abstentions: u32,
+}
+
+impl<M: Clone> Outgoing<M> {
+    pub fn new() -> Self {
+        Self { outboxes: FxHashMap::default(), streaming: Vec::new(), abstentions: 0 }
+    }
+
+    /// Sends a standard message if it can leave whole and at once, and so needs no record.
+    #[inline(always)]
+    pub fn try_send<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        to: Rank,
+        tag: Tag,
+        data: &Buffer<M>,
+    ) -> bool {
+        let Some(outbox) = self.outboxes.get_mut(&to) else { return false };
+        let has_left = outbox.held.is_empty()
+            && outbox.travels_whole(worker, peer_table, SendMode::Standard, data.bytes)
+            && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data);
+        outbox.next_number += u64::from(has_left);
+        has_left
+    }
+
+    /// Returns whether the message had to be held.
+    pub fn send<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        request: Request,
+        (to, tag, mode): (Rank, Tag, SendMode),
+        data: Buffer<M>,
+        guard: Option<BufferGuard>,
+    ) -> bool {
+        let outbox = self
+            .outboxes
+            .entry(to)
+            .or_insert_with(|| Outbox::new(to, first_allowance_bytes(peer_table.size())));
+        let number = outbox.next_number;
+        outbox.next_number += 1;
+        worker.requests.note_message(request, to, number);
+        let is_remote = worker.is_remote(peer_table.group.process(to));
+        let message = Message { is_remote, ..Message::new(number, tag, mode, data, guard, request) };
+        let unsent =
+            if outbox.held.is_empty() { outbox.dispatch(worker, peer_table, message) } else { Some(message) };
+        unsent.map(|message| outbox.hold(worker, peer_table, message)).is_some()
+    }
+
+    pub fn hear<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        from: Rank,
+        frame: FromReceiver,
+    ) {
+        let Some(outbox) = self.outboxes.get_mut(&from) else { return };
+        match frame {
+            FromReceiver::Credit { bytes, allowance_bytes } => {
+                outbox.allowance_bytes = allowance_bytes;
+                outbox.credit_bytes = outbox.credit_bytes.saturating_add(bytes);
+                if outbox.credit_bytes > allowance_bytes {
+                    let bytes =
+                        std::mem::replace(&mut outbox.credit_bytes, allowance_bytes) - allowance_bytes;
+                    peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
+                }
+                outbox.release(worker, peer_table);
+            }
+            FromReceiver::Ask { tag } => outbox.answer(worker, peer_table, tag),
+            // A send that has failed meanwhile was not told that it is cancelled.
+            FromReceiver::Retracted { number } if !outbox.announced.contains_key(&number) => {}
+            FromReceiver::Retracted { number } => {
+                outbox.end_retracted(worker, number);
+                peer_table.tell(worker, from, Frame::Sender(FromSender::Cancelled { number }));
+            }
+            FromReceiver::Claimed { number } => {
+                let Some(message) = outbox.announced.get_mut(&number) else { return };
+                message.is_retracted = false;
+                message.complete_with_copy(worker);
+                worker.single_copy.recall(&mut worker.fabric);
+            }
+            FromReceiver::Cts { number, bytes } => {
+                let Some(mut message) = outbox.announced.remove(&number) else { return };
+                message.is_retracted = false;
+                let rest = message.head_bytes..bytes.min(message.data.bytes);
+                if rest.is_empty() {
+                    return message.end(worker, Ok(Outcome::Done));
+                }
+                // A receiver that cannot read a loan would have every trade cost a round trip more.
+                if outbox.last_traded == Some(number) {
+                    self.abstentions = TRADE_ABSTENTIONS;
+                }
+                let is_short = message.is_remote && rest.end <= SHORT_RENDEZVOUS_BYTES;
+                // Programs count on one test to finish a matched message to oneself, and then free its buffers.
+                let is_own = from == peer_table.rank && rest.end <= FRAGMENT_BYTES;
+                if (is_short || is_own) && rest.end <= peer_table.frame_bytes(worker, from) {
+                    let frame =
+                        Frame::Sender(FromSender::Fragment { number, offset: 0, guard: message.guard });
+                    peer_table.send(worker, from, Lane::Small, frame, At(&message.data.memory, 0), rest.end);
+                    return message.end(worker, Ok(Outcome::Done));
+                }
+                if outbox.cleared.is_empty() {
+                    self.streaming.push(from);
+                }
+                outbox.cleared.push_back((message, rest));
+            }
+        }
+    }
+
+    pub fn retract<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        request: Request,
+    ) {
+        let (to, number) = worker.requests.message_of(request);
+        if let Some(outbox) = self.outboxes.get_mut(&to).filter(|outbox| outbox.has(number, request)) {
+            outbox.retract(worker, peer_table, number);
+        }
+    }
+
+    /// The receiver has left, and all its frames have come. So what it has not pulled, it has not matched.
+    pub fn end_retractions<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
+        let Some(outbox) = self.outboxes.get_mut(&to) else { return };
+        let retracted = outbox.announced.values().filter(|message| message.is_retracted);
+        for number in retracted.map(|message| message.number).collect::<Vec<_>>() {
+            outbox.end_retracted(worker, number);
+        }
+    }
+
+    pub fn is_streaming(&self) -> bool {
+        !self.streaming.is_empty()
+    }
+
+    pub fn advance<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+    ) -> bool {
+        let mut moved = false;
+        self.streaming.retain(|to| {
+            self.outboxes.get_mut(to).is_some_and(|outbox| {
+                moved |= outbox.stream(worker, peer_table);
+                !outbox.cleared.is_empty()
+            })
+        });
+        moved
+    }
+
+    /// The receivers with unfinished messages, each with the serial number of one of the oldest.
+    pub fn waits(&self) -> impl Iterator<Item = (Rank, u64)> {
+        self.outboxes.iter().filter_map(|(&to, outbox)| Some((to, outbox.messages().next()?.request.serial)))
+    }
+
+    /// The receivers with a message whose data is still in the program's buffer.
+    pub fn readers(&self) -> impl Iterator<Item = Rank> {
+        self.outboxes
+            .values()
+            .filter(|outbox| outbox.messages().any(|it| !it.buffered))
+            .map(|outbox| outbox.to)
+    }
+
+    /// The messages whose data is still in the program's buffer, and whether each is sealed.
+    pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
+        let messages = self.outboxes.values_mut().flat_map(|Outbox { held, announced, cleared, .. }| {
+            cleared
+                .iter_mut()
+                .map(|cleared| &mut cleared.0)
+                .chain(announced.values_mut())
+                .chain(held.values_mut())
+        });
+        messages.filter(|it| !it.buffered).map(|it| (it.request, it.guard.is_some(), &mut it.data.memory))
+    }
+
+    /// The sends that are offered or held, with their receivers.
+    pub fn unpulled(&self) -> impl Iterator<Item = (Request, Rank)> {
+        self.outboxes.values().flat_map(|Outbox { to, held, announced, .. }| {
+            announced.values().chain(held.values()).map(|message| (message.request, *to))
+        })
+    }
+
+    /// How many messages to a receiver have been numbered.
+    pub fn messages_sent(&self, to: Rank) -> u64 {
+        self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)
+    }
+
+    /// Whether the program still holds the request of any message for `to`.
+    pub fn is_attended(&self, requests: &Requests, to: Rank) -> bool {
+        let mut messages = self.outboxes.get(&to).into_iter().flat_map(Outbox::messages);
+        messages.any(|message| requests.is_attended(message.request))
+    }
+
+    /// Whether any send to `to` has completed on a copy that is still here.
+    pub fn has_copies_for(&self, to: Rank) -> bool {
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().any(|message| message.buffered))
+    }
+
+    /// The receivers of unfinished sends that the program has freed or buffered.
+    pub fn receivers_of_freed_sends(&self, requests: &Requests) -> impl Iterator<Item = Rank> {
+        let has_any =
+            |outbox: &&Outbox<M>| outbox.messages().any(|it| requests.is_freed_by_program(it.request));
+        self.outboxes.values().filter(has_any).map(|outbox| outbox.to)
+    }
+
+    pub fn has_any_for(&self, to: Rank) -> bool {
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.messages().next().is_some())
+    }
+
+    /// Ends all that is unfinished towards the receivers that `affects` picks.
+    pub fn fail<F: Fabric<Memory = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        failure: Failure,
+        affects: impl Fn(Rank) -> bool,
+    ) {
+        self.streaming.retain(|&to| !affects(to));
+        for (to, outbox) in self.outboxes.extract_if(|&to, _| affects(to)) {
+            if !outbox.announced.is_empty() {
+                worker.single_copy.recall(&mut worker.fabric);
+            }
+            let error = peer_table.message_error(worker, failure, &format!("send to rank {to}"));
+            let cleared = outbox.cleared.into_iter().map(|cleared| cleared.0);
+            for message in cleared.chain(outbox.announced.into_values()).chain(outbox.held.into_values()) {
+                message.end(worker, Err(error.clone()));
+            }
+        }
+    }
+
+    /// Drops the copies that wait for a receiver that has left.
+    pub fn drop_copies<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
+        let Some(Outbox { held, held_by_tag, announced, .. }) = self.outboxes.get_mut(&to) else { return };
+        for messages in [announced, held] {
+            let copies: Vec<_> = messages.values().filter(|it| it.buffered).map(|it| it.number).collect();
+            if !copies.is_empty() {
+                worker.single_copy.recall(&mut worker.fabric);
+            }
+            for message in copies.iter().filter_map(|number| messages.remove(number)) {
+                held_by_tag.remove(&(matched_part(message.tag), message.number));
+                message.end(worker, Ok(Outcome::Done));
+            }
+        }
+    }
+
+    /// Completes pending sends whose receives may never come. One that has come must get its data, so that is copied.
+    pub fn disown<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, requests: &[Request]) {
+        if requests.is_empty() {
+            return;
+        }
+        for &request in requests {
+            let (to, number) = worker.requests.message_of(request);
+            let Some(Outbox { held, announced, cleared, .. }) = self.outboxes.get_mut(&to) else { continue };
+            let mut cleared = cleared.iter_mut().map(|cleared| &mut cleared.0);
+            let found = held
+                .get_mut(&number)
+                .or_else(|| announced.get_mut(&number))
+                .or_else(|| cleared.find(|it| it.number == number));
+            if let Some(message) = found.filter(|message| message.request == request) {
+                message.complete_with_copy(worker);
+            }
+        }
+        worker.single_copy.recall(&mut worker.fabric);
+    }
+
+    /// The receiver of a pending send.
+    pub fn receiver_of(&self, requests: &Requests, request: Request) -> Option<Rank> {
+        let (to, number) = requests.message_of(request);
+        self.outboxes.get(&to).is_some_and(|outbox| outbox.has(number, request)).then_some(to)
+    }
+}

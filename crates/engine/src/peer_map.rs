@@ -1,0 +1,134 @@
+//! A map for small facts about peers, of whom there may be a few or tens of thousands.
+
+use std::collections::hash_map::Entry;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::limits::{OPEN_ENTRIES, PAGE_ENTRIES, RECENT_ENTRIES};
+
+/// No rank or process has such a key.
+const NONE_RECENT: [(u32, u32); RECENT_ENTRIES] = [(u32::MAX, 0); _];
+
+/// Values by rank or process. Those changed lately are *open*, and a hash away. When there are too many, all are packed
+/// into pages of neighbours, where a small number takes one byte, and a repeated value one bit.
+pub struct PeerMap<T> {
+    /// Where each open value is in `open`. With the values in the map, every frame would pay for the slow `entry`.
+    places: FxHashMap<u32, u32>,
+    open: Vec<T>,
+    /// Some of those places with their keys, by the key's low bits. A process with a few peers never hashes.
+    recent: [(u32, u32); RECENT_ENTRIES],
+    /// Each has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
+    packed: FxHashMap<u32, Box<[u8]>>,
+}
+
+impl<T> Default for PeerMap<T> {
+    fn default() -> Self {
+        Self {
+            places: FxHashMap::default(),
+            open: Vec::new(),
+            recent: NONE_RECENT,
+            packed: FxHashMap::default(),
+        }
+    }
+}
+
+impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> PeerMap<T> {
+    /// The value of `key`. Until it is changed, that is the default.
+    #[inline(always)]
+    pub fn get(&self, key: usize) -> T {
+        self.place(key).map_or_else(|| self.look_up(key), |place| self.open[place])
+    }
+
+    /// The value of `key`, to be changed.
+    #[inline(always)]
+    pub fn entry(&mut self, key: usize) -> &mut T {
+        let (recent_key, place) = self.recent[key % RECENT_ENTRIES];
+        let place = if recent_key == key as u32 { place as usize } else { self.make_recent(key) };
+        &mut self.open[place]
+    }
+
+    #[inline(never)]
+    fn make_recent(&mut self, key: usize) -> usize {
+        let place = self.place(key).unwrap_or_else(|| self.open_value(key));
+        self.recent[key % RECENT_ENTRIES] = (key as u32, place as u32);
+        place
+    }
+
+    #[inline(always)]
+    fn place(&self, key: usize) -> Option<usize> {
+        self.places.get(&(key as u32)).map(|&place| place as usize)
+    }
+
+    #[cold]
+    fn look_up(&self, key: usize) -> T {
+        let page = self.packed.get(&((key / PAGE_ENTRIES) as u32));
+        page.and_then(|page| unpack(page).nth(key % PAGE_ENTRIES)).unwrap_or_default()
+    }
+
+    #[cold]
+    fn open_value(&mut self, key: usize) -> usize {
+        if self.open.len() == OPEN_ENTRIES {
+            self.pack_all();
+        }
+        self.places.insert(key as u32, self.open.len() as u32);
+        self.open.push(self.look_up(key));
+        self.open.len() - 1
+    }
+
+    fn pack_all(&mut self) {
+        let page_of = |&(key, _): &(u32, u32)| key / PAGE_ENTRIES as u32;
+        let mut places: Vec<_> = self.places.drain().collect();
+        places.sort_unstable();
+        for neighbours in places.chunk_by(|a, b| page_of(a) == page_of(b)) {
+            let (page, mut values) =
+                (self.packed.entry(page_of(&neighbours[0])), [T::default(); PAGE_ENTRIES]);
+            if let Entry::Occupied(page) = &page {
+                values.iter_mut().zip(unpack(page.get())).for_each(|(value, old)| *value = old);
+            }
+            for &(key, place) in neighbours {
+                values[key as usize % PAGE_ENTRIES] = self.open[place as usize];
+            }
+            page.insert_entry(pack(&values));
+        }
+        self.open.clear();
+        self.recent = NONE_RECENT;
+    }
+}
+
+/// A bit for each value that differs from the one before, and then those values.
+fn pack<T: Serialize + PartialEq>(values: &[T; PAGE_ENTRIES]) -> Box<[u8]> {
+    let changes = || (0..PAGE_ENTRIES).filter(|&index| index == 0 || values[index] != values[index - 1]);
+    let bits = changes().fold(0u64, |bits, index| bits | 1 << index);
+    let append = |bytes, index: usize| postcard::to_extend(&values[index], bytes);
+    changes().try_fold(bits.to_ne_bytes().to_vec(), append).expect("a vector grows")[..].into()
+}
+
+fn unpack<T: Copy + Default + DeserializeOwned>(page: &[u8]) -> impl Iterator<Item = T> {
+    let (&bits, mut rest) = page.split_first_chunk().expect("it was packed here");
+    let mut value = T::default();
+    (0..PAGE_ENTRIES).map(move |index| {
+        if u64::from_ne_bytes(bits) & 1 << index != 0 {
+            (value, rest) = postcard::take_from_bytes(rest).expect("it was packed here");
+        }
+        value
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_outlast_packing() {
+        let (mut pages, mut plain) = (PeerMap::<u64>::default(), vec![0; 5 * OPEN_ENTRIES]);
+        for step in 0..4 * plain.len() {
+            let key = (step * step / 7 + step) % plain.len();
+            *pages.entry(key) += 1 << (step % 60);
+            plain[key] += 1 << (step % 60);
+        }
+        assert!(!pages.packed.is_empty());
+        assert!(plain.iter().enumerate().all(|(key, &value)| pages.get(key) == value));
+    }
+}

@@ -1,0 +1,35 @@
+//! Waiting for requests that nobody collects.
+
+use super::{Ending, Work};
+use crate::{CommId, Engine, Fabric, Outcome, Request};
+
+pub(crate) struct Watch {
+    buffer: u32,
+    /// Those that may not have ended.
+    sends: Vec<Request>,
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Starts a request that ends once these [buffered](Self::free_buffered_send) sends have. It fails with the first error of
+    /// any send from `buffer` since the last such request ended.
+    pub fn watch(&mut self, buffer: u32, sends: Vec<Request>) -> Request {
+        self.begin(CommId::ALONE, Work::Watch(Watch { buffer, sends }))
+    }
+}
+
+impl Watch {
+    /// It waits for one at a time.
+    pub fn parts(&self) -> impl Iterator<Item = Request> {
+        self.sends.last().copied().into_iter()
+    }
+
+    pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>) -> Ending {
+        while let Some(&request) = self.sends.last() {
+            if !engine.has_ended_or_is_given_up(request) {
+                return None;
+            }
+            self.sends.pop();
+        }
+        Some(engine.worker.requests.losses.flush(self.buffer).map(|()| Outcome::Done))
+    }
+}

@@ -1,0 +1,351 @@
+//! What all the groups of one process have in common.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use shoal_plan::{Lane, Machine, Node, Rank, RankMap};
+
+use crate::agent::control::{ErrorBroadcast, Report, SortedIndex, View, encode};
+use crate::coll::LargeLanes;
+use crate::coll::single_copy::SingleCopy;
+use crate::fault::Outages;
+use crate::fault::{Answer, DeadlockProbes, MessageDeadlines, Revocations};
+use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
+use crate::range_set::RangeSet;
+use crate::request::Requests;
+use crate::wire::Header;
+use crate::{At, Buffer, CommId, Event, Fabric, Group, Lifetime, Observation, Process, Upcall};
+
+/// What a process is told when it starts.
+#[derive(Clone, Debug)]
+pub struct JobConfig {
+    /// This process.
+    pub me: Process,
+    /// The node of each process.
+    pub nodes: RankMap,
+    /// The name of each node, for errors.
+    pub node_names: Vec<String>,
+    /// How many network interfaces each node has. Its processes take them in turn, and those that have the same place
+    /// on their nodes make up a *rail*.
+    pub rails: usize,
+    /// How many of the last processes are spares, and not in the world.
+    pub spares: usize,
+    /// The processes that run another program than the last spare. They can neither be replaced nor replace anybody.
+    pub other_programs: Vec<Range<Process>>,
+    /// The same on every process.
+    pub machine: Machine,
+    /// An algorithm to use wherever it applies. The same on every process.
+    pub algorithm: Option<String>,
+    /// Off under a debugger: then only a confirmed death is a failure.
+    pub timeouts: bool,
+    /// How long a collective waits for a live member.
+    pub deadline: Duration,
+    /// How long a wait for a message lasts, and a spare stays idle, if not for ever.
+    pub message_deadline: Option<Duration>,
+    /// Spells out an operator's code.
+    pub describe_operator: fn(u16) -> String,
+}
+
+impl JobConfig {
+    pub(crate) fn spare_processes(&self) -> Range<Process> {
+        self.nodes.len() - self.spares..self.nodes.len()
+    }
+}
+
+/// Something that the process must do whether or not the caller is in the library.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AsyncEvent {
+    /// Print this.
+    Warning(String),
+    /// Another process has aborted the job, so this one must exit.
+    Abort {
+        /// The exit status.
+        code: i32,
+        /// Most of the job may have gone on without both, so the launcher must not be told.
+        is_in_doubt: bool,
+    },
+    /// This idle spare will not be needed.
+    Dismissed,
+}
+
+/// How a process came to count as failed. Either is for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fate {
+    Dead,
+    LeftOut,
+}
+
+pub(crate) struct Worker<F: Fabric> {
+    pub fabric: F,
+    pub config: JobConfig,
+    /// All the job's processes, in order.
+    pub everybody: Arc<Group>,
+    pub requests: Requests,
+    pub single_copy: SingleCopy<F::Memory>,
+    pub large_lanes: LargeLanes,
+    /// What waits for a calling thread.
+    pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
+    pub async_events: VecDeque<AsyncEvent>,
+    /// The reminders and forecasts that have arrived in this pass, each with its group and sender.
+    pub create_queries: Vec<(CommId, Rank, Answer)>,
+    /// Only if the caller has asked for them.
+    pub observations: Option<VecDeque<Observation>>,
+    pub failed: FxHashMap<Process, Fate>,
+    /// The agent's latest.
+    pub view: View,
+    pub report: Report,
+    /// The report as the agent last got it.
+    published: Report,
+    /// The errors that this process has found, and that the view does not show yet.
+    pub unreported_errors: Vec<ErrorBroadcast>,
+    pub revocations: Revocations,
+    pub message_deadlines: MessageDeadlines,
+    pub deadlock_probes: DeadlockProbes,
+    /// Whether it has gone for an [`ABSENCE`] without reading the clock since its membership was last asked for.
+    pub was_away: bool,
+    /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
+    pub anybody_spent: bool,
+    /// The processes whose leaving has closed a group, and that have been in no new one since.
+    pub departed_members: Vec<Process>,
+    /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
+    pub summoned: RangeSet,
+    /// How many of its shrinks and rebuilds have succeeded.
+    pub recoveries: u64,
+    pub outages: Outages,
+    /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
+    pub has_new_comm_error: bool,
+    /// Whether the frame that is being handled was a message that no receive waited for.
+    pub has_unexpected_message: bool,
+    pub is_finalizing: bool,
+    /// Whether the sends and collectives that start now are to be [sealed](crate::Engine::guarding).
+    pub is_guarding: bool,
+    /// Whether this pass leaves bulk data for a later one.
+    pub holds_bulk: bool,
+    /// Whether the fabric may hold memory that frames were sent from.
+    pub has_unreleased_payloads: bool,
+    /// Whether a probe has lately looked in vain for a message that may come from another node.
+    pub is_seeking_afar: bool,
+    /// What the process has sent to itself.
+    pub loopback: VecDeque<Event<F::Memory>>,
+    /// Stands in for a buffer that a call does not have.
+    pub nothing: F::Memory,
+    /// What is held for standard sends that have completed but not left.
+    pub buffered_bytes: usize,
+    /// How many of those are for other nodes. No request stands for them, but their receivers may be waiting.
+    pub buffered_remote: usize,
+    /// How many of them were copied when the buffer was already over its limit.
+    pub overdrafts: usize,
+    /// The time for which this process is known to have been running. All timeouts use it, so that waking
+    /// from a suspension blames nobody.
+    pub clock: Duration,
+    read_at: Duration,
+    /// Idle buffers, by the logarithm of their size.
+    pool: Vec<Vec<F::Memory>>,
+    pooled_bytes: usize,
+    pooled_buffers: usize,
+}
+
+/// What a copy of `bytes` occupies.
+pub(crate) fn footprint(bytes: usize) -> usize {
+    bytes.next_power_of_two().max(64)
+}
+
+impl<F: Fabric> Worker<F> {
+    pub fn new(mut fabric: F, config: JobConfig, everybody: Arc<Group>) -> Self {
+        Self {
+            nothing: fabric.allocate(0),
+            read_at: fabric.now(),
+            fabric,
+            config,
+            everybody,
+            requests: Requests::default(),
+            single_copy: SingleCopy::new(),
+            large_lanes: LargeLanes::default(),
+            upcalls: VecDeque::new(),
+            async_events: VecDeque::new(),
+            create_queries: Vec::new(),
+            observations: None,
+            failed: FxHashMap::default(),
+            view: View::default(),
+            report: Report::default(),
+            published: Report::default(),
+            unreported_errors: Vec::new(),
+            revocations: Revocations::default(),
+            message_deadlines: MessageDeadlines::default(),
+            deadlock_probes: DeadlockProbes::default(),
+            was_away: false,
+            anybody_spent: false,
+            departed_members: Vec::new(),
+            summoned: RangeSet::EMPTY,
+            recoveries: 0,
+            outages: Outages::default(),
+            has_new_comm_error: false,
+            has_unexpected_message: false,
+            is_finalizing: false,
+            is_guarding: false,
+            holds_bulk: false,
+            has_unreleased_payloads: false,
+            is_seeking_afar: false,
+            loopback: VecDeque::new(),
+            buffered_bytes: 0,
+            buffered_remote: 0,
+            overdrafts: 0,
+            clock: Duration::ZERO,
+            pool: vec![Vec::new(); usize::BITS as usize],
+            pooled_bytes: 0,
+            pooled_buffers: 0,
+        }
+    }
+
+    pub fn read_clock(&mut self) {
+        let now = self.fabric.now();
+        let gap = now.saturating_sub(std::mem::replace(&mut self.read_at, now));
+        self.clock += gap.min(LONGEST_GAP);
+        self.was_away |= gap >= ABSENCE;
+    }
+
+    /// Whether `limit` has run out since `start`.
+    pub fn has_expired(&self, start: Duration, limit: Duration) -> bool {
+        self.config.timeouts && self.clock >= start.saturating_add(limit)
+    }
+
+    pub fn warn_of_lateness(&mut self, group: &Group, rank: Rank, call: &str, waited: Duration) {
+        let (node, seconds) =
+            (&self.config.node_names[self.config.nodes.at(group.process(rank))], waited.as_secs());
+        let warning = format!("rank {rank} on node {node} has kept {call} waiting for {seconds} s");
+        self.async_events.push_back(AsyncEvent::Warning(warning));
+    }
+
+    #[inline(always)]
+    pub fn is_remote(&self, process: Process) -> bool {
+        self.config.nodes.at(process) != self.config.nodes.at(self.config.me)
+    }
+
+    pub fn node_of(&self, process: Process) -> Node {
+        self.everybody.layout().node_of(process)
+    }
+
+    /// Whether probes show that the link to the node of `process` is broken on its rail or on this process's. Their
+    /// connection may run on either.
+    pub fn is_cut_off_from(&self, process: Process) -> bool {
+        [self.config.me, process].into_iter().any(|end| {
+            let rail = self.everybody.layout().local_of(end) % self.config.rails;
+            self.view.broken_links.get(rail).is_some_and(|nodes| nodes.contains(self.node_of(process)))
+        })
+    }
+
+    pub fn sorted_index(&self, process: Process) -> SortedIndex {
+        self.everybody.layout().sorted_rank_of(process)
+    }
+
+    pub fn sorted_indices_on(&self, node: Node) -> Range<SortedIndex> {
+        let layout = self.everybody.layout();
+        layout.first_sorted_rank(node)..layout.first_sorted_rank(node) + layout.locals(node)
+    }
+
+    pub fn processes(&self, sorted_indices: &RangeSet) -> Vec<Process> {
+        let layout = self.everybody.layout();
+        sorted_indices.below(layout.size()).map(|sorted_index| layout.rank_at_sorted(sorted_index)).collect()
+    }
+
+    /// Hands the agent the report, if that has changed.
+    pub fn publish_report(&mut self) {
+        self.report.errors = self.unreported_errors.iter().take(REPORTED_ERRORS).cloned().collect();
+        self.report.recovered = self.report.recovered.without(&self.view.failure_log.recovered);
+        if self.report != self.published {
+            self.published.clone_from(&self.report);
+            self.fabric.publish_report(&encode(&self.report));
+        }
+    }
+
+    /// The same, and has the view say when the agent has read it.
+    pub fn request_receipt(&mut self) {
+        self.report.receipt = self.report.receipt.wrapping_add(1);
+        self.publish_report();
+    }
+
+    /// Sends a frame to another process, with checksums if it crosses the network.
+    #[inline(always)]
+    pub fn send_frame(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        mut header: Header,
+        payload: At<F::Memory>,
+        lifetime: Lifetime<F::Memory>,
+    ) {
+        if !self.is_remote(to) {
+            return self.fabric.send(to, lane, &header, payload, Lifetime::Call);
+        }
+        // The checksum and the socket would each pack it.
+        let bytes = header.length();
+        let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
+        let (payload, lifetime) =
+            packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
+        self.has_unreleased_payloads |= matches!(lifetime, Lifetime::UntilReleased(_));
+        header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
+        self.fabric.send(to, lane, &header.with_checksum(), payload, lifetime);
+        if let Some(packed) = packed {
+            self.recycle(packed);
+        }
+    }
+
+    /// Must come before memory that was sent [until released](Lifetime::UntilReleased) is changed, or goes back to its owner.
+    #[inline]
+    pub fn release_payloads(&mut self) {
+        if std::mem::take(&mut self.has_unreleased_payloads) {
+            self.fabric.release_payloads();
+        }
+    }
+
+    /// A private copy, to be handed back to [`recycle`](Self::recycle).
+    pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+        let copy = self.spare_buffer(bytes);
+        self.copy(from, At(&copy.memory, 0), bytes);
+        copy
+    }
+
+    /// The same with any contents.
+    #[inline]
+    pub fn spare_buffer(&mut self, bytes: usize) -> Buffer<F::Memory> {
+        let size = footprint(bytes);
+        let pooled = self.pool[size.ilog2() as usize].pop();
+        if pooled.is_some() {
+            self.pooled_bytes -= size;
+            self.pooled_buffers -= 1;
+        }
+        let memory = pooled.unwrap_or_else(|| self.fabric.allocate(size));
+        Buffer { memory, bytes }
+    }
+
+    pub fn recycle(&mut self, copy: Buffer<F::Memory>) {
+        let size = footprint(copy.bytes);
+        if self.pooled_bytes + size <= POOLED_BYTES {
+            self.pooled_bytes += size;
+            self.pooled_buffers += 1;
+            self.pool[size.ilog2() as usize].push(copy.memory);
+        }
+    }
+
+    /// What the pool keeps the system from having back.
+    #[inline(always)]
+    pub fn pinned_bytes(&self) -> usize {
+        self.pooled_bytes + self.pooled_buffers * PINNED_BYTES
+    }
+
+    pub fn empty_pool(&mut self, idle: &mut Vec<F::Memory>) {
+        idle.extend(self.pool.iter_mut().flat_map(std::mem::take));
+        (self.pooled_bytes, self.pooled_buffers) = (0, 0);
+    }
+
+    /// An empty range need not lie inside its memory.
+    #[inline]
+    pub fn copy(&mut self, from: At<F::Memory>, to: At<F::Memory>, bytes: usize) {
+        if bytes > 0 {
+            self.fabric.copy(from, to, bytes);
+        }
+    }
+}

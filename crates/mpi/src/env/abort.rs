@@ -1,0 +1,125 @@
+//! Ending the job for an abort or a fatal error: the diagnosis first, whatever state the program is in.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicI32, Ordering};
+use std::time::Duration;
+
+use shoal::progress::ending::{self, SURVIVOR_STATUS};
+use shoal::raw::Complaint;
+use shoal_os::exit::{self, Outcome};
+
+use crate::abi::*;
+use crate::comm;
+use crate::env::init;
+use crate::error::{Cause, Error};
+use crate::limits::{ENDING_TIMEOUT, REPORT_TIMEOUT};
+
+#[global_allocator]
+static HEAP: exit::Heap = exit::Heap;
+
+/// Runs when the library is loaded. So lines from before `MPI_Init` appear too, a program's own `setvbuf` prevails,
+/// and the program may finalize in any exit handler.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: extern "C" fn() = {
+    extern "C" fn on_load() {
+        // A program that calls none of the recovery functions has no use for one.
+        exit::raise_shield("libmpi", "MPIX_Comm_");
+        exit::buffer_stdout_by_lines();
+        shoal_os::unbuffering::unbuffer_hidden_fortran();
+        exit::register_exit_handler();
+    }
+    on_load
+};
+
+/// What a process exits with for a fatal error. Another rank's failure is the cause, and its status must not be hidden.
+pub fn status_for(error: &Error) -> c_int {
+    if error.class() == MPIX_ERR_PROC_FAILED { SURVIVOR_STATUS } else { error.class() }
+}
+
+/// Ends every process of the job with one report, unless the job has left this one out.
+pub fn end(error: &Error, status: c_int) -> ! {
+    exit::abandon_heap();
+    exit::abandon_own_output();
+    let (Ok(job), Ok(world)) = (init::get(), comm::get(COMM_WORLD)) else {
+        succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
+        ending::leave(status)
+    };
+    let complain = || {
+        let failure = error.failure();
+        let place = if failure.is_none() { format!(" on node {}", job.node_name()) } else { String::new() };
+        let complaint =
+            Complaint { headline: &format!("rank {}{place}: {}", world.rank(), error.text()), failure };
+        if error.cause() == Cause::Exclusion {
+            job.complain_as_outcast(&complaint);
+        } else {
+            job.complain(&complaint);
+        }
+    };
+    // Asking for the machine takes the engine's lock, and so shows whether that can be had.
+    let has_engine = is_first_error()
+        && succeeds(ENDING_TIMEOUT, &|| _ = job.machine())
+        && succeeds(REPORT_TIMEOUT, &complain);
+    if !has_engine {
+        // If another thread has the engine because it is ending the process, the report is out and this waits.
+        exit::begin(status);
+        succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
+    }
+    if let Some(failure) = error.failure().filter(|_| error.cause() == Cause::Exclusion) {
+        succeeds(REPORT_TIMEOUT, &|| job.exit_left_out(failure, status));
+    } else if has_engine {
+        succeeds(REPORT_TIMEOUT, &|| job.abort(status));
+    }
+    // Without the engine this process cannot tell whether it still belongs to the job. The others will see it die.
+    ending::leave(status)
+}
+
+/// False for a signal handler that has interrupted this thread's own ending. Any other thread has nothing to add, and
+/// waits here.
+fn is_first_error() -> bool {
+    static FIRST_THREAD: AtomicI32 = AtomicI32::new(0);
+    // SAFETY: it has no preconditions.
+    let me = unsafe { libc::gettid() };
+    match FIRST_THREAD.compare_exchange(0, me, Ordering::Relaxed, Ordering::Relaxed) {
+        Ok(_) => true,
+        Err(first) if first == me => false,
+        Err(_) => exit::wait_for_the_end(),
+    }
+}
+
+fn succeeds(patience: Duration, step: &dyn Fn()) -> bool {
+    // SAFETY: `end` has abandoned its output, never returns, and uses the engine no more once a step has failed.
+    unsafe { exit::haltable_attempt(patience, step) == Outcome::Done }
+}
+
+/// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.
+#[unsafe(no_mangle)]
+extern "C" fn exit(status: std::ffi::c_int) -> ! {
+    shoal_os::exit::exit(status)
+}
+
+/// Stands in for the C library's, so that the same holds when `main` returns.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __libc_start_main(
+    main: exit::Main,
+    count: usize,
+    arguments: usize,
+    init: usize,
+    fini: usize,
+    loader_fini: usize,
+    stack_end: usize,
+) -> c_int {
+    // SAFETY: only the program's entry point calls this.
+    unsafe { exit::start_main(main, [count, arguments, init, fini, loader_fini, stack_end]) }
+}
+
+/// Stands in for the C library's, so that it also holds when that calls `exit` by itself.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_thread_atexit_impl(
+    destructor: exit::Destructor,
+    object: *mut std::ffi::c_void,
+    library: *mut std::ffi::c_void,
+) -> c_int {
+    // SAFETY: the caller means them for the C library's.
+    unsafe { exit::at_thread_exit(destructor, object, library) }
+}

@@ -1,0 +1,332 @@
+//! Requests, and what makes a call blocking or not.
+
+pub(crate) mod completion;
+pub(crate) mod generalized;
+pub(crate) mod persistent;
+
+use std::borrow::Cow;
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::slice;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, Ordering};
+
+use shoal::Envelope;
+use shoal::raw::{self, Act, Action, Outcome, Tag};
+
+use self::generalized::Generalized;
+use self::persistent::Standing;
+use crate::abi::*;
+use crate::comm::{self, Communicator};
+use crate::env::init;
+use crate::error::{Error, Result, fail};
+use crate::guard;
+use crate::handle::{Table, UNTABLED};
+use crate::io::access::FileRequest;
+use crate::p2p::status::StatusOut;
+
+/// How a call carries out its action. An implementation takes this last, and so serves every form of its
+/// call: the entry point passes the call's status, its request, or [`Blocking`] if it has neither.
+/// The `_init` forms pass [modes of their own](crate::request::persistent).
+pub trait Mode: Sized {
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result;
+
+    /// For an action that must be made anew at every start.
+    fn perform_with(self, comm: &Arc<Communicator>, make: impl Recipe, continuation: Continuation) -> Result {
+        self.perform(comm, make(comm)?, continuation)
+    }
+
+    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
+        self.perform(comm, Action::Pair(Box::new([send, receive])), Continuation::Receive)
+    }
+}
+
+pub trait Recipe: Fn(&Communicator) -> Result<Action> + Send + Sync + 'static {}
+
+impl<F: Fn(&Communicator) -> Result<Action> + Send + Sync + 'static> Recipe for F {}
+
+pub struct Blocking;
+
+impl Mode for Blocking {
+    #[inline(always)]
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
+        StatusOut::None.perform(comm, action, continuation)
+    }
+}
+
+impl Mode for StatusOut<'_> {
+    #[inline(always)]
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
+        continuation.follow(comm, &comm.run(action)?, self)
+    }
+
+    /// Halos are exchanged like this at every step, so it is spared the making of a compound request.
+    #[inline(always)]
+    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
+        Continuation::Receive.follow(comm, &comm.exchange(send, receive)?, self)
+    }
+}
+
+impl Mode for &Cell<Request> {
+    #[inline(always)]
+    fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
+        // Started only once it has a handle: an error must not leave the engine with the buffers.
+        let vacancy = REQUESTS.reserve()?;
+        let raw = comm.start(action);
+        if let Continuation::Create(child) = continuation {
+            comm::begin_creating(child, raw);
+        }
+        if raw == raw::Request::DONE && matches!(continuation, Continuation::Nothing) {
+            vacancy.give_back();
+            self.set(DONE);
+        } else {
+            self.set(vacancy.fill(Pending {
+                raw: Some(raw),
+                comm: comm::hold(comm),
+                continuation,
+                kind: Kind::Once,
+            }));
+        }
+        Ok(())
+    }
+}
+
+/// What is left to do when an action has ended.
+pub enum Continuation {
+    Nothing,
+    /// A receive that did nothing was from `MPI_PROC_NULL`.
+    Receive,
+    /// The same for a partitioned receive, whose message does not bear this tag of the caller's.
+    /// It is a word, like the others' fields, so that a sequel travels in two registers.
+    Partitioned(isize),
+    /// The handle that waits for the new communicator.
+    Create(Comm),
+    /// The caller's flags.
+    Agree(AtomicPtr<c_int>),
+}
+
+impl Continuation {
+    #[inline(always)]
+    pub fn follow(&self, comm: &Communicator, outcome: &Outcome, status: StatusOut) -> Result {
+        let report = match *outcome {
+            Outcome::Received(envelope) | Outcome::Truncated(envelope) => match *self {
+                Self::Partitioned(tag) => Status::of(comm, Envelope { tag: tag as Tag, ..envelope }),
+                _ => Status::of(comm, envelope),
+            },
+            Outcome::Cancelled => Status::CANCELLED,
+            _ if matches!(self, Self::Receive | Self::Partitioned(_)) => Status::FROM_NOBODY,
+            _ => Status::EMPTY,
+        };
+        report.store(status);
+        match (self, outcome) {
+            (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
+            (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created.clone())),
+            (Self::Agree(place), Outcome::Agreed { flags, unacknowledged }) => {
+                // SAFETY: by the caller's contract the flags last until the agreement ends, which is now.
+                unsafe { place.load(Ordering::Relaxed).write(*flags as c_int) };
+                unacknowledged.clone().map_or(Ok(()), |failure| Err(failure.into()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// What an `MPI_Request` stands for. One thread at a time starts, completes or frees it, and others only
+/// [inspect] it.
+pub struct Pending {
+    /// None while it is inactive.
+    pub raw: Option<raw::Request>,
+    comm: Cow<'static, Arc<Communicator>>,
+    continuation: Continuation,
+    pub kind: Kind,
+}
+
+pub enum Kind {
+    Once,
+    Persistent(Box<Standing>),
+    Generalized(Arc<Generalized>),
+    File(Box<FileRequest>),
+}
+
+static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
+
+/// The one handle of all requests that were done as soon as they started, as most short sends are.
+pub const DONE: Request = Request(UNTABLED);
+
+impl Pending {
+    #[inline]
+    fn start(&self) -> Result<raw::Request> {
+        match &self.kind {
+            Kind::Persistent(standing) if self.raw.is_none() => standing.start(&self.comm),
+            Kind::Persistent(_) => fail!(ERR_REQUEST, "the request is active already"),
+            _ => fail!(ERR_REQUEST, "the request is not persistent"),
+        }
+    }
+
+    #[inline(always)]
+    fn report(&self, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
+        let followed = match (&self.kind, result) {
+            (Kind::Generalized(generalized), _) => generalized.query(status),
+            (Kind::File(access), Ok(_)) => access.report(status),
+            (_, Ok(outcome)) => self.continuation.follow(&self.comm, outcome, status),
+            (_, Err(error)) => Err(Error::from(error.clone())),
+        };
+        followed.map_err(|error| self.blame(error))
+    }
+
+    #[cold]
+    fn blame(&self, error: Error) -> Error {
+        error.on(Arc::clone(&self.comm))
+    }
+}
+
+pub fn favour_this_thread() {
+    REQUESTS.favour_this_thread();
+}
+
+pub fn register(
+    comm: &Arc<Communicator>,
+    raw: Option<raw::Request>,
+    continuation: Continuation,
+    kind: Kind,
+) -> Result<Request> {
+    REQUESTS.insert(Pending { raw, comm: comm::hold(comm), continuation, kind })
+}
+
+pub fn unregister(request: Request) -> Result {
+    REQUESTS.remove(request).map(drop)
+}
+
+pub fn inspect<T>(request: Request, look: impl FnOnce(&Pending) -> T) -> Result<T> {
+    REQUESTS.inspect(request, look)
+}
+
+/// Has the handler of the request's communicator hear of `error`.
+pub fn blame(request: Request, error: Error) -> Result {
+    Err(inspect(request, |pending| pending.blame(error))?)
+}
+
+/// None if it is null or inactive.
+#[inline]
+pub fn get(request: Request) -> Result<Option<raw::Request>> {
+    match request {
+        REQUEST_NULL => Ok(None),
+        DONE => Ok(Some(raw::Request::DONE)),
+        // SAFETY: by the caller's contract no other thread frees or starts it, and the reference ends here.
+        _ => Ok(unsafe { REQUESTS.get(request)? }.raw),
+    }
+}
+
+/// Ends a request whose result has been taken from the engine. A persistent one becomes inactive.
+#[inline(always)]
+pub fn finish(request: &Cell<Request>, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
+    let Some(pending) = REQUESTS.remove_if(request.get(), |pending| matches!(pending.kind, Kind::Once))
+    else {
+        return finish_special(request, result, status);
+    };
+    request.set(REQUEST_NULL);
+    pending.report(result, status)
+}
+
+/// Requests that are [`DONE`], persistent or generalized, and bad handles.
+#[inline(never)]
+fn finish_special(request: &Cell<Request>, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
+    if request.get() == DONE {
+        return preview(request.replace(REQUEST_NULL), result, status);
+    }
+    // SAFETY: as in `get`.
+    if let pending @ Pending { kind: Kind::Persistent(_), .. } = unsafe { REQUESTS.get(request.get())? } {
+        let reported = pending.report(result, status);
+        // SAFETY: that reference has ended, and other threads only inspect.
+        unsafe { REQUESTS.change(request.get(), |pending| pending.raw = None)? };
+        return reported;
+    }
+    let pending = REQUESTS.remove(request.replace(REQUEST_NULL))?;
+    let reported = pending.report(result, status);
+    match &pending.kind {
+        Kind::Generalized(generalized) => reported.and(generalized.free()),
+        _ => reported,
+    }
+}
+
+/// Reports a result that is still to be taken, and leaves the request as it is.
+pub fn preview(request: Request, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
+    if request == DONE {
+        Status::EMPTY.store(status);
+        return Ok(());
+    }
+    let has_created = matches!(result, Ok(Outcome::Created(_)));
+    // SAFETY: as in `get`. A callback that frees its own request breaks the same contract.
+    let reported = unsafe { REQUESTS.get(request)? }.report(result, status);
+    if has_created {
+        // SAFETY: as in `finish_special`.
+        unsafe { REQUESTS.change(request, |pending| pending.continuation = Continuation::Nothing)? };
+    }
+    reported
+}
+
+#[inline]
+pub fn start(request: &Cell<Request>) -> Result {
+    activate(request).map_err(|error| give_up(error, slice::from_ref(request)))
+}
+
+pub fn startall(_count: c_int, requests: &[Cell<Request>]) -> Result {
+    for (index, request) in requests.iter().enumerate() {
+        activate(request).map_err(|error| give_up(error, &requests[index..]))?;
+    }
+    Ok(())
+}
+
+#[inline]
+fn activate(request: &Cell<Request>) -> Result {
+    // SAFETY: as in `get`.
+    let pending = unsafe { REQUESTS.get(request.get())? };
+    let raw = pending.start().map_err(|error| pending.blame(error))?;
+    // SAFETY: as in `finish_special`.
+    unsafe { REQUESTS.change(request.get(), |pending| pending.raw = Some(raw)) }
+}
+
+/// Has `error` close the communicators of the collectives among `unstarted`. Otherwise this rank's next round would
+/// match the one that the others have started.
+#[cold]
+fn give_up(error: Error, unstarted: &[Cell<Request>]) -> Error {
+    let comm_of_collective = |pending: &Pending| match &pending.kind {
+        Kind::Persistent(standing) if matches!(**standing, Standing::Collective(..)) => {
+            Some(Arc::clone(&pending.comm))
+        }
+        _ => None,
+    };
+    let comms: Result<Vec<_>> = unstarted.iter().map(|it| inspect(it.get(), comm_of_collective)).collect();
+    match comms {
+        Ok(comms) => error.leaving_unstarted(comms.into_iter().flatten()),
+        Err(invalid) => guard::out_of_step(invalid),
+    }
+}
+
+pub fn cancel(request: &Cell<Request>) -> Result {
+    let job = init::get()?;
+    if request.get() == DONE {
+        return Ok(());
+    }
+    let (raw, generalized) = inspect(request.get(), |pending| (pending.raw, Generalized::of(pending)))?;
+    if let Some(generalized) = generalized {
+        return generalized.cancel();
+    }
+    if let Some(raw) = raw {
+        job.cancel(raw);
+        job.retract(raw);
+    }
+    Ok(())
+}
+
+pub fn request_free(request: &Cell<Request>) -> Result {
+    let (job, handle) = (init::get()?, request.get());
+    if handle == DONE {
+        request.set(REQUEST_NULL);
+        return Ok(());
+    }
+    let (raw, generalized) = inspect(handle, |pending| (pending.raw, Generalized::of(pending)))?;
+    raw.inspect(|&raw| job.detach(raw));
+    request.set(REQUEST_NULL);
+    generalized.map_or_else(|| unregister(handle), |generalized| generalized.abandon(handle))
+}

@@ -1,0 +1,223 @@
+//! A small call, as one strand: ranks meet in shared memory, leaders play a [pattern](crate::pattern) among
+//! the nodes, and everybody reads the result.
+//!
+//! With one leader that is gather, exchange, release. With several, each round's peers are dealt among
+//! them, and they meet again after it.
+
+use std::ops::Range;
+
+use crate::builder::PlanBuilder;
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
+use crate::machine::overlapped_ns;
+use crate::node_barrier::NodeBarrier;
+use crate::pattern::{self, Link, Round};
+use crate::payload::{self, Role, knowledge_bytes};
+use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem, Step, Strand};
+
+/// No stream uses this tag, so a relay can run beside one.
+const TAG: u8 = 0;
+
+/// How many ranks reading one cache line take as long as one signal.
+const READERS_PER_SIGNAL: usize = 18;
+
+/// Room for the steps of a relay on one node, so that writing them allocates once.
+const USUAL_STEPS: usize = 6;
+
+/// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
+pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
+
+/// A pattern with its parameters.
+#[derive(Clone)]
+pub(crate) struct Hierarchical {
+    pattern: Pattern,
+    radices: Vec<usize>,
+    /// On nodes that have as many ranks.
+    leaders: usize,
+}
+
+impl Hierarchical {
+    /// The candidates of an algorithm that is a pattern and no more.
+    pub fn candidates(algorithm: &dyn Algorithm, pattern: Pattern, problem: &Problem) -> Vec<Candidate> {
+        let candidate = |(hierarchical, cost): (Self, Cost)| {
+            let radices: Vec<_> = hierarchical.radices.iter().map(usize::to_string).collect();
+            let radices = if radices.is_empty() { "1".to_owned() } else { radices.join("x") };
+            let name = format!("{}:radix={radices},leaders={}", algorithm.name(), hierarchical.leaders);
+            Candidate::new(name, cost, problem, move |builder| vec![hierarchical.strand(builder, 0)])
+                .serving_smaller()
+        };
+        Self::variants(pattern, problem).map(candidate).collect()
+    }
+
+    /// The cheapest barrier, for algorithms whose own messages do not show that everybody has entered.
+    pub fn barrier(problem: &Problem) -> impl Fn(&PlanBuilder, usize) -> Strand + use<> {
+        let problem = Problem { call: Call::BARRIER, ..problem.clone() };
+        let variants = Self::variants(pattern::exchange, &problem);
+        let (hierarchical, _) = variants.min_by_key(|(_, cost)| cost.time_ns).expect("a barrier always fits");
+        move |builder, strand| {
+            hierarchical
+                .strand(&mut PlanBuilder::new(builder.layout.clone(), Call::BARRIER, builder.rank), strand)
+        }
+    }
+
+    fn variants(pattern: Pattern, problem: &Problem) -> impl Iterator<Item = (Self, Cost)> {
+        let locals = problem.layout.most_locals();
+        let with_leaders = move |radices: Vec<usize>| {
+            let most = radices.iter().max().map_or(locals, |radix| locals.min(radix - 1));
+            let choices = [1].into_iter().chain((most > 1).then_some(most));
+            choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders })
+        };
+        let hierarchicals = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
+        hierarchicals.filter_map(|hierarchical| hierarchical.cost(problem).map(|cost| (hierarchical, cost)))
+    }
+
+    fn rounds(&self, layout: &Layout, call: &Call, node: Node) -> Vec<Round> {
+        let root = layout.node_of(call.collective.root().unwrap_or(0));
+        (self.pattern)(layout.nodes(), &self.radices, node, root)
+    }
+
+    /// The cost as if the first node, whose parts are the largest and deepest, were the root. `None` if the data is
+    /// too large.
+    fn cost(&self, Problem { layout, call, machine }: &Problem) -> Option<Cost> {
+        let collective = match call.collective {
+            Collective::Broadcast { .. } => Collective::Broadcast { root: 0 },
+            Collective::Reduce { reduction, .. } => Collective::Reduce { root: 0, reduction },
+            Collective::Gather { .. } => Collective::Gather { root: 0 },
+            Collective::Scatter { .. } => Collective::Scatter { root: 0 },
+            rootless => rootless,
+        };
+        let call = &Call { collective, ..call.clone() };
+        let (locals, whole_bytes) = (layout.most_locals(), knowledge_bytes(layout, call, 0..layout.nodes()));
+        if call.collective == Collective::Alltoall
+            || whole_bytes > MESSAGE_BYTES
+            || call.collective != Collective::Allgatherv && locals * call.bytes > RING_BYTES
+        {
+            return None;
+        }
+        let reducing = call.collective.reduction().is_some();
+        let merge_ns =
+            |ranks, bytes| if reducing { machine.together_ns(ranks, machine.copy_ns(bytes)) } else { 0 };
+        let mut cost = Cost { time_ns: machine.node_barrier_ns(locals - 1), ..Cost::default() };
+        let (mut known, mut unmerged_bytes, mut last_bytes) = (0..1, locals * call.bytes, 0);
+        for round in self.rounds(layout, call, 0) {
+            let sizes = round.parts.iter().map(|part| knowledge_bytes(layout, call, part.nodes.clone()));
+            let (all_bytes, largest_bytes) =
+                sizes.fold((0, 0), |(all, most), bytes| (all + bytes, bytes.max(most)));
+            let known_bytes = knowledge_bytes(layout, call, known);
+            let sent_bytes = round.targets.iter().filter(|link| carries(call, link)).count() * largest_bytes;
+            // What the root's node sends, its peers receive.
+            let received_bytes = all_bytes.saturating_sub(known_bytes).max(sent_bytes.min(largest_bytes));
+            let peers = round.targets.len().max(round.parts.len() - 1);
+            cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
+            cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
+            (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
+            (known, unmerged_bytes, last_bytes) = (round.span(), all_bytes, received_bytes);
+            if largest_bytes > MESSAGE_BYTES || cost.link_bytes > UNCREDITED_BYTES {
+                return None;
+            }
+        }
+        cost.time_ns += match self.leaders {
+            1 => merge_ns(1, unmerged_bytes) + machine.node_barrier_ns(usize::from(locals > 1)),
+            // There is no release, but everybody fetches everybody's line.
+            _ if cost.hops == 0 => {
+                merge_ns(locals, unmerged_bytes)
+                    + machine.together_ns(locals, machine.signal_ns * locals / READERS_PER_SIGNAL)
+            }
+            _ => merge_ns(locals, unmerged_bytes),
+        };
+        cost.time_ns += match call.collective {
+            Collective::Gather { .. } | Collective::Scatter { .. } => {
+                machine.copy_ns(call.bytes + whole_bytes)
+            }
+            Collective::Allgatherv => {
+                machine.together_ns(locals, machine.copy_ns(whole_bytes + whole_bytes / locals))
+            }
+            // Each rank reads the rows of all that come before it on the node.
+            Collective::Scan { .. } => merge_ns(locals, (locals + 1) * call.bytes),
+            _ => machine.together_ns(locals, machine.copy_ns(call.bytes + whole_bytes)),
+        };
+        if flows_to_root(call) {
+            // Nobody else waits for what the root receives last, but its link has to carry it.
+            let tail_ns = machine.link_ns(last_bytes);
+            cost.time_ns = (cost.time_ns - tail_ns + overlapped_ns(tail_ns)).max(tail_ns);
+        }
+        self.all_parts_fit(layout, call).then_some(cost)
+    }
+
+    /// Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
+    fn all_parts_fit(&self, layout: &Layout, call: &Call) -> bool {
+        let has_few_ranks = |nodes: &Range<Node>| {
+            (layout.first_sorted_rank(nodes.end) - layout.first_sorted_rank(nodes.start)) * call.bytes
+                <= MESSAGE_BYTES
+        };
+        let fits = |nodes| has_few_ranks(&nodes) || knowledge_bytes(layout, call, nodes) <= MESSAGE_BYTES;
+        let everybody = 0..layout.nodes();
+        !payload::reduction(call).is_some_and(|reduction| reduction.ordered)
+            || has_few_ranks(&everybody)
+            || pattern::ranges(everybody, &self.radices).into_iter().all(fits)
+    }
+
+    /// This rank's steps, as strand number `strand` of its plan.
+    fn strand(&self, builder: &mut PlanBuilder, strand: usize) -> Strand {
+        let (layout, call) = (builder.layout.clone(), builder.call.clone());
+        let leaders_on = |node| self.leaders.min(layout.locals(node));
+        let rounds = self.rounds(&layout, &call, builder.node);
+        let mut node_barrier = NodeBarrier::new(builder, strand);
+        let (leaders, local, locals) = (leaders_on(builder.node), builder.local, builder.locals);
+        // With no rounds to play, several leaders means that each rank finishes by itself.
+        let readers = |round: usize| if leaders > 1 && round == rounds.len() { locals } else { leaders };
+        let is_mine = |link: &&Link| link.mine % leaders == local;
+        let rank_of = |link: &Link| layout.rank_at(link.peer, link.theirs % leaders_on(link.peer));
+        let bytes_of = |link: &Link, nodes: &Range<Node>| {
+            if carries(&call, link) { knowledge_bytes(&layout, &call, nodes.clone()) } else { 0 }
+        };
+
+        let (mut payload, mut steps) =
+            (payload::for_call(builder, leaders == 1), Vec::with_capacity(USUAL_STEPS));
+        payload.deposit(builder, &mut steps);
+        node_barrier.hold(builder.locals, readers(0), &mut steps);
+        let mut known = builder.node..builder.node + 1;
+        for (round, readers) in rounds.iter().zip((1..).map(readers)) {
+            let sends = round.targets.iter().filter(is_mine).any(|link| bytes_of(link, &known) > 0);
+            let role = if local == 0 {
+                Role::Accumulator
+            } else if sends {
+                Role::Sender
+            } else {
+                Role::Bystander
+            };
+            let (from, places) = payload.open(builder, round, role, &mut steps);
+            for link in round.targets.iter().filter(is_mine) {
+                steps.push(Step::Send { to: rank_of(link), tag: TAG, from, bytes: bytes_of(link, &known) });
+            }
+            for (part, to) in round.parts.iter().zip(places) {
+                if let Some(link) = part.source.as_ref().filter(is_mine) {
+                    steps.push(Step::Receive {
+                        from: rank_of(link),
+                        tag: TAG,
+                        to,
+                        bytes: bytes_of(link, &part.nodes),
+                    });
+                }
+            }
+            node_barrier.hold(leaders, readers, &mut steps);
+            known = round.span();
+        }
+        if leaders == 1 {
+            payload.conclude(builder, &mut steps);
+            node_barrier.hold(1, builder.locals, &mut steps);
+        }
+        if builder.wants_result() {
+            payload.deliver(builder, &mut steps);
+        }
+        Strand::once(steps)
+    }
+}
+
+/// Whether a message bears data, or only the news that some nodes have entered.
+fn carries(call: &Call, link: &Link) -> bool {
+    link.rootward || !flows_to_root(call)
+}
+
+fn flows_to_root(call: &Call) -> bool {
+    matches!(call.collective, Collective::Reduce { .. } | Collective::Gather { .. })
+}

@@ -1,0 +1,332 @@
+//! What the messages of a small call carry.
+//!
+//! A node's *knowledge* of a range of nodes is whatever their ranks contribute to the result: nothing in a
+//! barrier, the root's data if it is among them, all their blocks, or their reduced values.
+
+use std::ops::Range;
+
+use crate::builder::{PlanBuilder, copy};
+use crate::order::{Merger, Operand, count_values, values};
+use crate::pattern::{Part, Round};
+use crate::portions::Runs;
+use crate::{BufferOffset, Call, Collective, Layout, Node, Rank, Reduction, Rows, Space, Step};
+
+/// The size of the knowledge of `nodes`.
+pub(crate) fn knowledge_bytes(layout: &Layout, call: &Call, nodes: Range<Node>) -> usize {
+    let sorted_ranks = layout.first_sorted_rank(nodes.start)..layout.first_sorted_rank(nodes.end);
+    match call.collective {
+        Collective::Broadcast { root } | Collective::Scatter { root } => {
+            call.whole_bytes(layout.size()) * usize::from(nodes.contains(&layout.node_of(root)))
+        }
+        Collective::Gather { .. } | Collective::Allgather => call.bytes * sorted_ranks.len(),
+        Collective::Allgatherv => {
+            sorted_ranks.map(|sorted_rank| call.counts.bytes(layout.rank_at_sorted(sorted_rank))).sum()
+        }
+        _ => reduction(call).map_or(0, |reduction| call.bytes * count_values(layout, nodes, reduction)),
+    }
+}
+
+/// How a call's values combine. Those of a scan keep to the tree whatever the operation, so that none has ranks on both
+/// sides of its receiver.
+pub(crate) fn reduction(call: &Call) -> Option<Reduction> {
+    match call.collective {
+        Collective::Scan { reduction, .. } => Some(Reduction { ordered: true, ..reduction }),
+        other => other.reduction(),
+    }
+}
+
+/// One rank's handling of its node's knowledge, in the order in which these are called.
+pub(crate) trait Payload {
+    /// Puts this rank's contribution where the node's leaders can read it.
+    fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>);
+
+    /// Starts a round. Returns where to send from and where each part is to arrive, which all ranks of the
+    /// node must agree on.
+    fn open(
+        &mut self,
+        builder: &mut PlanBuilder,
+        round: &Round,
+        role: Role,
+        steps: &mut Vec<Step>,
+    ) -> (BufferOffset, Vec<BufferOffset>);
+
+    /// Where there is one leader, lets it do the last of the work once for all.
+    fn conclude(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
+
+    /// Stores the result.
+    fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>);
+}
+
+/// What a rank has to do with the node's knowledge in a round.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Role {
+    /// Keeps it for the node.
+    Accumulator,
+    /// Needs it too, to send it.
+    Sender,
+    /// Nothing.
+    Bystander,
+}
+
+/// The cargo for the site's call, on a node with a single leader or with several.
+pub(crate) fn for_call(builder: &mut PlanBuilder, single_leader: bool) -> Box<dyn Payload> {
+    match (builder.call.collective, reduction(&builder.call)) {
+        (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
+            Box::new(Scanned::new(builder, reduction, is_exclusive))
+        }
+        (_, Some(reduction)) => Box::new(Reduced::new(builder, reduction, single_leader)),
+        (Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv, _) => {
+            Box::new(Gathered::new(builder))
+        }
+        _ => Box::new(Published::new(builder)),
+    }
+}
+
+/// The root's buffer, if there is a root. It has a home in shared space, where each rank finds what it wants.
+struct Published {
+    home: BufferOffset,
+}
+
+impl Published {
+    fn new(builder: &mut PlanBuilder) -> Self {
+        let root =
+            builder.call.collective.root().filter(|&root| builder.layout.node_of(root) == builder.node);
+        let local = root.map_or(0, |root| builder.layout.local_of(root));
+        Self { home: builder.note(local, builder.call.whole_bytes(builder.layout.size())) }
+    }
+}
+
+impl Payload for Published {
+    fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        copy(
+            steps,
+            builder.input(),
+            self.home,
+            builder.call.contribution_bytes(builder.rank, builder.layout.size()),
+        );
+    }
+
+    fn open(
+        &mut self,
+        _: &mut PlanBuilder,
+        round: &Round,
+        _: Role,
+        _: &mut Vec<Step>,
+    ) -> (BufferOffset, Vec<BufferOffset>) {
+        (self.home, vec![self.home; round.parts.len()])
+    }
+
+    fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let wanted = builder.wanted();
+        copy(steps, self.home + wanted.start, Space::Output.at(0), wanted.len());
+    }
+}
+
+/// Every rank's block. They lie node by node in shared space, where they arrive and stay.
+struct Gathered {
+    home: BufferOffset,
+    runs: Runs,
+}
+
+impl Gathered {
+    fn new(builder: &mut PlanBuilder) -> Self {
+        Self {
+            home: builder.shared(builder.call.whole_bytes(builder.layout.size())),
+            runs: Runs::new(&builder.layout, &builder.call),
+        }
+    }
+}
+
+impl Payload for Gathered {
+    fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let to = self.home + self.runs.offset(builder.layout.sorted_rank_of(builder.rank));
+        copy(
+            steps,
+            builder.input(),
+            to,
+            builder.call.contribution_bytes(builder.rank, builder.layout.size()),
+        );
+    }
+
+    fn open(
+        &mut self,
+        _: &mut PlanBuilder,
+        round: &Round,
+        _: Role,
+        _: &mut Vec<Step>,
+    ) -> (BufferOffset, Vec<BufferOffset>) {
+        let place = |part: &Part| self.home + self.runs.run(part.nodes.start).start;
+        let own = round.parts.iter().find(|part| part.source.is_none());
+        (own.map_or(self.home, place), round.parts.iter().map(place).collect())
+    }
+
+    fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        for sorted_rank in 0..builder.layout.size() {
+            let block = builder.call.block(builder.layout.rank_at_sorted(sorted_rank), builder.layout.size());
+            copy(
+                steps,
+                self.home + self.runs.offset(sorted_rank),
+                Space::Output.at(block.start),
+                block.len(),
+            );
+        }
+    }
+}
+
+/// Values are merged at the start of each round, by every leader that needs them: repeating a little
+/// arithmetic is quicker than waiting for another core.
+struct Reduced {
+    reduction: Reduction,
+    merger: Merger,
+    notes: Rows,
+    /// What the node knows, not yet merged. Empty once a reduce has passed it on for good.
+    operands: Vec<Operand<BufferOffset>>,
+    nodes: Range<Node>,
+    /// Whether this rank's own input is read where it lies.
+    reads_input: bool,
+    result: Option<BufferOffset>,
+}
+
+impl Reduced {
+    fn new(builder: &mut PlanBuilder, reduction: Reduction, single_leader: bool) -> Self {
+        let merger = Merger::new(builder, reduction, builder.call.bytes);
+        let notes = builder.notes(builder.call.bytes);
+        // The node spins on a single leader's note, so it is best left alone until the result is there.
+        let reads_input = single_leader && builder.local == 0;
+        let operand = |(local, rank)| {
+            let at = if reads_input && local == 0 { builder.input() } else { notes.row(local) };
+            Operand { ranks: rank..rank + 1, at }
+        };
+        let operands = builder.layout.ranks_on(builder.node).enumerate().map(operand).collect();
+        Self {
+            reduction,
+            merger,
+            notes,
+            operands,
+            nodes: builder.node..builder.node + 1,
+            reads_input,
+            result: None,
+        }
+    }
+
+    fn merge(&mut self, builder: &PlanBuilder, to: BufferOffset, steps: &mut Vec<Step>) {
+        let results = values(&builder.layout, self.nodes.clone(), self.reduction);
+        self.merger.arrange(&mut self.operands);
+        self.merger.merge(&self.operands, |&at| at, &results, to.every(builder.call.bytes), steps);
+    }
+}
+
+impl Payload for Reduced {
+    fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        if !self.reads_input {
+            copy(steps, builder.input(), self.notes.row(builder.local), builder.call.bytes);
+        }
+    }
+
+    fn open(
+        &mut self,
+        builder: &mut PlanBuilder,
+        round: &Round,
+        role: Role,
+        steps: &mut Vec<Step>,
+    ) -> (BufferOffset, Vec<BufferOffset>) {
+        let bytes = builder.call.bytes;
+        let parts: Vec<_> = round
+            .parts
+            .iter()
+            .map(|part| values(&builder.layout, part.nodes.clone(), self.reduction))
+            .collect();
+        let rows = builder.shared(parts.iter().map(Vec::len).sum::<usize>() * bytes).every(bytes);
+        let (mut operands, mut places, mut outgoing) = (Vec::new(), Vec::new(), rows.first);
+        for (part, values) in round.parts.iter().zip(parts) {
+            let first = operands.len();
+            places.push(rows.row(first));
+            if part.source.is_none() && role != Role::Bystander && !self.operands.is_empty() {
+                outgoing = if role == Role::Accumulator {
+                    rows.row(first)
+                } else {
+                    builder.scratch(values.len() * bytes)
+                };
+                self.merge(builder, outgoing, steps);
+            }
+            operands.extend(
+                values.into_iter().zip(first..).map(|(ranks, row)| Operand { ranks, at: rows.row(row) }),
+            );
+        }
+        let everyone_needs_all = builder.call.collective.root().is_none();
+        let complete = round.parts.iter().all(|part| match part.source {
+            Some(link) => link.rootward || everyone_needs_all,
+            None => !self.operands.is_empty(),
+        });
+        (self.operands, self.nodes) = (if complete { operands } else { Vec::new() }, round.span());
+        (outgoing, places)
+    }
+
+    fn conclude(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        if self.operands.is_empty() || builder.locals == 1 {
+            return;
+        }
+        self.result = Some(self.notes.first);
+        if builder.local == 0 {
+            self.merge(builder, self.notes.first, steps);
+        }
+    }
+
+    fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let (wanted, output) = (builder.wanted(), Space::Output.at(0));
+        if let Some(result) = self.result {
+            copy(steps, result + wanted.start, output, wanted.len());
+        } else if !wanted.is_empty() {
+            let (place, whole) = (|&at: &BufferOffset| at + wanted.start, 0..builder.layout.size());
+            self.merger.arrange(&mut self.operands);
+            self.merger.merge(&self.operands, place, &[whole], output.every(wanted.len()), steps);
+        }
+    }
+}
+
+/// A scan rides on an allreduce. The values that reach a node stay in its shared space, and those that lie to the left
+/// of a rank are just what its prefix is made of.
+struct Scanned {
+    reduced: Reduced,
+    /// The ranks whose inputs make up the result.
+    prefix: Range<Rank>,
+    operands: Vec<Operand<BufferOffset>>,
+}
+
+impl Scanned {
+    fn new(builder: &mut PlanBuilder, reduction: Reduction, is_exclusive: bool) -> Self {
+        let reduced = Reduced::new(builder, reduction, false);
+        Self {
+            prefix: 0..builder.rank + usize::from(!is_exclusive),
+            operands: reduced.operands.clone(),
+            reduced,
+        }
+    }
+}
+
+impl Payload for Scanned {
+    fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        self.reduced.deposit(builder, steps);
+    }
+
+    fn open(
+        &mut self,
+        builder: &mut PlanBuilder,
+        round: &Round,
+        role: Role,
+        steps: &mut Vec<Step>,
+    ) -> (BufferOffset, Vec<BufferOffset>) {
+        let known = self.reduced.nodes.clone();
+        let places = self.reduced.open(builder, round, role, steps);
+        let is_new =
+            |operand: &&Operand<BufferOffset>| !known.contains(&builder.layout.node_of(operand.ranks.start));
+        self.operands.extend(self.reduced.operands.iter().filter(is_new).cloned());
+        places
+    }
+
+    fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let (merger, output) = (&self.reduced.merger, Space::Output.at(0).every(builder.call.bytes));
+        merger.arrange(&mut self.operands);
+        merger.merge(&self.operands, |&at| at, std::slice::from_ref(&self.prefix), output, steps);
+    }
+}

@@ -1,0 +1,243 @@
+//! How the ranks of a node work out their [ledgers](super::count_table).
+//!
+//! Each rank lists the same *entries*: what it expects from each sender, and what it has for each node. Of every entry
+//! it needs the sum over the ranks before it, which is where its bytes start, and the sum over all, which is a length.
+//! The adding is shared out, so the work of a rank is linear in the size of the group.
+//!
+//! Both ends of a run also sum a digest of each pair's count. Any one count that differs changes it, and several do
+//! so unless their 64-bit hashes happen to cancel.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::Flow;
+use super::count_table::{CountTable, LocalRuns, Run};
+use super::single_copy::{self, Reading, SingleCopy};
+use crate::builder::PlanBuilder;
+use crate::{Call, Collective, Lane, Layout, Machine, Node, Plan, Rank};
+
+/// In place of an offset.
+const NOT_EXPOSED: u64 = u64::MAX;
+
+/// One rank's part in adding up the counts of its node.
+pub struct CountExchange {
+    builder: PlanBuilder,
+    flow: Flow,
+    /// The ranks that this node receives from and their nodes, and the nodes that it sends to.
+    senders: Range<Rank>,
+    sources: Range<Node>,
+    targets: Range<Node>,
+}
+
+/// A node's ranks send each other something else than they expect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Discord;
+
+impl CountExchange {
+    /// For a call of [`Collective::VectorColl`] that is not in place.
+    pub fn new(layout: &Arc<Layout>, call: &Call, rank: Rank) -> Self {
+        let Collective::VectorColl(flow) = call.collective else { panic!("{call:?} needs no tally") };
+        let (builder, size) = (PlanBuilder::new(layout.clone(), call.clone(), rank), layout.size());
+        let nodes_of = |ranks: Range<Rank>| match ranks.len() {
+            1 => layout.node_of(ranks.start)..layout.node_of(ranks.start) + 1,
+            _ => 0..layout.nodes(),
+        };
+        let (sources, targets) = (nodes_of(flow.senders(size)), nodes_of(flow.receivers(size)));
+        let (sends, receives) = (sources.contains(&builder.node), targets.contains(&builder.node));
+        let only_if = |holds: bool, range: Range<usize>| if holds { range } else { 0..0 };
+        Self {
+            senders: only_if(receives, flow.senders(size)),
+            sources: only_if(receives, sources),
+            targets: only_if(sends, targets),
+            builder,
+            flow,
+        }
+    }
+
+    /// This rank's entries, in one equal slice for each rank of the node to [add up](Self::add_up).
+    pub fn entries(&self) -> Vec<u64> {
+        let PlanBuilder { layout, rank, locals, .. } = &self.builder;
+        let mut entries = vec![0u64; self.target_entry(self.targets.end).next_multiple_of(*locals)];
+        let mut add = |entry: usize, word: u64| entries[entry] = entries[entry].wrapping_add(word);
+        for node in self.sources.clone() {
+            for (from, block) in layout.ranks_on(node).filter_map(|from| Some((from, self.received(from)?))) {
+                add(from - self.senders.start, if from == *rank { 0 } else { block.len() as u64 });
+                add(self.source_entry(node), digest(from, *rank, block.len()));
+            }
+        }
+        for node in self.targets.clone() {
+            for (to, block) in layout.ranks_on(node).filter_map(|to| Some((to, self.sent(to)?))) {
+                add(self.target_entry(node), block.len() as u64);
+                add(self.target_entry(node) + 1, digest(*rank, to, block.len()));
+            }
+        }
+        entries
+    }
+
+    /// Takes the same slice of the entries from each rank of the node, and gives each a reply. That has two words for
+    /// an entry, its sum over the earlier ranks and over all, and at last a word on this rank's loan.
+    pub fn add_up(&self, slices: &[u64], may_expose: bool) -> Vec<u64> {
+        let words = slices.len() / self.builder.locals;
+        let mut replies = vec![0; (2 * words + 1) * self.builder.locals];
+        let mut running = vec![0u64; words];
+        for (reply, slice) in replies.chunks_mut(2 * words + 1).zip(slices.chunks(words)) {
+            for (([earlier, _], sum), &word) in
+                reply.as_chunks_mut().0.iter_mut().zip(&mut running).zip(slice)
+            {
+                (*earlier, *sum) = (*sum, sum.wrapping_add(word));
+            }
+        }
+        for (reply, offer) in replies.chunks_mut(2 * words + 1).zip(self.offers(may_expose)) {
+            reply.as_chunks_mut().0.iter_mut().zip(&running).for_each(|([_, all], &sum)| *all = sum);
+            reply[2 * words] = offer;
+        }
+        replies
+    }
+
+    /// This rank's plan, given the reply that each rank of the node has for it, end to end.
+    pub fn plan(&self, replies: &[u64], machine: &Machine) -> Result<Plan, Discord> {
+        let (replies, mut builder) =
+            (replies.chunks(replies.len() / self.builder.locals), self.builder.clone());
+        let sums: &Vec<[u64; 2]> = &replies.clone().flat_map(|reply| reply.as_chunks().0).copied().collect();
+        let offers: Vec<_> = replies.map(|reply| reply[reply.len() - 1]).collect();
+        let (local, single_copy) = self.local(sums, &offers)?;
+        let (node, nodes) = (builder.node, builder.layout.nodes());
+        let targets = (1..nodes).map(|shift| (node + shift) % nodes).filter(|to| self.targets.contains(to));
+        let sources = (1..nodes).map(|shift| (node + nodes - shift) % nodes);
+        let sources = sources.filter(|from| self.sources.contains(from));
+        let count_table = CountTable {
+            outgoing: targets.map(|target| self.outgoing(target, sums)).collect(),
+            incoming: sources.map(|source| self.incoming(source, sums)).collect(),
+            local,
+            single_copy,
+        };
+        let strands = super::strands(&mut builder, count_table, machine);
+        Ok(builder.plan(Lane::Bulk, strands))
+    }
+
+    fn outgoing(&self, node: Node, sums: &[[u64; 2]]) -> Run {
+        let ([start, bytes], [_, digest]) =
+            (sums[self.target_entry(node)], sums[self.target_entry(node) + 1]);
+        Run { peer: node, bytes: bytes as usize, digest, ..self.blocks_for(node, start as usize) }
+    }
+
+    /// The run up to the end of what this rank has for the others on `node`, which lies from `start` on.
+    fn blocks_for(&self, node: Node, start: usize) -> Run {
+        let mut run = Run { bytes: start, ..Run::default() };
+        let others = self.builder.layout.ranks_on(node).filter(|&to| to != self.builder.rank);
+        for block in others.filter_map(|to| self.sent(to)) {
+            run.push(run.bytes, block.clone());
+            run.bytes += block.len();
+        }
+        run
+    }
+
+    fn incoming(&self, node: Node, sums: &[[u64; 2]]) -> Run {
+        let mut run = Run { peer: node, digest: sums[self.source_entry(node)][1], ..Run::default() };
+        self.builder.layout.ranks_on(node).for_each(|from| self.append(&mut run, from, sums));
+        run
+    }
+
+    /// Lengthens a run by all that `from` has for this node.
+    fn append(&self, run: &mut Run, from: Rank, sums: &[[u64; 2]]) {
+        if self.senders.contains(&from) {
+            let [start, bytes] = sums[from - self.senders.start];
+            let block = self.received(from).filter(|_| from != self.builder.rank);
+            run.push(run.bytes + start as usize, block.unwrap_or_default());
+            run.bytes += bytes as usize;
+        }
+    }
+
+    /// `offers` has a word from each rank of the node.
+    fn local(&self, sums: &[[u64; 2]], offers: &[u64]) -> Result<(LocalRuns, SingleCopy), Discord> {
+        let PlanBuilder { ref layout, rank, node, local, locals, .. } = self.builder;
+        if !self.sources.contains(&node) || !self.targets.contains(&node) {
+            return Ok(Default::default());
+        }
+        let run_from = |sender: usize| {
+            let mut run = Run { peer: sender, ..Run::default() };
+            self.append(&mut run, layout.rank_at(node, sender), sums);
+            run
+        };
+        let outgoing = Run { peer: local, ..self.blocks_for(node, 0) };
+        let own = [self.sent(rank), self.received(rank)].map(Option::unwrap_or_default);
+        // Where memory is at stake, the digest alone is not trusted.
+        if sums[self.source_entry(node)][1] != sums[self.target_entry(node) + 1][1]
+            || outgoing.bytes != run_from(local).bytes
+            || own[0].len() != own[1].len()
+        {
+            return Err(Discord);
+        }
+        let reading = |sender: usize| {
+            let offset = if sender == local { own[0].start } else { offers[sender] as usize };
+            Some(Reading { sender, offset, output: self.received(layout.rank_at(node, sender))? })
+        };
+        let (senders, exposes) = ((1..=locals).map(|shift| (local + shift) % locals), |sender: usize| {
+            offers[sender] != NOT_EXPOSED
+        });
+        let single_copy = SingleCopy {
+            exposes: exposes(local),
+            anybody_exposes: senders.clone().any(exposes),
+            readings: senders
+                .clone()
+                .filter(|&sender| sender == local || exposes(sender))
+                .filter_map(reading)
+                .collect(),
+        };
+        let incoming = senders.filter(|&sender| !exposes(sender)).map(run_from).collect();
+        Ok((
+            LocalRuns { outgoing: if single_copy.exposes { Run::default() } else { outgoing }, incoming },
+            single_copy,
+        ))
+    }
+
+    /// For each rank of the node: where its block lies in this rank's input, if that is to be lent.
+    fn offers(&self, may_expose: bool) -> impl Iterator<Item = u64> {
+        let PlanBuilder { layout, rank, node, .. } = &self.builder;
+        let blocks =
+            layout.ranks_on(*node).map(move |to| self.sent(to).filter(|_| to != *rank).unwrap_or_default());
+        let exposes = may_expose && single_copy::pays(blocks.clone().map(|block| block.len()));
+        blocks.map(move |block| if exposes { block.start as u64 } else { NOT_EXPOSED })
+    }
+
+    /// Where this rank's block for `to` lies in its input, if it has one.
+    fn sent(&self, to: Rank) -> Option<Range<usize>> {
+        let (PlanBuilder { call, rank, .. }, size) = (&self.builder, self.builder.layout.size());
+        let receivers = self.flow.receivers(size);
+        (self.flow.senders(size).contains(rank) && receivers.contains(&to))
+            .then(|| call.counts.range(to - receivers.start))
+    }
+
+    /// Where the block from `from` belongs in its output.
+    fn received(&self, from: Rank) -> Option<Range<usize>> {
+        let PlanBuilder { layout, call, rank, .. } = &self.builder;
+        (self.flow.receivers(layout.size()).contains(rank) && self.senders.contains(&from)).then(|| {
+            let first = self.flow.sent_blocks(call.counts.blocks());
+            let (block, start) =
+                (call.counts.range(first + from - self.senders.start), call.counts.offsets()[first]);
+            block.start - start..block.end - start
+        })
+    }
+
+    /// After a count for each sender comes a digest for each source.
+    fn source_entry(&self, node: Node) -> usize {
+        self.senders.len() + node - self.sources.start
+    }
+
+    /// After those, a count and a digest for each target.
+    fn target_entry(&self, node: Node) -> usize {
+        self.source_entry(self.sources.end) + 2 * (node - self.targets.start)
+    }
+}
+
+/// For one pair, no two counts have the same digest, and that of zero is zero.
+fn digest(from: Rank, to: Rank, bytes: usize) -> u64 {
+    scramble((bytes as u64).wrapping_mul(scramble(!((from as u64) << 32 | to as u64)) | 1))
+}
+
+/// SplitMix64's permutation of words.
+fn scramble(word: u64) -> u64 {
+    let word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
+}

@@ -1,0 +1,140 @@
+//! Collectives whose counts only the two ends of each pair know: alltoallv, gatherv and scatterv.
+//!
+//! No rank knows enough to choose among algorithms, so there is one, and it follows the data. All that a node has for
+//! another is one *run* of bytes: each sender's blocks in turn. With ranks `a b` sending to `x y z`:
+//!
+//! ```text
+//! run     a>x a>x a>x a>z b>x b>y b>y b>y b>y b>y b>z        a has nothing for y
+//!         [ head    ] [ slab        ] [ slab        ]
+//! ```
+//!
+//! A node's ranks first add up their counts in a [`CountExchange`], after which each knows where its blocks lie in every run.
+//! That takes no message. The [head](heads) of each run goes at once, so a small call costs one hop. The
+//! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
+//! through a ring for each sender meanwhile, or are read [directly](direct).
+
+mod count_exchange;
+mod count_table;
+mod heads;
+mod local;
+mod single_copy;
+mod stream;
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::count_exchange::{CountExchange, Discord};
+use self::count_table::CountTable;
+use crate::builder::PlanBuilder;
+use crate::hierarchical::Hierarchical;
+use crate::limits::{HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
+use crate::{Counts, Layout, Machine, Node, Problem, Rank, Strand};
+
+const HEADS: usize = 0;
+const BARRIER: usize = 1;
+const STREAM: usize = 2;
+const LOCAL: usize = STREAM + stream::STRANDS;
+const DIRECT: usize = LOCAL + 2;
+
+/// Who may send to whom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Flow {
+    /// Everybody to everybody: alltoallv and alltoallw.
+    AllToAll,
+    /// Everybody to the root: gatherv.
+    To(Rank),
+    /// The root to everybody: scatterv.
+    From(Rank),
+}
+
+impl Flow {
+    /// The root, if there is one.
+    pub fn root(self) -> Option<Rank> {
+        match self {
+            Self::AllToAll => None,
+            Self::To(root) | Self::From(root) => Some(root),
+        }
+    }
+
+    /// The ranks that send, in a group of `size`.
+    pub fn senders(self, size: usize) -> Range<Rank> {
+        if let Self::From(root) = self { root..root + 1 } else { 0..size }
+    }
+
+    /// The ranks that receive.
+    pub fn receivers(self, size: usize) -> Range<Rank> {
+        if let Self::To(root) = self { root..root + 1 } else { 0..size }
+    }
+
+    /// How many of a rank's `blocks` it sends. They come first in its counts.
+    pub(crate) fn sent_blocks(self, blocks: usize) -> usize {
+        match self {
+            Self::AllToAll => blocks / 2,
+            Self::To(_) => 1,
+            Self::From(_) => blocks - 1,
+        }
+    }
+
+    /// The size of all that a rank with these counts sends.
+    pub fn sent_bytes(self, counts: &Counts) -> usize {
+        counts.offsets()[self.sent_blocks(counts.blocks())]
+    }
+}
+
+/// How runs are cut, and who carries the parts. It is the same on every node.
+#[derive(Clone, Copy)]
+struct Shape {
+    head_bytes: usize,
+    slab_bytes: usize,
+    window_bytes: usize,
+    /// How many leaders take turns with one run.
+    spread: usize,
+    /// How many slabs a node writes to its sockets at once.
+    writers: usize,
+}
+
+impl Shape {
+    fn new(layout: &Layout, machine: &Machine) -> Self {
+        let (peers, locals) = ((layout.nodes() - 1).max(1), layout.most_locals());
+        let (slab_bytes, window_bytes) =
+            (machine.slab_bytes().min(PACKED_SLAB_BYTES), machine.window_bytes());
+        let writers = machine.writers();
+        Self {
+            head_bytes: (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes),
+            slab_bytes,
+            window_bytes,
+            // One run may be all that a link carries.
+            spread: crate::stream::leaders(locals, peers).div_ceil(peers).max(writers).min(locals),
+            writers,
+        }
+    }
+
+    /// The rank of `node` that carries message `index` of a run to or from `peer`. The head is message 0.
+    fn leader(&self, layout: &Layout, node: Node, peer: Node, index: usize) -> usize {
+        ((peer + layout.nodes() - node - 1) % layout.nodes() + index % self.spread) % layout.locals(node)
+    }
+
+    /// The rank at the other end of that message.
+    fn counterpart(&self, builder: &PlanBuilder, peer: Node, index: usize) -> Rank {
+        builder.layout.rank_at(peer, self.leader(&builder.layout, peer, builder.node, index))
+    }
+}
+
+fn strands(builder: &mut PlanBuilder, count_table: CountTable, machine: &Machine) -> Vec<Strand> {
+    let CountTable { outgoing, incoming, local, single_copy } = count_table;
+    let (shape, is_alone) = (Shape::new(&builder.layout, machine), builder.layout.nodes() == 1);
+    // In an all-to-all the heads show that everybody has entered.
+    let barrier = if builder.call.collective.root().is_some() && !is_alone {
+        let problem =
+            Problem { layout: builder.layout.clone(), call: builder.call.clone(), machine: *machine };
+        Hierarchical::barrier(&problem)(builder, BARRIER)
+    } else {
+        Strand::once(Vec::new())
+    };
+    let mut strands = vec![heads::strand(builder, shape, &outgoing, &incoming), barrier];
+    strands.extend(stream::strands(builder, shape, outgoing, incoming));
+    strands.extend(local::strands(builder, local));
+    strands.extend(single_copy::strands(builder, single_copy));
+    strands
+}

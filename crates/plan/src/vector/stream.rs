@@ -1,0 +1,205 @@
+//! What follows the heads: a [stream](crate::stream) in which every pair of nodes has its own number of slabs.
+//!
+//! Slab `k` of `n` is due at the fraction `k / n` of the call, which both ends know. Each node sends and grants in
+//! that order, and among equals in shifted order. So the heaviest link is busy from start to end, and since the order
+//! is one for all nodes, no two wait for each other. A node's *turns* number its slabs in that order, each way.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::count_table::Run;
+use super::{STREAM, Shape};
+use crate::builder::{PlanBuilder, Ring, await_one, cut, stride};
+use crate::limits::{LINE_BYTES, RING_BYTES};
+use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
+use crate::{Rank, Space, Step, Strand};
+
+pub(super) const STRANDS: usize = 5;
+
+const PACK: usize = STREAM;
+const SEND: usize = STREAM + 1;
+const RECEIVE: usize = STREAM + 2;
+const UNPACK: usize = STREAM + 4;
+
+const DATA_TAG: u8 = 2;
+const GRANT_TAG: u8 = 3;
+
+struct Slab {
+    run: usize,
+    /// Its number among the messages of its run.
+    index: usize,
+    part: Range<usize>,
+    /// The bytes of this and all earlier turns.
+    sum_bytes: usize,
+}
+
+/// A node's slabs in one direction.
+struct Way {
+    builder: PlanBuilder,
+    shape: Shape,
+    runs: Vec<Run>,
+    slab_count: Vec<Slab>,
+    ring: Ring,
+    /// The turns in which this rank has bytes, and those that it leads.
+    handled: Vec<usize>,
+    led: Vec<usize>,
+}
+
+pub(super) fn strands(
+    builder: &mut PlanBuilder,
+    shape: Shape,
+    outgoing: Vec<Run>,
+    incoming: Vec<Run>,
+) -> [Strand; STRANDS] {
+    let [out, back] = [outgoing, incoming].map(|runs| Arc::new(Way::new(builder, shape, runs)));
+    [
+        out.handling(Way::pack),
+        out.leading(Way::send),
+        back.leading(Way::receive),
+        back.leading(Way::grant),
+        back.handling(Way::unpack),
+    ]
+}
+
+type Write = fn(&Way, usize, &mut Vec<Step>);
+
+impl Way {
+    fn new(builder: &mut PlanBuilder, shape: Shape, runs: Vec<Run>) -> Self {
+        let slab_count = params(shape, &runs);
+        let slot_bytes = slab_count.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
+        let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(RING_BYTES);
+        let ring =
+            builder.ring((ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slab_count.len()), slot_bytes);
+        let mut way = Self {
+            builder: builder.clone(),
+            shape,
+            runs,
+            slab_count,
+            ring,
+            handled: Vec::new(),
+            led: Vec::new(),
+        };
+        let has_bytes = |slab: &Slab| way.runs[slab.run].touches(slab.part.clone());
+        way.handled =
+            (0..way.slab_count.len()).filter(|&slab_index| has_bytes(&way.slab_count[slab_index])).collect();
+        way.led =
+            (0..way.slab_count.len()).filter(|&slab_index| way.leader(slab_index) == builder.local).collect();
+        way
+    }
+
+    fn leading(self: &Arc<Self>, write: Write) -> Strand {
+        let way = self.clone();
+        Strand::repeat(self.led.len(), move |round, steps| write(&way, way.led[round], steps))
+    }
+
+    /// A strand whose counter is the first turn that it has yet to handle, so nobody waits for it without cause.
+    fn handling(self: &Arc<Self>, write: Write) -> Strand {
+        let (way, rounds) =
+            (self.clone(), if self.slab_count.is_empty() { 0 } else { self.handled.len() + 1 });
+        Strand::repeat(rounds, move |round, steps| {
+            round.checked_sub(1).inspect(|&index| write(&way, way.handled[index], steps));
+            let mark = way.handled.get(round).copied().unwrap_or(way.slab_count.len());
+            steps.extend((mark > 0).then_some(Step::Signal { mark }));
+        })
+    }
+
+    fn pack(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        steps.extend(self.ring.predecessor(slab_index).map(|earlier| self.awaiting(SEND, earlier)));
+        let slab = &self.slab_count[slab_index];
+        self.runs[slab.run].pack(slab.part.clone(), self.ring.slot(slab_index), steps);
+    }
+
+    fn send(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (to, from, bytes) = (
+            self.counterpart(slab_index),
+            self.ring.slot(slab_index),
+            self.slab_count[slab_index].part.len(),
+        );
+        steps.push(self.builder.await_all(PACK, slab_index + 1));
+        steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier)));
+        steps.push(Step::Receive { from: to, tag: GRANT_TAG, to: from, bytes: 0 });
+        steps.extend([Step::Send { to, tag: DATA_TAG, from, bytes }, Step::Signal { mark: slab_index + 1 }]);
+    }
+
+    fn receive(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let (from, to, bytes) = (
+            self.counterpart(slab_index),
+            self.ring.slot(slab_index),
+            self.slab_count[slab_index].part.len(),
+        );
+        steps.extend(
+            self.ring.predecessor(slab_index).map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
+        );
+        steps.extend([
+            Step::Receive { from, tag: DATA_TAG, to, bytes },
+            Step::Signal { mark: slab_index + 1 },
+        ]);
+    }
+
+    fn grant(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        let window_bytes = self.shape.window_bytes;
+        steps.extend(
+            self.before(slab_index, WIDEST_WINDOWS * window_bytes).map(|old| self.awaiting(RECEIVE, old)),
+        );
+        steps.extend(self.before(slab_index, window_bytes).map(|old| self.pacing(RECEIVE, old)));
+        steps.push(Step::Send {
+            to: self.counterpart(slab_index),
+            tag: GRANT_TAG,
+            from: Space::Shared.at(0),
+            bytes: 0,
+        });
+    }
+
+    fn unpack(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        steps.push(self.awaiting(RECEIVE, slab_index));
+        let slab = &self.slab_count[slab_index];
+        self.runs[slab.run].unpack(slab.part.clone(), self.ring.slot(slab_index), steps);
+    }
+
+    /// The turn that must have arrived, if at most `window_bytes` are to be under way once `turn` is.
+    fn before(&self, slab_index: usize, window_bytes: usize) -> Option<usize> {
+        let arrived_bytes = self.slab_count[slab_index].sum_bytes.checked_sub(window_bytes + 1)?;
+        Some(self.slab_count.partition_point(|slab| slab.sum_bytes <= arrived_bytes))
+            .filter(|&old| old < slab_index)
+    }
+
+    fn awaiting(&self, strand: usize, slab_index: usize) -> Step {
+        await_one(self.leader(slab_index), strand, slab_index + 1)
+    }
+
+    fn pacing(&self, strand: usize, slab_index: usize) -> Step {
+        Step::Pace { local: self.leader(slab_index), strand, mark: slab_index + 1 }
+    }
+
+    fn leader(&self, slab_index: usize) -> usize {
+        let Slab { run, index, .. } = self.slab_count[slab_index];
+        self.shape.leader(&self.builder.layout, self.builder.node, self.runs[run].peer, index)
+    }
+
+    fn counterpart(&self, slab_index: usize) -> Rank {
+        let Slab { run, index, .. } = self.slab_count[slab_index];
+        self.shape.counterpart(&self.builder, self.runs[run].peer, index)
+    }
+}
+
+/// The slabs of all runs, in the order in which they are due.
+fn params(shape: Shape, runs: &[Run]) -> Vec<Slab> {
+    let mut slabs = Vec::new();
+    for (run, &Run { bytes, .. }) in runs.iter().enumerate() {
+        let rest_bytes = bytes.saturating_sub(shape.head_bytes);
+        let count = rest_bytes.div_ceil(shape.slab_bytes);
+        let (stride, mut position) = (stride(count), 0);
+        for number in 0..count {
+            let part = cut(rest_bytes, count, position);
+            let part = shape.head_bytes + part.start..shape.head_bytes + part.end;
+            slabs.push(((number << 32) / count, Slab { run, index: number + 1, part, sum_bytes: 0 }));
+            position = (position + stride) % count;
+        }
+    }
+    slabs.sort_by_key(|&(due, _)| due);
+    let with_sum = |sum_bytes: &mut usize, (_, slab): (usize, Slab)| {
+        *sum_bytes += slab.part.len();
+        Some(Slab { sum_bytes: *sum_bytes, ..slab })
+    };
+    slabs.into_iter().scan(0, with_sum).collect()
+}

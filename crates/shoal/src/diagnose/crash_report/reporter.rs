@@ -1,0 +1,99 @@
+//! A failing process's part: having its agent find out whether the report falls to it, and printing it if so.
+
+use std::sync::Mutex;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use shoal_engine::{CommId, Process};
+
+use super::lease::{Leases, Right};
+use super::limits::{CRASH_REPORT_TIME, LEISURE, LONG_CALL_TIME, ROUND_TIME, SAID_TIME, TERM};
+use super::{Complaint, Plea};
+use crate::FailureKind;
+use crate::control::ControlQueues;
+use crate::diagnose::messages::{Delivery, Request, ask};
+use crate::diagnose::recorder::CallKind;
+use crate::progress::{RealEngine, Runtime, report as print};
+
+/// Returns once the complaint, or another's in its place, has been printed. The job may well end first.
+///
+/// A process that `is_outcast` ends alone, so it shares a report only with others like it on its node.
+pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
+    // Leases are held by processes, so threads take turns. None that comes second has anything to add.
+    static HAS_BEEN_HELD: Mutex<bool> = Mutex::new(false);
+    let Ok(mut has_been_held) = HAS_BEEN_HELD.lock() else { return };
+    if std::mem::replace(&mut *has_been_held, true) {
+        return;
+    }
+    // One that has been left out must not take the floor, which would silence the others' next report.
+    let mut turn = runtime.lock_engine();
+    drop(turn.check_membership(CommId::JOB));
+    let (mut reporter, is_ousted) = (Reporter::new(&mut turn, complaint), turn.is_excluded());
+    turn.end();
+    if !is_outcast && !is_ousted {
+        reporter.speak(complaint.headline);
+    } else if reporter.leases.take(Right::Outcast, reporter.me, TERM) {
+        print(complaint.headline);
+    }
+}
+
+struct Reporter {
+    me: Process,
+    plea: Plea,
+    leases: Leases,
+    queues: ControlQueues,
+}
+
+impl Reporter {
+    fn new(engine: &mut RealEngine, complaint: &Complaint) -> Self {
+        let plea = Plea {
+            culprit: complaint.failure.and_then(|failure| failure.culprit()),
+            is_absent: complaint.failure.is_some_and(|failure| failure.kind == FailureKind::ProcessFailed),
+            leisure: if is_late(engine) { 1 } else { LEISURE },
+        };
+        let call_kind = if complaint.failure.is_some() { CallKind::Fail } else { CallKind::Abort };
+        let (me, first_request) = (engine.config().me, engine.requests_made());
+        let fabric = engine.fabric();
+        let mut ticket = fabric.recorder().enter(call_kind, CommId::JOB, first_request);
+        fabric.recorder().wait(&mut ticket);
+        Self { me, plea, leases: fabric.leases(), queues: fabric.heartbeat().queues() }
+    }
+
+    fn speak(&mut self, headline: &str) {
+        let findings = self.await_findings().unwrap_or_default();
+        if self.leases.take(Right::Said, self.me, SAID_TIME) {
+            print(&format!("{headline}{findings}"));
+            let accept = |delivery| matches!(delivery, Delivery::Announced).then_some(());
+            // It waits, since this process may be the agent, and is about to exit.
+            ask(&mut self.queues, &Request::Announce, self.plea.leisure * ROUND_TIME, accept);
+        }
+    }
+
+    fn await_findings(&mut self) -> Option<String> {
+        let start = Instant::now();
+        let accept = |delivery| if let Delivery::Findings(text) = delivery { Some(text) } else { None };
+        while start.elapsed() < self.patience(CRASH_REPORT_TIME) {
+            // Even once it has been said, this process stays: the job should end with the reporter's status.
+            let is_said = self.leases.is_held(Right::Said, SAID_TIME);
+            if is_said || !self.leases.take(Right::Reporter, self.me, self.patience(TERM)) {
+                thread::sleep(self.patience(ROUND_TIME));
+            } else if let Some(text) =
+                ask(&mut self.queues, &Request::CrashReport(self.plea), ROUND_TIME, accept)
+            {
+                return Some(text);
+            }
+        }
+        None
+    }
+
+    fn patience(&self, limit: Duration) -> Duration {
+        self.plea.leisure * limit
+    }
+}
+
+/// Whether most of the time that a job has to end in may be gone.
+fn is_late(engine: &mut RealEngine) -> bool {
+    let last = engine.fabric().recorder().history().and_then(|mut history| history.records.pop());
+    engine.has_met_silence()
+        || last.is_some_and(|call| call.left.is_some_and(|left| left > call.entered + LONG_CALL_TIME))
+}

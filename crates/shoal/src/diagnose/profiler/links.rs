@@ -1,0 +1,42 @@
+//! Timing the links for the report, once the program is done with them.
+
+use std::time::Instant;
+
+use shoal_engine::{CommId, Process};
+use shoal_report::limits::PINGS;
+use shoal_report::links::{Path, partners};
+
+use super::limits::ECHO_TIME;
+use crate::diagnose::messages::{Delivery, Request, ask};
+use crate::progress::Runtime;
+
+/// The first of a node's `survivors` has its agent time the node's paths. The others have none.
+pub fn time(runtime: &Runtime, survivors: &[Process], me: Process) -> Vec<Path> {
+    let layout = runtime.with(|engine| engine.group(CommId::JOB).layout().clone());
+    let first = |node| layout.ranks_on(node).find(|process| survivors.binary_search(process).is_ok());
+    if first(layout.node_of(me)) != Some(me) {
+        return Vec::new();
+    }
+    let nodes: Vec<_> = (0..layout.nodes()).filter(|&node| first(node).is_some()).collect();
+    let place = nodes.partition_point(|&node| node < layout.node_of(me));
+    let (mut queues, mut found) = (runtime.with(|engine| engine.fabric().heartbeat().queues()), Vec::new());
+    let accept = |delivery| match delivery {
+        Delivery::Paths { paths, is_echoed } => Some((paths, is_echoed)),
+        _ => None,
+    };
+    for partner in partners(place, nodes.len()).into_iter().cycle().take(PINGS) {
+        if runtime.with(|engine| layout.ranks_on(nodes[partner]).all(|process| engine.is_silent(process))) {
+            continue;
+        }
+        let (start, mut ping) = (Instant::now(), Some(nodes[partner]));
+        while let Some((paths, is_echoed)) =
+            ask(&mut queues, &Request::Paths { ping: ping.take() }, ECHO_TIME, accept)
+        {
+            found = paths;
+            if is_echoed || start.elapsed() >= ECHO_TIME {
+                break;
+            }
+        }
+    }
+    found
+}

@@ -1,0 +1,110 @@
+//! Answering the owner. The node's agent does so from the recorder's slots, and passes on what only an engine knows.
+
+use std::fs;
+use std::time::Duration;
+
+use shoal_engine::Process;
+
+use super::limits::{LISTED_COMMS, PAGE_PROCESSES, RECENTLY};
+use super::{Answer, CommId, ControlMessage, Health, Mark, Query, Question, Sighting};
+use crate::control::{ControlQueues, Driver};
+use crate::diagnose::messages::{Delivery, deliveries, encode};
+use crate::diagnose::recorder::{CallKind, History, Record, Slot};
+use crate::progress::RealEngine;
+
+/// The agent's part. `slots` are those of the node's `residents`.
+pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process], bytes: &[u8]) {
+    let Ok(message) = postcard::from_bytes::<ControlMessage>(bytes) else { return };
+    let answer = match message.question {
+        Question::Sightings(page) => {
+            let page = slots.chunks(PAGE_PROCESSES).nth(page).unwrap_or_default();
+            Answer::Sightings(page.iter().map(|slot| slot.read().map(sight).unwrap_or_default()).collect())
+        }
+        Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
+        Question::For(process, _) => {
+            if let Ok(local) = residents.binary_search(&process) {
+                holder.deliver(local, &encode(&Delivery::Question(message)));
+            }
+            return;
+        }
+    };
+    holder.answer_owner(message.reply_to, &encode(&(message.serial, answer)));
+}
+
+/// A process's part.
+#[inline]
+pub fn answer_questions(engine: &mut RealEngine, queues: &mut ControlQueues) {
+    for delivery in deliveries(queues) {
+        if let Delivery::Question(ControlMessage { serial, reply_to, question: Question::For(_, query) }) =
+            delivery
+        {
+            queues.answer_owner(reply_to, &encode(&(serial, answer(engine, query))));
+        }
+    }
+}
+
+#[cold]
+fn answer(engine: &mut RealEngine, query: Query) -> Answer {
+    match query {
+        Query::Unfinished { collectives } => {
+            let has_moved_on = engine.fabric().recorder().collectives() != collectives;
+            Answer::Standings(engine.unfinished().take(if has_moved_on { 0 } else { LISTED_COMMS }).collect())
+        }
+        Query::Standings(comms) => Answer::Standings(
+            comms.into_iter().take(LISTED_COMMS).filter_map(|comm| engine.standing(comm)).collect(),
+        ),
+        Query::Group(comm) => Answer::Group(members(engine, comm)),
+    }
+}
+
+fn members(engine: &RealEngine, comm: CommId) -> Vec<u8> {
+    let mut bits = vec![0; engine.config().nodes.len().div_ceil(8)];
+    if engine.standing(comm).is_some() {
+        engine.group(comm).processes().for_each(|process| bits[process / 8] |= 1 << (process % 8));
+    }
+    bits
+}
+
+fn sight(history: History) -> Sighting {
+    let History { started, read, totals, .. } = history;
+    let since = |time| nanoseconds(read.saturating_sub(time));
+    let record = history.current().or(history.records.last());
+    let changed = record.map_or(started, |record| record.left.unwrap_or(record.entered));
+    let awaited = record.and_then(|record| history.awaited_by(record));
+    let mark = |record: &Record| match record.call_kind {
+        CallKind::Collective(signature) => {
+            Some(Mark { comm: record.comm, signature, age_ns: since(record.entered) })
+        }
+        _ => None,
+    };
+    Sighting {
+        health: if read.saturating_sub(changed) < RECENTLY { Health::Running } else { health(history.pid) },
+        call_kind: awaited.or(record).map(|record| record.call_kind),
+        is_wait: awaited.is_some(),
+        is_inside: history.current().is_some(),
+        is_polling: history.polled.is_some_and(|polled| read.saturating_sub(polled) < RECENTLY),
+        for_ns: since(changed),
+        latest: history.records.iter().rev().find_map(mark),
+        collectives: totals.collectives,
+        computed_ns: nanoseconds(changed.saturating_sub(started + totals.inside)),
+        age_ns: since(started),
+        sent_bytes: totals.sent_bytes,
+        received_bytes: totals.received_bytes,
+        polls: totals.polls,
+    }
+}
+
+fn health(pid: u32) -> Health {
+    // The state follows the program's name, which may itself hold brackets.
+    let state = |stat: Vec<u8>| stat.rsplit(|&byte| byte == b')').next()?.get(1).copied();
+    match fs::read(format!("/proc/{pid}/stat")).map(state) {
+        Ok(Some(b'T' | b't')) => Health::Stopped,
+        Ok(Some(b'Z' | b'X')) => Health::Dead,
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Health::Dead,
+        _ => Health::Running,
+    }
+}
+
+fn nanoseconds(time: Duration) -> u64 {
+    time.as_nanos() as u64
+}

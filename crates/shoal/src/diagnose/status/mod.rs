@@ -1,0 +1,138 @@
+//! What a job's owner may ask of it while it runs. `shoal status` does the asking.
+//!
+//! The owner reads a [`JobOverview`] of the job from any one process, which the kernel allows nobody else. It holds a key
+//! that is good for questions and for nothing more. A question is one datagram to a node's agent, and its answer is
+//! another. Answering changes nothing that the program can see, so a question may be lost, repeated or late.
+
+mod answer;
+pub mod limits;
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
+pub use shoal_engine::{CommId, Standing};
+use shoal_plan::Node;
+use shoal_report::links::Path;
+
+pub(crate) use self::answer::{answer_for_node, answer_questions};
+use crate::control::{Keys, Kind, OWNER};
+use crate::diagnose::messages::encode;
+use crate::diagnose::recorder::{CallKind, Signature};
+pub use crate::init::{JobOverview, MODEX_NAME};
+
+/// A question, and where its answer is to go.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlMessage {
+    /// Comes back with the answer.
+    pub serial: u64,
+    /// Under the seal, so that a replay cannot aim an answer at anybody else.
+    pub reply_to: SocketAddr,
+    /// What is asked.
+    pub question: Question,
+}
+
+/// What a node can be asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// What are your processes doing? They come in pages, of which this is the number.
+    Sightings(usize),
+    /// How good are your paths to other nodes?
+    Paths {
+        /// And now time the one to this node, for the next answer.
+        ping: Option<Node>,
+    },
+    /// Pass this on to one of your processes.
+    For(Process, Query),
+}
+
+/// What only a process's own engine knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Query {
+    /// Which collectives have you started and not ended?
+    Unfinished {
+        /// How many the process had started when it was sighted. If that has changed, it lists none.
+        collectives: u64,
+    },
+    /// How far have you come in these groups? No more than [`limits::LISTED_COMMS`] are answered for.
+    Standings(Vec<CommId>),
+    /// Who is in this group?
+    Group(CommId),
+}
+
+/// What it says.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    /// In ascending order.
+    Sightings(Vec<Sighting>),
+    /// Without the groups that the process does not have.
+    Standings(Vec<Standing>),
+    /// A bit for each process of the job.
+    Group(Vec<u8>),
+    /// Those that it has timed lately.
+    Paths(Vec<Path>),
+}
+
+/// One process at one moment, as its node's agent sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    /// What the kernel says of it.
+    pub health: Health,
+    /// The call that it is in, or else the last that it made.
+    pub call_kind: Option<CallKind>,
+    /// Whether that call was a wait for the deed.
+    pub is_wait: bool,
+    /// Whether it is in that call.
+    pub is_inside: bool,
+    /// Whether it has just polled, as `MPI_Test` does.
+    pub is_polling: bool,
+    /// Since it entered or left that call.
+    pub for_ns: u64,
+    /// The last collective that it started, if that is still on record.
+    pub latest: Option<Mark>,
+    /// How many collectives it has started, in all groups.
+    pub collectives: u64,
+    /// Its time between calls, up to the start of the last.
+    pub computed_ns: u64,
+    /// Since it joined the job.
+    pub age_ns: u64,
+    /// To other nodes.
+    pub sent_bytes: u64,
+    /// From other nodes.
+    pub received_bytes: u64,
+    /// How often it has polled.
+    pub polls: u64,
+}
+
+/// Whether a process can run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It can.
+    #[default]
+    Running,
+    /// A signal or a debugger has stopped it.
+    Stopped,
+    /// It has exited or been killed.
+    Dead,
+}
+
+/// A collective that a process has started.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    /// Its group.
+    pub comm: CommId,
+    /// Its number there, and what it is.
+    pub signature: Signature,
+    /// Since it was started.
+    pub age_ns: u64,
+}
+
+/// The datagram that asks `node` a question.
+pub fn sign_question(keys: &Keys, node: Node, message: &ControlMessage) -> Vec<u8> {
+    keys.pack(Kind::Owner, OWNER, node, &encode(message))
+}
+
+/// The serial of the question, and its answer, if the datagram is the job's.
+pub fn open_answer(keys: &Keys, packed: &[u8]) -> Option<(u64, Answer)> {
+    postcard::from_bytes(keys.unpack(OWNER, packed)?.2).ok()
+}

@@ -1,0 +1,51 @@
+//! How much the gauge measures, and for how long.
+
+use std::time::Duration;
+
+/// Samples of something short, such as a round trip.
+pub const SHORT_SAMPLES: usize = 24;
+
+/// Samples of something long, such as a transfer.
+pub const LONG_SAMPLES: usize = 3;
+
+/// Samples of a transfer among many pairs of processes.
+pub const SETTLING_SAMPLES: usize = 8;
+
+/// After this long, a series takes no further sample. It outlasts a stall of a few tens of milliseconds.
+pub const SERIES_TIME: Duration = Duration::from_millis(80);
+
+/// The first and the longest message that load the link.
+pub const FIRST_LOAD_BYTES: usize = 32 << 10;
+pub const LONGEST_LOAD_BYTES: usize = 4 << 20;
+
+/// A message loads the link if it takes this long. A short one must outlast the time slices of a busy machine.
+pub fn load_time(bytes: usize) -> Duration {
+    Duration::from_micros(if bytes < 1 << 20 { 40_000 } else { 2_500 })
+}
+
+/// It must also take this many round trips.
+pub const LOAD_ROUND_TRIPS: usize = 6;
+
+/// The most pairs of processes that load the link at once. At 2 GB/s each they fill 250 Gbit/s.
+pub const LOADING_PAIRS: usize = 16;
+
+/// More pairs count as faster only if they gain one part in this many. Less could be noise.
+pub const LEAST_GAIN_ONE_IN: usize = 4;
+
+/// No hop counts for less than this takes on the link.
+pub const PACKET_BYTES: usize = 1500;
+
+/// A message that a socket or a ring takes without a handshake.
+pub const EAGER_BYTES: usize = 32 << 10;
+
+/// A message that is lent, and is long enough to hide the handshake.
+pub const EXPOSED_BYTES: usize = 256 << 10;
+
+/// A signal that seems slower was between two processes on one core, and says nothing of the hardware.
+pub const SLOWEST_SIGNAL_NS: usize = 700;
+
+/// No parameter is larger, so that the product of two cannot overflow.
+pub const LARGEST_PARAMETER: usize = 1_000_000_000;
+
+/// Each of the two messages that show whether a link allows bursts.
+pub const BURST_LOAD_BYTES: usize = 32 << 10;

@@ -1,0 +1,225 @@
+//! Measuring the [`Machine`] at start-up, and agreeing on it.
+//!
+//! Process 0 times messages to *echoes*: one on its own node, one on each of the next two, and as many more pairs
+//! between its node and the next as it takes to fill the link. Everybody else sleeps in
+//! the launcher's barrier, and so takes no core or link from them. Process 0 then puts the result in the
+//! launcher's store, where every process reads the same integers. journal/machine.md has the measurements.
+
+mod echo;
+mod given;
+mod limits;
+mod timing;
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use shoal_engine::{Fabric, Process};
+use shoal_plan::Machine;
+use shoal_pmi::Client;
+
+use self::echo::Echo;
+pub use self::given::Given;
+use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
+use self::limits::{
+    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
+    LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, load_time,
+};
+use self::timing::{best, nanoseconds, preferred, settled, slope, typical};
+use crate::directory::Directory;
+use crate::init::settings::Settings;
+use crate::progress::Runtime;
+use crate::{Failure, init};
+
+const MACHINE_KEY: &str = "shoal-machine";
+
+/// Why the processes could not agree on a machine.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum CalibrationError {
+    #[error("cannot measure the links at start-up: {0}")]
+    Link(#[from] Failure),
+    #[error(transparent)]
+    Launcher(#[from] shoal_pmi::Error),
+    #[error(transparent)]
+    Startup(#[from] init::StartupError),
+    #[error("the launcher's store has `{0}` for the machine's parameters")]
+    Garbled(String),
+}
+
+/// The processes that help process 0 to measure.
+struct Echoes {
+    /// On its own node, the next, and the one after.
+    near: Option<Process>,
+    far: Option<Process>,
+    farther: Option<Process>,
+    /// More senders on its node, each with a receiver on the next. No more than there are cores for.
+    pairs: Vec<(Process, Process)>,
+    /// How many interfaces a node has. The first so many of its processes each use another.
+    rails: usize,
+}
+
+impl Echoes {
+    fn new(directory: &Directory, crowding: usize) -> Self {
+        let residents = |node| (node < directory.nodes().len()).then(|| directory.residents(node));
+        let residents = |node| residents(node).into_iter().flatten();
+        let cores = (residents(0).count() / crowding).max(directory.rails());
+        Self {
+            near: residents(0).nth(1),
+            far: residents(1).next(),
+            farther: residents(2).next(),
+            pairs: residents(0).zip(residents(1)).take(cores.min(LOADING_PAIRS)).skip(1).collect(),
+            rails: directory.rails(),
+        }
+    }
+
+    fn all(&self) -> BTreeSet<Process> {
+        let paired = self.pairs.iter().flat_map(|&(from, to)| [from, to]);
+        [self.near, self.far, self.farther].into_iter().flatten().chain(paired).collect()
+    }
+}
+
+/// Gives the engine the machine that all processes share. It is the last stage of start-up, for spares too.
+pub(crate) fn calibrate(
+    runtime: &Runtime,
+    launcher: &mut Client,
+    directory: &Directory,
+    given: Given,
+    crowding: usize,
+    settings: &Settings,
+) -> Result<(), CalibrationError> {
+    // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the census found.
+    let echoes = Echoes::new(directory, crowding);
+    if echoes.far.is_some() {
+        // Processes that are still starting would disturb the measurement.
+        launcher.barrier()?;
+    }
+    let start = Instant::now();
+    if launcher.rank() == 0 {
+        let machine = measure(runtime, &echoes, given)?;
+        for process in echoes.all() {
+            Echo::dismiss(runtime, process)?;
+        }
+        launcher.put(MACHINE_KEY, &given::encode(machine))?;
+    } else if echoes.all().contains(&launcher.rank()) {
+        echo::serve(runtime)?;
+    }
+    if launcher.rank() == 0 || echoes.all().contains(&launcher.rank()) {
+        runtime.with(|engine| engine.fabric().tidy());
+    }
+    init::check_udp(runtime, directory, launcher.rank(), settings, start)?;
+    init::conclude(launcher)?;
+    let text = launcher.get(MACHINE_KEY)?;
+    let machine = given::decode(&text).ok_or(CalibrationError::Garbled(text))?;
+    runtime.set_machine(machine, directory);
+    Ok(())
+}
+
+/// Fills in what is not yet `known`. What the layout has no use for keeps its default.
+fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machine, Failure> {
+    let Echoes { near, far, farther, .. } = *echoes;
+    if let Some(near) = near {
+        let echo = Echo::new(runtime, near);
+        fill(&mut known[Signal], || signal_ns(&echo))?;
+        fill(&mut known[Copy], || copy_bytes_per_ms(&echo))?;
+        fill(&mut known[Fetch], || fetch_bytes_per_ms(&echo))?;
+    }
+    if let Some(far) = far {
+        let echo = Echo::new(runtime, far);
+        // The first message has to open the connection.
+        echo.trip(0)?;
+        let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
+        let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
+        // On a slow link nearby, hop times rate would make a window of less than a packet.
+        fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
+        // Receiving is taken to cost what sending does.
+        let message_ns = fill(&mut known[Message], || Ok(2 * typical(|| Ok(echo.trip(0)?.sending_ns))?))?;
+        fill(&mut known[Socket], || {
+            let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
+            Ok(slope(EAGER_BYTES, sending_ns, message_ns / 2))
+        })?;
+        if let Some(farther) = farther {
+            let other = Echo::new(runtime, farther);
+            known[Burst] = Some(known[Burst].map_or_else(|| burst_bytes(&echo, &other, link), Ok)?);
+        }
+    }
+    Ok(known.over(Machine::default()))
+}
+
+fn fill(
+    slot: &mut Option<usize>,
+    measure: impl FnOnce() -> Result<usize, Failure>,
+) -> Result<usize, Failure> {
+    match *slot {
+        Some(given) => Ok(given),
+        None => Ok(*slot.insert(preferred(measure()?))),
+    }
+}
+
+fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
+    Ok(typical(|| Ok(echo.trip(0)?.round_ns))? / 2)
+}
+
+/// One connection fills neither a link that is faster than a core, nor a node's second interface. There, several pairs
+/// of processes then send at once.
+fn link_bytes_per_ms(echo: &Echo, echoes: &Echoes, hop_ns: usize) -> Result<usize, Failure> {
+    let (bytes, long_ns) = load(echo, hop_ns)?;
+    // The slope cancels whatever each message pays or gains once: its round trips, and the burst that a shaper lets through.
+    let alone = slope(bytes - bytes / 4, long_ns, best(|| Ok(echo.trip(bytes / 4)?.round_ns))?);
+    let wanted = if bytes == LONGEST_LOAD_BYTES { LOADING_PAIRS } else { echoes.rails };
+    let others = &echoes.pairs[..echoes.pairs.len().min(wanted - 1)];
+    if others.is_empty() {
+        return Ok(alone);
+    }
+    let together = slope((1 + others.len()) * bytes, settled(|| echo.trips_ns(others, bytes))?, 0);
+    Ok(if together > alone + alone / LEAST_GAIN_ONE_IN { together } else { alone })
+}
+
+/// The size and the time of a message that loads the link.
+fn load(echo: &Echo, hop_ns: usize) -> Result<(usize, usize), Failure> {
+    let time_ns = |bytes| Ok(echo.trip(bytes)?.round_ns);
+    // Doubling also opens TCP's window. A stall can make a trip slow but never quick, so one quick trip is proof.
+    let mut bytes = FIRST_LOAD_BYTES;
+    loop {
+        let enough_ns = nanoseconds(load_time(bytes)).max(LOAD_ROUND_TRIPS * 2 * hop_ns);
+        let is_last = bytes == LONGEST_LOAD_BYTES;
+        let first_ns = time_ns(bytes)?;
+        if is_last || first_ns >= enough_ns {
+            let long_ns = best(|| time_ns(bytes))?.min(first_ns);
+            if is_last || long_ns >= enough_ns {
+                return Ok((bytes, long_ns));
+            }
+        }
+        bytes *= 2;
+    }
+}
+
+/// Whether a message can leave for one node without waiting for an equal one to another. Only a shaper allows that.
+fn burst_bytes(echo: &Echo, other: &Echo, link_bytes_per_ms: usize) -> Result<usize, Failure> {
+    let link_ns = BURST_LOAD_BYTES * 1_000_000 / link_bytes_per_ms;
+    let alone_ns = best(|| Ok(echo.trip(BURST_LOAD_BYTES)?.round_ns))?;
+    let behind_ns = best(|| {
+        other.trip(0)?;
+        echo.trip_behind_ns(other, BURST_LOAD_BYTES)
+    })?;
+    Ok(if behind_ns < alone_ns + link_ns / 2 { 2 * BURST_LOAD_BYTES } else { 0 })
+}
+
+/// A message crosses a ring in two cache misses, for its count and for its bytes. A signal takes one.
+fn signal_ns(echo: &Echo) -> Result<usize, Failure> {
+    let signal_ns = one_way_ns(echo)? / 2;
+    Ok(if signal_ns <= SLOWEST_SIGNAL_NS { signal_ns } else { Machine::default().signal_ns })
+}
+
+/// A message is copied into the ring by one core, and out of it by another.
+fn copy_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
+    let time_ns = |bytes| typical(|| Ok(echo.trip(bytes)?.round_ns));
+    Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?))
+}
+
+/// A long message is lent, and the receiver reads it where it lies.
+fn fetch_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
+    let time_ns = |bytes| {
+        echo.freshen(bytes);
+        Ok(echo.trip(bytes)?.round_ns)
+    };
+    Ok(slope(EXPOSED_BYTES, typical(|| time_ns(EXPOSED_BYTES))?, typical(|| time_ns(0))?))
+}

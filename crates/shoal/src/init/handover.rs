@@ -1,0 +1,80 @@
+//! Handing a node's agent to `shoal run`, or else to a [witness](super::node_monitor), which speaks for the node once all its
+//! processes have ended.
+//!
+//! The launcher's ranks inherit one socket. On it each node's host sends the job's secret, the census and the node's
+//! control files.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::sync::Arc;
+
+use rustix::net::sockopt::{self, Timeout};
+use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, socketpair};
+use serde::{Deserialize, Serialize};
+use shoal_engine::hash;
+
+use super::JobOverview;
+use super::descriptors::{receive_with_files, send_with_files};
+use super::limits::{HANDOVER_BYTES, HANDOVER_TIME};
+use super::records::encode;
+use super::terms::BUILD;
+use crate::control::{AgentSetup, ControlFiles, NodeControl};
+use crate::directory::{SECRET_BYTES, Secret};
+use crate::emulation::EmulatedNetwork;
+use crate::init::settings::Settings;
+
+#[derive(Serialize, Deserialize)]
+struct Handover {
+    /// A hash of it. A launcher of another build might misread the node's files, and so must not speak for it.
+    build: u64,
+    secret: [u8; SECRET_BYTES],
+    spares: usize,
+    timeouts: bool,
+}
+
+/// The launcher's end of the socket, and the end that its ranks must find in `SHOAL_HANDOVER`.
+pub fn sockets() -> io::Result<(OwnedFd, OwnedFd)> {
+    let (ours, theirs) = socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    sockopt::set_socket_timeout(&theirs, Timeout::Send, Some(HANDOVER_TIME))?;
+    Ok((ours, theirs))
+}
+
+/// If this fails, as when a wrapper has closed the socket, the death of the whole node will look like silence.
+pub(super) fn send(
+    socket: RawFd,
+    settings: &Settings,
+    secret: &Secret,
+    modex: BorrowedFd,
+    control: &ControlFiles,
+) -> io::Result<()> {
+    let socket = shoal_os::launch::inherited(socket)?;
+    // The number may have become that of one of the program's own files.
+    if sockopt::socket_domain(&socket)? != AddressFamily::UNIX
+        || sockopt::socket_type(&socket)? != SocketType::SEQPACKET
+    {
+        return Err(io::ErrorKind::InvalidInput.into());
+    }
+    let handover = Handover {
+        build: hash(BUILD),
+        secret: *secret.expose(),
+        spares: settings.spares,
+        timeouts: settings.timeouts,
+    };
+    let files = [&[modex][..], &control.descriptors()].concat();
+    Ok(send_with_files(&socket, &encode(&handover), &files, SendFlags::empty())?)
+}
+
+/// Takes one message off the launcher's end, without waiting. `None` unless it is a whole node.
+pub fn receive(socket: impl AsFd, emulated_network: Option<&EmulatedNetwork>) -> Option<NodeControl> {
+    let mut message = [0; HANDOVER_BYTES];
+    let (bytes, files) = receive_with_files(socket, &mut message)?;
+    let handover = postcard::from_bytes::<Handover>(&message[..bytes]).ok();
+    let Handover { secret, spares, timeouts, .. } =
+        handover.filter(|handover| handover.build == hash(BUILD))?;
+    let [modex, control @ ..]: [OwnedFd; 1 + ControlFiles::COUNT] = files.try_into().ok()?;
+    let JobOverview { directory, node, .. } = JobOverview::read(modex.into())?;
+    let files = ControlFiles::open(control).ok()?;
+    let (directory, secret) = (Arc::new(directory), Secret::from_bytes(secret));
+    let emulated_network = emulated_network.cloned();
+    Some(NodeControl::new(files, AgentSetup { directory, node, secret, spares, timeouts, emulated_network }))
+}

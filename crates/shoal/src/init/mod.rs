@@ -1,0 +1,263 @@
+//! Start-up: from a process that a launcher has started to a member of a job.
+//!
+//! The launcher's store holds one record for each node, not for each rank, and only one rank of each node
+//! reads it. Four barriers separate the stages:
+//!
+//! 1. Rank 0 puts the job's secret, and the [terms] that all must share.
+//! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
+//!    others, its *guests*, introduce themselves.
+//! 3. Each host puts its node's record.
+//! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory
+//!    and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a [witness].
+//!
+//! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
+//! the [gauge](crate::init::calibration) ends start-up.
+
+mod address;
+pub mod calibration;
+mod cores;
+mod descriptors;
+mod error;
+mod foreign;
+pub mod handover;
+pub(crate) mod holder;
+mod launcher;
+mod limits;
+mod modex;
+mod node_leader;
+pub mod node_monitor;
+mod program;
+mod records;
+mod sample;
+pub mod settings;
+mod terms;
+mod udp_check;
+
+use std::fs::File;
+use std::net::{IpAddr, Ipv4Addr};
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Instant;
+use std::{env, io};
+
+use rustix::fs::{MemfdFlags, memfd_create};
+use shoal_engine::Process;
+use shoal_pmi::{Client, STARTED_KEY};
+
+pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
+use self::cores::Cores;
+pub use self::error::StartupError;
+pub use self::foreign::ForeignTask;
+pub use self::launcher::defer_to_rank_0;
+use self::modex::Modex;
+pub use self::modex::{JobOverview, MODEX_NAME};
+use self::node_leader::{Follower, NodeLeader, Role};
+use self::records::{Record, Resident};
+use self::sample::Sample;
+use self::settings::Settings;
+pub(crate) use self::udp_check::check_udp;
+use crate::control::{AgentSocket, ControlFiles};
+use crate::directory::{Directory, Interface, Secret};
+use crate::emulation::EmulatedNetwork;
+use crate::net::Endpoint;
+
+/// All that start-up gives a process.
+pub struct Joined {
+    /// This process.
+    pub me: Process,
+    /// Every process. Nodes are numbered in the order of their lowest processes.
+    pub directory: Arc<Directory>,
+    /// The job's secret.
+    pub secret: Secret,
+    /// Where this process listens.
+    pub endpoint: Endpoint,
+    /// An empty memfd, the same for all processes of the node.
+    pub segment: OwnedFd,
+    /// What the node's processes share with their agent.
+    pub control: ControlFiles,
+    /// How many of the last processes are spares.
+    pub spares: usize,
+    /// The processes that run another program than the last spare.
+    pub other_programs: Vec<Range<Process>>,
+    /// How many working processes share a core, where they are densest.
+    pub crowding: usize,
+    /// Whether every process may read the memory of the others on its node.
+    pub may_fetch: bool,
+    /// The emulated links, if there are any.
+    pub emulated_network: Option<EmulatedNetwork>,
+    /// The launcher, if there is one. It expects to hear `finalize` or `abort`, from an idle spare too.
+    pub pmi: Option<Client>,
+}
+
+/// Joins the job that this process was launched into. With no launcher, that is a job of one.
+pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
+    let patience = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
+    let deadline = Instant::now() + patience;
+    let mut pmi = launcher::find(deadline)?;
+    if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi)) {
+        crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
+    }
+    let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
+    if me == 0 {
+        settings.warnings.iter().for_each(|warning| eprintln!("shoal: {warning}"));
+    }
+    let spares = settings.spares;
+    if spares >= size {
+        return Err(StartupError::OnlySpares { spares, size });
+    }
+    let emulated_network = settings.emulation.map(open_emulated_network).transpose()?;
+
+    check_congestion(&settings.sockets)?;
+    let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
+    let interfaces = if size > 1 { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
+    let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
+    let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
+    let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
+    let sample = if settings.single_copy { Sample::offer()? } else { None };
+    let program = pmi.as_mut().filter(|_| spares > 0).map(program::fingerprint).transpose()?;
+    let myself = Resident {
+        process: me,
+        port: endpoints[0].address().port(),
+        pid: std::process::id(),
+        sample,
+        program,
+    };
+    let mut record = Record {
+        name: label.clone().unwrap_or_else(host_name),
+        interfaces: interfaces.clone(),
+        agent_port: 0,
+        cores: Cores::default(),
+        may_fetch: false,
+        residents: vec![myself],
+    };
+
+    let (secret, (modex, segment, control)) = match &mut pmi {
+        Some(pmi) => {
+            let (secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
+            terms::compare(pmi, &first_terms, settings, &record.name)?;
+            let outcome = match node_leader::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
+                Role::NodeLeader(leader) => start_as_leader(pmi, &leader, record, settings, &secret)?,
+                Role::Follower(follower) => start_as_follower(pmi, &follower)?,
+            };
+            (secret, outcome)
+        }
+        None => {
+            let secret = Secret::random()?;
+            let control = create_control(&mut record, settings, &secret)?;
+            let modex = modex::write(vec![record], size, spares, me, &secret)?;
+            (secret, (modex, new_segment()?, control))
+        }
+    };
+    let Modex { directory, crowding, may_fetch, other_programs } = modex::read(modex, size)?;
+    let directory = Arc::new(directory);
+    check_interfaces(&directory, me, &interfaces)?;
+    let endpoint = endpoints.swap_remove(directory.rail(me));
+    Ok(Joined {
+        me,
+        directory,
+        secret,
+        endpoint,
+        segment,
+        control,
+        spares,
+        other_programs,
+        crowding,
+        may_fetch,
+        emulated_network,
+        pmi,
+    })
+}
+
+/// Waits for every process, and tells the launcher that from now on they look after their own failures.
+pub fn conclude(pmi: &mut Client) -> Result<(), shoal_pmi::Error> {
+    if pmi.rank() == 0 {
+        pmi.put(STARTED_KEY, "1")?;
+    }
+    pmi.barrier()
+}
+
+fn start_as_leader(
+    pmi: &mut Client,
+    leader: &NodeLeader,
+    mut own: Record,
+    settings: &Settings,
+    secret: &Secret,
+) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
+    own.admit(leader.serve_through_barrier(pmi, &[])?);
+    own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
+    own.try_samples();
+    let control = create_control(&mut own, settings, secret)?;
+    records::publish(pmi, &own)?;
+    pmi.barrier()?;
+    let modex = modex::write(records::collect(pmi)?, pmi.size(), settings.spares, pmi.rank(), secret)?;
+    let segment = new_segment()?;
+    if let Some(socket) = settings.handover {
+        let _ = handover::send(socket, settings, secret, modex.as_fd(), &control);
+    } else if own.residents.len() < pmi.size() {
+        let _ =
+            node_monitor::summon(|socket| handover::send(socket, settings, secret, modex.as_fd(), &control));
+    }
+    leader.serve_through_barrier(
+        pmi,
+        &[&[modex.as_fd(), segment.as_fd()][..], &control.descriptors()].concat(),
+    )?;
+    Ok((modex, segment, control))
+}
+
+fn start_as_follower(
+    pmi: &mut Client,
+    follower: &Follower,
+) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
+    pmi.barrier()?;
+    pmi.barrier()?;
+    let [modex, segment, control @ ..] = follower.fetch()?;
+    pmi.barrier()?;
+    Ok((modex.into(), segment, ControlFiles::open(control)?))
+}
+
+/// Puts the agent's port in the record, which must list all residents by now.
+fn create_control(
+    record: &mut Record,
+    settings: &Settings,
+    secret: &Secret,
+) -> Result<ControlFiles, StartupError> {
+    let socket = AgentSocket::bind(&record.interfaces, settings.ports.clone(), settings.sockets.dscp, secret);
+    let socket = socket.map_err(|cause| cannot_listen(&record.interfaces, cause))?;
+    record.agent_port = socket.port();
+    Ok(ControlFiles::create(record.residents.len(), socket)?)
+}
+
+fn cannot_listen(interfaces: &[Interface], cause: io::Error) -> StartupError {
+    StartupError::Listen { addresses: list_addresses(interfaces), cause }
+}
+
+/// The processes of a node must have the same interfaces, and all nodes as many.
+fn check_interfaces(directory: &Directory, me: Process, own: &[Interface]) -> Result<(), StartupError> {
+    let nodes = directory.nodes();
+    let [leaders, own] = [&nodes[directory.node_of(me)].interfaces, own].map(list_addresses);
+    if leaders != own {
+        return Err(StartupError::TwoAddresses(leaders, own));
+    }
+    match nodes.iter().find(|node| node.interfaces.len() != directory.rails()) {
+        Some(odd) => Err(StartupError::UnequalRails {
+            nodes: [&nodes[0], odd].map(|node| node.name.clone()),
+            counts: [&nodes[0], odd].map(|node| node.interfaces.len()),
+        }),
+        None => Ok(()),
+    }
+}
+
+fn open_emulated_network(descriptor: i32) -> Result<EmulatedNetwork, StartupError> {
+    let emulated_network = shoal_os::launch::inherited(descriptor).and_then(EmulatedNetwork::open);
+    emulated_network.map_err(|cause| StartupError::Descriptor { variable: "SHOAL_EMULATION", cause })
+}
+
+fn new_segment() -> io::Result<OwnedFd> {
+    Ok(memfd_create("shoal-node", MemfdFlags::CLOEXEC)?)
+}
+
+/// What this machine calls itself.
+pub fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}

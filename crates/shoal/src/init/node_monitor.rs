@@ -1,0 +1,80 @@
+//! A node's witness: a small process that outlives the node's ranks, and tells the other nodes that they have all ended.
+//!
+//! `shoal run` does that itself. Under another launcher each node's host starts `shoal witness`, from the tree that the
+//! library is installed in. Without it a node whose ranks all crash is only silent, and counts against a quorum.
+
+use std::os::fd::{AsRawFd, RawFd};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs, io};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use shoal_os::launch::keep_from_children;
+use shoal_os::process::with_signals_blocked;
+
+use super::handover;
+use super::limits::NODE_MONITOR_INTERVAL;
+
+/// Starts a witness, with whatever `hand_over` has sent on the socket that it is given.
+pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Result<()> {
+    let (theirs, ours) = handover::sockets()?;
+    hand_over(ours.as_raw_fd())?;
+    let mut command = Command::new(shoal_command().ok_or(io::ErrorKind::NotFound)?);
+    // A profiler or a library that is preloaded is meant for the ranks.
+    command.args(["witness", "--detach"]).env_remove("LD_PRELOAD").current_dir("/");
+    command.stdin(theirs).stdout(Stdio::null()).stderr(Stdio::null());
+    // It must outlive any signal that the ranks may.
+    with_signals_blocked(|| command.spawn())?.wait().map(drop)
+}
+
+/// `PREFIX/bin/shoal`, if this code is in a library in `PREFIX/lib`.
+fn shoal_command() -> Option<PathBuf> {
+    let here = (shoal_command as fn() -> _) as usize;
+    let maps = fs::read("/proc/self/maps").ok()?;
+    String::from_utf8_lossy(&maps).lines().find_map(|line| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        let [start, end] = [start, end].map(|address| usize::from_str_radix(address, 16).ok());
+        let holds_this_code = (start?..end?).contains(&here);
+        let file = Path::new(&line[line.find('/').filter(|_| holds_this_code)?..]);
+        let is_library = file.file_name()?.as_encoded_bytes().starts_with(b"libmpi_abi.so");
+        Some(file.parent()?.parent()?.join("bin/shoal")).filter(|_| is_library)
+    })
+}
+
+/// Starts the witness proper, which is then no child of the program's, since that may wait for all of those. It gets none
+/// of the program's files either: launchers learn of a crash from the closing of one.
+pub fn detach() -> io::Result<()> {
+    let descriptors = fs::read_dir("/proc/self/fd")?.flatten();
+    let descriptors = descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    descriptors.filter(|&descriptor| descriptor > 2).for_each(keep_from_children);
+    Command::new(env::current_exe()?).arg("witness").spawn().map(drop)
+}
+
+/// Takes a node off standard input, waits until all its processes have ended, and announces that. It also
+/// announces an end that leaves only stopped processes.
+pub fn attend() -> io::Result<()> {
+    let node = handover::receive(io::stdin(), None).ok_or(io::ErrorKind::InvalidInput)?;
+    let mut announced = 0;
+    while let Some(pid) = node.living_pid() {
+        let ends = node.unattended_ends();
+        if ends > announced {
+            announced = ends;
+            node.announce_end()?;
+        }
+        if has_ended_soon(pid) && node.living_pid() == Some(pid) {
+            return Ok(()); // It has died in start-up, so there is no job.
+        }
+    }
+    node.announce_end()
+}
+
+/// Also true of a process that cannot be watched.
+fn has_ended_soon(pid: u32) -> bool {
+    let Some(Ok(process)) = Pid::from_raw(pid.cast_signed()).map(|pid| pidfd_open(pid, PidfdFlags::empty()))
+    else {
+        return true;
+    };
+    poll(&mut [PollFd::new(&process, PollFlags::IN)], Timespec::try_from(NODE_MONITOR_INTERVAL).ok().as_ref())
+        == Ok(1)
+}

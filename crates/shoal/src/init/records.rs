@@ -1,0 +1,150 @@
+//! What goes through the launcher's store: the job's secret, and one record for each node.
+//!
+//! Nobody knows the nodes in advance, so a record's key is its node's lowest process. A reader starts at
+//! process 0, and goes on to the lowest that no record so far has listed.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
+use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
+use shoal_pmi::Client;
+
+use super::StartupError::{self, Damaged};
+use super::cores::Cores;
+use super::sample::Sample;
+use crate::directory::{Interface, Secret};
+
+const SECRET_KEY: &str = "shoal-secret";
+/// Parts the secret from rank 0's terms. It is not in the encoding's alphabet.
+const BEFORE_TERMS: char = '.';
+const HELLO_PURPOSE: &str = "start-up hello";
+
+/// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
+const CONTINUED: &str = "+";
+
+/// A process, as it introduces itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resident {
+    pub process: Process,
+    pub port: u16,
+    pub pid: u32,
+    /// Offered if it is willing to lend its buffers.
+    pub sample: Option<Sample>,
+    /// Its [fingerprint](super::program::fingerprint), in a job with spares. To stay short, a record leaves out one that is
+    /// the same as the previous resident's.
+    pub program: Option<u64>,
+}
+
+/// A node, as its host describes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub name: String,
+    pub interfaces: Vec<Interface>,
+    pub agent_port: u16,
+    pub cores: Cores,
+    /// Whether the host could read the memory of all residents.
+    pub may_fetch: bool,
+    /// In ascending order, and never empty.
+    pub residents: Vec<Resident>,
+}
+
+impl Record {
+    /// Adds residents, some of which may have called twice.
+    pub fn admit(&mut self, followers: Vec<Resident>) {
+        self.residents.extend(followers);
+        self.residents.sort_by_key(|resident| resident.process);
+        self.residents.dedup();
+        let mut previous = None;
+        for Resident { program, .. } in &mut self.residents {
+            if std::mem::replace(&mut previous, *program) == *program {
+                *program = None;
+            }
+        }
+    }
+
+    /// Each resident, with its program's fingerprint.
+    pub fn programs(&self) -> impl Iterator<Item = (Process, Option<u64>)> {
+        self.residents.iter().scan(None, |program, resident| {
+            *program = resident.program.or(*program);
+            Some((resident.process, *program))
+        })
+    }
+
+    /// Settles `may_fetch`. The samples are used up, since other nodes have no use for them.
+    pub fn try_samples(&mut self) {
+        self.may_fetch = true;
+        for Resident { pid, sample, .. } in &mut self.residents {
+            self.may_fetch &= sample.take().is_some_and(|sample| sample.is_readable_in(*pid));
+        }
+    }
+}
+
+/// What a guest says to its host: an encoded [`Resident`], under the job's seal.
+pub fn sign_hello(secret: &Secret, body: &[u8]) -> Vec<u8> {
+    [&secret.mac(HELLO_PURPOSE, &[body]), body].concat()
+}
+
+pub fn open_hello(secret: &Secret, hello: &[u8]) -> Option<Resident> {
+    let (mac, body) = hello.split_first_chunk()?;
+    secret.verifies(mac, HELLO_PURPOSE, &[body]).then(|| postcard::from_bytes(body).ok())?
+}
+
+/// Gives every process the secret that rank 0 draws, and rank 0's `terms`. It takes one barrier.
+pub fn share_secret(pmi: &mut Client, terms: &str) -> Result<(Secret, String), StartupError> {
+    if pmi.rank() == 0 {
+        let (secret, terms) = (BASE64.encode(Secret::random()?.expose()), BASE64.encode(terms));
+        pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
+    }
+    pmi.barrier()?;
+    let value = pmi.get(SECRET_KEY)?;
+    let (secret, terms) = value.split_once(BEFORE_TERMS).unwrap_or((&value, ""));
+    let [secret, terms] = [secret, terms].map(|text| BASE64.decode(text).map_err(|_| Damaged));
+    let secret = Secret::from_bytes(secret?.try_into().map_err(|_| Damaged)?);
+    Ok((secret, String::from_utf8_lossy(&terms?).into_owned()))
+}
+
+pub fn publish(pmi: &mut Client, record: &Record) -> Result<(), StartupError> {
+    let text = BASE64.encode(encode(record));
+    let part_bytes = pmi.value_bytes().saturating_sub(CONTINUED.len()).max(1);
+    for (part, start) in (0..text.len()).step_by(part_bytes).enumerate() {
+        let end = text.len().min(start + part_bytes);
+        let mark = if end < text.len() { CONTINUED } else { "" };
+        pmi.put(&key(record.residents[0].process, part), &[&text[start..end], mark].concat())?;
+    }
+    Ok(())
+}
+
+/// Gets every node's record.
+pub fn collect(pmi: &mut Client) -> Result<Vec<Record>, StartupError> {
+    let mut is_listed = vec![false; pmi.size()];
+    let mut records = Vec::new();
+    for process in 0..pmi.size() {
+        if !is_listed[process] {
+            let record = get(pmi, process)?;
+            for resident in &record.residents {
+                *is_listed.get_mut(resident.process).ok_or(Damaged)? = true;
+            }
+            records.push(record);
+        }
+    }
+    Ok(records)
+}
+
+fn get(pmi: &mut Client, lowest: Process) -> Result<Record, StartupError> {
+    let mut text = String::new();
+    for part in 0.. {
+        let value = pmi.get(&key(lowest, part))?;
+        text += value.trim_end_matches(CONTINUED);
+        if !value.ends_with(CONTINUED) {
+            break;
+        }
+    }
+    postcard::from_bytes(&BASE64.decode(text).map_err(|_| Damaged)?).map_err(|_| Damaged)
+}
+
+fn key(lowest: Process, part: usize) -> String {
+    format!("shoal-node-{lowest}-{part}")
+}
+
+pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+    postcard::to_allocvec(value).expect("plain data can be encoded")
+}

@@ -1,0 +1,444 @@
+//! The settings: a few environment variables, all named `SHOAL_*`, in one table.
+
+use std::ffi::OsString;
+use std::net::IpAddr;
+use std::num::NonZeroU64;
+use std::ops::RangeInclusive;
+use std::os::fd::RawFd;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::directory::Directory;
+use crate::init::calibration::Given;
+use crate::net::SocketOptions;
+
+const PREFIX: &str = "SHOAL_";
+
+/// What the environment asks of this process. [`SETTINGS`] explains each field.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// `SHOAL_ADDRESS`, which is empty if it is unset.
+    pub addresses: Vec<Address>,
+    /// `SHOAL_ALGORITHM`
+    pub algorithm: Option<String>,
+    /// `SHOAL_DEADLINE`
+    pub deadline: Duration,
+    /// `SHOAL_EMULATION`
+    pub emulation: Option<RawFd>,
+    /// `SHOAL_HANDOVER`
+    pub handover: Option<RawFd>,
+    /// `SHOAL_MACHINE`
+    pub machine: Given,
+    /// `SHOAL_MESSAGE_DEADLINE`
+    pub message_deadline: Option<Duration>,
+    /// `SHOAL_NODE`
+    pub node: Option<String>,
+    /// `SHOAL_PORTS`
+    pub ports: Option<RangeInclusive<u16>>,
+    /// `SHOAL_REPORT`
+    pub report: Option<PathBuf>,
+    /// `SHOAL_SINGLE_COPY`
+    pub single_copy: bool,
+    /// `SHOAL_CONGESTION` and `SHOAL_DSCP`
+    pub sockets: SocketOptions,
+    /// `SHOAL_SPARES`
+    pub spares: usize,
+    /// `SHOAL_STARTUP_DEADLINE`
+    pub startup_deadline: Duration,
+    /// `SHOAL_TIMEOUTS`
+    pub timeouts: bool,
+    /// `SHOAL_TRACE`
+    pub trace: Option<PathBuf>,
+    /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
+    pub warnings: Vec<String>,
+}
+
+/// Where a process listens for other nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Address {
+    /// This address.
+    Ip(IpAddr),
+    /// The address of the network interface with this name.
+    Interface(String),
+}
+
+/// A row of [`SETTINGS`].
+#[derive(Debug)]
+pub struct Setting {
+    /// The environment variable.
+    pub name: &'static str,
+    /// The values that it takes.
+    pub takes: &'static str,
+    /// What holds if it is unset or empty.
+    pub default: &'static str,
+    /// What it does.
+    pub about: &'static str,
+    apply: fn(&mut Settings, &str) -> Option<()>,
+}
+
+/// Every setting, with its documentation.
+pub const SETTINGS: &[Setting] = &[
+    Setting {
+        name: "SHOAL_ADDRESS",
+        takes: "an IP address or the name of a network interface, or a list of up to 16 such as eth0,eth1",
+        default: "the first IPv4 address that is up and not loopback",
+        about: "Where processes listen for other nodes. Those of a node take the entries in turn. Give every node as many.",
+        apply: |settings, text| addresses(text).map(|addresses| settings.addresses = addresses),
+    },
+    Setting {
+        name: "SHOAL_ALGORITHM",
+        takes: "the name of an algorithm",
+        default: "the cheapest by the cost model",
+        about: "Forces an algorithm on the calls that it applies to. Start-up fails unless every process has the same.",
+        apply: |settings, text| name(text).map(|name| settings.algorithm = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_CC",
+        takes: "a command",
+        default: "cc",
+        about: "The compiler that `mpicc` runs.",
+        apply: |_, _| Some(()),
+    },
+    Setting {
+        name: "SHOAL_CONGESTION",
+        takes: "a name such as cubic or bbr",
+        default: "the system's own",
+        about: "TCP's congestion control for what this process sends.",
+        apply: |settings, text| name(text).map(|name| settings.sockets.congestion = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_CXX",
+        takes: "a command",
+        default: "c++",
+        about: "The compiler that `mpicxx` runs.",
+        apply: |_, _| Some(()),
+    },
+    Setting {
+        name: "SHOAL_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "1h",
+        about: "How long a collective or an agreement waits for live ranks that have not entered it.",
+        apply: |settings, text| duration(text).map(|time| settings.deadline = time),
+    },
+    Setting {
+        name: "SHOAL_DSCP",
+        takes: "a number from 0 to 63",
+        default: "46",
+        about: "The class that marks small calls and control traffic, so that switches can let them pass bulk data. Start-up fails unless every process has the same.",
+        apply: |settings, text| {
+            text.parse().ok().filter(|&dscp| dscp < 64).map(|dscp| settings.sockets.dscp = dscp)
+        },
+    },
+    Setting {
+        name: "SHOAL_EMULATION",
+        takes: "a file descriptor",
+        default: "the real network",
+        about: "Set by `shoal run`, to pass on the state of its emulated links.",
+        apply: |settings, text| {
+            text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.emulation = Some(fd))
+        },
+    },
+    Setting {
+        name: "SHOAL_FC",
+        takes: "a command",
+        default: "gfortran",
+        about: "The compiler that `mpifort` runs.",
+        apply: |_, _| Some(()),
+    },
+    Setting {
+        name: "SHOAL_HANDOVER",
+        takes: "a file descriptor",
+        default: "the death of a whole node looks like silence",
+        about: "Set by `shoal run`, so that it can tell the other nodes when all processes of one have ended.",
+        apply: |settings, text| {
+            text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.handover = Some(fd))
+        },
+    },
+    Setting {
+        name: "SHOAL_MACHINE",
+        takes: "a list such as hop=65us,link=2500mbit: times hop, message, signal; rates link, socket, copy, fetch; burst in bytes; crowding",
+        default: "measured at start-up",
+        about: "Gives the cost model these parameters instead of measuring them. Rank 0's hold for all.",
+        apply: |settings, text| Given::parse(text).map(|given| settings.machine = given),
+    },
+    Setting {
+        name: "SHOAL_MESSAGE_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "no deadline",
+        about: "How long a send, receive or probe waits for a live rank. Spares that have been idle for so long exit.",
+        apply: |settings, text| duration(text).map(|time| settings.message_deadline = Some(time)),
+    },
+    Setting {
+        name: "SHOAL_NODE",
+        takes: "a name of up to 255 bytes",
+        default: "Slurm's name for the node, or else the host's",
+        about: "Sets processes of one machine apart: only those with the same name share memory.",
+        apply: |settings, text| name(text).map(|name| settings.node = Some(name)),
+    },
+    Setting {
+        name: "SHOAL_PORTS",
+        takes: "a range such as 10000-10999",
+        default: "any free port",
+        about: "The ports on which processes listen. Each takes one for TCP, and each node one for both TCP and UDP.",
+        apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
+    },
+    Setting {
+        name: "SHOAL_REPORT",
+        takes: "the name of a file",
+        default: "no report",
+        about: "Where rank 0 writes a page that shows where the job's time went. Give it to every process.",
+        apply: |settings, text| path(text).map(|path| settings.report = Some(path)),
+    },
+    Setting {
+        name: "SHOAL_SINGLE_COPY",
+        takes: "on or off",
+        default: "on",
+        about: "Whether ranks of a node may read each other's buffers directly, where the system allows it.",
+        apply: |settings, text| switch(text).map(|on| settings.single_copy = on),
+    },
+    Setting {
+        name: "SHOAL_SPARES",
+        takes: "a count",
+        default: "0",
+        about: "How many of the processes launched, the last ones, wait to replace ranks that fail. Start-up fails unless every process has the same.",
+        apply: |settings, text| text.parse().ok().map(|count| settings.spares = count),
+    },
+    Setting {
+        name: "SHOAL_STARTUP_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "10m",
+        about: "How long start-up waits for the launcher and the other processes.",
+        apply: |settings, text| duration(text).map(|time| settings.startup_deadline = time),
+    },
+    Setting {
+        name: "SHOAL_TIMEOUTS",
+        takes: "on or off",
+        default: "on",
+        about: "Turn it off under a debugger: silence is then no failure, and no deadline applies. Start-up fails unless every process has the same.",
+        apply: |settings, text| switch(text).map(|on| settings.timeouts = on),
+    },
+    Setting {
+        name: "SHOAL_TRACE",
+        takes: "the name of a file",
+        default: "no trace",
+        about: "Where rank 0 writes a timeline of all calls, which Perfetto opens. Give it to every process.",
+        apply: |settings, text| path(text).map(|path| settings.trace = Some(path)),
+    },
+];
+
+/// A setting with a value that it does not take.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{name} is `{value}`, but takes {takes}")]
+pub struct SettingsError {
+    name: &'static str,
+    value: String,
+    takes: String,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            addresses: Vec::new(),
+            algorithm: None,
+            deadline: Duration::from_secs(60 * 60),
+            emulation: None,
+            handover: None,
+            machine: Given::default(),
+            message_deadline: None,
+            node: None,
+            ports: None,
+            report: None,
+            single_copy: true,
+            sockets: SocketOptions::default(),
+            spares: 0,
+            startup_deadline: Duration::from_secs(10 * 60),
+            timeouts: true,
+            trace: None,
+            warnings: Vec::new(),
+        }
+    }
+}
+
+impl Settings {
+    /// Longer than any job, and short enough to add to any instant.
+    pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+
+    /// Reads this process's environment.
+    pub fn from_env() -> Result<Self, SettingsError> {
+        Self::from_variables(std::env::vars_os())
+    }
+
+    fn from_variables(variables: impl Iterator<Item = (OsString, OsString)>) -> Result<Self, SettingsError> {
+        let mut settings = Self::default();
+        for (name, value) in variables {
+            let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+            if !name.starts_with(PREFIX) || value.is_empty() {
+                continue;
+            }
+            match SETTINGS.iter().find(|setting| setting.name == name) {
+                Some(setting) => (setting.apply)(&mut settings, &value).ok_or_else(|| SettingsError {
+                    name: setting.name,
+                    value: value.into(),
+                    takes: setting.takes.into(),
+                })?,
+                None => settings.warnings.push(misspelt(&name)),
+            }
+        }
+        settings.algorithm.as_deref().map_or(Ok(()), check_algorithm)?;
+        Ok(settings)
+    }
+}
+
+/// Which values the parameters after the colon may have depends on the call, so only their form can be checked.
+fn check_algorithm(value: &str) -> Result<(), SettingsError> {
+    let names: Vec<_> = shoal_plan::ALGORITHMS.iter().map(|algorithm| algorithm.name()).collect();
+    let (name, parameters) = value.split_once(':').map_or((value, None), |(name, rest)| (name, Some(rest)));
+    if names.contains(&name) && parameters.is_none_or(shoal_plan::are_parameters) {
+        return Ok(());
+    }
+    let takes = format!(
+        "one of {}, alone or with all its parameters as `shoal explain` prints them",
+        names.join(", ")
+    );
+    Err(SettingsError { name: "SHOAL_ALGORITHM", value: value.into(), takes })
+}
+
+/// Guesses only if at most half of what follows the prefix would have to change, or one name begins the other.
+fn misspelt(name: &str) -> String {
+    let capitals = name.to_uppercase();
+    let edits = |known: &&str| strsim::damerau_levenshtein(known, &capitals);
+    let is_like = |known: &&str| {
+        2 * edits(known) <= known.len() - PREFIX.len()
+            || known.starts_with(&capitals)
+            || capitals.starts_with(known)
+    };
+    match SETTINGS.iter().map(|setting| setting.name).filter(is_like).min_by_key(edits) {
+        Some(nearest) => format!("{name} is no setting and has no effect; did you mean {nearest}?"),
+        None => format!("{name} is no setting and has no effect; `man shoal` lists them"),
+    }
+}
+
+/// Reads IP addresses or names of interfaces, with commas between them.
+pub fn addresses(text: &str) -> Option<Vec<Address>> {
+    let addresses = text.split(',').map(|entry| address(entry.trim())).collect::<Option<Vec<_>>>()?;
+    (addresses.len() <= Directory::MOST_RAILS).then_some(addresses)
+}
+
+fn address(text: &str) -> Option<Address> {
+    match text.parse::<IpAddr>() {
+        // Other nodes are told the address, and could do nothing with a wildcard.
+        Ok(ip) => (!ip.is_unspecified()).then_some(Address::Ip(ip)),
+        Err(_) => name(text).filter(|name| !name.is_empty()).map(Address::Interface),
+    }
+}
+
+/// Reads a range of ports, such as `10000-10999`.
+pub fn ports(text: &str) -> Option<RangeInclusive<u16>> {
+    let (low, high) = text.split_once('-')?;
+    Some(low.parse().ok()?..=high.parse().ok()?).filter(|ports| !ports.is_empty() && *ports.start() > 0)
+}
+
+fn name(text: &str) -> Option<String> {
+    (text.len() <= 255).then(|| text.to_owned())
+}
+
+fn path(text: &str) -> Option<PathBuf> {
+    (!text.ends_with('/')).then(|| text.into())
+}
+
+fn duration(text: &str) -> Option<Duration> {
+    humantime::parse_duration(text)
+        .ok()
+        .filter(|time| !time.is_zero())
+        .map(|time| time.min(Settings::FOREVER))
+}
+
+/// Reads a rate above zero with its unit, such as `2500mbit`.
+pub fn bits_per_second(text: &str) -> Option<NonZeroU64> {
+    let lowercase = text.to_lowercase();
+    let units = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9), ("tbit", 1e12)];
+    let in_unit = |(unit, bits): (&str, f64)| Some(lowercase.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
+    let rate = units.into_iter().find_map(in_unit).filter(|rate| rate.is_finite());
+    rate.and_then(|rate| NonZeroU64::new(rate as u64))
+}
+
+fn switch(text: &str) -> Option<bool> {
+    match text {
+        "on" => Some(true),
+        "off" => Some(false),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(variables: &[(&str, &str)]) -> Result<Settings, SettingsError> {
+        Settings::from_variables(variables.iter().map(|&(name, value)| (name.into(), value.into())))
+    }
+
+    #[test]
+    fn documented_defaults_are_the_real_ones() {
+        for setting in SETTINGS.iter().filter(|setting| !setting.default.contains(' ')) {
+            assert_eq!(read(&[(setting.name, setting.default)]).unwrap(), Settings::default());
+        }
+    }
+
+    #[test]
+    fn values_reach_their_fields() {
+        let settings =
+            read(&[("SHOAL_DEADLINE", "90s"), ("SHOAL_ADDRESS", "ib0,10.0.0.1"), ("PATH", "/bin")]).unwrap();
+        let addresses = vec![Address::Interface("ib0".into()), Address::Ip([10, 0, 0, 1].into())];
+        assert_eq!(
+            settings,
+            Settings { deadline: Duration::from_secs(90), addresses, ..Settings::default() }
+        );
+    }
+
+    #[test]
+    fn a_bad_value_is_an_error_that_says_what_is_taken() {
+        let error = read(&[("SHOAL_TIMEOUTS", "no")]).unwrap_err();
+        assert_eq!(error.to_string(), "SHOAL_TIMEOUTS is `no`, but takes on or off");
+    }
+
+    #[test]
+    fn a_class_has_six_bits_and_a_list_no_gaps() {
+        assert_eq!(read(&[("SHOAL_DSCP", "63")]).unwrap().sockets.dscp, 63);
+        assert!(read(&[("SHOAL_DSCP", "64")]).is_err() && read(&[("SHOAL_ADDRESS", "eth0,")]).is_err());
+    }
+
+    #[test]
+    fn an_unknown_algorithm_is_an_error_that_lists_the_known_ones() {
+        let error = read(&[("SHOAL_ALGORITHM", "quick")]).unwrap_err().to_string();
+        assert!(shoal_plan::ALGORITHMS.iter().all(|algorithm| error.contains(algorithm.name())), "{error}");
+        assert!(read(&[("SHOAL_ALGORITHM", "tree:radix=2,leaders=1")]).is_ok());
+    }
+
+    #[test]
+    fn parameters_that_no_algorithm_has_are_an_error() {
+        for value in ["tree:nonsense", "tree:", "tree:radix=two,leaders=1", "tree:leaders=1", "tree:width=2"]
+        {
+            assert!(read(&[("SHOAL_ALGORITHM", value)]).is_err(), "{value}");
+        }
+    }
+
+    #[test]
+    fn a_misspelt_name_is_reported_with_the_nearest() {
+        let warnings = read(&[("SHOAL_TIMEOUT", "off")]).unwrap().warnings;
+        assert_eq!(warnings, ["SHOAL_TIMEOUT is no setting and has no effect; did you mean SHOAL_TIMEOUTS?"]);
+    }
+
+    #[test]
+    fn a_name_that_is_like_no_setting_gets_no_guess() {
+        assert!(!read(&[("SHOAL_VERBOSITY", "3")]).unwrap().warnings[0].contains("did you mean"));
+    }
+
+    #[test]
+    fn the_wrappers_variables_are_settings() {
+        assert_eq!(
+            read(&["SHOAL_CC", "SHOAL_CXX", "SHOAL_FC"].map(|name| (name, "x"))).unwrap(),
+            Settings::default()
+        );
+    }
+}

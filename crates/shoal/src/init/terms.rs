@@ -1,0 +1,59 @@
+//! What every process of a job must have in common. Rank 0 puts its own, and each process holds its own against those
+//! before it does anything else with another.
+//!
+//! The terms are plain text, so that any two builds can tell that they differ.
+
+use std::{process, thread};
+
+use shoal_pmi::Client;
+
+use super::StartupError;
+use super::limits::REPORTER_TIMEOUT;
+use crate::init::settings::Settings;
+
+/// The version, and a hash of the sources that `build.rs` makes.
+pub const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " from sources ", env!("SOURCES_HASH"));
+
+/// Each process whose terms differ puts its rank here. The one that stays speaks for all.
+const DISSENT_KEY: &str = "shoal-dissent";
+
+/// Each with the name that an error gives it. None has a line break. The build is first, since it decides on the rest.
+/// It is kept in one piece in the library, where `strings` finds it.
+fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
+    vec![
+        ("the build of Shoal", std::hint::black_box(BUILD).into()),
+        ("SHOAL_ALGORITHM", settings.algorithm.clone().unwrap_or("unset".into())),
+        ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
+        ("SHOAL_SPARES", settings.spares.to_string()),
+        ("SHOAL_TIMEOUTS", if settings.timeouts { "on" } else { "off" }.into()),
+    ]
+}
+
+/// This process's terms, a line for each.
+pub fn text(settings: &Settings) -> String {
+    terms(settings).into_iter().map(|(_, value)| value + "\n").collect()
+}
+
+/// How this process differs from rank 0, whose terms are `text`.
+fn difference(text: &str, settings: &Settings, rank: usize, node: &str) -> Option<StartupError> {
+    let mut lines = text.lines();
+    terms(settings).into_iter().find_map(|(name, own)| {
+        let first = lines.next().unwrap_or("unknown").to_owned();
+        (own != first).then(|| StartupError::OtherTerms { name, first, own, rank, node: node.into() })
+    })
+}
+
+/// Takes rank 0's `text`. Of the processes that differ from it, one gets an error and the others leave without a word.
+pub fn compare(pmi: &mut Client, text: &str, settings: &Settings, node: &str) -> Result<(), StartupError> {
+    let Some(error) = difference(text, settings, pmi.rank(), node) else { return Ok(()) };
+    let rank = pmi.rank();
+    let reporter = pmi
+        .put(DISSENT_KEY, &rank.to_string())
+        .and_then(|()| pmi.barrier())
+        .and_then(|()| pmi.get(DISSENT_KEY));
+    if reporter.is_ok_and(|reporter| reporter != rank.to_string()) {
+        thread::sleep(REPORTER_TIMEOUT);
+        process::exit(1);
+    }
+    Err(error)
+}

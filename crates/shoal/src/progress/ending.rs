@@ -1,0 +1,298 @@
+//! How a process ends other than by finalizing, so that no output is lost and the job's status is that of the cause.
+//!
+//! An abort goes: the report, the word to the other ranks, each rank's own output, and only then the launcher, which
+//! may kill them all as soon as it hears. Each launcher finds the job's status in its own way: see [`Launcher`].
+
+use std::os::fd::AsFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use rustix::fs::{FileType, fstat};
+use rustix::io::ioctl_fionread;
+use shoal_engine::Membership;
+use shoal_os::exit;
+use shoal_os::process::{exit_now, extend_writer_timeout};
+use shoal_os::socket::has_unread_output;
+use shoal_pmi::{Client, STORE_PREFIX};
+
+use super::limits::{
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME,
+    SAVING_TIME, SLOWEST_SAVING_TIME, SPREAD_TIME,
+};
+use super::membership::Standing;
+use super::{Runtime, report};
+use crate::init::holder;
+
+/// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
+pub const SURVIVOR_STATUS: i32 = 1;
+
+static MEMBER: OnceLock<Member> = OnceLock::new();
+/// The status of an abort that some thread has begun, and whether that had met a silence.
+static ABORT: OnceLock<(i32, bool)> = OnceLock::new();
+static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
+/// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
+static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
+static ARE_ERRORS_FATAL: AtomicBool = AtomicBool::new(false);
+static HAS_FOREIGN_LAUNCHER: AtomicBool = AtomicBool::new(false);
+
+/// What an ending needs to know without the engine, whose lock it may never get.
+struct Member {
+    runtime: Weak<Runtime>,
+    /// Such as `rank 3 on node n0`.
+    name: String,
+    processes: usize,
+    launcher: Launcher,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Launcher {
+    /// It sees for itself which rank ended first, and whether that had finalized. On several machines, each machine's
+    /// launcher hears of an abort from its own ranks.
+    Shoal,
+    /// It answers an abort by killing the tasks, and then reports their 137 and not the code. So the tasks exit by
+    /// themselves, and the abort is only for any that cannot.
+    Slurm,
+    /// Hydra kills all ranks as soon as one exits unannounced, and mixes their statuses. So it must hear of an abort
+    /// first. Also for a job with no launcher.
+    Other,
+}
+
+impl Launcher {
+    fn of(pmi: &mut Client) -> Self {
+        let job_prefix = env::var("SLURM_JOB_ID").map(|job| job + ".");
+        match pmi.store() {
+            store if store.starts_with(STORE_PREFIX) => Self::Shoal,
+            store if job_prefix.is_ok_and(|prefix| store.starts_with(&prefix)) => Self::Slurm,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Who began an abort.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// This process.
+    Here,
+    /// Another, which has told this one.
+    Elsewhere,
+}
+
+/// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
+pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
+    let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
+    MEMBER.get_or_init(|| Member { runtime: Arc::downgrade(runtime), name, processes, launcher });
+    exit::watch(on_exit, await_slower_ranks);
+}
+
+/// Hydra passes a request to end on to all ranks, and kills the rest when one has obeyed. So none does before all have
+/// saved their output.
+fn await_slower_ranks() {
+    if let Some(member) = MEMBER.get().filter(|member| member.launcher == Launcher::Other)
+        && let Some(mut pmi) = member.take_pmi()
+    {
+        pmi.last_barrier(SLOWEST_SAVING_TIME);
+        // Hydra would answer the socket's closing with SIGKILL, and give that as the job's status.
+        std::mem::forget(pmi);
+    }
+}
+
+/// Has the launcher end the job before it has started. An exit would not do: a wrapper may hide its status, and the launcher let the others wait.
+pub(crate) fn refuse_to_start(mut pmi: Client, reason: &str) -> ! {
+    report(reason);
+    exit::begin(SURVIVOR_STATUS);
+    exit::save_output();
+    wait_until_read();
+    pmi.abort(SURVIVOR_STATUS);
+    pmi.await_end();
+    exit_now(SURVIVOR_STATUS)
+}
+
+/// Says that this process cannot talk to its launcher, and so cannot learn when its last words have been passed on.
+pub(crate) fn note_foreign_launcher() {
+    HAS_FOREIGN_LAUNCHER.store(true, Relaxed);
+}
+
+/// The exit status for an abort's code. A status keeps only eight bits, and an aborted job is never a success.
+pub fn abort_status(code: i32) -> i32 {
+    if code as u8 == 0 { 1 } else { code }
+}
+
+/// Says whether any error ends the job, so that it could not outlive this process.
+pub fn set_errors_fatal(are_fatal: bool) {
+    ARE_ERRORS_FATAL.store(are_fatal, Relaxed);
+    exit::hide_crash(!are_fatal);
+}
+
+/// Tells `shoal run` what finalizing has shown, which the ranks' statuses do not: that the job has failed, or which processes it has
+/// finished without. A process that was left out cannot speak for the job, and nor can an idle spare.
+pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
+    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal)
+        || runtime.with(|engine| engine.is_evicted() || engine.world().is_none())
+    {
+        return;
+    }
+    if has_succeeded {
+        let excused = runtime.with(|engine| engine.excused());
+        runtime.with_launcher(|pmi| pmi.excuse(&excused));
+    } else {
+        runtime.with_launcher(Client::fail);
+    }
+}
+
+/// Tells the launcher that this process ends in good order. Hydra kills or signals the other ranks when one ends without
+/// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
+pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {
+    HAS_FINALIZED.store(true, Relaxed);
+    let Some(pmi) = pmi else { return };
+    if is_evicted && MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal) {
+        pmi.withdraw();
+    } else {
+        MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
+        if let Some(socket) = pmi.finalize() {
+            // If it cannot be handed on, it closes here.
+            let _ = holder::hand_on(socket);
+        }
+    }
+}
+
+/// Ends this process alone. The program's exit handlers are skipped, since they may call MPI.
+pub fn leave(status: i32) -> ! {
+    let status = if MUST_EXIT_WITH_0.load(Relaxed) { 0 } else { status };
+    exit::begin(status);
+    exit::save_output();
+    wait_until_read();
+    if HAS_FOREIGN_LAUNCHER.load(Relaxed) {
+        thread::sleep(RELAY_TIME);
+    }
+    exit_now(status)
+}
+
+/// This process's part in an abort, once it has told whom it can. It does not use the engine. If it
+/// `has_met_silence`, some rank may never answer, and there is little left of the 10 s to wait for it.
+pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
+    let start = Instant::now();
+    let _ = ABORT.set((status, has_met_silence));
+    if !has_met_silence {
+        extend_writer_timeout();
+    }
+    exit::begin(status);
+    exit::save_output();
+    wait_until_read();
+    let Some(member) = MEMBER.get() else { exit_now(status) };
+    let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
+    if member.processes > 1 {
+        let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
+        thread::sleep((SAVING_TIME + spread).saturating_sub(start.elapsed()));
+    }
+    if let Some(mut pmi) = member.take_pmi() {
+        match member.launcher {
+            Launcher::Shoal => pmi.abort(status),
+            Launcher::Slurm if is_last => {
+                pmi.abort(status);
+                wait_while(|| has_unread_output(&pmi));
+            }
+            Launcher::Slurm => {}
+            Launcher::Other => {
+                // Hydra kills at once, so all must have saved their output by then.
+                if member.processes > 1 && !has_met_silence {
+                    pmi.last_barrier(SLOWEST_SAVING_TIME);
+                }
+                pmi.abort(status);
+                pmi.await_end();
+            }
+        }
+    } else if member.launcher == Launcher::Other && member.processes > 1 {
+        // It is still in start-up and cannot tell Hydra, which must hear from another before it sees this exit.
+        thread::sleep(SLOWEST_SAVING_TIME + shoal_pmi::limits::FAREWELL);
+    }
+    exit_now(status)
+}
+
+/// Runs after the program's own exit handlers.
+fn on_exit(status: u8) {
+    if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
+        exit_unfinalized(member, status);
+    }
+    if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
+        leave(0);
+    }
+}
+
+fn exit_unfinalized(member: &Member, status: u8) {
+    let failure = i32::from(status).max(SURVIVOR_STATUS);
+    exit::begin(failure);
+    let runtime = member.runtime.upgrade();
+    let standing = runtime.as_deref().and_then(standing);
+    if let Some(Standing { membership: Membership::LeftOut, is_evicted }) = standing {
+        return take_leave(member.take_pmi(), is_evicted);
+    }
+    if member.launcher == Launcher::Shoal {
+        return;
+    }
+    report(&format!("{} exited with status {status} without calling MPI_Finalize", member.name));
+    if member.launcher == Launcher::Other {
+        take_over_abort();
+    }
+    let is_job_doomed = member.launcher == Launcher::Other && ARE_ERRORS_FATAL.load(Relaxed);
+    let is_member = standing.is_some_and(|standing| standing.membership == Membership::Member);
+    match runtime {
+        // Unlike the launcher's kill, an abort keeps this status and the other ranks' output.
+        Some(runtime) if is_job_doomed && is_member => {
+            // A thread that has since crashed or begun to leave keeps the lock, and waits for this one.
+            let deadline = Instant::now() + CONFIRM_BEFORE_ABORT_TIME;
+            while Instant::now() < deadline {
+                if let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_INTERVAL) {
+                    runtime.abort_with(&mut state, failure);
+                }
+                take_over_abort();
+            }
+            leave(failure)
+        }
+        _ if status == 0 => leave(failure),
+        _ => wait_until_read(),
+    }
+}
+
+/// For the thread that is ending the process. Another that has begun an abort leaves it to this one, and keeps the engine's lock.
+fn take_over_abort() {
+    if let Some(&(status, has_met_silence)) = ABORT.get() {
+        abort(status, Origin::Elsewhere, has_met_silence);
+    }
+}
+
+/// None if the engine cannot be had. Its lock may be this very thread's, if a signal handler has called `exit`.
+fn standing(runtime: &Runtime) -> Option<Standing> {
+    let mut answer = None;
+    wait_while(|| {
+        answer = runtime.lock.try_enter().map(|mut state| state.await_standing(CONFIRM_IN_HASTE_TIME));
+        answer.is_none() && ABORT.get().is_none()
+    });
+    answer
+}
+
+impl Member {
+    /// None also if start-up is still talking to the launcher.
+    fn take_pmi(&self) -> Option<Client> {
+        self.runtime.upgrade()?.launcher.try_lock().ok()?.take()
+    }
+}
+
+/// Hydra ends a job as soon as it hears of an abort or an exit, and drops what is still in the ranks' pipes.
+fn wait_until_read() {
+    wait_while(|| is_unread_pipe(io::stderr()) || is_unread_pipe(io::stdout()));
+}
+
+fn wait_while(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + LAST_WORDS_TIME;
+    while holds() && Instant::now() < deadline {
+        thread::sleep(LAST_WORDS_INTERVAL);
+    }
+}
+
+fn is_unread_pipe(stream: impl AsFd) -> bool {
+    fstat(&stream).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode) == FileType::Fifo)
+        && ioctl_fionread(&stream).is_ok_and(|bytes| bytes > 0)
+}

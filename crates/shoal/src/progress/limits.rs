@@ -1,0 +1,167 @@
+//! How long the runtime waits, and how often it looks. journal/waiting.md has the measurements.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+/// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
+pub const SPIN_PASSES: u32 = 256;
+
+/// How many of those one pass over the sockets counts for.
+pub const NETWORK_PASS_WEIGHT: u32 = 8;
+
+/// Yields between two checks of whether the core is shared.
+pub const SAMPLE_YIELDS: u32 = 32;
+
+/// How long a waiter yields before it sleeps.
+pub const YIELD_TIME: Duration = Duration::from_millis(10);
+
+/// How long it does so when too few yields fit in that time to judge by. Each then waits for hundreds of others.
+pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
+
+/// How long it naps instead, where its squad has a sentry.
+pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
+
+/// A hop that dwarfs a wake-up. Beyond it, polling gains nothing, and may starve whatever carries the packets.
+pub const LONG_HOP: Duration = Duration::from_micros(300);
+
+/// How long a waiter then yields before it naps. It covers a meeting inside the node.
+pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
+
+/// How long a small call may hold up the bulk work beside it at first. It covers a meeting inside the node.
+pub const SHIFT_DELAY: Duration = Duration::from_micros(10);
+
+/// For how long it then takes up more bulk work. With the last slab, that is about a hop.
+pub const SHIFT_TIME: Duration = Duration::from_micros(30);
+
+/// How long it then waits for the other ranks to finish their shifts. A call that takes longer has some other cause.
+pub const SHIFT_PAUSE: Duration = Duration::from_micros(200);
+
+/// After so many calls that ended before their shifts, a rank does some bulk work at once.
+pub const MISSED_SHIFTS: u32 = 4;
+
+/// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Passes between two readings of the clock.
+pub const CLOCK_PASSES: u32 = 64;
+
+/// How often a caller looks at the sources that nothing of its own waits for.
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The longest that the engine's timers go unchecked while there is work.
+pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The service thread takes over pending work between half of this and all of it after the caller has left.
+pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
+
+/// A caller that hands work over twice in this time does not read the clock for the next so many times that it leaves.
+pub const FLURRY_TIME: Duration = Duration::from_micros(100);
+pub const FLURRY_LEAVES: u32 = 15;
+
+/// How long after a caller has left with nothing pending the service thread checks the timers once more.
+pub const LAST_LOOK_TIME: Duration = Duration::from_millis(40);
+
+/// How long the service thread stays awake for more after it has moved something.
+pub const LINGER_TIME: Duration = Duration::from_millis(1);
+
+/// How long it lodges on its caller's core instead, once it has found no other free. Finding out costs a clock tick.
+pub const AFFINITY_TIME: Duration = Duration::from_millis(500);
+
+/// The priority that a lodger asks for. It takes only the time that its caller's own requests need.
+pub const PINNED_NICE: i32 = -20;
+
+/// If it is refused, it pauses after each burst of work for a little longer than that took, up to a limit.
+pub const PAUSE_PERCENT: u32 = 125;
+pub const LONGEST_PAUSE: Duration = Duration::from_millis(2);
+
+/// A lodger lets streams use their wide window once the caller has been away so long. The caller's next small call
+/// may then wait for that to drain, which should cost less than the computing did.
+pub const LONG_ABSENCE: Duration = Duration::from_millis(10);
+
+/// Passes that the service thread makes between two ticks.
+pub const SERVICE_PASSES: usize = 64;
+
+/// The service thread's first pause when it finds the engine in use. Each further one is twice as long.
+pub const FIRST_SHORT_SLEEP: Duration = Duration::from_micros(500);
+
+/// Its longest pause. A holder that is so slow is waiting for a core, and looking more often would only take that.
+pub const LONGEST_SHORT_SLEEP: Duration = Duration::from_millis(256);
+
+/// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that,
+/// and longer than a burst of its own work, so that a clock tick does not cut that short.
+pub const SERVICE_SLICE: Duration = Duration::from_millis(2);
+
+/// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
+pub const SERVICE_STACK_BYTES: usize = 512 << 10;
+
+/// What it can allocate while the caller has the address space locked: all early messages, and their bookkeeping.
+pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::UNEXPECTED_BYTES;
+
+/// The most that is kept for reuse when a call returns: buffers for early data, receive buffers, and the scratch of large collectives.
+/// The buffers for resending may be another 1 MiB, and gaps in the heap as much again. That leaves over 1 MiB of a rank's 4.
+pub const IDLE_BYTES: usize = 768 << 10;
+
+/// Each buffer that is given back shares a page with its neighbours. After more than this many all buffers go and the heap is trimmed, which is slow.
+pub const CRUMBS: usize = 64;
+
+/// How long collectives go by a check of membership. Leaving a process out takes seconds more than noticing a lapse.
+pub const MEMBERSHIP_TERM: Duration = Duration::from_millis(250);
+
+/// How long a collective waits for a doubtful membership to be confirmed, and how long none waits again if it is not.
+pub const CONFIRM_BEFORE_CALL_TIME: Duration = Duration::from_millis(300);
+pub const DOUBT_TERM: Duration = Duration::from_secs(2);
+
+/// The most that it then waits to hear the members of its group. As a rule one that is not heard turns silent before.
+pub const CONFIRM_MEMBERS_TIME: Duration = Duration::from_secs(8);
+
+/// How long an abort waits for its membership to be confirmed: long enough for a crowded node to answer.
+pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
+
+/// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.
+pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
+
+/// How long a process that is ending waits for peers that do not read to acknowledge its frames.
+pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
+
+/// How long it waits for any frame once it has gathered a report. Nobody needs them by then, and gathering may have
+/// used up most of the 10 s in which a fault must end a call.
+pub const GOODBYE_AFTER_REPORT_TIME: Duration = Duration::from_secs(1);
+
+/// How much is copied of the buffers of pending requests when the program exits, depending on the memory that is free.
+/// The most takes about a second, by which it delays the others' errors.
+pub const LEAST_EXIT_COPY_BYTES: usize = 64 << 20;
+pub const MOST_EXIT_COPY_BYTES: usize = 1 << 30;
+
+/// How long a signal handler waits for the engine while its own thread seems to be the holder.
+pub const HANDLER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How long a signal handler makes way for a thread that wants the engine, which may be its own.
+pub const WAY_TIME: Duration = Duration::from_millis(100);
+
+/// How long an aborting process waits for the launcher to read its last words, and how often it looks.
+pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);
+pub const LAST_WORDS_INTERVAL: Duration = Duration::from_micros(200);
+
+/// How long a task that has refused its launcher stays after saying why. `srun` may end the step at the first bad exit,
+/// and then drops lines that have been read from the task but are still on their way.
+pub const RELAY_TIME: Duration = Duration::from_secs(1);
+
+/// How long all ranks have, from hearing of an abort, to save their output before any tells a launcher.
+pub const SAVING_TIME: Duration = Duration::from_millis(200);
+
+/// How long a rank that is ending under Hydra waits for the others to save their output. If it alone was asked, they
+/// learn of its end that much later, so this is well short of the silence for which a rank counts as paused.
+pub const SLOWEST_SAVING_TIME: Duration = Duration::from_secs(5);
+
+/// How much longer the aborting rank waits under Slurm, so that the others have exited first, even on busy cores.
+pub const SPREAD_TIME: Duration = Duration::from_millis(500);
+
+/// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
+pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);
+
+/// The pause between two looks for that is a quarter of the time waited so far, within these bounds.
+pub const RECEIPT_PAUSES: RangeInclusive<Duration> = Duration::from_micros(50)..=Duration::from_millis(20);
+
+/// The most warnings that wait for a standard error that nobody reads, and the stack of the thread that writes them.
+pub const QUEUED_WARNINGS: usize = 64;
+pub const WARNING_STACK_BYTES: usize = 128 << 10;

@@ -1,0 +1,152 @@
+//! Keeping a process that the job has left out from acting as a member.
+//!
+//! The others ignore what it sends them. But two things need no word from them: a collective whose inputs arrived before
+//! it was left out, and whatever it tells the launcher. So it asks the engine for its [`Membership`] before either.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, Timespec, clock_gettime};
+use shoal_engine::{CommId, Error, Membership, Sources};
+
+use super::alarm::timespec;
+use super::ending::{self, Origin};
+use super::limits::{
+    CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, CONFIRM_MEMBERS_TIME,
+    DOUBT_TERM, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
+};
+use super::state::State;
+use super::{EngineGuard, Runtime, take};
+
+/// What a process that is ending has found out about itself.
+#[derive(Clone, Copy)]
+pub(super) struct Standing {
+    pub membership: Membership,
+    /// Others have gone on without it. If it is out for want of a majority, perhaps nobody has.
+    pub is_evicted: bool,
+}
+
+impl EngineGuard<'_> {
+    /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses its calls.
+    /// If it cannot tell, it waits to hear the members of `group`, which is closed if one of them is silent.
+    #[inline(always)]
+    pub(crate) fn check_membership(&mut self, comm: CommId) -> Result<(), Error> {
+        if coarse_now() >= self.state.next_membership_check {
+            self.state.renew_membership(comm)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl State {
+    #[cold]
+    fn renew_membership(&mut self, comm: CommId) -> Result<(), Error> {
+        // Read first, so that a pause in the middle of this uses the term up.
+        let start = coarse_now();
+        let may_wait = start >= self.next_doubtful_wait;
+        let backoff = if may_wait { CONFIRM_BEFORE_CALL_TIME } else { Duration::ZERO };
+        if self.await_membership(backoff) != Membership::InDoubt {
+            self.next_membership_check = start + timespec(MEMBERSHIP_TERM);
+            return Ok(());
+        }
+        if may_wait {
+            self.next_doubtful_wait = start + timespec(DOUBT_TERM);
+        }
+        // One that is still cut off goes on with the groups on its own side, since nobody may have been left out.
+        if comm == CommId::JOB {
+            return Ok(());
+        }
+        let (mut waited, mut looked_at) = (Duration::ZERO, Instant::now());
+        loop {
+            if let Some(result) = self.engine.confirm(comm, waited >= CONFIRM_MEMBERS_TIME) {
+                return result;
+            }
+            self.await_membership(LOOK_INTERVAL);
+            // A suspension in the middle of this blames nobody.
+            waited += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(MEMBERSHIP_TERM);
+        }
+    }
+
+    /// Waits until the agent has acted on this process's last report, since a launcher may kill the node once it exits.
+    pub(super) fn await_receipt(&mut self) {
+        let start = Instant::now();
+        while !self.engine.is_report_taken() && start.elapsed() < RECEIPT_TIME {
+            if !self.engine.progress(Sources::Node) {
+                thread::sleep((start.elapsed() / 4).clamp(*RECEIPT_PAUSES.start(), *RECEIPT_PAUSES.end()));
+            }
+        }
+    }
+
+    pub(super) fn await_standing(&mut self, backoff: Duration) -> Standing {
+        Standing { membership: self.await_membership(backoff), is_evicted: self.engine.is_evicted() }
+    }
+
+    /// Drives the engine until it is sure, for at most `patience`.
+    fn await_membership(&mut self, backoff: Duration) -> Membership {
+        self.end_standstill_for_good();
+        let start = Instant::now();
+        loop {
+            // The view may lie behind all the frames that came during a pause.
+            for _ in 0..SERVICE_PASSES {
+                if !self.engine.progress(Sources::All) {
+                    break;
+                }
+            }
+            self.tick(Instant::now());
+            match self.engine.membership() {
+                Membership::InDoubt if start.elapsed() < backoff => thread::sleep(LOOK_INTERVAL),
+                membership => return membership,
+            }
+        }
+    }
+}
+
+impl Runtime {
+    /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
+    pub fn abort(&self, code: i32) -> ! {
+        // Held to the end, so that no other thread gets an error from the ranks that go first.
+        self.abort_with(&mut self.lock.enter(), ending::abort_status(code))
+    }
+
+    pub(super) fn abort_with(&self, state: &mut State, code: i32) -> ! {
+        let backoff =
+            if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
+        match state.await_membership(backoff) {
+            Membership::Member => {
+                state.engine.abort(code, false);
+                state.await_receipt();
+                ending::abort(code, Origin::Here, state.engine.has_met_silence())
+            }
+            Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),
+            // To the rest this is a crash, which their own error handlers deal with.
+            Membership::InDoubt => {
+                state.engine.abort(code, true);
+                state.await_receipt();
+                ending::leave(code)
+            }
+        }
+    }
+
+    /// Ends this process alone, which the job has left out.
+    pub(crate) fn exit_left_out(&self, code: i32, is_evicted: bool) -> ! {
+        ending::take_leave(take(&self.launcher), is_evicted);
+        ending::leave(code)
+    }
+
+    /// Takes leave of the launcher if this process turns out to have been left out.
+    pub(super) fn leave_launcher_if_left_out(&self) {
+        if self.launcher.lock().is_ok_and(|launcher| launcher.is_some()) {
+            let standing = self.lock.enter().await_standing(CONFIRM_IN_HASTE_TIME);
+            if standing.membership == Membership::LeftOut {
+                ending::take_leave(take(&self.launcher), standing.is_evicted);
+            }
+        }
+    }
+}
+
+/// The time of the kernel's last timer interrupt, which is a word in memory.
+#[inline(always)]
+fn coarse_now() -> Timespec {
+    clock_gettime(ClockId::MonotonicCoarse)
+}

@@ -1,0 +1,347 @@
+//! The engine at work in a real process: one lock, callers that wait, and a service thread.
+//!
+//! Whoever holds the lock drives the engine. A caller that waits does so itself, with no hand-over and, inside
+//! a node, no system call. One that has waited long goes to sleep, and from then on is like one that is away
+//! computing: the service thread drives, and wakes it when anything moves.
+
+mod alarm;
+mod backoff;
+pub mod ending;
+mod engine_guard;
+mod housekeeping_timer;
+mod limits;
+mod lock;
+mod membership;
+mod policy;
+mod service;
+mod shifts;
+mod standstill;
+mod state;
+#[cfg(test)]
+mod tests;
+mod warnings;
+
+use std::io;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use shoal_engine::{CommId, Engine, JobConfig, Upcall};
+use shoal_os::{BiasedGuard, Region};
+use shoal_plan::Machine;
+use shoal_pmi::Client;
+
+use self::alarm::Alarm;
+pub use self::engine_guard::EngineGuard;
+pub use self::limits::PINNED_NICE;
+use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
+use self::lock::Lock;
+use self::state::State;
+pub(crate) use self::state::report;
+use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
+use crate::diagnose::crash_report::Collector;
+use crate::diagnose::messages;
+use crate::diagnose::profiler::Profiler;
+use crate::diagnose::recorder::CallKind;
+use crate::directory::Directory;
+use crate::init::Joined;
+use crate::init::settings::Settings;
+use crate::net::Network;
+use crate::shm::RealFabric;
+
+/// The engine on the real fabric.
+pub type RealEngine = Engine<RealFabric>;
+
+/// A process's engine, for any number of threads. The closures run under the lock, and must not block.
+pub struct Runtime {
+    lock: Arc<Lock<State>>,
+    /// Until the runtime stops.
+    service: Mutex<Option<JoinHandle<()>>>,
+    launcher: Mutex<Option<Client>>,
+    /// Set at the end of start-up, if a report or a trace is wanted.
+    pub(crate) profiler: OnceLock<Profiler>,
+}
+
+impl Runtime {
+    /// Starts the engine, the service thread and the pulse thread.
+    pub(crate) fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
+        let job = job(&joined, settings);
+        let Joined {
+            me,
+            directory,
+            secret,
+            endpoint,
+            segment,
+            control,
+            emulated_network,
+            pmi,
+            crowding,
+            spares,
+            ..
+        } = joined;
+        let node = directory.node_of(me);
+        let setup = AgentSetup {
+            directory: directory.clone(),
+            node,
+            secret: secret.clone(),
+            spares,
+            timeouts: settings.timeouts,
+            emulated_network: emulated_network.clone(),
+        };
+        let residents: Vec<_> = directory.residents(node).collect();
+        let local = residents.partition_point(|&process| process < me);
+        let heartbeat = HeartbeatThread::new(NodeControl::new(control, setup), local)?;
+        let mut network = Network::new(endpoint, me, directory.clone(), secret.clone(), emulated_network)?;
+        network.warn_by(warnings::warn);
+        let fabric =
+            RealFabric::new(network, heartbeat, segment, me, &directory, secret, settings.single_copy)?;
+        let collector =
+            Collector { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
+        let (handler, futex) = (messages::handler(fabric.slots(), residents, collector), fabric.futex());
+        let state = State::new(Engine::new(fabric, job), Alarm::new()?);
+        let lock = Arc::new(Lock::new(state, move || futex.nudge()));
+        // Ending a bias takes a lock of the whole kernel, for which a crowd should not queue.
+        if crowding == 1 {
+            lock.favour_this_thread();
+        }
+        let service = service::spawn(lock.clone())?;
+        let runtime = Self {
+            lock,
+            service: Mutex::new(Some(service)),
+            launcher: Mutex::new(pmi),
+            profiler: OnceLock::new(),
+        };
+        runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
+        Ok(runtime)
+    }
+
+    /// Fits the choice of algorithms, and the way of waiting, to what was measured at start-up.
+    pub(crate) fn set_machine(&self, machine: Machine, directory: &Directory) {
+        let mut state = self.lock.enter();
+        state.engine.set_machine(machine);
+        state.engine.fabric().set_crowding(machine.crowding, directory);
+        state.backoff.set_hop(Duration::from_nanos(machine.hop_ns as u64));
+        self.answer_summons(&mut state);
+        State::leave(state);
+    }
+
+    /// Uses the engine, without making progress.
+    #[inline(always)]
+    pub fn with<T>(&self, act: impl FnOnce(&mut RealEngine) -> T) -> T {
+        let mut locked = self.lock_engine();
+        let result = act(&mut locked);
+        locked.end();
+        result
+    }
+
+    /// Makes one pass of progress, then uses the engine.
+    #[inline]
+    pub fn poll<T>(&self, look: impl FnOnce(&mut RealEngine) -> T) -> T {
+        let mut state = self.lock.enter();
+        state.end_standstill();
+        state.engine.fabric().recorder().count_poll();
+        self.answer_summons(&mut state);
+        let should_yield = state.pass(None);
+        if let Some(upcall) = state.engine.next_upcall() {
+            state = self.run_upcall(state, &upcall);
+        }
+        // Polls may be far apart, so counting passes would not do.
+        state.round_if_due();
+        let result = look(&mut state.engine);
+        State::leave(state);
+        // Without the lock, so that the service thread can drive the engine while this one queues for the core.
+        if should_yield {
+            thread::yield_now();
+        }
+        result
+    }
+
+    /// Makes progress until `finish` gives a result.
+    #[inline]
+    pub fn wait<T>(&self, finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        self.lock_engine().until(finish)
+    }
+
+    /// Like [`wait`](Self::wait), for something that the engine does not hear of.
+    pub fn poll_until<T>(&self, mut finish: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
+        let start = Instant::now();
+        loop {
+            match self.poll(&mut finish) {
+                Some(result) => return result,
+                None if start.elapsed() < YIELD_TIME => thread::yield_now(),
+                None => thread::sleep(LOOK_INTERVAL),
+            }
+        }
+    }
+
+    /// Starts something and waits for it, taking the lock once.
+    #[inline(always)]
+    pub fn run<S: Copy, T>(
+        &self,
+        start: impl FnOnce(&mut RealEngine) -> S,
+        mut finish: impl FnMut(&mut RealEngine, S) -> Option<T>,
+    ) -> T {
+        let mut locked = self.lock_engine();
+        let started = start(&mut locked);
+        locked.until(|engine| finish(engine, started))
+    }
+
+    /// Whether the caller is a signal handler that has interrupted a use of the engine, and so would wait for itself.
+    pub(crate) fn is_interrupted(&self) -> bool {
+        self.lock.is_jammed(HANDLER_TIMEOUT) && shoal_os::exit::is_in_signal_handler()
+    }
+
+    /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
+    pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut Client) -> T) -> Option<T> {
+        self.launcher.lock().ok()?.as_mut().map(talk)
+    }
+
+    /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.
+    pub fn wait_for_world(&self) -> Option<CommId> {
+        let mut state = self.lock.enter();
+        if let Some(world) = state.engine.world() {
+            return Some(world);
+        }
+        let recorder = state.engine.fabric().recorder();
+        let mut ticket = recorder.enter(CallKind::Standby, CommId::JOB, 0);
+        recorder.wait(&mut ticket);
+        self.progress_until(state, |state| {
+            let world = state.engine.world();
+            if world.is_some() {
+                state.engine.fabric().recorder().leave(ticket);
+            }
+            (world.is_some() || state.is_dismissed).then_some(world)
+        })
+    }
+
+    /// Does its part for a report, ends the library's threads, and tells the launcher that this process will end in
+    /// good order.
+    pub fn stop(&self) {
+        self.profiler.get().inspect(|profiler| profiler.publish(self));
+        self.stop_service();
+        let mut state = self.lock.enter();
+        state.await_receipt();
+        let now = Instant::now();
+        let cutoff = self.profiler.get().map(|_| now + GOODBYE_AFTER_REPORT_TIME);
+        state.engine.fabric().close(now + GOODBYE_TIME, cutoff);
+        let is_evicted = state.engine.is_evicted();
+        let is_idle_spare = state.engine.world().is_none();
+        drop(state);
+        warnings::flush();
+        // An idle spare is sent home however the job has ended, so its success must not pass for the job's.
+        ending::take_leave(take(&self.launcher), is_evicted || is_idle_spare);
+    }
+
+    #[inline]
+    fn progress_until<'a, T>(
+        &'a self,
+        mut state: BiasedGuard<'a, State>,
+        mut finish: impl FnMut(&mut State) -> Option<T>,
+    ) -> T {
+        state.backoff.renew();
+        loop {
+            state.end_standstill();
+            self.answer_summons(&mut state);
+            if let Some(result) = finish(&mut state) {
+                State::leave(state);
+                return result;
+            }
+            if let Some(upcall) = state.engine.next_upcall() {
+                state = self.run_upcall(state, &upcall);
+                continue;
+            }
+            if state.backoff.is_exhausted() && !state.is_stopped {
+                state = self.park(state);
+                continue;
+            }
+            if state.pass(Some(&self.lock)) {
+                thread::yield_now();
+            }
+            if self.lock.is_wanted() {
+                state = self.lock.make_way(state);
+            }
+        }
+    }
+
+    /// Runs a user's function like any other computation of the caller's: the service thread stands in meanwhile.
+    #[cold]
+    fn run_upcall<'a>(
+        &'a self,
+        state: BiasedGuard<'a, State>,
+        upcall: &Upcall<Region>,
+    ) -> BiasedGuard<'a, State> {
+        State::leave(state);
+        upcall.run();
+        let mut state = self.lock.enter();
+        state.end_standstill();
+        state.backoff.renew();
+        state.pass(None);
+        state
+    }
+
+    /// Sleeps until another thread has news of the engine.
+    #[cold]
+    fn park<'a>(&'a self, mut state: BiasedGuard<'a, State>) -> BiasedGuard<'a, State> {
+        let me = thread::current();
+        state.engine.fabric().stand_down();
+        state.parked.push(me.clone());
+        state.keep_timers_running();
+        state.alarm.ring();
+        drop(state);
+        // An `unpark` that comes first is not lost: it makes this return at once.
+        thread::park();
+        let mut state = self.lock.enter();
+        state.parked.retain(|thread| thread.id() != me.id());
+        state
+    }
+
+    #[inline]
+    fn answer_summons(&self, state: &mut State) {
+        if self.lock.is_summoned() {
+            self.lock.clear_summons();
+            state.round(Instant::now());
+        }
+    }
+
+    fn stop_service(&self) {
+        if let Some(service) = take(&self.service) {
+            let mut state = self.lock.enter();
+            state.is_stopped = true;
+            state.alarm.ring();
+            drop(state);
+            // It has not panicked, or the process would be gone.
+            let _ = service.join();
+        }
+    }
+}
+
+/// A runtime that is dropped without [`stop`](Runtime::stop) looks to the launcher like a crash, unless the job has
+/// left it out.
+impl Drop for Runtime {
+    fn drop(&mut self) {
+        self.leave_launcher_if_left_out();
+        self.stop_service();
+    }
+}
+
+fn take<T>(slot: &Mutex<Option<T>>) -> Option<T> {
+    slot.lock().ok()?.take()
+}
+
+fn job(joined: &Joined, settings: &Settings) -> JobConfig {
+    let directory = &joined.directory;
+    JobConfig {
+        me: joined.me,
+        nodes: (0..directory.size()).map(|process| directory.node_of(process) as u32).collect(),
+        node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
+        rails: directory.rails(),
+        spares: joined.spares,
+        other_programs: joined.other_programs.clone(),
+        machine: settings.machine.over(Machine::default()),
+        algorithm: settings.algorithm.clone(),
+        timeouts: settings.timeouts,
+        deadline: settings.deadline,
+        message_deadline: settings.message_deadline,
+        describe_operator: crate::raw::describe_operator,
+    }
+}

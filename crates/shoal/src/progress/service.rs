@@ -1,0 +1,190 @@
+//! The service thread, which stands in for a caller that is computing or asleep.
+//!
+//! It sleeps until a letter, a connection, a new view or the alarm. Only while it drives the engine do data frames and
+//! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use shoal_engine::Sources;
+use shoal_os::descriptor::{Checked, await_input};
+
+use super::limits::{
+    FIRST_SHORT_SLEEP, LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
+    SERVICE_STACK_BYTES,
+};
+use super::lock::Lock;
+use super::policy::ProgressPolicy;
+use super::state::{State, announce_sleep};
+use super::{ending, report};
+use crate::diagnose::status::answer_questions;
+use crate::shm::Descriptors;
+
+/// What Rust's own runtime exits with after a panic.
+const PANIC_STATUS: i32 = 101;
+
+pub fn spawn(lock: Arc<Lock<State>>) -> io::Result<JoinHandle<()>> {
+    let (descriptors, alarm) = {
+        let mut state = lock.enter();
+        (state.engine.fabric().descriptors()?, state.alarm.event_fd()?)
+    };
+    let mut service = Service { lock, descriptors, alarm, policy: ProgressPolicy::default() };
+    let (ready, until_ready) = mpsc::channel::<()>();
+    let serve = move || {
+        shoal_os::process::request_time_slice(SERVICE_SLICE);
+        shoal_os::process::reserve_heap(SERVICE_HEAP_BYTES);
+        drop(ready);
+        if panic::catch_unwind(AssertUnwindSafe(|| service.serve())).is_err() {
+            give_up("the service thread has panicked, so this process cannot go on");
+        }
+    };
+    let thread = shoal_os::process::spawn_library_thread("shoal", SERVICE_STACK_BYTES, serve)?;
+    let _ = until_ready.recv();
+    Ok(thread)
+}
+
+/// Ends the process, for a thread that cannot go on.
+pub fn give_up(reason: &str) -> ! {
+    report(reason);
+    ending::leave(PANIC_STATUS)
+}
+
+struct Service {
+    lock: Arc<Lock<State>>,
+    descriptors: Descriptors,
+    alarm: Checked,
+    policy: ProgressPolicy,
+}
+
+/// How the thread sleeps next. The default leaves all to a caller, who has set the alarm.
+#[derive(Default)]
+struct Sleep {
+    is_driving: bool,
+    timeout: Option<Duration>,
+    /// Where the caller computes, if the thread is standing in for it.
+    callers_core: Option<usize>,
+}
+
+impl Service {
+    fn serve(&mut self) {
+        while let Some(sleep) = self.get_attention() {
+            self.policy.withdraw(sleep.callers_core);
+            self.sleep(&sleep);
+        }
+    }
+
+    /// Attends to the engine, or has the lock's holder do so. `None` once the runtime has stopped.
+    fn get_attention(&mut self) -> Option<Sleep> {
+        let lock = self.lock.clone();
+        let mut short_sleep = FIRST_SHORT_SLEEP;
+        loop {
+            if let Some(mut state) =
+                lock.try_enter().filter(|state| state.standstill.is_none() || state.is_stopped)
+            {
+                lock.clear_summons();
+                return (!state.is_stopped).then(|| self.stand_in(&mut state));
+            }
+            lock.summon();
+            let alarm_rang = self.short_sleep(short_sleep);
+            // A ring may be from a caller that has answered the summons and then gone to sleep.
+            if !alarm_rang && !lock.is_summoned() {
+                return Some(Sleep::default());
+            }
+            short_sleep =
+                if alarm_rang { FIRST_SHORT_SLEEP } else { LONGEST_SHORT_SLEEP.min(2 * short_sleep) };
+        }
+    }
+
+    /// Sleeps for `time`, unless the alarm rings. Returns whether it did.
+    fn short_sleep(&self, time: Duration) -> bool {
+        await_input([self.alarm.unchecked()], 1, Some(time));
+        self.silence_alarm()
+    }
+
+    fn silence_alarm(&self) -> bool {
+        self.alarm.get().is_ok_and(|alarm| rustix::io::read(alarm, &mut [0; size_of::<u64>()]).is_ok())
+    }
+
+    fn stand_in(&mut self, state: &mut State) -> Sleep {
+        state.engine.set_unattended(self.policy.is_pinned() && state.alarm.absence() >= LONG_ABSENCE);
+        let sleep = self.attend(state);
+        state.engine.set_unattended(false);
+        sleep
+    }
+
+    fn attend(&mut self, state: &mut State) -> Sleep {
+        let has_sleepers = !state.parked.is_empty();
+        let mut announced = None;
+        state.alarm.go_stale();
+        loop {
+            let has_moved = self.drive(state);
+            answer_questions(&mut state.engine, &mut state.queues);
+            let now = Instant::now();
+            let is_stirred = has_moved || state.is_tick_due(now);
+            if is_stirred {
+                state.tick(now);
+            }
+            if has_sleepers && state.parked.is_empty() || self.lock.is_wanted() {
+                state.alarm.arm_takeover(now);
+                return Sleep::default();
+            }
+            if !has_sleepers && state.alarm.is_takeover_pending(now) {
+                return Sleep::default();
+            }
+            // A tick that is due after the alarm is left to that, which a caller at work keeps putting off.
+            let tick = state
+                .next_tick
+                .filter(|&due| !state.alarm.rings_between(now, due))
+                .map(|due| due.saturating_duration_since(now));
+            let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
+            if is_stirred {
+                announced = None;
+            } else if !has_sleepers && !state.engine.is_busy() {
+                return Sleep { is_driving: false, timeout, callers_core: None };
+            } else if !self.policy.linger(now) && announce_sleep(&mut state.engine, &mut announced) {
+                let callers_core = state.alarm.callers_core.filter(|_| !has_sleepers);
+                return Sleep { is_driving: true, timeout, callers_core };
+            }
+        }
+    }
+
+    /// Makes passes while they move something and no caller could make them instead.
+    fn drive(&mut self, state: &mut State) -> bool {
+        let (mut passes, mut has_worked) = (0, false);
+        state.undriven_since = None;
+        while passes < SERVICE_PASSES && state.engine.progress(Sources::All) {
+            passes += 1;
+            has_worked |= state.engine.has_worked();
+            state.engine.fabric().withdraw_sleep();
+            if !state.parked.is_empty() || self.lock.is_wanted() {
+                break;
+            }
+        }
+        if has_worked {
+            state.backoff.renew();
+            self.policy.renew(Instant::now());
+        }
+        passes > 0
+    }
+
+    fn sleep(&self, sleep: &Sleep) {
+        let Descriptors { control, view, data, doorbell } = &self.descriptors;
+        let watched =
+            [self.alarm.unchecked(), control.unchecked(), view.as_fd(), data.unchecked(), doorbell.as_fd()];
+        let count = if sleep.is_driving { watched.len() } else { 3 };
+        let [alarm_rang, _, view_rang, _, doorbell_rang] = await_input(watched, count, sleep.timeout);
+        if alarm_rang {
+            self.silence_alarm();
+        }
+        if view_rang {
+            view.silence();
+        }
+        if doorbell_rang {
+            doorbell.answer();
+        }
+    }
+}

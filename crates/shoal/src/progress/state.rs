@@ -1,0 +1,338 @@
+//! The engine and its chores, which whoever holds the lock attends to.
+
+use std::hint;
+use std::io::{self, Write};
+use std::thread::Thread;
+use std::time::Instant;
+
+use rustix::time::Timespec;
+use shoal_engine::{AsyncEvent, Fabric, Process, Sources};
+use shoal_os::{BiasedGuard, Region, exit};
+
+use super::RealEngine;
+use super::alarm::Alarm;
+use super::backoff::Backoff;
+use super::ending::{self, Origin};
+use super::limits::{
+    CLOCK_PASSES, CRUMBS, IDLE_BYTES, LAST_LOOK_TIME, LOOK_INTERVAL, SHORT_SLEEP_TIME, TAKEOVER_TIME,
+    TICK_INTERVAL,
+};
+use super::lock::Lock;
+use super::shifts::Shifts;
+use super::standstill::{self, Copies, Standstill};
+use super::warnings;
+use crate::control::ControlQueues;
+use crate::diagnose::status::answer_questions;
+use crate::shm::Futex;
+
+pub struct State {
+    pub engine: RealEngine,
+    pub alarm: Alarm,
+    pub backoff: Backoff,
+    /// For the owner's questions.
+    pub queues: ControlQueues,
+    /// Callers asleep until something moves. The service thread drives the engine for them.
+    pub parked: Vec<Thread>,
+    pub next_tick: Option<Instant>,
+    /// This is a spare that will not be needed.
+    pub is_dismissed: bool,
+    pub is_stopped: bool,
+    /// Set while the program is exiting with requests pending.
+    pub(super) standstill: Option<Standstill>,
+    pub(super) copies: Copies,
+    /// On the coarse monotonic clock.
+    pub next_membership_check: Timespec,
+    /// When a collective may next wait for a doubt to pass.
+    pub next_doubtful_wait: Timespec,
+    /// No tick is due soon enough for a timer that a caller starts.
+    is_dozing: bool,
+    /// Counted across calls, so that a stream of short ones does the chores too.
+    passes: u32,
+    next_round: Instant,
+    /// The first hand-over since any thread last made a pass.
+    pub(super) undriven_since: Option<Instant>,
+    futex: Futex,
+    shifts: Shifts,
+}
+
+impl State {
+    pub fn new(mut engine: RealEngine, alarm: Alarm) -> Self {
+        Self {
+            futex: engine.fabric().futex(),
+            queues: engine.fabric().heartbeat().queues(),
+            engine,
+            alarm,
+            backoff: Backoff::default(),
+            parked: Vec::new(),
+            next_tick: None,
+            is_dismissed: false,
+            is_stopped: false,
+            standstill: None,
+            copies: Copies::default(),
+            next_membership_check: Timespec::default(),
+            next_doubtful_wait: Timespec::default(),
+            is_dozing: true,
+            passes: 0,
+            shifts: Shifts::default(),
+            next_round: Instant::now(),
+            undriven_since: None,
+        }
+    }
+
+    /// A caller's pass over the sources that matter now, with a rest if it finds nothing. One that blocks
+    /// passes the lock that it holds, and may nap. Returns whether the caller should yield.
+    #[inline]
+    pub fn pass(&mut self, blocking: Option<&Lock<Self>>) -> bool {
+        let mut should_yield = false;
+        let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
+        self.passes = self.passes.wrapping_add(1);
+        self.undriven_since = None;
+        let holds_bulk = blocking.is_some() && self.holds_bulk();
+        let has_moved =
+            if holds_bulk { self.engine.poll_small_lane(sources) } else { self.engine.poll(sources) };
+        if has_moved {
+            // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
+            if self.engine.has_worked() {
+                self.backoff.renew();
+            }
+            self.wake_parked();
+        } else if holds_bulk {
+            hint::spin_loop();
+        } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
+            self.short_sleep(lock);
+        } else {
+            should_yield = self.backoff.rest(sources, blocking.is_some());
+        }
+        if self.passes.is_multiple_of(CLOCK_PASSES) {
+            self.round_if_due();
+        }
+        should_yield
+    }
+
+    /// On a shared core no [shift](super::shifts) is kept: the core is not this process's to leave idle.
+    #[inline]
+    fn holds_bulk(&mut self) -> bool {
+        let Some(is_on_network) = self.engine.overtaking() else { return false };
+        self.engine.config().machine.crowding == 1
+            && self.shifts.holds_bulk(self.engine.requests_made(), is_on_network, Instant::now())
+    }
+
+    #[inline]
+    fn may_sleep(&mut self) -> bool {
+        (self.backoff.is_drowsy() || self.has_poller()) && self.parked.is_empty()
+    }
+
+    /// Whether another process will poll for this one. If its squad has no sentry, this one becomes it.
+    #[inline]
+    fn has_poller(&mut self) -> bool {
+        self.engine.fabric().has_poll_group()
+            && !self.engine.expects_network()
+            && !self.engine.fabric().stand_guard(false)
+    }
+
+    /// Sleeps for a moment, with the lock.
+    fn short_sleep(&mut self, lock: &Lock<Self>) {
+        self.engine.fabric().stand_down();
+        if self.engine.expects_network() {
+            self.sleep_on_sockets();
+        } else {
+            self.sleep_on_futex(lock);
+        }
+        self.engine.fabric().withdraw_sleep();
+        // A napper makes too few passes to put the alarm off by counting them.
+        if self.alarm.is_near(Instant::now()) {
+            self.round_if_due();
+        }
+    }
+
+    /// Until a neighbour does something that this process waits for, or another thread wants the lock.
+    fn sleep_on_futex(&mut self, lock: &Lock<Self>) {
+        let lying_down = self.futex.lie_down();
+        let is_idle = self.settle(Sources::Node);
+        if is_idle
+            && !lock.is_wanted()
+            && !lock.is_summoned()
+            && !self.futex.short_sleep(lying_down, SHORT_SLEEP_TIME)
+        {
+            self.engine.fabric().stand_guard(true);
+            self.backoff.exhaust();
+            self.round_if_due();
+        }
+        self.futex.get_up();
+    }
+
+    /// Until a neighbour or another node has something for this process. Other threads cannot end it, so it is short.
+    fn sleep_on_sockets(&mut self) {
+        if self.settle(Sources::Network) {
+            self.engine.fabric().await_work(LOOK_INTERVAL);
+            self.backoff.tire();
+            self.round_if_due();
+        }
+    }
+
+    /// Asks to be woken. Returns false if there turns out to be work.
+    fn settle(&mut self, sources: Sources) -> bool {
+        let mut announced = None;
+        while !announce_sleep(&mut self.engine, &mut announced) {
+            if self.engine.progress(sources) {
+                return false;
+            }
+        }
+        true
+    }
+
+    pub fn round_if_due(&mut self) {
+        let now = Instant::now();
+        if now >= self.next_round {
+            self.round(now);
+        }
+    }
+
+    /// Does what the service thread would, which lets it sleep on.
+    #[cold]
+    pub fn round(&mut self, now: Instant) {
+        self.next_round = self.alarm.housekeeping_timer.next_beat(now);
+        self.undriven_since = None;
+        self.expect_tick(now);
+        if self.engine.poll(Sources::All) || self.is_tick_due(now) {
+            self.tick(now);
+        }
+        answer_questions(&mut self.engine, &mut self.queues);
+        self.alarm.put_off(now, LAST_LOOK_TIME);
+    }
+
+    /// A caller returns to its own work.
+    #[inline(always)]
+    pub fn leave(mut state: BiasedGuard<'_, Self>) {
+        state.engine.fabric().stand_down();
+        // It may have completed another thread's request without any pass.
+        state.wake_parked();
+        let room = IDLE_BYTES.checked_sub(state.engine.idle_bytes());
+        if room.is_none_or(|bytes| state.engine.fabric().idles_over(bytes)) {
+            state.housekeeping(Self::give_back_memory);
+        }
+        if state.engine.is_busy() {
+            if !state.alarm.is_fresh() {
+                state.housekeeping(Self::hand_over);
+                drop(state);
+                exit::watch_this_thread();
+            }
+        } else if state.is_dozing {
+            state.housekeeping(Self::stop_dozing);
+        }
+    }
+
+    /// The call's return has been recorded by now, and what the library does after that must not pass for computing.
+    #[inline(always)]
+    fn housekeeping(&mut self, work: fn(&mut Self)) {
+        let began = self.engine.fabric().recorder().begin_housekeeping();
+        work(self);
+        self.engine.fabric().recorder().end_housekeeping(began);
+    }
+
+    /// Not for the service thread, which must never wait to change a mapping.
+    #[cold]
+    fn give_back_memory(&mut self) {
+        if self.engine.idle_bytes() <= IDLE_BYTES {
+            return self.engine.fabric().tidy_receive_buffers();
+        }
+        let idle = self.engine.take_idle_memory();
+        let is_in_crumbs = idle.len() > CRUMBS;
+        idle.into_iter().for_each(Region::drop_with_pages);
+        if is_in_crumbs {
+            self.engine.fabric().tidy();
+        } else if self.engine.fabric().idles_over(IDLE_BYTES) {
+            self.engine.fabric().tidy_receive_buffers();
+        }
+    }
+
+    #[inline(never)]
+    fn hand_over(&mut self) {
+        let now = Instant::now();
+        // A caller that keeps coming back keeps the service thread off, so it must not go on for long without a pass.
+        if now >= *self.undriven_since.get_or_insert(now) + TAKEOVER_TIME {
+            self.round(now);
+        }
+        self.expect_tick(now);
+        self.alarm.hand_over(now);
+        standstill::renew_warning();
+    }
+
+    /// The caller may have started a timer, as a revocation does.
+    #[cold]
+    fn stop_dozing(&mut self) {
+        let now = Instant::now();
+        self.expect_tick(now);
+        self.alarm.put_off(now, LAST_LOOK_TIME);
+    }
+
+    /// For a caller that is about to sleep. Its call may have begun since the last tick found nothing to watch.
+    pub fn keep_timers_running(&mut self) {
+        if self.is_dozing {
+            self.expect_tick(Instant::now());
+        }
+    }
+
+    pub fn is_tick_due(&self, now: Instant) -> bool {
+        self.next_tick.is_some_and(|due| due <= now)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.alarm.go_stale();
+        let delay = self.engine.tick();
+        self.next_tick = delay.map(|delay| now + delay);
+        self.is_dozing = delay.is_none();
+        while let Some(async_event) = self.engine.next_async_event() {
+            match async_event {
+                AsyncEvent::Warning(text) => warnings::warn(text),
+                AsyncEvent::Abort { code, is_in_doubt: true } => ending::leave(code),
+                AsyncEvent::Abort { code, .. } => {
+                    ending::abort(code, Origin::Elsewhere, self.engine.has_met_silence())
+                }
+                AsyncEvent::Dismissed => self.is_dismissed = true,
+            }
+        }
+        if self.engine.take_news() || self.is_dismissed {
+            self.wake_parked();
+        }
+    }
+
+    #[inline(always)]
+    pub fn wake_parked(&mut self) {
+        if !self.parked.is_empty() {
+            self.unpark_all();
+        }
+    }
+
+    #[cold]
+    fn unpark_all(&mut self) {
+        self.parked.drain(..).for_each(|thread| thread.unpark());
+    }
+
+    /// There may be work that the last tick knew nothing of.
+    #[inline]
+    fn expect_tick(&mut self, now: Instant) {
+        let latest = now + TICK_INTERVAL;
+        self.is_dozing = false;
+        self.next_tick = Some(self.next_tick.map_or(latest, |due| due.min(latest)));
+    }
+}
+
+/// Asks to be woken by those that the engine waits for. True if that was asked before the last pass already, so
+/// that it is safe to sleep. A pass can change who they are and yet report that nothing moved.
+pub fn announce_sleep(engine: &mut RealEngine, announced: &mut Option<Vec<Process>>) -> bool {
+    let mut awaited = Vec::new();
+    engine.awaited(|process| awaited.push(process));
+    let is_settled = announced.as_ref() == Some(&awaited);
+    if !is_settled {
+        engine.fabric().announce_sleep(announced.insert(awaited));
+    }
+    is_settled
+}
+
+/// One write, so that the lines of different ranks do not mix.
+pub fn report(text: &str) {
+    if !text.is_empty() {
+        let _ = io::stderr().write_all(format!("shoal: {text}\n").as_bytes());
+    }
+}

@@ -1,0 +1,47 @@
+//! The bounds of a node's shared memory.
+
+/// The size of the node's file. It is sparse, and rooms are never reused, so it is simply vast.
+pub const FILE_BYTES: u64 = 1 << 62;
+
+/// The size of what takes its place under a limit on files: an eighth of the address space, and rooms for 65,000 groups.
+pub const SYSTEM_V_BYTES: usize = 1 << 44;
+
+/// The largest shared-memory window. It keeps an absurd request from using up the file.
+pub const WINDOW_BYTES: usize = 1 << 45;
+
+/// A multiple of every page size in use.
+pub const PAGE_BYTES: usize = 64 << 10;
+
+/// A cache line.
+pub const LINE_BYTES: usize = 64;
+
+/// What keeps two writers apart: two cache lines, since processors fetch them in pairs.
+pub const APART_BYTES: usize = 2 * LINE_BYTES;
+
+/// What a node's rings take if every pair of its processes fills both lanes. Beyond 64 processes they are
+/// as small as they get, and may take more.
+pub const ALL_RINGS_BYTES: usize = 100 << 20;
+
+/// The smallest ring.
+pub const SMALLEST_RING_BYTES: usize = 8 << 10;
+
+/// The largest ring, which still fits a core's own cache.
+pub const LARGEST_RING_BYTES: usize = 512 << 10;
+
+/// A record up to this size is pushed out to the shared cache. For long ones that costs the writer too much.
+pub const SHARED_RECORD_BYTES: usize = 512;
+
+/// The most that a writer takes into its cache for the next record. It fits the overhang of the smallest ring.
+pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
+
+/// How much of a payload is fetched all at once, before it is copied.
+pub const PREFETCHED_BYTES: usize = 1 << 10;
+
+/// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
+pub const BURST_FRAMES: usize = 32;
+
+/// The most receivers whose frames share one fence.
+pub const UNFENCED_ADDRESSEES: usize = 16;
+
+/// With fewer ranks than this to a core, even a yield that does not hand the core on beats a nap.
+pub const SMALLEST_POLL_GROUP: usize = 4;

@@ -1,0 +1,365 @@
+//! The half of the fabric that stays inside a node.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Counter, Event, ExposedBuffer, Process};
+use shoal_os::Region;
+use shoal_plan::Lane;
+
+use super::bitmap::{self, ones};
+use super::doorbell::Doorbell;
+use super::futex::{self, Futex};
+use super::limits::UNFENCED_ADDRESSEES;
+use super::node_memory::{Field, Local, NodeMemory};
+use super::poll_group::{self, PollGroup};
+use super::ring::{self, Reader, Writer};
+use super::ring_poller::RingPoller;
+use super::single_copy::{SingleCopy, Withdrawal};
+use super::{LANES, wake};
+use crate::directory::{Directory, Secret};
+
+/// Rings, rooms, counters and loans. It takes no lock, so a stopped process holds up nobody else.
+pub struct Node {
+    node_memory: NodeMemory,
+    doorbell: Arc<Doorbell>,
+    poll_group: PollGroup,
+    single_copy: SingleCopy,
+    residents: Vec<Process>,
+    me: Local,
+    /// By [`ring_index`] of the receiver. Each is made when first used.
+    outboxes: Vec<Option<Box<Outbox>>>,
+    /// The outboxes with a queue.
+    congested: Vec<usize>,
+    /// Those that were sent frames since the last pass, and seemed to be awake.
+    addressees: Vec<Local>,
+    /// One for each ring to this process that has ever been written.
+    inboxes: Vec<Inbox>,
+    /// The bits of [`Field::Senders`] that have an inbox.
+    known_senders: Vec<u64>,
+    ring_poller: RingPoller,
+}
+
+struct Outbox {
+    writer: Writer,
+    /// Frames that found the ring full.
+    queue: VecDeque<(Header, Region)>,
+}
+
+struct Inbox {
+    reader: Reader,
+    from: Process,
+    sender: Local,
+    lane: Lane,
+}
+
+impl Inbox {
+    #[inline(always)]
+    fn pop(&mut self) -> Option<Event<Region>> {
+        let (header, payload) = self.reader.pop()?;
+        Some(Event::Frame { from: self.from, lane: self.lane, header, payload })
+    }
+}
+
+/// Numbers the rings between one process and all others, in one direction.
+fn ring_index(other: Local, lane: Lane) -> usize {
+    other * LANES.len() + lane as usize
+}
+
+/// Wakes processes, whichever way they sleep.
+#[cold]
+fn rouse(node_memory: &NodeMemory, doorbell: &Doorbell, sleepers: impl IntoIterator<Item = Local>) {
+    futex::nudge(node_memory, sleepers, |sleeper| doorbell.ring(sleeper));
+}
+
+impl Node {
+    pub fn new(
+        file: OwnedFd,
+        me: Process,
+        directory: &Directory,
+        secret: Secret,
+        single_copy: bool,
+    ) -> io::Result<Self> {
+        let node = directory.node_of(me);
+        let residents: Vec<Process> = directory.residents(node).collect();
+        let me = residents.partition_point(|&other| other < me);
+        let node_memory = NodeMemory::open(file, residents.len())?;
+        let pids = residents.iter().map(|&process| directory.pid(process)).collect();
+        let rings = residents.len() * LANES.len();
+        Ok(Self {
+            doorbell: Arc::new(Doorbell::new(secret, node, me)?),
+            poll_group: PollGroup::new(me, 1),
+            single_copy: SingleCopy::new(&node_memory, me, pids, single_copy)?,
+            outboxes: (0..rings).map(|_| None).collect(),
+            congested: Vec::new(),
+            addressees: Vec::with_capacity(UNFENCED_ADDRESSEES),
+            inboxes: Vec::new(),
+            known_senders: vec![0; bitmap::words(rings)],
+            ring_poller: RingPoller::default(),
+            node_memory,
+            residents,
+            me,
+        })
+    }
+
+    /// `None` for a process of another node.
+    #[inline]
+    pub fn local(&self, process: Process) -> Option<Local> {
+        // Most nodes hold a run of processes.
+        let guess = process.wrapping_sub(*self.residents.first()?);
+        if self.residents.get(guess) == Some(&process) {
+            return Some(guess);
+        }
+        self.residents.binary_search(&process).ok()
+    }
+
+    pub fn node_memory(&self) -> &NodeMemory {
+        &self.node_memory
+    }
+
+    pub fn doorbell(&self) -> &Arc<Doorbell> {
+        &self.doorbell
+    }
+
+    #[inline]
+    pub fn signal(&self, At(segment, offset): At<Region>, counter: Counter) {
+        segment.word(offset + 8).store(counter.signature[0], Relaxed);
+        segment.word(offset + 16).store(counter.signature[1], Relaxed);
+        // Release: pairs with the acquire in `observe`.
+        segment.word(offset).store(counter.value, Release);
+        self.wake_watchers();
+    }
+
+    #[inline]
+    pub fn observe(At(segment, offset): At<Region>) -> Counter {
+        // Acquire: pairs with the release in `signal`.
+        let value = segment.word(offset).load(Acquire);
+        Counter { value, signature: [8, 16].map(|field| segment.word(offset + field).load(Relaxed)) }
+    }
+
+    pub fn expose(&mut self, At(memory, offset): At<Region>) -> Option<ExposedBuffer> {
+        self.single_copy.expose(&self.node_memory, memory, offset)
+    }
+
+    pub fn withdraw_exposed(&self) {
+        self.single_copy.withdrawal(&self.node_memory);
+    }
+
+    pub fn fetch(
+        &mut self,
+        exposer: Local,
+        exposed_buffer: ExposedBuffer,
+        offset: usize,
+        to: At<Region>,
+        bytes: usize,
+    ) -> bool {
+        self.single_copy.fetch(&self.node_memory, exposer, exposed_buffer, offset, (to.0, to.1), bytes)
+    }
+
+    #[inline]
+    pub fn frame_bytes(&self) -> usize {
+        ring::payload_bytes(self.node_memory.ring_bytes())
+    }
+
+    pub fn is_congested(&self, to: Local, lane: Lane) -> bool {
+        self.outboxes[ring_index(to, lane)].as_ref().is_some_and(|outbox| !outbox.queue.is_empty())
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.congested.is_empty()
+    }
+
+    #[inline]
+    pub fn send(&mut self, to: Local, lane: Lane, header: &Header, At(payload, offset): At<Region>) {
+        let (node_memory, index) = (&self.node_memory, ring_index(to, lane));
+        let outbox =
+            self.outboxes[index].get_or_insert_with(|| open(node_memory, to, ring_index(self.me, lane)));
+        if outbox.queue.is_empty() {
+            if outbox.writer.push(header, payload, offset) {
+                return self.notify(to);
+            }
+            self.congested.push(index);
+        }
+        let copy = Region::zeroed(header.length());
+        payload.copy_to(offset, &copy, 0, copy.len());
+        outbox.queue.push_back((*header, copy));
+    }
+
+    /// Wakes the receiver of a frame if it is seen to sleep. Being sure takes a fence, which would wait for the frame's
+    /// cache lines. So that is left to the next pass, which the service thread makes if the caller does not.
+    #[inline]
+    fn notify(&mut self, receiver: Local) {
+        if wake::claim(&self.node_memory, receiver) {
+            rouse(&self.node_memory, &self.doorbell, [receiver]);
+        } else if self.addressees.last() != Some(&receiver) {
+            self.addressees.push(receiver);
+            if self.addressees.len() == UNFENCED_ADDRESSEES {
+                self.wake_addressees();
+            }
+        }
+    }
+
+    /// Makes sure of the wake-ups that sending left open.
+    pub fn wake_addressees(&mut self) {
+        let Self { node_memory, doorbell, addressees, .. } = self;
+        wake::receivers(node_memory, addressees.drain(..), |sleeper| rouse(node_memory, doorbell, [sleeper]));
+    }
+
+    /// Drops what is queued for a failed process.
+    pub fn forget(&mut self, process: Local) {
+        for index in self.congested.extract_if(.., |index| *index / LANES.len() == process) {
+            self.outboxes[index].as_mut().expect("it has a queue").queue.clear();
+        }
+    }
+
+    /// Moves queued frames into their rings, and starts a pass over the inboxes.
+    #[inline]
+    pub fn gather(&mut self) {
+        if !self.addressees.is_empty() {
+            self.wake_addressees();
+        }
+        if let Some(orders) = self.poll_group.orders(&self.node_memory) {
+            self.wake(orders);
+        }
+        self.release();
+        if self.has_backlog() {
+            self.flush();
+        }
+        self.find_senders();
+        self.ring_poller.start(self.inboxes.len());
+    }
+
+    /// The next frame of this pass.
+    #[inline(always)]
+    pub fn next_frame(&mut self) -> Option<Event<Region>> {
+        self.release();
+        self.ring_poller.next(
+            #[inline(always)]
+            |ring| self.inboxes[ring].pop(),
+        )
+    }
+
+    #[inline]
+    pub fn cut_pass_short(&mut self) {
+        self.ring_poller.cut_short();
+    }
+
+    #[inline]
+    pub fn cut_burst_short(&mut self) {
+        self.ring_poller.leave_ring();
+    }
+
+    /// The next frame that a process left behind when it ended.
+    pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
+        self.find_senders();
+        self.inboxes.iter_mut().filter(|inbox| has_ended(inbox.sender)).find_map(Inbox::pop)
+    }
+
+    /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
+    pub fn announce_sleep(&self, awaited: &[Process]) {
+        let awaited = awaited.iter().filter_map(|&process| self.local(process));
+        let slow_readers = self.congested.iter().map(|index| index / LANES.len());
+        wake::announce_sleep(&self.node_memory, self.me, awaited.chain(slow_readers));
+    }
+
+    pub fn withdraw_sleep(&self) {
+        wake::withdraw_sleep(&self.node_memory, self.me);
+    }
+
+    /// Gives back the space of the frame that was handed out last.
+    #[inline(always)]
+    fn release(&mut self) {
+        if self.ring_poller.last_ring().is_some_and(|ring| self.inboxes[ring].reader.release()) {
+            self.wake_watchers();
+        }
+    }
+
+    #[inline]
+    fn wake_watchers(&self) {
+        wake::watchers(&self.node_memory, self.me, |index, bits| {
+            self.wake((index, self.poll_group.delegate(&self.node_memory, index, bits)));
+        });
+    }
+
+    fn wake(&self, (index, bits): (usize, u64)) {
+        rouse(&self.node_memory, &self.doorbell, wake::sleepers(&self.node_memory, index, bits));
+    }
+
+    /// Forms squads, where they help.
+    pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
+        let neighbour = self.residents[(self.me + 1) % self.residents.len()];
+        if poll_group::is_scheduled_apart(directory.pid(neighbour)) {
+            self.poll_group = PollGroup::new(self.me, crowding);
+        }
+    }
+
+    #[inline]
+    pub fn has_poll_group(&self) -> bool {
+        self.poll_group.is_formed()
+    }
+
+    pub fn withdrawal(&self) -> Withdrawal {
+        Withdrawal { node_memory: self.node_memory.clone(), exposer: self.me }
+    }
+
+    pub fn futex(&self) -> Futex {
+        Futex::new(self.node_memory.clone(), self.me)
+    }
+
+    /// Whether this process polls for its squad. If `relieve`, it does even if another has the post.
+    pub fn stand_guard(&mut self, relieve: bool) -> bool {
+        if relieve {
+            self.poll_group.take_over(&self.node_memory);
+        }
+        self.poll_group.stand_guard(&self.node_memory)
+    }
+
+    #[inline]
+    pub fn stand_down(&mut self) {
+        if let Some(orders) = self.poll_group.stand_down(&self.node_memory) {
+            self.wake(orders);
+        }
+    }
+
+    fn flush(&mut self) {
+        self.congested.retain(|&index| {
+            let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
+            let sent = queue.iter().take_while(|(header, payload)| writer.push(header, payload, 0)).count();
+            if sent > 0 {
+                queue.drain(..sent);
+                wake::receivers(&self.node_memory, [index / LANES.len()], |sleeper| {
+                    rouse(&self.node_memory, &self.doorbell, [sleeper])
+                });
+            }
+            !queue.is_empty()
+        });
+    }
+
+    /// Polling a ring would bring its page into being, so only those that have been written are polled.
+    #[inline]
+    fn find_senders(&mut self) {
+        for (word, known) in self.known_senders.iter_mut().enumerate() {
+            let senders = self.node_memory.word(self.me, Field::Senders, word).load(Relaxed);
+            for index in ones(word, senders & !*known) {
+                let reader =
+                    Reader::new(self.node_memory.ring(self.me, index), self.node_memory.ring_bytes());
+                let (sender, lane) = (index / LANES.len(), LANES[index % LANES.len()]);
+                self.inboxes.push(Inbox { reader, from: self.residents[sender], sender, lane });
+            }
+            *known = senders;
+        }
+    }
+}
+
+/// Tells `receiver` that its ring number `index` is now in use.
+#[cold]
+fn open(node_memory: &NodeMemory, receiver: Local, index: usize) -> Box<Outbox> {
+    let (word, bit) = bitmap::locate(index);
+    node_memory.word(receiver, Field::Senders, word).fetch_or(bit, Relaxed);
+    let writer = Writer::new(node_memory.ring(receiver, index), node_memory.ring_bytes());
+    Box::new(Outbox { writer, queue: VecDeque::new() })
+}

@@ -1,0 +1,157 @@
+//! The node's shared memory, and where everything lies in it.
+//!
+//! ```text
+//! | a few words | a slot for each process | a desk for each | a ring for each pair and lane | room | room | ...
+//! |                 head                  |                      body                       |
+//! ```
+//! All zeroes is the valid first state, so no process sets it up and none waits for another to.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use rustix::fs::fstat;
+use shoal_os::Region;
+
+use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SMALLEST_RING_BYTES};
+use super::store::Store;
+use super::{LANES, ring};
+use crate::diagnose::crash_report::Leases;
+use crate::diagnose::recorder::Slot;
+use crate::diagnose::recorder::limits::SLOT_BYTES;
+
+/// A process's number among those of its node.
+pub type Local = usize;
+
+/// The parts of a desk. Each has cache lines of its own.
+#[derive(Clone, Copy)]
+pub enum Field {
+    /// A word: whether the owner wants its doorbell rung.
+    Asleep,
+    /// A bit for each process that wants waking when the owner next does something.
+    Watchers,
+    /// A bit for each ring to the owner that has ever been written.
+    Senders,
+    /// Words by which others read the owner's memory.
+    SingleCopy,
+    /// Futexes for naps.
+    ShortSleep,
+    /// Words that belong to the squad which starts with the owner.
+    PollGroup,
+}
+
+const FIELDS: usize = 6;
+
+/// Where the number of processes is, for readers from outside the job.
+const LOCALS_OFFSET: usize = 0;
+const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
+
+#[derive(Clone)]
+pub struct NodeMemory {
+    store: Arc<Store>,
+    /// The store's, one step nearer.
+    body: Region,
+    locals: usize,
+    field_bytes: usize,
+    ring_bytes: usize,
+}
+
+impl NodeMemory {
+    pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
+        let field_bytes = (LANES.len() * locals).div_ceil(8).next_multiple_of(APART_BYTES);
+        let ring_bytes = ring_bytes(locals);
+        let control_blocks_bytes = locals * FIELDS * field_bytes;
+        let rings_bytes = locals * locals * LANES.len() * ring::footprint_bytes(ring_bytes);
+        let store = Store::open(file, slot_offset(locals), control_blocks_bytes + rings_bytes)?;
+        store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
+        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, ring_bytes })
+    }
+
+    pub fn locals(&self) -> usize {
+        self.locals
+    }
+
+    pub fn ring_bytes(&self) -> usize {
+        self.ring_bytes
+    }
+
+    pub fn leases(&self) -> Leases {
+        Leases::new(self.store.head.slice(LEASES_OFFSET, Leases::BYTES))
+    }
+
+    pub fn slot(&self, owner: Local) -> Slot {
+        slot(&self.store.head, owner)
+    }
+
+    /// One word of a drawer in `owner`'s desk.
+    #[inline]
+    pub fn word(&self, owner: Local, field: Field, index: usize) -> &AtomicU64 {
+        self.body.word(self.field_offset(owner, field) + index * size_of::<u64>())
+    }
+
+    /// One futex of a drawer.
+    pub fn futex(&self, owner: Local, field: Field, index: usize) -> &AtomicU32 {
+        self.body.futex(self.field_offset(owner, field) + index * size_of::<u32>())
+    }
+
+    #[inline]
+    fn field_offset(&self, owner: Local, field: Field) -> usize {
+        (owner * FIELDS + field as usize) * self.field_bytes
+    }
+
+    /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
+    pub fn ring(&self, receiver: Local, index: usize) -> Region {
+        let first_offset = self.locals * FIELDS * self.field_bytes;
+        let bytes = ring::footprint_bytes(self.ring_bytes);
+        let ring =
+            self.body.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
+        // The smallest are those of a node with so many rings that they may exceed their budget.
+        if self.ring_bytes > SMALLEST_RING_BYTES {
+            ring.populate();
+        }
+        ring
+    }
+
+    pub fn reserve_segment(&self, bytes: usize) -> u64 {
+        self.store.reserve_segment(bytes)
+    }
+
+    pub fn attach_segment(&self, key: u64, bytes: usize, sharers: usize) -> Region {
+        self.store.attach_segment(key, bytes, sharers)
+    }
+
+    pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
+        self.store.map_segment(key, offset, bytes)
+    }
+}
+
+fn slot_offset(owner: Local) -> usize {
+    APART_BYTES + owner * SLOT_BYTES
+}
+
+fn slot(head: &Region, owner: Local) -> Slot {
+    Slot::new(head.slice(slot_offset(owner), SLOT_BYTES))
+}
+
+/// The slots in a node's file. There are none until one of its processes has joined.
+pub fn slots_in(file: impl AsFd) -> io::Result<Vec<Slot>> {
+    let room_for_slots = (fstat(&file)?.st_size as usize).saturating_sub(APART_BYTES) / SLOT_BYTES;
+    if room_for_slots == 0 {
+        return Ok(Vec::new());
+    }
+    let locals = Region::map(&file, 0, APART_BYTES)?.word(LOCALS_OFFSET).load(Relaxed) as usize;
+    let head = Region::map(&file, 0, slot_offset(locals.min(room_for_slots)))?;
+    Ok((0..locals.min(room_for_slots)).map(|owner| slot(&head, owner)).collect())
+}
+
+/// The largest size at which all rings of the node stay within their budget.
+fn ring_bytes(locals: usize) -> usize {
+    let rings = locals * (locals - 1) * LANES.len();
+    let mut bytes = LARGEST_RING_BYTES;
+    while bytes > SMALLEST_RING_BYTES && rings * ring::footprint_bytes(bytes) > ALL_RINGS_BYTES {
+        bytes /= 2;
+    }
+    bytes
+}

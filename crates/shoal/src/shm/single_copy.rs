@@ -1,0 +1,87 @@
+//! Reading another process's buffer directly, which saves one of two copies.
+//!
+//! A loan is a region's name and the lender's epoch. A lender that fails a call raises its epoch before it hands
+//! the buffer back, and the reader checks the epoch *after* reading, so it never accepts reused memory.
+//!
+//! A lender that dies or calls `exec` raises nothing, and its pid may come to mean other memory. So every read also
+//! looks for the lender's [`Token`].
+
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::fence;
+
+use shoal_engine::ExposedBuffer;
+use shoal_os::{Peer, Region, Token};
+
+use super::node_memory::{Field, Local, NodeMemory};
+
+/// The words of [`Field::SingleCopy`].
+const EPOCH: usize = 0;
+const TOKEN: usize = 1;
+const TOKEN_ADDRESS: usize = 2;
+
+/// Recalls a process's loans without the engine.
+pub struct Withdrawal {
+    pub(super) node_memory: NodeMemory,
+    pub(super) exposer: Local,
+}
+
+impl Withdrawal {
+    /// No read that ends after this is accepted.
+    pub fn withdrawal(&self) {
+        raise_epoch(&self.node_memory, self.exposer);
+    }
+}
+
+fn raise_epoch(node_memory: &NodeMemory, exposer: Local) {
+    node_memory.word(exposer, Field::SingleCopy, EPOCH).fetch_add(1, Relaxed);
+    // Pairs with the fence in `fetch`: whoever reads a later write to the buffer sees the new epoch.
+    fence(SeqCst);
+}
+
+pub struct SingleCopy {
+    me: Local,
+    pids: Vec<u32>,
+    /// Whether this process can read itself.
+    is_enabled: bool,
+}
+
+impl SingleCopy {
+    /// It asks only whether the system call works here. Asking a neighbour would make the answer depend on
+    /// that neighbour's life, and a reader finds out for itself whether it has the permission.
+    pub fn new(node_memory: &NodeMemory, me: Local, pids: Vec<u32>, enabled: bool) -> std::io::Result<Self> {
+        let token = Token::new()?;
+        // Whatever carries a loan to its reader orders these before the read.
+        node_memory.word(me, Field::SingleCopy, TOKEN).store(token.value, Relaxed);
+        node_memory.word(me, Field::SingleCopy, TOKEN_ADDRESS).store(token.address, Relaxed);
+        Ok(Self { me, is_enabled: enabled && Peer { pid: pids[me], token }.is_readable(), pids })
+    }
+
+    pub fn expose(&self, node_memory: &NodeMemory, memory: &Region, offset: usize) -> Option<ExposedBuffer> {
+        let epoch = node_memory.word(self.me, Field::SingleCopy, EPOCH).load(Relaxed);
+        self.is_enabled.then(|| [memory.name(offset), epoch])
+    }
+
+    pub fn withdrawal(&self, node_memory: &NodeMemory) {
+        raise_epoch(node_memory, self.me);
+    }
+
+    pub fn fetch(
+        &self,
+        node_memory: &NodeMemory,
+        exposer: Local,
+        [name, epoch]: ExposedBuffer,
+        offset: usize,
+        to: (&Region, usize),
+        bytes: usize,
+    ) -> bool {
+        let word = |index| node_memory.word(exposer, Field::SingleCopy, index).load(Relaxed);
+        let peer = Peer {
+            pid: self.pids[exposer],
+            token: Token { address: word(TOKEN_ADDRESS), value: word(TOKEN) },
+        };
+        let was_read = self.is_enabled && to.0.fetch(to.1, bytes, (peer, name), offset).is_ok();
+        // Pairs with the fence in `raise_epoch`.
+        fence(SeqCst);
+        was_read && word(EPOCH) == epoch
+    }
+}

@@ -1,0 +1,203 @@
+//! What a node's shared memory is made of, and how rooms are handed out of it.
+//!
+//! The *head* is always in the node's file, where tools can read it. The *body* and the rooms follow it there, if the file
+//! may be vast. Rooms then need never be reused. Under a hard limit on the size of files they lie in a System V segment,
+//! which is no file. That must be mapped whole, so it is smaller, and rooms that everybody has left are used again.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+
+use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use shoal_os::Region;
+use shoal_os::descriptor::Checked;
+
+use super::limits::{FILE_BYTES, PAGE_BYTES, SYSTEM_V_BYTES};
+
+// The words of the ledger, which ends the head.
+
+/// How many bytes of rooms have been handed out for the first time.
+const RESERVED: usize = 0;
+/// Zero until the first process has chosen. Then [`IN_FILE`], or a segment's identifier plus one.
+const CHOICE: usize = 1;
+/// For each power of two, the top of a stack of vacant rooms: a count of its changes, and below it a page number.
+const VACANCIES: usize = 2;
+const ALLOCATIONS_BYTES: usize = (VACANCIES + usize::BITS as usize) * size_of::<u64>();
+
+const IN_FILE: u64 = u64::MAX;
+
+// The words of the page that precedes a room.
+
+const LEAVERS: usize = 0;
+const NEXT_VACANCY: usize = size_of::<u64>();
+
+pub struct Store {
+    pub head: Region,
+    pub body: Region,
+    allocations: Region,
+    backing: Backing,
+    file: Checked,
+}
+
+/// Offsets are the same in both.
+enum Backing {
+    File { bytes: u64 },
+    SystemV(Region),
+}
+
+impl Store {
+    /// A process joins only one job, so the memory is kept until it ends. Its handles are then cheap to clone.
+    pub fn open(file: OwnedFd, head_bytes: usize, body_bytes: usize) -> io::Result<Self> {
+        let [head_bytes, body_bytes] =
+            [head_bytes + ALLOCATIONS_BYTES, body_bytes].map(|bytes| bytes.next_multiple_of(PAGE_BYTES));
+        let file_bytes = grow(&file)?;
+        if file_bytes < head_bytes as u64 {
+            return Err(file_size_limit());
+        }
+        let head = Region::map(&file, 0, head_bytes)?.leak();
+        let allocations = head.slice(head_bytes - ALLOCATIONS_BYTES, ALLOCATIONS_BYTES);
+        let backing = Backing::choose(entry(&allocations, CHOICE), file_bytes)?;
+        let file = Checked::new(file);
+        let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
+        Ok(Self { head, body, allocations, backing, file })
+    }
+
+    /// Sets a room aside. Its key is its offset.
+    pub fn reserve_segment(&self, bytes: usize) -> u64 {
+        let bytes = self.footprint_bytes(bytes);
+        let fresh = || entry(&self.allocations, RESERVED).fetch_add(bytes as u64, Relaxed);
+        self.take_vacancy(bytes).unwrap_or_else(|| (self.head.len() + self.body.len()) as u64 + fresh())
+    }
+
+    /// An empty region, whose last handle ends this occupant's stay. It takes no address space.
+    pub fn attach_segment(self: &Arc<Self>, key: u64, bytes: usize, sharers: usize) -> Region {
+        let footprint_bytes = self.footprint_bytes(bytes);
+        Region::default().guarded(Attachment { store: self.clone(), key, footprint_bytes, sharers })
+    }
+
+    /// Whole pages of a room that has been entered. `offset` is a multiple of [`PAGE_BYTES`].
+    pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
+        self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
+    }
+
+    fn footprint_bytes(&self, room_bytes: usize) -> usize {
+        let pages = room_bytes.div_ceil(PAGE_BYTES).max(1);
+        let is_reused = matches!(self.backing, Backing::SystemV(_));
+        (1 + if is_reused { pages.next_power_of_two() } else { pages }) * PAGE_BYTES
+    }
+
+    fn vacancies(&self, footprint_bytes: usize) -> &AtomicU64 {
+        entry(&self.allocations, VACANCIES + (footprint_bytes - PAGE_BYTES).ilog2() as usize)
+    }
+
+    fn take_vacancy(&self, footprint_bytes: usize) -> Option<u64> {
+        let Backing::SystemV(node_memory) = &self.backing else { return None };
+        let key = |top: u64| Some(top as u32 as usize * PAGE_BYTES).filter(|&key| key > 0);
+        let pop = |top| Some(restacked(top, node_memory.word(key(top)? + NEXT_VACANCY).load(Relaxed)));
+        // Acquires what `vacate` released.
+        key(self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, pop).ok()?).map(|key| key as u64)
+    }
+
+    /// Nobody has the room any more, or ever will, so no stale write can reach its next occupants.
+    fn vacate(&self, key: u64, footprint_bytes: usize) -> io::Result<()> {
+        if let Backing::File { .. } = self.backing {
+            let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            return Ok(fallocate(self.file.get()?, punch, key, footprint_bytes as u64)?);
+        }
+        let whole = self.backing.map(&self.file, key, footprint_bytes)?;
+        whole.discard()?;
+        let push = |top| {
+            whole.word(NEXT_VACANCY).store(top, Relaxed);
+            Some(restacked(top, key / PAGE_BYTES as u64))
+        };
+        // Releases the zeroes and the link to `take_vacancy`.
+        let _ = self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, push);
+        Ok(())
+    }
+}
+
+fn entry(allocations: &Region, index: usize) -> &AtomicU64 {
+    allocations.word(index * size_of::<u64>())
+}
+
+/// The top that follows `top`, with the page number that is in the lower half of `page`.
+fn restacked(top: u64, page: u64) -> u64 {
+    ((top >> 32) + 1) << 32 | u64::from(page as u32)
+}
+
+impl Backing {
+    /// The first process to come chooses for all. Where System V is refused, what the file may hold must do.
+    fn choose(choice: &AtomicU64, file_bytes: u64) -> io::Result<Self> {
+        let is_needed = file_bytes < FILE_BYTES && choice.load(Relaxed) == 0;
+        let own = is_needed.then(new_segment).flatten();
+        let offer = own.as_ref().map_or(IN_FILE, |(id, _)| u64::from(*id) + 1);
+        Ok(match (choice.compare_exchange(0, offer, Relaxed, Relaxed), own) {
+            (Ok(_), Some((_, node_memory))) => Self::SystemV(node_memory.leak()),
+            (Ok(_) | Err(IN_FILE), _) => Self::File { bytes: file_bytes },
+            (Err(chosen), own) => {
+                drop(own);
+                Self::SystemV(Region::attach((chosen - 1) as u32)?.leak())
+            }
+        })
+    }
+
+    fn map(&self, file: &Checked, offset: u64, bytes: usize) -> io::Result<Region> {
+        let end = offset.saturating_add(bytes as u64);
+        match self {
+            Self::File { bytes: most } if end <= *most => Region::map(file.get()?, offset, bytes),
+            Self::SystemV(node_memory) if end <= node_memory.len() as u64 => {
+                Ok(node_memory.slice(offset as usize, bytes))
+            }
+            _ => Err(file_size_limit()),
+        }
+    }
+}
+
+/// It leaves most of a limited address space to the program.
+fn new_segment() -> Option<(u32, Region)> {
+    let bytes =
+        getrlimit(Resource::As).current.map_or(SYSTEM_V_BYTES, |most| SYSTEM_V_BYTES.min(most as usize / 4));
+    Region::system_v(bytes.next_multiple_of(PAGE_BYTES)).ok()
+}
+
+/// Makes the file as large as the hard limit allows, and returns its size. Passing the soft one would raise SIGXFSZ.
+fn grow(file: &OwnedFd) -> io::Result<u64> {
+    let limit = getrlimit(Resource::Fsize);
+    let (bytes, present_bytes) =
+        (limit.maximum.unwrap_or(u64::MAX).min(FILE_BYTES), fstat(file)?.st_size as u64);
+    if present_bytes < bytes {
+        setrlimit(Resource::Fsize, Rlimit { current: limit.maximum, ..limit })?;
+        let grown = ftruncate(file, bytes);
+        setrlimit(Resource::Fsize, limit).and(grown)?;
+    }
+    Ok(bytes.max(present_bytes))
+}
+
+pub fn file_size_limit() -> io::Error {
+    io::Error::new(
+        io::ErrorKind::FileTooLarge,
+        "shared memory does not fit the file size limit; raise `ulimit -f`",
+    )
+}
+
+/// One occupant's time in a room. The last to leave gives the pages back.
+struct Attachment {
+    store: Arc<Store>,
+    key: u64,
+    footprint_bytes: usize,
+    sharers: usize,
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        // If either step fails, the pages go when the job ends.
+        let Ok(page) = self.store.backing.map(&self.store.file, self.key, PAGE_BYTES) else { return };
+        // Each occupant releases its accesses, and the last acquires them all.
+        if page.word(LEAVERS).fetch_add(1, AcqRel) + 1 == self.sharers as u64 {
+            let _ = self.store.vacate(self.key, self.footprint_bytes);
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The node half, with each "process" a thread that maps the same file.
+
+use std::os::fd::{AsFd, OwnedFd};
+use std::thread;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{MemfdFlags, fstat, memfd_create};
+
+use super::*;
+use crate::directory::{self, Listing};
+
+const SEGMENT_BYTES: usize = 256 << 20;
+
+/// The first `N` processes of a node of `locals`, and its file.
+fn node<const N: usize>(locals: usize) -> ([Node; N], OwnedFd) {
+    let file = memfd_create("test", MemfdFlags::CLOEXEC).unwrap();
+    let nodes = vec![directory::Node::new("test".into(), [127, 0, 0, 1].into(), 0)];
+    let directory =
+        Directory::new(nodes, vec![Listing { pid: std::process::id(), node: 0, port: 0 }; locals]);
+    let secret = Secret::random().unwrap();
+    let join = |me| Node::new(file.try_clone().unwrap(), me, &directory, secret.clone(), true).unwrap();
+    (std::array::from_fn(join), file)
+}
+
+/// A whole room for two.
+fn enter(node: &Node, key: u64) -> Region {
+    let stay = node.node_memory().attach_segment(key, SEGMENT_BYTES, 2);
+    node.node_memory().map_segment(key, 0, SEGMENT_BYTES).unwrap().guarded(stay)
+}
+
+fn resident_bytes(file: &OwnedFd) -> usize {
+    fstat(file).unwrap().st_blocks as usize * 512
+}
+
+fn is_rung(doorbell: &Doorbell, timeout_seconds: i64) -> bool {
+    let mut watched = [PollFd::from_borrowed_fd(doorbell.as_fd(), PollFlags::IN)];
+    let is_rung = poll(&mut watched, Some(&Timespec { tv_sec: timeout_seconds, tv_nsec: 0 })).unwrap() > 0;
+    doorbell.answer();
+    is_rung
+}
+
+fn send(node: &mut Node, to: usize, payload: &[u8]) {
+    let region = Region::zeroed(payload.len());
+    region.write(0, payload);
+    node.send(to, Lane::Small, &Header::bare(payload.len(), 0), At(&region, 0));
+}
+
+/// The payloads of one pass.
+fn receive(node: &mut Node) -> Vec<Vec<u8>> {
+    node.gather();
+    let payload = |event| match event {
+        Event::<Region>::Frame { header, payload, .. } => payload.0.to_vec(payload.1, header.length()),
+        event => panic!("{event:?}"),
+    };
+    std::iter::from_fn(|| node.next_frame().map(payload)).collect()
+}
+
+#[test]
+fn frames_of_every_size_arrive_in_order_though_both_ends_sleep_at_once() {
+    let ([mut sender, mut receiver], _) = node(64);
+    let largest = sender.frame_bytes();
+    let frame = move |index: usize| vec![index as u8; index * 37 % (largest + 1)];
+    let frames = 3 * largest;
+    let sending = thread::spawn(move || {
+        for index in 0..frames {
+            send(&mut sender, 1, &frame(index));
+            while sender.has_backlog() {
+                sender.announce_sleep(&[]);
+                sender.gather();
+                assert!(
+                    !sender.has_backlog() || is_rung(sender.doorbell(), 60),
+                    "the sender was never woken"
+                );
+            }
+        }
+    });
+    let mut received = 0;
+    while received < frames {
+        receiver.announce_sleep(&[]);
+        let payloads = receive(&mut receiver);
+        assert!(!payloads.is_empty() || is_rung(receiver.doorbell(), 60), "the receiver was never woken");
+        for payload in payloads {
+            assert_eq!(payload, frame(received));
+            received += 1;
+        }
+    }
+    sending.join().unwrap();
+}
+
+#[test]
+fn old_payload_is_never_taken_for_a_frame() {
+    let ([mut sender, mut receiver], _) = node(64);
+    let lap_bytes = sender.node_memory().ring_bytes();
+    // Each word of this payload is the stamp that a record at its place would have in the next lap.
+    let stamps = (64..).step_by(8).take(100).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
+    send(&mut sender, 1, &stamps.collect::<Vec<u8>>());
+    for _ in 0..2 * lap_bytes / 64 {
+        assert_eq!(receive(&mut receiver).len(), 1);
+        send(&mut sender, 1, &[]);
+    }
+}
+
+#[test]
+fn a_full_ring_queues_until_its_reader_is_forgotten() {
+    let ([mut sender], _) = node(2);
+    while !sender.is_congested(1, Lane::Small) {
+        send(&mut sender, 1, &[0; 1000]);
+    }
+    assert!(sender.has_backlog() && !sender.is_congested(1, Lane::Bulk));
+    sender.forget(1);
+    assert!(!sender.has_backlog() && !sender.is_congested(1, Lane::Small));
+}
+
+#[test]
+fn a_signal_wakes_only_those_who_await_its_writer() {
+    let ([writer, watcher, bystander], _) = node(3);
+    let key = writer.node_memory().reserve_segment(SEGMENT_BYTES);
+    let [written, watched] = [&writer, &watcher].map(|node| enter(node, key));
+    watcher.announce_sleep(&[0]);
+    bystander.announce_sleep(&[1]);
+    let counter = Counter { value: 3, signature: [4, 5] };
+    writer.signal(At(&written, 128), counter);
+    assert!(is_rung(watcher.doorbell(), 0) && !is_rung(bystander.doorbell(), 0));
+    assert_eq!(Node::observe(At(&watched, 128)), counter);
+}
+
+#[test]
+fn one_process_wakes_more_sleepers_than_a_socket_can_have_rings_in_flight() {
+    let secret = Secret::random().unwrap();
+    let doorbells: Vec<_> = (0..320).map(|local| Doorbell::new(secret.clone(), 0, local).unwrap()).collect();
+    (1..doorbells.len()).for_each(|sleeper| doorbells[0].ring(sleeper));
+    assert!(doorbells[1..].iter().all(|doorbell| is_rung(doorbell, 0)));
+}
+
+#[test]
+fn a_room_keeps_its_pages_until_the_last_occupant_has_been_and_gone() {
+    let ([first, second], file) = node(2);
+    let key = first.node_memory().reserve_segment(SEGMENT_BYTES);
+    assert!(second.node_memory().reserve_segment(SEGMENT_BYTES) >= key + SEGMENT_BYTES as u64);
+    let before = resident_bytes(&file);
+    enter(&first, key).write(SEGMENT_BYTES - 4, b"tide");
+    let segment = enter(&second, key);
+    assert_eq!(segment.to_vec(SEGMENT_BYTES - 4, 4), b"tide");
+    assert!(resident_bytes(&file) > before);
+    drop(segment);
+    assert_eq!(resident_bytes(&file), before);
+}
+
+#[test]
+fn rings_that_were_never_written_take_no_memory() {
+    let (mut nodes, file) = node::<8>(64);
+    let before = resident_bytes(&file);
+    nodes.iter_mut().for_each(|node| assert!(receive(node).is_empty()));
+    assert_eq!(resident_bytes(&file), before);
+}
+
+#[test]
+fn a_recalled_loan_cannot_be_read() {
+    let ([mut exposer, mut borrower], _) = node(2);
+    let (buffer, copy) = (Region::zeroed(8), Region::zeroed(4));
+    buffer.write(0, b"low tide");
+    // Some sandboxes forbid the system call, and then nothing is lent.
+    let Some(exposed_buffer) = exposer.expose(At(&buffer, 0)) else { return };
+    assert!(borrower.fetch(0, exposed_buffer, 4, At(&copy, 0), 4));
+    assert_eq!(copy.to_vec(0, 4), b"tide");
+    exposer.withdraw_exposed();
+    assert!(!borrower.fetch(0, exposed_buffer, 4, At(&copy, 0), 4));
+    assert!(borrower.fetch(0, exposer.expose(At(&buffer, 0)).unwrap(), 4, At(&copy, 0), 4));
+}

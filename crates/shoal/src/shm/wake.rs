@@ -1,0 +1,68 @@
+//! Who must be woken, so that no wake-up is lost and none is paid for while nobody sleeps.
+//!
+//! ```text
+//! sleeper                                   waker
+//!   set own flag, and bits at those awaited   publish a frame, ring space or a counter
+//!   fence                                     fence
+//!   look for work; if none, sleep             look at the flag or the bits; if set, ring
+//! ```
+//! One of the two fences comes first, so either the sleeper sees the work or the waker sees the sleeper.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+
+use super::bitmap::{self, ones};
+// From the parent, so that tests/interleavings.rs can put its model checker's in its place.
+use super::fence;
+use super::node_memory::{Field, Local, NodeMemory};
+
+/// Asks to be woken by any frame, and by whatever `awaited` do next. The caller must then look for work once
+/// more before it sleeps.
+pub fn announce_sleep(node_memory: &NodeMemory, me: Local, awaited: impl Iterator<Item = Local>) {
+    // Release: pairs with the acquire in `claim`, so whoever takes the flag sees whether this sleep is a nap.
+    node_memory.word(me, Field::Asleep, 0).store(1, Release);
+    let (word, bit) = bitmap::locate(me);
+    for other in awaited {
+        // Release: pairs with the acquire in `watchers`, so whoever takes the bit sees the flag.
+        node_memory.word(other, Field::Watchers, word).fetch_or(bit, Release);
+    }
+    fence(SeqCst);
+}
+
+/// Saves others the trouble of ringing. Bits left at their desks do no harm without the flag.
+pub fn withdraw_sleep(node_memory: &NodeMemory, me: Local) {
+    node_memory.word(me, Field::Asleep, 0).store(0, Relaxed);
+}
+
+/// To be called after publishing frames for `receivers`.
+#[inline]
+pub fn receivers(node_memory: &NodeMemory, receivers: impl IntoIterator<Item = Local>, ring: impl Fn(Local)) {
+    fence(SeqCst);
+    receivers.into_iter().filter(|&receiver| claim(node_memory, receiver)).for_each(ring);
+}
+
+/// To be called after publishing a counter or ring space. Hands the watchers to `wake`, a word of a bitmap at a time.
+#[inline]
+pub fn watchers(node_memory: &NodeMemory, me: Local, wake: impl Fn(usize, u64)) {
+    fence(SeqCst);
+    for index in 0..bitmap::words(node_memory.locals()) {
+        let word = node_memory.word(me, Field::Watchers, index);
+        if word.load(Relaxed) != 0 {
+            // Acquire: pairs with the release in `announce_sleep`.
+            wake(index, word.swap(0, Acquire));
+        }
+    }
+}
+
+/// Those of one word's processes that still sleep, and that the caller must now wake.
+pub fn sleepers(node_memory: &NodeMemory, index: usize, bits: u64) -> impl Iterator<Item = Local> {
+    ones(index, bits).filter(|&sleeper| claim(node_memory, sleeper))
+}
+
+/// Whether it falls to the caller to wake `sleeper`. Only one waker pays for each sleep. Without a fence
+/// before it, this misses one that is just falling asleep.
+#[inline]
+pub fn claim(node_memory: &NodeMemory, sleeper: Local) -> bool {
+    let flag = node_memory.word(sleeper, Field::Asleep, 0);
+    // Acquire: pairs with the release in `announce_sleep`.
+    flag.load(Relaxed) != 0 && flag.swap(0, Acquire) != 0
+}

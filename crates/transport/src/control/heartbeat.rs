@@ -1,0 +1,179 @@
+//! A process's part in its node's control: the pulse thread, and the fabric's handle on it.
+//!
+//! The thread shares no lock with the rest of the process, and allocates only while it holds the lease. So it goes on
+//! beating through a long copy, a signal handler or a blocked write, and stops only when the whole process does.
+
+use std::io;
+use std::panic::{self, AssertUnwindSafe};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use rustix::process::{Resource, getrlimit};
+use shoal_os::{life, process};
+
+use super::arena::DoubleBuffer;
+use super::block::{HolderBuffers, MessageQueue};
+use super::driver::{Driver, next_beat};
+use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
+use super::probes::Reserve;
+use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
+
+/// What the thread and its handle share.
+struct Shared {
+    control: Arc<NodeControl>,
+    local: usize,
+    is_stopping: AtomicBool,
+    /// Rung when the view has changed, or a letter has come.
+    view_event_fd: Arc<EventFd>,
+}
+
+/// This process's beats, its report and its copy of the view. Dropping it tells the node that the process has ended.
+pub struct HeartbeatThread {
+    shared: Arc<Shared>,
+    thread: Option<JoinHandle<()>>,
+    report: DoubleBuffer,
+    view_seen: u64,
+}
+
+impl HeartbeatThread {
+    /// The pulse of the node's process number `local`. It does not beat yet.
+    pub fn new(mut control: NodeControl, local: usize) -> io::Result<Self> {
+        let file_limit = getrlimit(Resource::Nofile).current;
+        control.reserve = Reserve::new(&control.setup.directory, control.setup.node, file_limit);
+        let (control, view_event_fd) = (Arc::new(control), Arc::new(EventFd::new()?));
+        let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_event_fd });
+        Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })
+    }
+
+    /// Starts the thread, and waits for its first beat. If it cannot go on, it calls `fail`, which must end the process.
+    pub fn start(&mut self, handler: MessageHandler, fail: fn(&str) -> !) -> io::Result<()> {
+        let (shared, (ready, until_ready)) = (self.shared.clone(), mpsc::channel::<()>());
+        self.thread = Some(process::spawn_library_thread("shoal-pulse", STACK_BYTES, move || {
+            process::request_time_slice(TIME_SLICE);
+            process::reserve_heap(HEAP_BYTES);
+            match panic::catch_unwind(AssertUnwindSafe(|| shared.run(handler, ready))) {
+                Ok(Ok(())) => {}
+                Ok(Err(error)) => fail(&format!("the node's agent cannot go on: {error}")),
+                Err(_) => fail("the node's agent has panicked, so this process cannot go on"),
+            }
+        })?);
+        let _ = until_ready.recv();
+        Ok(())
+    }
+
+    /// Replaces this process's report, and wakes the agent.
+    ///
+    /// # Panics
+    /// If there is no memory for it.
+    pub fn publish_report(&mut self, bytes: &[u8]) {
+        let ControlFiles { block, event_fd, .. } = &self.shared.control.files;
+        if block.publish_report(self.shared.local, &mut self.report, bytes).expect("a report has room") {
+            event_fd.ring();
+        }
+    }
+
+    /// The view, if it has changed since it was last returned.
+    ///
+    /// # Panics
+    /// If there is no memory for it.
+    #[inline]
+    pub fn new_view(&mut self) -> Option<Vec<u8>> {
+        let block = &self.shared.control.files.block;
+        if block.view_version() == self.view_seen {
+            return None;
+        }
+        block.new_view(&mut self.view_seen).expect("a view has room")
+    }
+
+    /// A new mailbox, for the letters from now on.
+    pub fn queues(&self) -> ControlQueues {
+        ControlQueues::new(self.shared.control.clone(), self.shared.local)
+    }
+
+    /// It rings soon after the view has changed, or a letter has come.
+    pub fn view_event_fd(&self) -> Arc<EventFd> {
+        self.shared.view_event_fd.clone()
+    }
+
+    /// Whether the node's process number `local` has ended.
+    pub fn has_ended(&self, local: usize) -> bool {
+        self.shared.control.files.block.has_ended(local)
+    }
+
+    /// Leaves the node in good order. A holder first gives the agent a last turn.
+    pub fn stop(&mut self) {
+        let Some(thread) = self.thread.take() else { return };
+        let Shared { control, local, is_stopping, .. } = &*self.shared;
+        is_stopping.store(true, SeqCst);
+        control.files.block.wake(*local);
+        if control.files.block.holder() == Some(*local) {
+            control.files.event_fd.ring();
+        }
+        // It has not panicked, or the process would be gone.
+        let _ = thread.join();
+    }
+}
+
+impl Drop for HeartbeatThread {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+impl Shared {
+    fn run(&self, mut handler: MessageHandler, ready: mpsc::Sender<()>) -> io::Result<()> {
+        let (block, mut buffers) = (&self.control.files.block, HolderBuffers::default());
+        life::hold(block.life(self.local), || {
+            block.beat(self.local, block.now());
+            drop(ready);
+            self.beat(&mut buffers, &mut handler)
+        })?;
+        // Of several that leave at once, at least one sees that all have ended.
+        if block.have_all_ended() {
+            return self.control.say_last_word(&mut buffers, Some(self.local));
+        }
+        if block.lapsed_lease(block.now()).is_some() {
+            block.call_successor();
+        }
+        Ok(())
+    }
+
+    fn beat(&self, buffers: &mut HolderBuffers, handler: &mut MessageHandler) -> io::Result<()> {
+        let (block, mut rung) = (&self.control.files.block, [0; 2]);
+        let mut heartbeat = || {
+            block.beat(self.local, block.now());
+            let versions = [block.view_version(), block.queue_version(self.local, MessageQueue::In)];
+            if std::mem::replace(&mut rung, versions) != versions {
+                self.view_event_fd.ring();
+            }
+        };
+        loop {
+            let news = block.news();
+            heartbeat();
+            if self.is_stopping.load(SeqCst) {
+                return Ok(());
+            }
+            let Some(mut driver) = Driver::take_over(&self.control, Some(self.local), buffers)? else {
+                block.await_news(self.local, news, next_beat(block.now()));
+                continue;
+            };
+            loop {
+                let is_last_turn = self.is_stopping.load(SeqCst);
+                heartbeat();
+                if !driver.turn()? || is_last_turn {
+                    break;
+                }
+                heartbeat();
+                for (author, message) in driver.take_messages() {
+                    handler(&mut driver, author, &message);
+                    heartbeat();
+                }
+                if !driver.wait() {
+                    break;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Letters: all that reaches the lease's holder and is not for the agent's protocols.
+//!
+//! The crash report and `shoal status` are made of them. This crate only carries them, and any may be lost. Those between a
+//! process and the holder pass through two *trays* in the control block, each of which keeps its latest few.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use super::arena::DoubleBuffer;
+use super::block::MessageQueue;
+use super::packets::{Kind, OWNER, Sender};
+use super::{Driver, NodeControl};
+
+/// Who has written a letter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Author {
+    /// The node's process with this local number.
+    Local(usize),
+    /// The holder on this node.
+    Node(usize),
+    /// The job's owner.
+    Owner,
+}
+
+/// What the holder does with a letter. It runs on the pulse thread, so it must take no lock and never wait.
+pub type MessageHandler = Box<dyn FnMut(&mut Driver, Author, &[u8]) + Send>;
+
+/// A process's end of its trays. It takes no lock, and each of a process's mailboxes gets every letter.
+pub struct ControlQueues {
+    control: Arc<NodeControl>,
+    local: usize,
+    sent: DoubleBuffer,
+    seen: u64,
+}
+
+impl ControlQueues {
+    pub(super) fn new(control: Arc<NodeControl>, local: usize) -> Self {
+        let seen = control.files.block.queue_version(local, MessageQueue::In);
+        Self { control, local, sent: DoubleBuffer::default(), seen }
+    }
+
+    /// Writes to whoever holds the lease now.
+    pub fn send(&mut self, message: &[u8]) {
+        self.control.files.block.post(self.local, MessageQueue::Out, &mut self.sent, message);
+        self.control.files.event_fd.ring();
+    }
+
+    /// The letters that have come since the last call, oldest first.
+    #[inline]
+    pub fn receive(&mut self) -> Vec<Vec<u8>> {
+        self.control.files.block.collect(self.local, MessageQueue::In, &mut self.seen)
+    }
+
+    /// Answers the job's owner, by the node's socket.
+    pub fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
+        self.control.answer_owner(address, message);
+    }
+}
+
+impl NodeControl {
+    /// The owner is not on the emulated switch.
+    pub(super) fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
+        let packed = self.keys.pack(Kind::Owner, self.setup.node, OWNER, message);
+        let mut sender = Sender::new(self.setup.directory.interface(self.setup.node, 0).clone());
+        if let Ok(socket) = self.files.socket.get() {
+            sender.send(socket, &self.keys, &packed, address);
+        }
+    }
+}
