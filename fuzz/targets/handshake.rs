@@ -5,6 +5,7 @@ use libfuzzer_sys::fuzz_target;
 use shoal::directory::Secret;
 use shoal_plan::Lane;
 use shoal_transport::channel::handshake::{Claim, Hello};
+use shoal_transport::link::Ends;
 use zerocopy::{FromBytes, IntoBytes};
 
 /// Damage to a true message comes nearer to a forgery than random bytes would.
@@ -18,10 +19,11 @@ fuzz_target!(|damage: &[u8]| {
         Secret::from_bytes([1; 32]),
         Claim { from: 3, to: 5, lane: Lane::Bulk, generation: 9, wants_room: false },
     );
-    let hello = Hello::new(&secret, claim);
+    let ends = Ends { initiator: ([192, 0, 2, 1], 7).into(), listener: ([192, 0, 2, 2], 9).into() };
+    let hello = Hello::new(&secret, claim, ends);
 
     let (forged, is_intact) = damaged(hello, damage);
-    assert_eq!(forged.open(&secret), is_intact.then_some(claim));
+    assert_eq!(forged.open(&secret, ends), is_intact.then_some(claim));
     let (forged, is_intact) = damaged(hello.welcome(&secret), damage);
     assert_eq!(hello.is_welcomed_by(&secret, &forged), is_intact);
 });

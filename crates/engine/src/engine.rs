@@ -47,11 +47,11 @@ pub struct Engine<F: Fabric> {
     pub(crate) names: u64,
     /// How many partitioned receives it has made.
     pub(crate) channels: u64,
-    pub(crate) premature: Vec<Premature<F::Memory>>,
+    pub(crate) premature: Vec<Premature<F::Region>>,
     /// By the indices of their requests.
-    pub(crate) tasks: FxHashMap<usize, Box<Task<F::Memory>>>,
+    pub(crate) tasks: FxHashMap<usize, Box<Task<F::Region>>>,
     /// Empty unless the process is exiting.
-    pub(crate) moved_outputs: FxHashMap<Request, Vec<MovedOutput<F::Memory>>>,
+    pub(crate) moved_outputs: FxHashMap<Request, Vec<MovedOutput<F::Region>>>,
     pub(crate) create_queries: CreateQueries,
     pub(crate) invalid_creates: InvalidCreates,
     pub(crate) roll_calls: RollCalls,
@@ -231,7 +231,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Makes a standard send in no time and with no request, if the message can leave whole. Most short ones can.
     #[inline(always)]
-    pub fn try_send(&mut self, comm: CommId, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+    pub fn try_send(&mut self, comm: CommId, to: Rank, tag: Tag, data: &Buffer<F::Region>) -> bool {
         self.worker.message_deadlines.has_sent = true;
         self.comms.get_mut(&comm).expect("the group exists").try_send(&mut self.worker, to, tag, data)
     }
@@ -243,7 +243,7 @@ impl<F: Fabric> Engine<F> {
         comm: CommId,
         to: Rank,
         tag: Tag,
-        data: Buffer<F::Memory>,
+        data: Buffer<F::Region>,
         mode: SendMode,
     ) -> Request {
         let (request, held) = self.with_comm(
@@ -275,7 +275,7 @@ impl<F: Fabric> Engine<F> {
         comm: CommId,
         source: Option<Rank>,
         tag: Option<Tag>,
-        buffer: Buffer<F::Memory>,
+        buffer: Buffer<F::Region>,
     ) -> Request {
         self.with_comm(
             comm,
@@ -319,7 +319,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Starts receiving a claimed message, which may be done once.
-    pub fn receive_claimed(&mut self, comm: CommId, claim: Claim, buffer: Buffer<F::Memory>) -> Request {
+    pub fn receive_claimed(&mut self, comm: CommId, claim: Claim, buffer: Buffer<F::Region>) -> Request {
         self.with_comm(comm, |comm, worker| comm.receive_claimed(worker, claim, buffer))
     }
 
@@ -552,7 +552,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Work for one of the program's own threads, to be run while others may use the engine.
     #[inline]
-    pub fn next_upcall(&mut self) -> Option<Arc<Upcall<F::Memory>>> {
+    pub fn next_upcall(&mut self) -> Option<Arc<Upcall<F::Region>>> {
         self.worker.upcalls.pop_front()
     }
 

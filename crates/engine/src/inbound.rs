@@ -59,7 +59,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     #[inline(always)]
-    fn handle(&mut self, event: &Event<F::Memory>) {
+    fn handle(&mut self, event: &Event<F::Region>) {
         match *event {
             _ if self.excluded.is_some() => {}
             Event::Frame { from, lane, ref header, ref payload } => {
@@ -76,7 +76,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     #[inline(always)]
-    fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
+    fn route(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Region>) {
         let id = CommId(header.comm);
         let Some(comm) = self.comms.get_mut(&id) else {
             if id == CommId::NONE {

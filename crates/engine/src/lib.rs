@@ -34,7 +34,10 @@ pub use comm::group::{CommId, Group};
 pub use comm::standing::Standing;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
-pub use fabric::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Mapped, Process, Sources};
+pub use fabric::{
+    At, Control, Counter, Event, ExposedBuffer, Fabric, Lifetime, Mapped, Memory, Process, SharedMemory,
+    Sources, Transport,
+};
 pub use fault::{Membership, Samples};
 pub use missed::Missed;
 pub use p2p::{Buffer, Claim, Envelope, SendMode, Tag};

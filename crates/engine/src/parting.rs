@@ -78,13 +78,13 @@ impl<F: Fabric> Engine<F> {
     /// [suspended](Self::suspend_single_copy).
     pub fn move_onto_copies(
         &mut self,
-        mut copy: impl FnMut(&mut F, &F::Memory) -> Option<F::Memory>,
+        mut copy: impl FnMut(&mut F, &F::Region) -> Option<F::Region>,
     ) -> Exposure {
         self.worker.release_payloads();
         let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
         let Worker { fabric, requests, single_copy, .. } = &mut self.worker;
         let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));
-        let mut relocate = |part: Request, memory: &mut F::Memory, role: Role| {
+        let mut relocate = |part: Request, memory: &mut F::Region, role: Role| {
             let Some(request) = owner_of(part).filter(|_| !fabric.is_empty(memory)) else { return false };
             exposure.is_any_in_doubt |= role == Role::Input && requests.is_attended(request);
             let Some(copy) = copy(fabric, memory) else {
@@ -174,7 +174,7 @@ impl<F: Fabric> Engine<F> {
     fn take_moved_outputs(
         &mut self,
         request: Request,
-    ) -> impl Iterator<Item = MovedOutput<F::Memory>> + use<F> {
+    ) -> impl Iterator<Item = MovedOutput<F::Region>> + use<F> {
         self.moved_outputs.remove(&request).unwrap_or_default().into_iter().rev()
     }
 

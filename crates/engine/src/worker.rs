@@ -84,10 +84,10 @@ pub(crate) struct Worker<F: Fabric> {
     /// All the job's processes, in order.
     pub everybody: Arc<Group>,
     pub requests: Requests,
-    pub single_copy: SingleCopy<F::Memory>,
+    pub single_copy: SingleCopy<F::Region>,
     pub large_lanes: LargeLanes,
     /// What waits for a calling thread.
-    pub upcalls: VecDeque<Arc<Upcall<F::Memory>>>,
+    pub upcalls: VecDeque<Arc<Upcall<F::Region>>>,
     pub async_events: VecDeque<AsyncEvent>,
     /// The reminders and forecasts that have arrived in this pass, each with its group and sender.
     pub create_queries: Vec<(CommId, Rank, Answer)>,
@@ -129,9 +129,9 @@ pub(crate) struct Worker<F: Fabric> {
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
     /// What the process has sent to itself.
-    pub loopback: VecDeque<Event<F::Memory>>,
+    pub loopback: VecDeque<Event<F::Region>>,
     /// Stands in for a buffer that a call does not have.
-    pub nothing: F::Memory,
+    pub nothing: F::Region,
     /// What is held for standard sends that have completed but not left.
     pub buffered_bytes: usize,
     /// How many of those are for other nodes. No request stands for them, but their receivers may be waiting.
@@ -143,7 +143,7 @@ pub(crate) struct Worker<F: Fabric> {
     pub clock: Duration,
     read_at: Duration,
     /// Idle buffers, by the logarithm of their size.
-    pool: Vec<Vec<F::Memory>>,
+    pool: Vec<Vec<F::Region>>,
     pooled_bytes: usize,
     pooled_buffers: usize,
 }
@@ -274,8 +274,8 @@ impl<F: Fabric> Worker<F> {
         to: Process,
         lane: Lane,
         mut header: Header,
-        payload: At<F::Memory>,
-        lifetime: Lifetime<F::Memory>,
+        payload: At<F::Region>,
+        lifetime: Lifetime<F::Region>,
     ) {
         if !self.is_remote(to) {
             return self.fabric.send(to, lane, &header, payload, Lifetime::Call);
@@ -302,7 +302,7 @@ impl<F: Fabric> Worker<F> {
     }
 
     /// A private copy, to be handed back to [`recycle`](Self::recycle).
-    pub fn keep(&mut self, from: At<F::Memory>, bytes: usize) -> Buffer<F::Memory> {
+    pub fn keep(&mut self, from: At<F::Region>, bytes: usize) -> Buffer<F::Region> {
         let copy = self.spare_buffer(bytes);
         self.copy(from, At(&copy.memory, 0), bytes);
         copy
@@ -310,7 +310,7 @@ impl<F: Fabric> Worker<F> {
 
     /// The same with any contents.
     #[inline]
-    pub fn spare_buffer(&mut self, bytes: usize) -> Buffer<F::Memory> {
+    pub fn spare_buffer(&mut self, bytes: usize) -> Buffer<F::Region> {
         let size = footprint(bytes);
         let pooled = self.pool[size.ilog2() as usize].pop();
         if pooled.is_some() {
@@ -321,7 +321,7 @@ impl<F: Fabric> Worker<F> {
         Buffer { memory, bytes }
     }
 
-    pub fn recycle(&mut self, copy: Buffer<F::Memory>) {
+    pub fn recycle(&mut self, copy: Buffer<F::Region>) {
         let size = footprint(copy.bytes);
         if self.pooled_bytes + size <= POOLED_BYTES {
             self.pooled_bytes += size;
@@ -336,14 +336,14 @@ impl<F: Fabric> Worker<F> {
         self.pooled_bytes + self.pooled_buffers * PINNED_BYTES
     }
 
-    pub fn empty_pool(&mut self, idle: &mut Vec<F::Memory>) {
+    pub fn empty_pool(&mut self, idle: &mut Vec<F::Region>) {
         idle.extend(self.pool.iter_mut().flat_map(std::mem::take));
         (self.pooled_bytes, self.pooled_buffers) = (0, 0);
     }
 
     /// An empty range need not lie inside its memory.
     #[inline]
-    pub fn copy(&mut self, from: At<F::Memory>, to: At<F::Memory>, bytes: usize) {
+    pub fn copy(&mut self, from: At<F::Region>, to: At<F::Region>, bytes: usize) {
         if bytes > 0 {
             self.fabric.copy(from, to, bytes);
         }

@@ -13,10 +13,10 @@ use std::time::{Duration, Instant};
 use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Lifetime, Process};
+use shoal_engine::{At, Event, Lifetime, Process, Sources, Transport};
 use shoal_os::Region;
 use shoal_plan::Lane;
-use shoal_transport::net::{Endpoint, Network};
+use shoal_transport::net::{Endpoint, Network, TcpNetwork};
 
 const ROUND_TRIPS: usize = 20_000;
 const STREAM_BYTES: usize = 64 << 20;
@@ -50,7 +50,7 @@ fn main() -> io::Result<()> {
     Ok(())
 }
 
-fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
+fn ping_pong(network: &mut TcpNetwork, me: Process) -> Vec<Duration> {
     let (header, payload) = (Header::bare_for(&[0; 8], 0, 0), Region::zeroed(8));
     let round_trip = |_| {
         let start = Instant::now();
@@ -66,7 +66,7 @@ fn ping_pong(network: &mut Network, me: Process) -> Vec<Duration> {
 }
 
 /// The receiver acknowledges each frame, and the sender keeps to a window, as the engine does.
-fn stream(network: &mut Network, me: Process, frame_bytes: usize) {
+fn stream(network: &mut TcpNetwork, me: Process, frame_bytes: usize) {
     let (frames, window) = (STREAM_BYTES / frame_bytes, WINDOW_BYTES / frame_bytes);
     let (peer, payload) = (me ^ 1, Region::zeroed(frame_bytes));
     let header = Header::bare_for(&vec![0; frame_bytes], 0, 0);
@@ -87,18 +87,21 @@ fn stream(network: &mut Network, me: Process, frame_bytes: usize) {
     }
 }
 
-fn receive(network: &mut Network) {
+fn receive(network: &mut TcpNetwork) {
     loop {
         match network.next_event() {
             Some(Event::Frame { .. }) => return,
             Some(other) => panic!("{other:?}"),
-            None => network.gather(),
+            None => network.gather(Sources::All),
         }
     }
 }
 
-fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Process) -> T + Sync) -> Vec<T> {
-    let run = &|me, mut network: Network| {
+fn on_threads<T: Send>(
+    networks: Vec<TcpNetwork>,
+    work: impl Fn(&mut TcpNetwork, Process) -> T + Sync,
+) -> Vec<T> {
+    let run = &|me, mut network: TcpNetwork| {
         let outcome = work(&mut network, me);
         network.close(Instant::now() + Duration::from_secs(1), None);
         outcome
@@ -111,7 +114,7 @@ fn on_threads<T: Send>(networks: Vec<Network>, work: impl Fn(&mut Network, Proce
 }
 
 /// A network for a process on each of `nodes`.
-fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> {
+fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<TcpNetwork>> {
     let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random()?);
     let names: Vec<_> = (0..nodes.len()).map(|node| node.to_string()).collect();
     let board = link.map(|link| EmulatedNetwork::create(&names, link)).transpose()?;
@@ -124,7 +127,7 @@ fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Network>> 
     ));
     let network = |(me, endpoint)| {
         let board = board.as_ref().map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned()?));
-        Network::new(endpoint, me, directory.clone(), secret.clone(), board.transpose()?)
+        TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), board.transpose()?)
     };
     endpoints.into_iter().enumerate().map(network).collect()
 }

@@ -43,8 +43,8 @@ pub use crate::error::{Error, Result};
 
 /// The sockets on which processes listen, for the launcher and its tools.
 pub mod net {
-    pub(crate) use shoal_transport::net::Network;
     pub use shoal_transport::net::{Endpoint, SocketOptions, accept_queues, listeners};
+    pub(crate) use shoal_transport::net::{Network, TcpNetwork};
 }
 
 /// A message's tag, below 2³¹.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shoal_engine::{AsyncEvent, Engine, Fabric, Group, JobConfig, Process, Sources};
+use shoal_engine::{AsyncEvent, Engine, Group, JobConfig, Process, Sources, Transport};
 use shoal_plan::{Layout, Machine};
 
 use crate::caller::Caller;

@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
+use shoal_engine::{
+    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
+};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -74,13 +76,9 @@ impl Port {
     }
 }
 
-impl Fabric for Port {
-    type Memory = Memory;
+impl shoal_engine::Memory for Port {
+    type Region = Memory;
     type Operator = ();
-
-    fn now(&self) -> Duration {
-        self.world.borrow().now
-    }
 
     fn allocate(&mut self, bytes: usize) -> Memory {
         assert!(bytes <= 1 << 30, "an allocation of {bytes} bytes");
@@ -112,7 +110,9 @@ impl Fabric for Port {
         touch(from, bytes);
         0
     }
+}
 
+impl SharedMemory for Port {
     fn reserve_segment(&mut self, _: usize, _: usize) -> u64 {
         let mut world = self.world.borrow_mut();
         world.rooms += 1;
@@ -142,7 +142,9 @@ impl Fabric for Port {
         touch(to, bytes);
         bytes.is_multiple_of(2)
     }
+}
 
+impl Transport<Memory> for Port {
     fn frame_bytes(&self, _: Process) -> usize {
         MESSAGE_BYTES
     }
@@ -151,13 +153,9 @@ impl Fabric for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
         touch(payload, header.length());
         self.emit(to, Content::Frame(lane, *header));
-    }
-
-    fn publish_report(&mut self, bytes: &[u8]) {
-        self.report = Some(bytes.to_vec());
     }
 
     fn forget(&mut self, _: Process) {}
@@ -170,5 +168,15 @@ impl Fabric for Port {
 
     fn has_backlog(&self) -> bool {
         false
+    }
+}
+
+impl Control for Port {
+    fn now(&self) -> Duration {
+        self.world.borrow().now
+    }
+
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.report = Some(bytes.to_vec());
     }
 }

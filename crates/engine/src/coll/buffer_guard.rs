@@ -39,7 +39,7 @@ impl<M> Excerpt<M> {
 }
 
 impl<M: Clone> BufferGuards<M> {
-    pub fn of<F: Fabric<Memory = M>>(
+    pub fn of<F: Fabric<Region = M>>(
         worker: &mut Worker<F>,
         data: At<M>,
         bytes: usize,
@@ -54,7 +54,7 @@ impl<M: Clone> BufferGuards<M> {
     }
 
     /// `None` if the blocks around `part` have changed.
-    pub fn excerpt<F: Fabric<Memory = M>>(
+    pub fn excerpt<F: Fabric<Region = M>>(
         &self,
         worker: &mut Worker<F>,
         data: At<M>,
@@ -68,13 +68,13 @@ impl<M: Clone> BufferGuards<M> {
     }
 
     /// Whether all of the data is as it was.
-    pub fn hold<F: Fabric<Memory = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
+    pub fn hold<F: Fabric<Region = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
         hold(fabric, At(&self.table.memory, 0), data, 0..self.bytes, &self.gap)
     }
 
     /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a seal that
     /// is broken stays so.
-    pub fn renew<F: Fabric<Memory = M>, T>(
+    pub fn renew<F: Fabric<Region = M>, T>(
         &self,
         worker: &mut Worker<F>,
         data: At<M>,
@@ -102,7 +102,7 @@ impl<M: Clone> BufferGuards<M> {
         result
     }
 
-    fn set<F: Fabric<Memory = M>>(&self, fabric: &mut F, block: &Range<usize>, sum: u32) {
+    fn set<F: Fabric<Region = M>>(&self, fabric: &mut F, block: &Range<usize>, sum: u32) {
         fabric.write(At(&self.table.memory, in_table(block).start), &sum.to_le_bytes());
     }
 }
@@ -121,8 +121,8 @@ pub(crate) fn in_table(blocks: &Range<usize>) -> Range<usize> {
 /// Whether some whole blocks fit their seals. `seals` and `data` are where those of the first lie.
 pub(crate) fn hold<F: Fabric>(
     fabric: &mut F,
-    guards: At<F::Memory>,
-    data: At<F::Memory>,
+    guards: At<F::Region>,
+    data: At<F::Region>,
     range: Range<usize>,
     gap: &Range<usize>,
 ) -> bool {
@@ -135,7 +135,7 @@ pub(crate) fn hold<F: Fabric>(
 
 /// The checksum of a block that lies at `data`, without what it has of `gap`.
 #[inline]
-fn sum<F: Fabric>(fabric: &mut F, data: At<F::Memory>, block: &Range<usize>, gap: &Range<usize>) -> u32 {
+fn sum<F: Fabric>(fabric: &mut F, data: At<F::Region>, block: &Range<usize>, gap: &Range<usize>) -> u32 {
     let [start, end] = [gap.start, gap.end].map(|at| at.clamp(block.start, block.end) - block.start);
     if start == end {
         return fabric.checksum(data, block.len());

@@ -30,9 +30,9 @@ pub(super) struct Unexpected<M> {
 /// What the places of a plan mean in one call.
 pub(super) struct Spaces<'a, F: Fabric> {
     /// By [`Space`].
-    pub memory: [Option<&'a F::Memory>; 4],
+    pub memory: [Option<&'a F::Region>; 4],
     /// Where the data that has seals starts, and those.
-    pub guarded: Option<(BufferOffset, &'a BufferGuards<F::Memory>)>,
+    pub guarded: Option<(BufferOffset, &'a BufferGuards<F::Region>)>,
     pub shared_offset: usize,
     /// Which of the call's plans is running. All but uneven calls have only one.
     pub stage: u64,
@@ -57,7 +57,7 @@ impl<M: Clone> Source<'_, M> {
     }
 
     #[inline(always)]
-    fn release<F: Fabric<Memory = M>>(self, worker: &mut Worker<F>) {
+    fn release<F: Fabric<Region = M>>(self, worker: &mut Worker<F>) {
         if let Self::Checked(excerpt) = self {
             worker.recycle(excerpt.blocks);
         }
@@ -80,7 +80,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         peer_table: &PeerTable,
         place: BufferOffset,
         bytes: usize,
-    ) -> Result<Source<'a, F::Memory>, Failure> {
+    ) -> Result<Source<'a, F::Region>, Failure> {
         match self.guarded_part(place, bytes).filter(|part| part.len() == bytes).zip(self.guarded) {
             Some((part, (start, guards))) => guards
                 .excerpt(worker, self.at(start), part)
@@ -97,7 +97,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         worker: &mut Worker<F>,
         place: BufferOffset,
         bytes: usize,
-        write: impl FnOnce(&mut Worker<F>, At<'a, F::Memory>) -> T,
+        write: impl FnOnce(&mut Worker<F>, At<'a, F::Region>) -> T,
     ) -> T {
         let to = self.at(place);
         match self.guarded_part(place, bytes).zip(self.guarded) {
@@ -131,13 +131,13 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         Ok(())
     }
 
-    fn at(&self, place: BufferOffset) -> At<'a, F::Memory> {
+    fn at(&self, place: BufferOffset) -> At<'a, F::Region> {
         let memory = self.memory[place.space as usize].expect("a call has the buffers that its plan names");
         At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
     }
 
     /// Where one of the node's ranks posts its loan.
-    fn board(&self, locals: usize, local: usize) -> At<'a, F::Memory> {
+    fn board(&self, locals: usize, local: usize) -> At<'a, F::Region> {
         self.at(Space::Shared.at(exposed_buffer_offset(locals, local)))
     }
 
@@ -145,7 +145,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
     pub fn store(
         &self,
         worker: &mut Worker<F>,
-        payload: At<F::Memory>,
+        payload: At<F::Region>,
         to: BufferOffset,
         bytes: usize,
         is_output_uncached: bool,
@@ -173,7 +173,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
 pub(super) struct Context<'a, F: Fabric> {
     pub worker: &'a mut Worker<F>,
     pub peer_table: &'a mut PeerTable,
-    pub unexpected: &'a mut Vec<Unexpected<F::Memory>>,
+    pub unexpected: &'a mut Vec<Unexpected<F::Region>>,
     pub spaces: Spaces<'a, F>,
     pub lane: Lane,
 }
@@ -258,7 +258,7 @@ impl<M: Clone> RunningPlan<M> {
     }
 
     /// Gives each strand one turn. Returns whether any moved.
-    pub fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+    pub fn advance<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
         let mut moved = false;
         for strand_state in self.strand_states.iter_mut().filter(|strand_state| !strand_state.is_finished()) {
             moved |= strand_state.advance(context)?;
@@ -382,7 +382,7 @@ impl<M: Clone> StrandState<M> {
         self.steps.get(self.next).filter(|_| !self.is_finished())
     }
 
-    fn advance<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+    fn advance<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
         let (start, mut work_bytes) = (self.position(), 0);
         while !self.is_finished() {
             match self.steps.get(self.next) {
@@ -401,7 +401,7 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
-    fn perform<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+    fn perform<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
         let Context { worker, peer_table, spaces, .. } = context;
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
@@ -556,7 +556,7 @@ impl<M: Clone> StrandState<M> {
 
     /// Has a caller do the step's arithmetic, and passes the step once that is done.
     #[cold]
-    fn delegate<F: Fabric<Memory = M>>(
+    fn delegate<F: Fabric<Region = M>>(
         &mut self,
         Context { worker, peer_table, spaces, .. }: &mut Context<F>,
         function: &Arc<dyn UserFunction<M>>,
@@ -581,7 +581,7 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
-    fn receive<F: Fabric<Memory = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
+    fn receive<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
         let mut work_bytes = 0;
         if self.receiving_until <= self.next {
             let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
@@ -635,7 +635,7 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Whether a counter has reached `mark` in this very call.
-    fn has_reached<F: Fabric<Memory = M>>(
+    fn has_reached<F: Fabric<Region = M>>(
         &self,
         context: &mut Context<F>,
         local: usize,

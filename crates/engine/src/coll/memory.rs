@@ -48,7 +48,7 @@ impl<M> LaneMemory<M> {
     }
 
     #[inline(always)]
-    pub fn reserve_scratch<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, bytes: usize) {
+    pub fn reserve_scratch<F: Fabric<Region = M>>(&mut self, fabric: &mut F, bytes: usize) {
         if bytes > self.scratch_bytes {
             (self.scratch, self.scratch_bytes) = (Some(fabric.allocate(bytes)), bytes);
         }
@@ -61,7 +61,7 @@ impl<M> LaneMemory<M> {
 
     /// Makes sure of the first `bytes` of a half.
     #[inline(always)]
-    pub fn map_half<F: Fabric<Memory = M>>(
+    pub fn map_half<F: Fabric<Region = M>>(
         &mut self,
         fabric: &mut F,
         (segment, key): &(M, u64),
@@ -130,7 +130,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Gives that up. Nothing needs its contents.
     #[cold]
-    pub fn take_idle_memory(&mut self) -> Vec<F::Memory> {
+    pub fn take_idle_memory(&mut self) -> Vec<F::Region> {
         let mut idle = Vec::new();
         self.worker.release_payloads();
         self.worker.empty_pool(&mut idle);

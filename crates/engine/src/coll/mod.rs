@@ -30,18 +30,18 @@ use crate::error::{Cause, Failure};
 use crate::limits::REMEMBERED_EXCHANGE_RUNS;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
-use crate::{At, Fabric, Observation, Outcome, Request};
+use crate::{At, Fabric, Memory, Observation, Outcome, Request};
 
-pub(crate) type OperatorOf<F> = Operator<<F as Fabric>::Operator, <F as Fabric>::Memory>;
+pub(crate) type OperatorOf<F> = Operator<<F as Memory>::Operator, <F as Memory>::Region>;
 
 /// A collective with its buffers, which must be as large as the call says.
 pub struct Invocation<F: Fabric> {
     /// What to do.
     pub call: Call,
     /// The send buffer, if the call has one.
-    pub input: Option<F::Memory>,
+    pub input: Option<F::Region>,
     /// The receive buffer, if the call has one.
-    pub output: Option<F::Memory>,
+    pub output: Option<F::Region>,
     /// A reduction's operator, and the code by which members compare it.
     pub operator: Option<(OperatorOf<F>, u16)>,
 }
@@ -52,7 +52,7 @@ impl<F: Fabric> Invocation<F> {
         Self { call, input: None, output: None, operator: None }
     }
 
-    fn at(&self, BufferOffset { space, offset }: BufferOffset) -> Option<At<'_, F::Memory>> {
+    fn at(&self, BufferOffset { space, offset }: BufferOffset) -> Option<At<'_, F::Region>> {
         let buffer = if space == Space::Input { &self.input } else { &self.output };
         buffer.as_ref().map(|buffer| At(buffer, offset))
     }
@@ -70,7 +70,7 @@ struct Pending<F: Fabric> {
     invocation: Invocation<F>,
     /// It keeps its place, and all behind it wait, until it is released.
     is_held: bool,
-    guard: Guard<F::Memory>,
+    guard: Guard<F::Region>,
 }
 
 /// What keeps a call from passing on data that the program has changed since it started.
@@ -133,8 +133,8 @@ struct LaneQueue<F: Fabric> {
     queue: VecDeque<Pending<F>>,
     current: Option<Current>,
     finished: usize,
-    plans: Plans<F::Memory>,
-    memory: LaneMemory<F::Memory>,
+    plans: Plans<F::Region>,
+    memory: LaneMemory<F::Region>,
     vector_coll: Option<Box<VectorColl<F>>>,
 }
 
@@ -178,7 +178,7 @@ impl<F: Fabric> LaneQueue<F> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
-        segment: &(F::Memory, u64),
+        segment: &(F::Region, u64),
         lane: Lane,
     ) -> Result<(), Failure> {
         let &RunningPlan { scratch_bytes, shared_bytes, .. } =
@@ -193,7 +193,7 @@ impl<F: Fabric> LaneQueue<F> {
 
     /// The running call's program and memory.
     #[inline(always)]
-    fn running(&mut self) -> Option<(&mut RunningPlan<F::Memory>, Spaces<'_, F>)> {
+    fn running(&mut self) -> Option<(&mut RunningPlan<F::Region>, Spaces<'_, F>)> {
         let (current, pending) = (self.current?, self.queue.front()?);
         let Invocation { input, output, operator, .. } = &pending.invocation;
         let buffers = [input.as_ref(), output.as_ref(), self.memory.scratch()];
@@ -223,7 +223,7 @@ impl<F: Fabric> LaneQueue<F> {
         Some((running_plan, spaces))
     }
 
-    fn running_plan(&self) -> Option<&RunningPlan<F::Memory>> {
+    fn running_plan(&self) -> Option<&RunningPlan<F::Region>> {
         match self.current? {
             Current::Cached(index) => Some(&self.plans[index]),
             Current::VectorColl => self.vector_coll.as_deref().map(VectorColl::running_plan),
@@ -237,10 +237,10 @@ pub(crate) struct Collectives<F: Fabric> {
     /// The latest runs of their numbers that were exchanges. Those may end while another member is in some other call.
     exchanges: VecDeque<Range<u64>>,
     /// Its handle and key, which are unknown until the node's first member has said where it is.
-    pub segment: Option<(F::Memory, u64)>,
+    pub segment: Option<(F::Region, u64)>,
     lane_queues: [LaneQueue<F>; 2],
     /// Frames that came before their `Receive`. Plans bound them, and no peer is more than one call ahead.
-    unexpected: Vec<Unexpected<F::Memory>>,
+    unexpected: Vec<Unexpected<F::Region>>,
 }
 
 impl<F: Fabric> Collectives<F> {
@@ -446,7 +446,7 @@ impl<F: Fabric> Collectives<F> {
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
         (from, signature, tag): (Rank, Signature, u8),
-        payload: At<F::Memory>,
+        payload: At<F::Region>,
         bytes: usize,
     ) -> Result<(), Failure> {
         for lane_queue in &mut self.lane_queues {

@@ -50,7 +50,7 @@ struct Posting<M> {
 }
 
 impl<M> Posting<M> {
-    fn put_up<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) -> Option<()> {
+    fn put_up<F: Fabric<Region = M>>(&mut self, fabric: &mut F) -> Option<()> {
         self.exposed_buffer = fabric.expose(At(&self.buffer.0, self.buffer.1))?;
         let trailer = match &self.guards {
             Some(BufferGuards { table, bytes, gap }) => Trailer {
@@ -66,7 +66,7 @@ impl<M> Posting<M> {
     }
 
     /// The loan stays when it is taken down, so that a torn reading never names other memory.
-    fn write<F: Fabric<Memory = M>>(&self, fabric: &mut F, up: bool) {
+    fn write<F: Fabric<Region = M>>(&self, fabric: &mut F, up: bool) {
         let board = At(&self.board.0, self.board.1);
         let before = fabric.observe(board);
         let value = before.value + if is_up(before) == up { 2 } else { 1 };
@@ -94,7 +94,7 @@ impl<M: Clone> SingleCopy<M> {
     }
 
     /// Lends `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
-    pub fn expose<F: Fabric<Memory = M>>(
+    pub fn expose<F: Fabric<Region = M>>(
         &mut self,
         fabric: &mut F,
         request: Request,
@@ -121,7 +121,7 @@ impl<M: Clone> SingleCopy<M> {
     }
 
     /// Recalls the loan of a call that has failed, if it made one.
-    pub fn cancel<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, request: Request) {
+    pub fn cancel<F: Fabric<Region = M>>(&mut self, fabric: &mut F, request: Request) {
         self.fallbacks.retain(|fallback| fallback.request != request);
         if let Some(index) = self.postings.iter().position(|posting| posting.request == request) {
             self.postings.swap_remove(index).write(fabric, false);
@@ -135,13 +135,13 @@ impl<M: Clone> SingleCopy<M> {
     }
 
     /// Recalls all that this process has lent. The collectives' readers wait for the next [`recall`](Self::recall).
-    pub fn suspend<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+    pub fn suspend<F: Fabric<Region = M>>(&mut self, fabric: &mut F) {
         self.postings.iter().for_each(|posting| posting.write(fabric, false));
         fabric.withdraw_exposed();
     }
 
     /// Recalls all that this process has lent, except to the collectives that are still running.
-    pub fn recall<F: Fabric<Memory = M>>(&mut self, fabric: &mut F) {
+    pub fn recall<F: Fabric<Region = M>>(&mut self, fabric: &mut F) {
         self.suspend(fabric);
         for posting in &mut self.postings {
             posting.put_up(fabric).expect("a fabric that has lent once lends again");
@@ -181,9 +181,9 @@ impl<F: Fabric> Worker<F> {
         &mut self,
         exposer: Process,
         exposed_buffer: ExposedBuffer,
-        board: At<F::Memory>,
+        board: At<F::Region>,
         part: Range<usize>,
-        to: At<F::Memory>,
+        to: At<F::Region>,
     ) -> bool {
         let mut trailer = Trailer::new_zeroed();
         self.fabric.read(At(board.0, board.1 + COUNTER_BYTES), trailer.as_mut_bytes());
@@ -212,7 +212,7 @@ impl<F: Fabric> Worker<F> {
 
     /// Keeps what an errand has brought, unless its call has failed meanwhile.
     #[cold]
-    pub fn take_fetched(&mut self, number: u64, payload: At<F::Memory>, bytes: usize) {
+    pub fn take_fetched(&mut self, number: u64, payload: At<F::Region>, bytes: usize) {
         if let Some(index) = self.single_copy.fallbacks.iter().position(|fallback| fallback.number == number)
         {
             self.single_copy.fallbacks[index].piece = Some(self.keep(payload, bytes));
@@ -245,7 +245,7 @@ impl SingleCopyReader {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
-        reading: Reading<F::Memory>,
+        reading: Reading<F::Region>,
     ) -> bool {
         let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes } = reading;
         if let Some(number) = self.fallback {

@@ -39,7 +39,7 @@ pub struct Upcall<Memory> {
 
 impl<Memory: Clone> Upcall<Memory> {
     /// Leaves the reference tree over `rows` for a caller to work out.
-    pub(crate) fn post<'a, F: Fabric<Memory = Memory>>(
+    pub(crate) fn post<'a, F: Fabric<Region = Memory>>(
         worker: &mut Worker<F>,
         request: Request,
         function: &Arc<dyn UserFunction<Memory>>,
@@ -79,7 +79,7 @@ impl<Memory: Clone> Upcall<Memory> {
     }
 
     /// Stores the result of one that [is done](Self::is_done).
-    pub(crate) fn collect<F: Fabric<Memory = Memory>>(&self, worker: &mut Worker<F>, to: At<Memory>) {
+    pub(crate) fn collect<F: Fabric<Region = Memory>>(&self, worker: &mut Worker<F>, to: At<Memory>) {
         if let Some(result) = self.rows.last() {
             worker.copy(At(&result.memory, 0), to, result.bytes);
             for Buffer { memory, bytes } in &self.rows {

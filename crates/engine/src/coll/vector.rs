@@ -29,7 +29,7 @@ pub(super) enum Stage {
 struct Stock<M>(M, usize);
 
 impl<M> Stock<M> {
-    fn ensure<F: Fabric<Memory = M>>(&mut self, fabric: &mut F, bytes: usize) {
+    fn ensure<F: Fabric<Region = M>>(&mut self, fabric: &mut F, bytes: usize) {
         if bytes > self.1 {
             *self = Self(fabric.allocate(bytes), bytes);
         }
@@ -42,11 +42,11 @@ pub(super) struct VectorColl<F: Fabric> {
     /// This node, as if it were a group.
     node: Arc<Layout>,
     /// No more than eleven: a poll, and two for each flow and the node's part in it.
-    preludes: Vec<(Call, RunningPlan<F::Memory>)>,
+    preludes: Vec<(Call, RunningPlan<F::Region>)>,
     /// Their input, output and scratch.
-    stocks: [Stock<F::Memory>; 3],
+    stocks: [Stock<F::Region>; 3],
     /// The node's ranks replace these in step, so the plans in one position belong together.
-    kept: Vec<Option<RunningPlan<F::Memory>>>,
+    kept: Vec<Option<RunningPlan<F::Region>>>,
     /// The call and the `may_expose` that each was made for, unless it has been forgotten.
     calls: Vec<Option<(Call, bool)>>,
     /// Whether the running call's input is fit to be lent.
@@ -75,7 +75,7 @@ impl<F: Fabric> VectorColl<F> {
         self.calls.fill(None);
     }
 
-    pub fn running_plan(&self) -> &RunningPlan<F::Memory> {
+    pub fn running_plan(&self) -> &RunningPlan<F::Region> {
         match self.stage {
             Stage::Exchange => self.kept[self.current].as_ref().expect("it has been planned"),
             _ => &self.preludes[self.current].1,
@@ -83,7 +83,7 @@ impl<F: Fabric> VectorColl<F> {
     }
 
     /// The running program, and its input, output and scratch unless they are the caller's.
-    pub fn running(&mut self) -> (&mut RunningPlan<F::Memory>, Option<[&F::Memory; 3]>) {
+    pub fn running(&mut self) -> (&mut RunningPlan<F::Region>, Option<[&F::Region; 3]>) {
         match self.stage {
             Stage::Exchange => (self.kept[self.current].as_mut().expect("it has been planned"), None),
             _ => (&mut self.preludes[self.current].1, Some(self.stocks.each_ref().map(|stock| &stock.0))),

@@ -37,7 +37,7 @@ pub(crate) enum Counterpart {
 
 impl<F: Fabric> Comm<F> {
     #[inline(always)]
-    pub fn try_send(&mut self, worker: &mut Worker<F>, to: Rank, tag: Tag, data: &Buffer<F::Memory>) -> bool {
+    pub fn try_send(&mut self, worker: &mut Worker<F>, to: Rank, tag: Tag, data: &Buffer<F::Region>) -> bool {
         if self.obstacle(Some(to)).is_some() {
             return false;
         }
@@ -60,7 +60,7 @@ impl<F: Fabric> Comm<F> {
         &mut self,
         worker: &mut Worker<F>,
         address: (Rank, Tag, SendMode),
-        data: Buffer<F::Memory>,
+        data: Buffer<F::Region>,
     ) -> (Request, bool) {
         let guard = worker.is_guarding.then(|| guard_of(&mut worker.fabric, &data));
         self.send_under(guard, worker, address, data)
@@ -73,7 +73,7 @@ impl<F: Fabric> Comm<F> {
         guard: Option<BufferGuard>,
         worker: &mut Worker<F>,
         address: (Rank, Tag, SendMode),
-        data: Buffer<F::Memory>,
+        data: Buffer<F::Region>,
     ) -> (Request, bool) {
         let (to, tag, mode) = address;
         let request =
@@ -102,7 +102,7 @@ impl<F: Fabric> Comm<F> {
         &mut self,
         worker: &mut Worker<F>,
         pattern: Pattern,
-        buffer: Buffer<F::Memory>,
+        buffer: Buffer<F::Region>,
     ) -> Request {
         let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
         if let Some(key) = self.incoming.choose(pattern) {
@@ -121,7 +121,7 @@ impl<F: Fabric> Comm<F> {
         &mut self,
         worker: &mut Worker<F>,
         claim: Claim,
-        buffer: Buffer<F::Memory>,
+        buffer: Buffer<F::Region>,
     ) -> Request {
         let pattern = claim.pattern();
         let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));

@@ -43,8 +43,8 @@ pub(crate) enum CommState {
 pub(crate) struct Comm<F: Fabric> {
     pub peer_table: PeerTable,
     pub collectives: Collectives<F>,
-    pub incoming: Incoming<F::Memory>,
-    pub outgoing: Outgoing<F::Memory>,
+    pub incoming: Incoming<F::Region>,
+    pub outgoing: Outgoing<F::Region>,
     pub error_state: ErrorState,
     pub(crate) watch: Watch,
     pub(crate) departure: Option<Box<Departure>>,
@@ -189,7 +189,7 @@ impl<F: Fabric> Comm<F> {
         from: Rank,
         lane: Lane,
         header: &Header,
-        payload: At<F::Memory>,
+        payload: At<F::Region>,
     ) {
         let frame = match self.peer_table.admit(from, lane, header) {
             Ok(Some(frame)) => frame,

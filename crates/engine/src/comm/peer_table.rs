@@ -190,7 +190,7 @@ impl PeerTable {
         to: Rank,
         lane: Lane,
         frame: Frame,
-        payload: At<F::Memory>,
+        payload: At<F::Region>,
         bytes: usize,
     ) {
         self.send_for(Lifetime::Call, worker, (to, lane), frame, payload, bytes);
@@ -200,11 +200,11 @@ impl PeerTable {
     #[inline(always)]
     pub fn send_for<F: Fabric>(
         &mut self,
-        lifetime: Lifetime<F::Memory>,
+        lifetime: Lifetime<F::Region>,
         worker: &mut Worker<F>,
         (to, lane): (Rank, Lane),
         frame: Frame,
-        payload: At<F::Memory>,
+        payload: At<F::Region>,
         bytes: usize,
     ) {
         let process = self.group.process(to);

@@ -323,7 +323,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     #[cold]
-    pub(crate) fn take_answer(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Memory>) {
+    pub(crate) fn take_answer(&mut self, from: Process, lane: Lane, header: &Header, payload: At<F::Region>) {
         let mut bytes = vec![0; header.length()];
         self.worker.fabric.read(payload, &mut bytes);
         let Some((id, answer)) = decode::<(CommId, Answer)>(&bytes) else { return };

@@ -18,7 +18,7 @@ pub(super) struct Sums([u32; 2]);
 
 impl Sums {
     /// `part` holds `bytes` of the message, from `offset` on.
-    pub fn add<F: Fabric>(&mut self, fabric: &mut F, part: At<F::Memory>, offset: usize, bytes: usize) {
+    pub fn add<F: Fabric>(&mut self, fabric: &mut F, part: At<F::Region>, offset: usize, bytes: usize) {
         let ([head, rest], head_bytes) = (&mut self.0, HEAD_BYTES.saturating_sub(offset).min(bytes));
         if head_bytes > 0 {
             *head = fabric.extend_checksum(*head, part, head_bytes);
@@ -34,7 +34,7 @@ impl Sums {
     }
 }
 
-pub(crate) fn guard_of<F: Fabric>(fabric: &mut F, data: &Buffer<F::Memory>) -> BufferGuard {
+pub(crate) fn guard_of<F: Fabric>(fabric: &mut F, data: &Buffer<F::Region>) -> BufferGuard {
     let mut sums = Sums::default();
     sums.add(fabric, At(&data.memory, 0), 0, data.bytes);
     sums.guard()

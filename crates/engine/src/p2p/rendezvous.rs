@@ -43,7 +43,7 @@ impl<M> Transfer<M> {
     }
 
     /// Only the pieces say whether there is a seal, so a head is always summed.
-    pub fn store_head<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, head: At<M>) {
+    pub fn store_head<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, head: At<M>) {
         let bytes = HEAD_BYTES.min(self.buffer.bytes);
         worker.copy(head, At(&self.buffer.memory, 0), bytes);
         self.sums.add(&mut worker.fabric, head, 0, bytes);
@@ -51,7 +51,7 @@ impl<M> Transfer<M> {
     }
 
     #[inline(always)]
-    fn complete<F: Fabric<Memory = M>>(self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+    fn complete<F: Fabric<Region = M>>(self, worker: &mut Worker<F>, peer_table: &PeerTable) {
         let stored = Envelope { bytes: self.buffer.bytes, ..self.envelope };
         let is_whole = self.envelope.bytes <= stored.bytes;
         if is_whole && self.guard.is_some_and(|guard| guard != self.sums.guard()) {
@@ -94,7 +94,7 @@ impl<M> Transfers<M> {
     }
 
     #[inline(always)]
-    pub fn add<F: Fabric<Memory = M>>(
+    pub fn add<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -108,7 +108,7 @@ impl<M> Transfers<M> {
         }
     }
 
-    pub fn store<F: Fabric<Memory = M>>(
+    pub fn store<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -133,7 +133,7 @@ impl<M> Transfers<M> {
         }
     }
 
-    pub fn store_head<F: Fabric<Memory = M>>(
+    pub fn store_head<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -149,7 +149,7 @@ impl<M> Transfers<M> {
     }
 
     /// Reads a slice of the first lent message. False if there is none.
-    pub fn fetch<F: Fabric<Memory = M>>(
+    pub fn fetch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -185,7 +185,7 @@ impl<M> Transfers<M> {
         true
     }
 
-    pub fn fail<F: Fabric<Memory = M>>(
+    pub fn fail<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         error: impl Fn(&Worker<F>) -> Error,
@@ -195,7 +195,7 @@ impl<M> Transfers<M> {
         }
     }
 
-    fn complete_stored<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+    fn complete_stored<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
         // All of the program's messages follow one for any tag, and there may be too many to search for it each time.
         let (mut index, mut is_behind_any_tag) = (0, false);
         while let Some(transfer) = self.0.get(index) {

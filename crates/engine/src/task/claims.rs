@@ -21,7 +21,7 @@ pub(super) struct Claims<M> {
 
 impl<M: Clone> Claims<M> {
     /// Returns the call that gathers them, too.
-    pub fn new<F: Fabric<Memory = M>>(
+    pub fn new<F: Fabric<Region = M>>(
         fabric: &mut F,
         own: Signature,
         whole: &Group,
@@ -34,7 +34,7 @@ impl<M: Clone> Claims<M> {
     }
 
     /// Two claims to call `number` that cannot both be right. Every member finds the same two.
-    pub fn conflict<F: Fabric<Memory = M>>(&self, fabric: &mut F, number: u64) -> Option<Failure> {
+    pub fn conflict<F: Fabric<Region = M>>(&self, fabric: &mut F, number: u64) -> Option<Failure> {
         let mut words = vec![[[0; 8]; 2]; self.members];
         fabric.read(At(&self.memory, 0), words.as_flattened_mut().as_flattened_mut());
         let claim = |rank: Rank| Signature(words[rank].map(u64::from_le_bytes)).numbered(number);

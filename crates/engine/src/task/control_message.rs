@@ -6,12 +6,12 @@ use serde::de::DeserializeOwned;
 use crate::{At, Buffer, Engine, Fabric};
 
 /// Room to receive one.
-pub(crate) fn blank<F: Fabric>(engine: &mut Engine<F>, bytes: usize) -> Buffer<F::Memory> {
+pub(crate) fn blank<F: Fabric>(engine: &mut Engine<F>, bytes: usize) -> Buffer<F::Region> {
     Buffer { memory: engine.worker.fabric.allocate(bytes), bytes }
 }
 
 /// One to send.
-pub(crate) fn of<F: Fabric>(engine: &mut Engine<F>, news: &impl Serialize) -> Buffer<F::Memory> {
+pub(crate) fn of<F: Fabric>(engine: &mut Engine<F>, news: &impl Serialize) -> Buffer<F::Region> {
     let bytes = postcard::to_allocvec(news).expect("a vector has room");
     let control_message = blank(engine, bytes.len());
     engine.worker.fabric.write(At(&control_message.memory, 0), &bytes);
@@ -21,7 +21,7 @@ pub(crate) fn of<F: Fabric>(engine: &mut Engine<F>, news: &impl Serialize) -> Bu
 /// None if it is of another kind.
 pub(crate) fn read<F: Fabric, T: DeserializeOwned>(
     engine: &mut Engine<F>,
-    control_message: &Buffer<F::Memory>,
+    control_message: &Buffer<F::Region>,
 ) -> Option<T> {
     let mut bytes = vec![0; control_message.bytes];
     engine.worker.fabric.read(At(&control_message.memory, 0), &mut bytes);

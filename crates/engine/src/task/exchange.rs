@@ -49,8 +49,8 @@ impl<F: Fabric> Engine<F> {
         &mut self,
         comm: CommId,
         kind: u8,
-        sends: Vec<Subtask<F::Memory>>,
-        receives: Vec<Subtask<F::Memory>>,
+        sends: Vec<Subtask<F::Region>>,
+        receives: Vec<Subtask<F::Region>>,
     ) -> Request {
         let deadline = StallDeadline::new(&mut self.worker, CALL);
         let exchange = self.with_comm(comm, |comm, worker| {

@@ -106,7 +106,7 @@ impl<F: Fabric> Engine<F> {
         &mut self,
         comm: CommId,
         intercomm_coll: IntercommColl,
-        [input, output]: [Buffer<F::Memory>; 2],
+        [input, output]: [Buffer<F::Region>; 2],
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
     ) -> Request {
         let mut route = Route { whole: comm, side: self.side(comm), engine: self, stages: Vec::new() };
@@ -142,7 +142,7 @@ impl<F: Fabric> Route<'_, F> {
         intercomm_coll: &IntercommColl,
         bytes: usize,
         operator: u16,
-    ) -> Option<Claims<F::Memory>> {
+    ) -> Option<Claims<F::Region>> {
         let (name, bytes) = (intercomm_coll.name(), if intercomm_coll.has_common_size() { bytes } else { 0 });
         let Some(role) = intercomm_coll.role() else {
             self.roll_call(self.whole, Signature::roll_call(name, None, bytes, operator));
@@ -170,7 +170,7 @@ impl<F: Fabric> Route<'_, F> {
         self.stages.push(Stage { signature, ..Stage::new(comm, Invocation::barrier()) });
     }
 
-    fn carry(&mut self, intercomm_coll: &IntercommColl, input: Buffer<F::Memory>, output: Buffer<F::Memory>) {
+    fn carry(&mut self, intercomm_coll: &IntercommColl, input: Buffer<F::Region>, output: Buffer<F::Region>) {
         let nothing = (self.engine.worker.nothing.clone(), Vec::new());
         match *intercomm_coll {
             IntercommColl::Broadcast(Role::Root) => self.trade(one(input, 0), nothing),
@@ -207,10 +207,10 @@ impl<F: Fabric> Route<'_, F> {
     /// Returns where the first member will have the result.
     fn reduce(
         &mut self,
-        input: Buffer<F::Memory>,
+        input: Buffer<F::Region>,
         reduction: Reduction,
         operator: (OperatorOf<F>, u16),
-    ) -> Buffer<F::Memory> {
+    ) -> Buffer<F::Region> {
         let (call, result) =
             (Call::new(Collective::Reduce { root: 0, reduction }, input.bytes), self.scratch(input.bytes));
         let (input, output) = (Some(input.memory), self.is_first().then(|| result.memory.clone()));
@@ -222,9 +222,9 @@ impl<F: Fabric> Route<'_, F> {
     /// write there meanwhile, they land in scratch until they can be [sealed](crate::coll::buffer_guard).
     fn trade_and_spread(
         &mut self,
-        sent: Blocks<F::Memory>,
-        output: Buffer<F::Memory>,
-        cut: impl FnOnce(Buffer<F::Memory>) -> Blocks<F::Memory>,
+        sent: Blocks<F::Region>,
+        output: Buffer<F::Region>,
+        cut: impl FnOnce(Buffer<F::Region>) -> Blocks<F::Region>,
     ) {
         let withheld =
             (self.engine.worker.is_guarding && self.is_first()).then(|| self.scratch(output.bytes));
@@ -233,14 +233,14 @@ impl<F: Fabric> Route<'_, F> {
         self.add(self.side, call, withheld.map(|it| it.memory), output.memory);
     }
 
-    fn scatter(&mut self, input: Buffer<F::Memory>, counts: &Counts, output: Buffer<F::Memory>) {
+    fn scatter(&mut self, input: Buffer<F::Region>, counts: &Counts, output: Buffer<F::Region>) {
         let sent = (0..if self.is_first() { counts.blocks() } else { 0 }).map(|block| counts.bytes(block));
         let counts = sent.chain([output.bytes]).collect();
         let call = Call::vector_coll(Flow::From(0), counts);
         self.add(self.side, call, Some(input.memory), output.memory);
     }
 
-    fn trade(&mut self, (input, sent): Blocks<F::Memory>, (output, received): Blocks<F::Memory>) {
+    fn trade(&mut self, (input, sent): Blocks<F::Region>, (output, received): Blocks<F::Region>) {
         let group = self.engine.group(self.whole);
         let (size, first_peer) = (group.size(), group.peers_of(self.engine.rank(self.whole)).start);
         let mut sizes = vec![0; 2 * size];
@@ -250,7 +250,7 @@ impl<F: Fabric> Route<'_, F> {
         self.add(self.whole, call, Some(input), output);
     }
 
-    fn add(&mut self, comm: CommId, call: Call, input: Option<F::Memory>, output: F::Memory) {
+    fn add(&mut self, comm: CommId, call: Call, input: Option<F::Region>, output: F::Region) {
         self.stages.push(Stage::new(comm, Invocation { call, input, output: Some(output), operator: None }));
     }
 
@@ -258,12 +258,12 @@ impl<F: Fabric> Route<'_, F> {
         self.engine.rank(self.side) == 0
     }
 
-    fn if_first(&self, (memory, blocks): Blocks<F::Memory>) -> Blocks<F::Memory> {
+    fn if_first(&self, (memory, blocks): Blocks<F::Region>) -> Blocks<F::Region> {
         (memory, if self.is_first() { blocks } else { Vec::new() })
     }
 
     /// Memory that only the first member needs.
-    fn scratch(&mut self, bytes: usize) -> Buffer<F::Memory> {
+    fn scratch(&mut self, bytes: usize) -> Buffer<F::Region> {
         let bytes = if self.is_first() { bytes } else { 0 };
         Buffer { memory: self.engine.worker.fabric.allocate(bytes), bytes }
     }

@@ -78,7 +78,7 @@ impl<M> Work<M> {
 pub(crate) type Ending = Option<Result<Outcome, Error>>;
 
 impl<F: Fabric> Engine<F> {
-    pub(crate) fn begin(&mut self, comm: CommId, work: Work<F::Memory>) -> Request {
+    pub(crate) fn begin(&mut self, comm: CommId, work: Work<F::Region>) -> Request {
         let request = self.worker.requests.open(comm, false);
         self.with_comm(comm, |comm, _| comm.tasks += 1);
         self.carry_on(Box::new(Task { request, comm, work }));
@@ -118,7 +118,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.requests.history() != before
     }
 
-    fn carry_on(&mut self, mut task: Box<Task<F::Memory>>) {
+    fn carry_on(&mut self, mut task: Box<Task<F::Region>>) {
         let (request, comm, before) = (task.request, task.comm, self.worker.requests.history());
         let ending = match &mut task.work {
             Work::Pair(pair) => pair.advance(self),

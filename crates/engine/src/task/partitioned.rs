@@ -47,7 +47,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Makes the sender's end.
-    pub fn find_channel(&mut self, comm: CommId, to: Rank, tag: Tag) -> Channel<F::Memory> {
+    pub fn find_channel(&mut self, comm: CommId, to: Rank, tag: Tag) -> Channel<F::Region> {
         let buffer = self.blank_invitation();
         let invitation = buffer.memory.clone();
         let invited = self.receive(comm, Some(to), Some(invitation_tag(tag)), buffer);
@@ -59,8 +59,8 @@ impl<F: Fabric> Engine<F> {
     pub fn send_partitioned(
         &mut self,
         comm: CommId,
-        channel: Channel<F::Memory>,
-        data: Buffer<F::Memory>,
+        channel: Channel<F::Region>,
+        data: Buffer<F::Region>,
         ready: Request,
     ) -> Request {
         self.detach(ready);
@@ -80,7 +80,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.requests.wake_all();
     }
 
-    fn blank_invitation(&mut self) -> Buffer<F::Memory> {
+    fn blank_invitation(&mut self) -> Buffer<F::Region> {
         let memory = self.worker.fabric.allocate(size_of::<Invitation>());
         self.worker.fabric.write(At(&memory, 0), &Invitation::default());
         Buffer { memory, bytes: size_of::<Invitation>() }
@@ -105,7 +105,7 @@ impl<M> Partitioned<M> {
 }
 
 impl<M: Clone> Partitioned<M> {
-    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, comm: CommId) -> Ending {
+    pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, comm: CommId) -> Ending {
         if self.send.is_none() {
             let Some(data) = &self.data else {
                 return Some(Err(Error::new(ErrorKind::ProcessFailed, CALL, "this process is ending")));
@@ -131,7 +131,7 @@ impl<M: Clone> Partitioned<M> {
 }
 
 impl<M> Channel<M> {
-    fn read_invitation<F: Fabric<Memory = M>>(
+    fn read_invitation<F: Fabric<Region = M>>(
         &self,
         engine: &mut Engine<F>,
         comm: CommId,

@@ -44,7 +44,7 @@ impl<F: Fabric> Engine<F> {
         comm: CommId,
         call: &'static str,
         mut stages: Vec<Stage<F>>,
-        claims: Option<Claims<F::Memory>>,
+        claims: Option<Claims<F::Region>>,
     ) -> Request {
         // The group of a side is not told that the whole is closed, so it would not refuse.
         if self.comms[&comm].error_state.comm_error.is_some() {
@@ -83,7 +83,7 @@ impl<M> Sequence<M> {
 }
 
 impl<M: Clone> Sequence<M> {
-    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, whole: CommId) -> Ending {
+    pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, whole: CommId) -> Ending {
         while self.stages.front().is_some_and(|&(_, stage)| engine.worker.requests.has_succeeded(stage)) {
             self.stages.pop_front().and_then(|(_, stage)| engine.take(stage));
             let conflict = |(claims, number): (Claims<M>, _)| claims.conflict(engine.fabric(), number);

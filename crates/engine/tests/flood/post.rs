@@ -6,7 +6,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, JobConfig, Lifetime, Process, Sources};
+use shoal_engine::{
+    At, Control, Counter, Event, ExposedBuffer, JobConfig, Lifetime, Memory as _, Process, SharedMemory,
+    Sources, Transport,
+};
 use shoal_plan::{Lane, Machine, RankMap};
 
 pub type Memory = Rc<RefCell<Vec<u8>>>;
@@ -50,13 +53,9 @@ fn bytes_at(At(memory, offset): At<Memory>, bytes: usize) -> Vec<u8> {
     memory.borrow()[offset..][..bytes].to_vec()
 }
 
-impl Fabric for Post {
-    type Memory = Memory;
+impl shoal_engine::Memory for Post {
+    type Region = Memory;
     type Operator = ();
-
-    fn now(&self) -> Duration {
-        Duration::ZERO
-    }
 
     fn allocate(&mut self, bytes: usize) -> Memory {
         memory(vec![0; bytes])
@@ -78,28 +77,12 @@ impl Fabric for Post {
         wire::checksum(&bytes_at(from, bytes))
     }
 
-    fn frame_bytes(&self, _: Process) -> usize {
-        shoal_plan::limits::MESSAGE_BYTES
-    }
+    fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
 
-    fn is_congested(&mut self, to: Process, _: Lane) -> bool {
-        self.queued_for.contains(&to)
-    }
+    fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
+}
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
-        let payload = (memory(bytes_at(payload, header.length())), 0);
-        self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
-        self.queued_for.insert(to);
-    }
-
-    fn next_event(&mut self) -> Option<Event<Memory>> {
-        self.arrived.take()
-    }
-
-    fn has_backlog(&self) -> bool {
-        !self.sent.is_empty()
-    }
-
+impl SharedMemory for Post {
     fn reserve_segment(&mut self, _: usize, _: usize) -> u64 {
         0
     }
@@ -125,10 +108,41 @@ impl Fabric for Post {
         self.raised = counter;
     }
 
-    fn combine(&mut self, _: &(), _: [At<Memory>; 2], _: At<Memory>, _: usize) {}
-    fn fold(&mut self, _: &(), _: At<Memory>, _: usize, _: usize, _: At<Memory>, _: usize) {}
     fn withdraw_exposed(&mut self) {}
-    fn publish_report(&mut self, _: &[u8]) {}
+}
+
+impl Transport<Memory> for Post {
+    fn frame_bytes(&self, _: Process) -> usize {
+        shoal_plan::limits::MESSAGE_BYTES
+    }
+
+    fn is_congested(&mut self, to: Process, _: Lane) -> bool {
+        self.queued_for.contains(&to)
+    }
+
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
+        let payload = (memory(bytes_at(payload, header.length())), 0);
+        self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
+        self.queued_for.insert(to);
+    }
+
+    fn next_event(&mut self) -> Option<Event<Memory>> {
+        self.arrived.take()
+    }
+
+    fn has_backlog(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     fn forget(&mut self, _: Process) {}
+
     fn gather(&mut self, _: Sources) {}
+}
+
+impl Control for Post {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn publish_report(&mut self, _: &[u8]) {}
 }

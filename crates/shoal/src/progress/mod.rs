@@ -8,6 +8,7 @@ mod alarm;
 mod backoff;
 pub mod ending;
 mod engine_guard;
+mod fabric;
 mod housekeeping_timer;
 mod limits;
 mod lock;
@@ -33,6 +34,7 @@ use shoal_pmi::Client;
 
 use self::alarm::Alarm;
 pub use self::engine_guard::EngineGuard;
+use self::fabric::RealFabric;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
@@ -46,8 +48,7 @@ use crate::diagnose::recorder::CallKind;
 use crate::directory::Directory;
 use crate::init::Joined;
 use crate::init::settings::Settings;
-use crate::net::Network;
-use crate::shm::RealFabric;
+use crate::net::TcpNetwork;
 
 /// The engine on the real fabric.
 pub type RealEngine = Engine<RealFabric>;
@@ -91,10 +92,17 @@ impl Runtime {
         let residents: Vec<_> = directory.residents(node).collect();
         let local = residents.partition_point(|&process| process < me);
         let heartbeat = HeartbeatThread::new(NodeControl::new(control, setup), local)?;
-        let mut network = Network::new(endpoint, me, directory.clone(), secret.clone(), emulated_network)?;
+        let mut network = TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), emulated_network)?;
         network.warn_by(warnings::warn);
-        let fabric =
-            RealFabric::new(network, heartbeat, segment, me, &directory, secret, settings.single_copy)?;
+        let fabric = RealFabric::new(
+            Box::new(network),
+            heartbeat,
+            segment,
+            me,
+            &directory,
+            secret,
+            settings.single_copy,
+        )?;
         let collector =
             Collector { directory, node, slots: fabric.slots(), leases: fabric.leases(), case: None };
         let (handler, futex) = (messages::handler(fabric.slots(), residents, collector), fabric.futex());

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use shoal_engine::Sources;
 use shoal_os::descriptor::{Checked, await_input};
 
+use super::fabric::Descriptors;
 use super::limits::{
     FIRST_SHORT_SLEEP, LONG_ABSENCE, LONGEST_SHORT_SLEEP, SERVICE_HEAP_BYTES, SERVICE_PASSES, SERVICE_SLICE,
     SERVICE_STACK_BYTES,
@@ -22,7 +23,6 @@ use super::policy::ProgressPolicy;
 use super::state::{State, announce_sleep};
 use super::{ending, report};
 use crate::diagnose::status::answer_questions;
-use crate::shm::Descriptors;
 
 /// What Rust's own runtime exits with after a panic.
 const PANIC_STATUS: i32 = 101;

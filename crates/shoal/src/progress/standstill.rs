@@ -26,13 +26,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 
 use rustix::thread::gettid;
-use shoal_engine::{At, CommId, Exposure, Fabric, Process, Request};
+use shoal_engine::{At, CommId, Exposure, Process, Request, SharedMemory};
 use shoal_os::{Region, exit, room};
 
+use super::fabric::RealFabric;
 use super::limits::{LAST_WORDS_TIME, LEAST_EXIT_COPY_BYTES, MOST_EXIT_COPY_BYTES};
 use super::state::State;
 use super::{RealEngine, Runtime};
-use crate::shm::{RealFabric, Withdrawal};
+use crate::shm::Withdrawal;
 
 static RUNTIME: OnceLock<(Weak<Runtime>, Withdrawal)> = OnceLock::new();
 /// The thread that has called `exit`, or 0.

@@ -6,7 +6,7 @@ use std::thread::Thread;
 use std::time::Instant;
 
 use rustix::time::Timespec;
-use shoal_engine::{AsyncEvent, Fabric, Process, Sources};
+use shoal_engine::{AsyncEvent, Memory, Process, Sources};
 use shoal_os::{BiasedGuard, Region, exit};
 
 use super::RealEngine;

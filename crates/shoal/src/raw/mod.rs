@@ -21,10 +21,10 @@
 //! let start = shoal::progress::Runtime::start;
 //! ```
 //! ```compile_fail,E0603
-//! use shoal::shm::RealFabric;
+//! use shoal::progress::fabric::RealFabric;
 //! ```
 //! ```compile_fail,E0603
-//! use shoal::net::Network;
+//! use shoal::net::TcpNetwork;
 //! ```
 
 mod action;

@@ -5,9 +5,12 @@ use std::thread;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create};
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Counter, Event};
 
 use super::*;
 use crate::directory::{self, Listing};
+use crate::directory::{Directory, Secret};
 
 const SEGMENT_BYTES: usize = 256 << 20;
 

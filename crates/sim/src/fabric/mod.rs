@@ -20,7 +20,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
-use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
+use shoal_engine::{
+    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
+};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
 
@@ -111,13 +113,9 @@ impl Port {
     }
 }
 
-impl Fabric for Port {
-    type Memory = Memory;
+impl shoal_engine::Memory for Port {
+    type Region = Memory;
     type Operator = Operator;
-
-    fn now(&self) -> Duration {
-        self.world.borrow().hosts[self.me].clock
-    }
 
     fn allocate(&mut self, bytes: usize) -> Memory {
         Memory::undefined(bytes)
@@ -159,7 +157,9 @@ impl Fabric for Port {
     fn checksum(&mut self, from: At<Memory>, bytes: usize) -> u32 {
         wire::checksum(&from.0.read(from.1, bytes))
     }
+}
 
+impl SharedMemory for Port {
     fn reserve_segment(&mut self, bytes: usize, sharers: usize) -> u64 {
         let world = &mut *self.world.borrow_mut();
         let node = &mut world.nodes[world.hosts[self.me].node];
@@ -228,7 +228,9 @@ impl Fabric for Port {
         to.0.write(to.1, &source);
         stands
     }
+}
 
+impl Transport<Memory> for Port {
     fn frame_bytes(&self, to: Process) -> usize {
         let world = self.world.borrow();
         if world.is_local(self.me, to) {
@@ -274,13 +276,6 @@ impl Fabric for Port {
         }
     }
 
-    fn publish_report(&mut self, bytes: &[u8]) {
-        self.work(bytes.len().max(64));
-        let (now, mut world) = (self.now(), self.world.borrow_mut());
-        world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
-        world.agenda.add(now, Happening::Report(self.me, bytes.to_vec()));
-    }
-
     fn forget(&mut self, process: Process) {
         self.world.borrow_mut().forget(self.me, process);
     }
@@ -322,5 +317,18 @@ impl Fabric for Port {
 
     fn has_backlog(&self) -> bool {
         !self.world.borrow().hosts[self.me].backlogged.is_empty()
+    }
+}
+
+impl Control for Port {
+    fn now(&self) -> Duration {
+        self.world.borrow().hosts[self.me].clock
+    }
+
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.work(bytes.len().max(64));
+        let (now, mut world) = (self.now(), self.world.borrow_mut());
+        world.trace(self.me, format_args!("publishes a report of {} bytes", bytes.len()));
+        world.agenda.add(now, Happening::Report(self.me, bytes.to_vec()));
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{At, Counter, Event, ExposedBuffer, Fabric, Lifetime, Process, Sources};
+use shoal_engine::{
+    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
+};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
 
@@ -123,13 +125,9 @@ impl Port {
     }
 }
 
-impl Fabric for Port {
-    type Memory = Memory;
+impl shoal_engine::Memory for Port {
+    type Region = Memory;
     type Operator = ();
-
-    fn now(&self) -> Duration {
-        self.clock
-    }
 
     fn allocate(&mut self, _: usize) -> Memory {
         Memory::default()
@@ -162,7 +160,9 @@ impl Fabric for Port {
     fn extend_checksum(&mut self, _: u32, _: At<Memory>, _: usize) -> u32 {
         0
     }
+}
 
+impl SharedMemory for Port {
     fn reserve_segment(&mut self, bytes: usize, _: usize) -> u64 {
         self.node.borrow_mut().add_lines(bytes.div_ceil(SHARED_BYTES) * self.lines_per_space) as u64
     }
@@ -192,7 +192,9 @@ impl Fabric for Port {
     fn fetch(&mut self, _: Process, _: ExposedBuffer, _: usize, _: At<Memory>, _: usize) -> bool {
         false
     }
+}
 
+impl Transport<Memory> for Port {
     fn frame_bytes(&self, _: Process) -> usize {
         MESSAGE_BYTES
     }
@@ -205,9 +207,6 @@ impl Fabric for Port {
         let frame = Event::Frame { from: self.me, header: *header, payload: Default::default(), lane };
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
     }
-
-    /// Nothing fails in a forecast, so it has no agents.
-    fn publish_report(&mut self, _: &[u8]) {}
 
     fn forget(&mut self, _: Process) {}
 
@@ -234,4 +233,13 @@ impl Fabric for Port {
     fn has_backlog(&self) -> bool {
         false
     }
+}
+
+impl Control for Port {
+    fn now(&self) -> Duration {
+        self.clock
+    }
+
+    /// Nothing fails in a forecast, so it has no agents.
+    fn publish_report(&mut self, _: &[u8]) {}
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Engine, Fabric, Invocation, Request, Sources};
+use shoal_engine::{Control, Engine, Invocation, Request, Sources};
 use shoal_plan::Call;
 
 use super::port::{Memory, Port};

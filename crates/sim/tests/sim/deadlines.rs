@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::iter::once;
 use std::time::Duration;
 
-use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Request, SendMode};
+use shoal_engine::{Buffer, CommId, Engine, Error, ErrorKind, Memory as _, Outcome, Request, SendMode};
 use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 

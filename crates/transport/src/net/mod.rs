@@ -1,191 +1,39 @@
-//! A process's whole network: frames over [channels](crate::channel) and TCP.
-//!
-//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each may need a
-//! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
+//! A process's network: what carries its frames to other nodes. A new kind implements [`Network`].
 
+mod tcp;
 #[cfg(test)]
 mod tests;
 
-use std::io;
 use std::os::fd::BorrowedFd;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, getrlimit};
-use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Lifetime, Process};
+use shoal_engine::Transport;
 use shoal_os::Region;
-use shoal_os::descriptor::await_input;
-use shoal_plan::Lane;
 
-use crate::channel::deframer::Record;
+pub use self::tcp::TcpNetwork;
 pub use crate::channel::limits::accept_queues;
-use crate::channel::limits::{Caps, TICK};
-use crate::channel::{Arrival, Channels, Route};
-use crate::control::Reserve;
-use crate::directory::{Directory, Secret};
-use crate::emulation::{Emulated, EmulatedNetwork, Port};
-use crate::link::Span;
-use crate::tcp::Tcp;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 pub use crate::tcp::listeners;
-use crate::tcp::poller::{Poller, Timer};
 
-/// How many callers the kernel lets wait at one listener. If it does not say, Linux's smallest default is assumed.
-fn accept_queue_length() -> usize {
-    let text = std::fs::read_to_string("/proc/sys/net/core/somaxconn");
-    text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(128)
-}
-
-/// The network half of the [`Fabric`](shoal_engine::Fabric), whose methods it mirrors.
-pub struct Network {
-    poller: Poller,
-    channels: Channels<Emulated<Tcp>, Timer>,
-}
-
-impl Network {
-    /// A network with no connections yet. It will take at most half of the files that the process may open.
-    pub fn new(
-        endpoint: Endpoint,
-        me: Process,
-        directory: Arc<Directory>,
-        secret: Secret,
-        emulated_network: Option<EmulatedNetwork>,
-    ) -> io::Result<Self> {
-        let poller = Poller::new()?;
-        let port = emulated_network.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
-        let (processes, nodes) = (directory.size(), directory.nodes().len());
-        let queues = accept_queues(accept_queue_length(), processes, nodes).map_err(|least| {
-            let remedy = format!("sysctl -w net.core.somaxconn={least}");
-            io::Error::other(format!("this machine lets too few callers wait at a port; run `{remedy}`"))
-        })?;
-        let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
-        let link = Emulated::new(tcp, port);
-        let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
-        let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
-        Ok(Self { poller, channels })
-    }
-
-    /// Its listeners, and the sockets that are kept for probes, come out of the same half.
-    fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
-        let taken = (listeners + Reserve::size(directory, file_limit)) as u64;
-        let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
-        Caps::within(rest, directory.size(), directory.nodes().len())
-    }
-
-    /// Has `warn` called, once at most, if the program leaves the process no file for a connection.
-    pub fn warn_by(&mut self, warn: fn(String)) {
-        self.channels.warn = Some(warn);
-    }
-
-    /// Sends a frame, after all earlier ones on the lane. It is kept until it is acknowledged.
-    pub fn send(
-        &mut self,
-        to: Process,
-        lane: Lane,
-        header: &Header,
-        At(region, offset): At<Region>,
-        lifetime: Lifetime<Region>,
-    ) {
-        let route = Route { peer: to, lane };
-        self.channels.send(route, header, Span { region, offset, bytes: header.length() }, lifetime);
-    }
-
-    /// Copies the payloads that were sent in place and are still unacknowledged.
-    pub fn release_payloads(&mut self) {
-        self.channels.release_payloads();
-    }
-
-    /// Whether earlier frames to `to` are still queued here.
-    pub fn is_congested(&self, to: Process, lane: Lane) -> bool {
-        self.channels.is_congested(Route { peer: to, lane })
-    }
-
-    /// Whether anything is queued here that wants another `gather` soon.
-    #[inline]
-    pub fn has_backlog(&self) -> bool {
-        self.channels.has_backlog()
-    }
-
-    /// See [`Fabric::stuck_peers`](shoal_engine::Fabric::stuck_peers).
-    pub fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        self.channels.stuck_peers()
-    }
-
-    /// Drops the frames for a failed process, now and from now on, and takes no more from it.
-    pub fn forget(&mut self, process: Process) {
-        self.channels.forget(process);
-    }
-
-    /// Lets go of the buffers that are kept for reuse.
-    pub fn tidy(&mut self) {
-        self.channels.tidy();
-    }
-
-    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
-    #[inline]
-    pub fn idles_over(&self, bytes: usize) -> bool {
-        self.channels.idles_over(bytes)
-    }
-
-    /// Gives back their pages.
-    pub fn tidy_receive_buffers(&mut self) {
-        self.channels.tidy_receive_buffers();
-    }
-
-    /// Finds out what there is to do, which takes one system call if that is nothing. Follow it with
-    /// [`next_event`](Self::next_event) until there is none.
-    pub fn gather(&mut self) {
-        self.channels.gather();
-    }
-
-    /// Leaves the bulk lane's connections until after the next `gather`.
-    pub fn hold_bulk(&mut self) {
-        self.channels.hold_bulk();
-    }
-
-    /// The next event. Payloads are not aligned, and their buffers are safe until the next call.
-    #[inline]
-    pub fn next_event(&mut self) -> Option<Event<Region>> {
-        Some(match self.channels.next_arrival()? {
-            Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
-                let payload = (Arc::unwrap_or_clone(buffer), offset);
-                Event::Frame { from: peer, lane, header: prefix.header, payload }
-            }
-            Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
-        })
-    }
-
+/// A [`Transport`] between nodes, with what a real process needs in order to sleep on it and to close it.
+pub trait Network: Transport<Region> + Send {
     /// Readable whenever `gather` would find anything. Wait on it with `poll`: inside another epoll set it
     /// would slow every packet, even while nobody waits.
-    pub fn any_work(&self) -> BorrowedFd<'_> {
-        self.poller.any()
-    }
-
+    fn any_work(&self) -> BorrowedFd<'_>;
     /// Readable for what cannot wait while the caller computes: handshakes, the end of a connection and
     /// the channels' timers, but not frames.
-    pub fn control_work(&self) -> BorrowedFd<'_> {
-        self.poller.control()
-    }
-
+    fn control_work(&self) -> BorrowedFd<'_>;
     /// How soon there will be an event that neither descriptor shows: one already found, or one that an
     /// emulated link is delaying.
-    pub fn next_due(&self) -> Option<Duration> {
-        self.channels.next_due()
-    }
-
+    fn next_due(&self) -> Option<Duration>;
+    /// Lets go of the buffers that are kept for reuse.
+    fn tidy(&mut self);
+    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
+    fn idles_over(&self, bytes: usize) -> bool;
+    /// Gives back their pages.
+    fn tidy_receive_buffers(&mut self);
     /// Waits until every frame has been acknowledged, and closes every connection. Whatever arrives meanwhile is
     /// dropped. A peer that does not read is waited for until `deadline`, and a link for as long as it is not broken.
     /// Nothing is waited for beyond `cutoff`. Returns whether every frame was acknowledged.
-    pub fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) -> bool {
-        loop {
-            self.gather();
-            while self.next_event().is_some() {}
-            let now = Instant::now();
-            if self.channels.wind_down(now >= deadline) || cutoff.is_some_and(|cutoff| now >= cutoff) {
-                return self.channels.close();
-            }
-            await_input([self.any_work()], 1, Some(self.next_due().unwrap_or(TICK)));
-        }
-    }
+    fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) -> bool;
 }

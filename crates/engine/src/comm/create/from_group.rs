@@ -135,7 +135,7 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Memory> {
+    fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Region> {
         let control_message = control_message::blank(self, FROM_GROUP_MESSAGE_BYTES);
         let pattern = address.pattern(rank);
         let receive = self
@@ -161,7 +161,7 @@ impl<M> CreateFromGroup<M> {
 }
 
 impl<M: Clone> CreateFromGroup<M> {
-    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, parent: CommId) -> Ending {
+    pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, parent: CommId) -> Ending {
         let heard = self.listen(engine, parent);
         if heard.is_ok() && self.create_queries.take_turn(engine.worker.clock) {
             self.remind(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
@@ -200,7 +200,7 @@ impl<M: Clone> CreateFromGroup<M> {
         Some(result)
     }
 
-    fn remind<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
+    fn remind<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
         let (name, has_parent) = (self.departed_member.map(|_| self.reply.name), parent != CommId::JOB);
         let departed_member = self.departed_member.map(|rank| engine.group(parent).process(rank));
         let is_overdue = self.deadline.is_overdue(&engine.worker);
@@ -212,7 +212,7 @@ impl<M: Clone> CreateFromGroup<M> {
     }
 
     /// Takes in the letters that have come, and finds out whether the others still can.
-    fn listen<F: Fabric<Memory = M>>(
+    fn listen<F: Fabric<Region = M>>(
         &mut self,
         engine: &mut Engine<F>,
         parent: CommId,
@@ -248,7 +248,7 @@ impl<M: Clone> CreateFromGroup<M> {
     }
 
     /// The failure, if a member has rejected the call, or left without taking part.
-    fn call_roll<F: Fabric<Memory = M>>(
+    fn call_roll<F: Fabric<Region = M>>(
         &mut self,
         engine: &mut Engine<F>,
         parent: CommId,
@@ -274,7 +274,7 @@ impl<M: Clone> CreateFromGroup<M> {
 
     /// What has closed the parent, if that concerns the new group. The job's group has only its first verdict, and no later
     /// news need come by way of the tree, where a member that computes would hold it up.
-    fn obstacle<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
+    fn obstacle<F: Fabric<Region = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
         let comm = &engine.comms[&parent];
         let Some(comm_error) = comm.error_state.comm_error else {
             return self.abandoned_link(engine, parent);
@@ -304,7 +304,7 @@ impl<M: Clone> CreateFromGroup<M> {
     }
 
     /// The ends of a broken link announce it. If they fall silent first, the call must not wait for that to count too.
-    fn abandoned_link<F: Fabric<Memory = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
+    fn abandoned_link<F: Fabric<Region = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
         let worker = &engine.worker;
         let first_on = |node| engine.group(parent).rank_of(self.first_on(worker, node)?);
         let mut links =
@@ -319,7 +319,7 @@ impl<M: Clone> CreateFromGroup<M> {
         Some(worker.everybody.layout().rank_at_sorted(first))
     }
 
-    fn give_up<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId, failure: Failure) {
+    fn give_up<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, failure: Failure) {
         let is_crossed = failure.cause == Cause::Crossed;
         if is_crossed {
             self.remind(engine, parent, true);
@@ -339,7 +339,7 @@ impl<M: Clone> CreateFromGroup<M> {
         self.unheard.iter().for_each(|neighbour| engine.detach(neighbour.receive));
     }
 
-    fn tell<F: Fabric<Memory = M>>(
+    fn tell<F: Fabric<Region = M>>(
         &self,
         engine: &mut Engine<F>,
         parent: CommId,
@@ -359,7 +359,7 @@ impl<M: Clone> CreateFromGroup<M> {
 }
 
 impl<M> Neighbour<M> {
-    fn read<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, parent: CommId) -> News {
+    fn read<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId) -> News {
         let received = engine.take(self.receive).expect("it is complete");
         let (news, comm) =
             (control_message::read::<_, News>(engine, &self.control_message), &engine.comms[&parent]);

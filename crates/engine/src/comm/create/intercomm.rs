@@ -166,7 +166,7 @@ impl<M> Connection<M> {
 }
 
 impl<M: Clone> Connection<M> {
-    pub fn advance<F: Fabric<Memory = M>>(&mut self, engine: &mut Engine<F>, comm: CommId) -> Ending {
+    pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, comm: CommId) -> Ending {
         loop {
             self.phase = match &self.phase {
                 &Phase::Gathering { barrier, receive } => match engine.take(barrier) {
@@ -228,7 +228,7 @@ impl<M: Clone> Connection<M> {
         }
     }
 
-    fn introduce<F: Fabric<Memory = M>>(
+    fn introduce<F: Fabric<Region = M>>(
         &self,
         engine: &mut Engine<F>,
         comm: CommId,
@@ -251,7 +251,7 @@ impl<M: Clone> Connection<M> {
     }
 
     /// Why the call is bound to fail, though the group has not gathered. If it is, the broadcast is let go.
-    fn early_error<F: Fabric<Memory = M>>(
+    fn early_error<F: Fabric<Region = M>>(
         &mut self,
         engine: &mut Engine<F>,
         comm: CommId,
@@ -283,14 +283,14 @@ impl<M: Clone> Connection<M> {
         Some(error)
     }
 
-    fn announce<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>, comm: CommId, news: &News) -> Phase {
+    fn announce<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, comm: CommId, news: &News) -> Phase {
         let Buffer { memory, bytes } = control_message::of(engine, news);
         engine.worker.copy(At(&memory, 0), At(&self.control_message.memory, 0), bytes);
         engine.release(comm, self.broadcast);
         Phase::Announcing
     }
 
-    fn found<F: Fabric<Memory = M>>(&self, engine: &mut Engine<F>) -> Result<CommId, Error> {
+    fn found<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>) -> Result<CommId, Error> {
         let Introduction { name, sides, origins } =
             read(engine, &self.control_message).map_err(|complaint| complaint.into_error(CALL))?;
         let processes = sides.iter().flatten().map(|&process| process as usize);
@@ -307,7 +307,7 @@ impl PeerComm {
     }
 
     /// Starts receiving the other leader's letter.
-    fn listen<F: Fabric>(self, engine: &mut Engine<F>, control_message: &Buffer<F::Memory>) -> Request {
+    fn listen<F: Fabric>(self, engine: &mut Engine<F>, control_message: &Buffer<F::Region>) -> Request {
         let pattern = self.address().pattern(self.peer);
         engine.clear_invalid_creates(self.address(), self.peer);
         engine.with_comm(self.comm, |comm, worker| comm.receive(worker, pattern, control_message.clone()))
@@ -326,7 +326,7 @@ impl PeerComm {
         self,
         engine: &mut Engine<F>,
         received: Result<Outcome, Error>,
-        control_message: &Buffer<F::Memory>,
+        control_message: &Buffer<F::Region>,
     ) -> News {
         if is_invalid_create(&received.map_err(|error| error.to_complaint())?) {
             let failure = Failure { cause: Cause::InvalidArgument, culprit: self.peer, witness: self.peer };
@@ -413,7 +413,7 @@ impl Introduction {
     }
 }
 
-fn read<F: Fabric>(engine: &mut Engine<F>, control_message: &Buffer<F::Memory>) -> News {
+fn read<F: Fabric>(engine: &mut Engine<F>, control_message: &Buffer<F::Region>) -> News {
     control_message::read(engine, control_message).ok_or_else(garbled)?
 }
 

@@ -43,7 +43,7 @@ impl Asks {
 
 impl<M: Clone> Incoming<M> {
     /// Takes note that a sender has begun or ceased to hold, or that its first held message is now `turn`.
-    pub(super) fn note_backlog<F: Fabric<Memory = M>>(
+    pub(super) fn note_backlog<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -68,7 +68,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     #[inline(always)]
-    pub(super) fn ask_holders<F: Fabric<Memory = M>>(
+    pub(super) fn ask_holders<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -81,7 +81,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    pub(super) fn ask<F: Fabric<Memory = M>>(
+    pub(super) fn ask<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -94,7 +94,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// If the window fills, the rest are left to the next probe, or to [`resume_asking`](Self::resume_asking).
-    fn ask_all<F: Fabric<Memory = M>>(
+    fn ask_all<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -122,7 +122,7 @@ impl<M: Clone> Incoming<M> {
             .find_map(|(place, word)| lowest(place, word & !self.asks.word(place, tag)))
     }
 
-    pub(super) fn resume_asking<F: Fabric<Memory = M>>(
+    pub(super) fn resume_asking<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,

@@ -34,7 +34,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// False if a failure has dropped the message.
-    pub fn receive_claimed<F: Fabric<Memory = M>>(
+    pub fn receive_claimed<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -57,7 +57,7 @@ impl<M: Clone> Incoming<M> {
 
     /// If a receive has matched the offer, its pull is the answer.
     #[cold]
-    pub(super) fn answer_retraction<F: Fabric<Memory = M>>(
+    pub(super) fn answer_retraction<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -79,7 +79,7 @@ impl<M: Clone> Incoming<M> {
 
     /// Drops a retracted offer, now that its sender knows.
     #[cold]
-    pub(super) fn forget<F: Fabric<Memory = M>>(
+    pub(super) fn forget<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,

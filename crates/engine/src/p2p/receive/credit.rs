@@ -17,7 +17,7 @@ use crate::worker::Worker;
 impl<M: Clone> Incoming<M> {
     /// Takes note that so much of a sender's credit is no longer in use.
     #[inline(always)]
-    pub(super) fn free_credit<F: Fabric<Memory = M>>(
+    pub(super) fn free_credit<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -40,7 +40,7 @@ impl<M: Clone> Incoming<M> {
         self.reserve_bytes += repaid_bytes as usize;
     }
 
-    pub(super) fn resume_paying<F: Fabric<Memory = M>>(
+    pub(super) fn resume_paying<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -63,7 +63,7 @@ impl<M: Clone> Incoming<M> {
         self.first_bytes + self.inbox(source).raise_bytes as usize
     }
 
-    fn pay<F: Fabric<Memory = M>>(
+    fn pay<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -75,7 +75,7 @@ impl<M: Clone> Incoming<M> {
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 
-    pub(super) fn raise_allowance<F: Fabric<Memory = M>>(
+    pub(super) fn raise_allowance<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -111,7 +111,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// The sender answers with a refund of what it has beyond the new allowance. The rest is in its messages.
-    fn lower_allowance<F: Fabric<Memory = M>>(
+    fn lower_allowance<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,

@@ -10,7 +10,7 @@ use crate::{Fabric, Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
     /// It is faster if the `pattern` is given.
-    pub fn cancel<F: Fabric<Memory = M>>(
+    pub fn cancel<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         request: Request,
@@ -22,7 +22,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Ends the unmatched receives that `affects` picks.
-    pub fn fail_posted<F: Fabric<Memory = M>>(
+    pub fn fail_posted<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -42,7 +42,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Gives up on a sender. Its whole messages before the first gap can still be received.
-    pub fn fail_sender<F: Fabric<Memory = M>>(
+    pub fn fail_sender<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -69,7 +69,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Ends every receive, and drops every message.
-    pub fn fail<F: Fabric<Memory = M>>(
+    pub fn fail<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,

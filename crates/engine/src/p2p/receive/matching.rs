@@ -54,7 +54,7 @@ impl<M: Clone> Incoming<M> {
     /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide
     /// needs. False unless that is posted, and all the `earlier` messages to itself have arrived.
     #[inline(never)]
-    pub fn try_take_own<F: Fabric<Memory = M>>(
+    pub fn try_take_own<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         earlier: u64,
@@ -87,7 +87,7 @@ impl<M: Clone> Incoming<M> {
 
     /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
     /// that is out of turn and due to a receive for any tag must wait, and so must those behind it.
-    pub(super) fn settle<F: Fabric<Memory = M>>(
+    pub(super) fn settle<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,

@@ -151,7 +151,7 @@ impl<M: Clone> Incoming<M> {
 
     /// Matches a receive with the message that has been [chosen](Self::choose) for it.
     #[inline(always)]
-    pub fn receive_unexpected<F: Fabric<Memory = M>>(
+    pub fn receive_unexpected<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -163,7 +163,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     #[inline(always)]
-    pub fn post<F: Fabric<Memory = M>>(
+    pub fn post<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -175,7 +175,7 @@ impl<M: Clone> Incoming<M> {
         self.ask_holders(worker, peer_table, pattern);
     }
 
-    pub fn probe<F: Fabric<Memory = M>>(
+    pub fn probe<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -190,7 +190,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     #[inline(always)]
-    pub fn hear<F: Fabric<Memory = M>>(
+    pub fn hear<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -274,7 +274,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    fn arrive<F: Fabric<Memory = M>>(
+    fn arrive<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -300,7 +300,7 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    fn match_unexpected<F: Fabric<Memory = M>>(
+    fn match_unexpected<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -314,7 +314,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     #[inline(always)]
-    fn accept<F: Fabric<Memory = M>>(
+    fn accept<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -417,7 +417,7 @@ impl<M: Clone> Incoming<M> {
         self.has_unasked || !self.unpaid.is_empty()
     }
 
-    pub fn advance<F: Fabric<Memory = M>>(
+    pub fn advance<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,

@@ -105,7 +105,7 @@ impl<M: Clone> UnexpectedStore<M> {
         self.aside.contains_key(&key)
     }
 
-    pub fn put<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, arrival: Arrival<At<M>>) {
+    pub fn put<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, arrival: Arrival<At<M>>) {
         let Arrival { number, envelope, data, cost_bytes } = arrival;
         let Envelope { source, tag, bytes } = envelope;
         let other = |data| Unexpected::Other(Box::new(Arrival { number, envelope, data, cost_bytes }));
@@ -128,7 +128,7 @@ impl<M: Clone> UnexpectedStore<M> {
         self.tidy_if_due(worker);
     }
 
-    pub fn discard<F: Fabric<Memory = M>>(mut self, worker: &mut Worker<F>) {
+    pub fn discard<F: Fabric<Region = M>>(mut self, worker: &mut Worker<F>) {
         self = Self { tidied_holes: self.tidied_holes, ..Self::default() };
         self.tidy_if_due(worker);
     }
@@ -136,7 +136,7 @@ impl<M: Clone> UnexpectedStore<M> {
     /// A flood takes much of what a rank may hold. It should not come on top of what an earlier call has left idle,
     /// nor leave as much to the next.
     #[inline(always)]
-    fn tidy_if_due<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+    fn tidy_if_due<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>) {
         let holes = self.messages.holes();
         if holes.abs_diff(self.tidied_holes) >= TIDIED_HOLES {
             self.tidied_holes = holes;
@@ -145,7 +145,7 @@ impl<M: Clone> UnexpectedStore<M> {
     }
 
     /// False if the message is not here, having been matched.
-    pub fn put_head<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, key: Key, head: At<M>) -> bool {
+    pub fn put_head<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, key: Key, head: At<M>) -> bool {
         let unexpected = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
         let Some(Unexpected::Other(arrival)) = unexpected else { return false };
         arrival.data = Data::Begun(Some(worker.keep(head, HEAD_BYTES)));
@@ -187,7 +187,7 @@ impl<M: Clone> UnexpectedStore<M> {
         Arrival { number, envelope: unexpected.envelope(source), data, cost_bytes }
     }
 
-    pub fn release<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, unexpected: Unexpected<M>) {
+    pub fn release<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, unexpected: Unexpected<M>) {
         match unexpected {
             Unexpected::Tiny { bytes, cell, .. } => {
                 self.pools[pool_for(bytes.into()).expect("it was put in one")].free(cell)
@@ -222,7 +222,7 @@ impl<M: Clone> CellPool<M> {
         At(&self.chunks[cell / CHUNK_CELLS], cell % CHUNK_CELLS * self.cell_bytes)
     }
 
-    fn store<F: Fabric<Memory = M>>(
+    fn store<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         payload: At<M>,

@@ -65,7 +65,7 @@ impl<M: Clone> Message<M> {
     }
 
     /// Completes a short standard send that cannot leave yet, if there is room for a copy.
-    fn buffer<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+    fn buffer<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>) {
         let bytes = self.data.bytes;
         let fits =
             bytes <= EAGER_BYTES && worker.buffered_bytes + eager_cost_bytes(bytes) <= SEND_BUFFER_BYTES;
@@ -74,7 +74,7 @@ impl<M: Clone> Message<M> {
         }
     }
 
-    fn complete_with_copy<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>) {
+    fn complete_with_copy<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>) {
         if self.buffered || self.is_retracted {
             return;
         }
@@ -87,7 +87,7 @@ impl<M: Clone> Message<M> {
         worker.requests.complete(self.request, Ok(Outcome::Done));
     }
 
-    fn end<F: Fabric<Memory = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::Error>) {
+    fn end<F: Fabric<Region = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::Error>) {
         worker.release_payloads();
         if self.buffered {
             worker.buffered_bytes -= eager_cost_bytes(self.data.bytes);
@@ -147,7 +147,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Sends a message in its turn, or gives it back for lack of credit.
-    fn dispatch<F: Fabric<Memory = M>>(
+    fn dispatch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -179,7 +179,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     #[inline(always)]
-    fn travels_whole<F: Fabric<Memory = M>>(
+    fn travels_whole<F: Fabric<Region = M>>(
         &self,
         worker: &Worker<F>,
         peer_table: &PeerTable,
@@ -195,7 +195,7 @@ impl<M: Clone> Outbox<M> {
 
     /// False for lack of credit.
     #[inline(always)]
-    fn send_whole<F: Fabric<Memory = M>>(
+    fn send_whole<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -213,7 +213,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// A whole message has no seal on its way, so a copy is checked here. One that fails is offered, for its receiver to refuse.
-    fn send_whole_if_intact<F: Fabric<Memory = M>>(
+    fn send_whole_if_intact<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -236,7 +236,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// A frame is handled only once it is whole, so in the offer's own frame the head would delay the pull.
-    fn rts_with_head<F: Fabric<Memory = M>>(
+    fn rts_with_head<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -252,7 +252,7 @@ impl<M: Clone> Outbox<M> {
 
     /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
     /// a large ring, and a sender with a core to itself and nothing to do but send to this receiver.
-    fn prefers_ring<F: Fabric<Memory = M>>(
+    fn prefers_ring<F: Fabric<Region = M>>(
         &self,
         worker: &Worker<F>,
         peer_table: &PeerTable,
@@ -264,7 +264,7 @@ impl<M: Clone> Outbox<M> {
             && peer_table.frame_bytes(worker, self.to) >= 2 * NEAR_FRAGMENT_BYTES
     }
 
-    fn rts<F: Fabric<Memory = M>>(
+    fn rts<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -290,7 +290,7 @@ impl<M: Clone> Outbox<M> {
         self.announced.insert(number, message);
     }
 
-    fn hold<F: Fabric<Memory = M>>(
+    fn hold<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -311,7 +311,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Sends held messages while the credit lasts.
-    fn release<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
+    fn release<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
         let before = self.held.len();
         while let Some((number, message)) = self.held.pop_first() {
             let tag = matched_part(message.tag);
@@ -326,7 +326,7 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
-    fn answer<F: Fabric<Memory = M>>(
+    fn answer<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -349,7 +349,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
-    fn retract<F: Fabric<Memory = M>>(
+    fn retract<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -369,14 +369,14 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
-    fn end_retracted<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, number: u64) {
+    fn end_retracted<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, number: u64) {
         if let Some(message) = self.announced.remove(&number) {
             message.end(worker, Ok(Outcome::Cancelled));
         }
     }
 
     /// When a backlog ends, both sides forget what was asked.
-    fn report_backlog<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
+    fn report_backlog<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
         let first = self.held.keys().next().copied();
         if first.is_none() {
             self.wanted.clear();
@@ -387,7 +387,7 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Sends one piece of the first pulled message, if the link has room.
-    fn stream<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
+    fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
         let Some((message, rest)) = self.cleared.front_mut() else { return false };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
@@ -434,7 +434,7 @@ impl<M: Clone> Outgoing<M> {
 
     /// Sends a standard message if it can leave whole and at once, and so needs no record.
     #[inline(always)]
-    pub fn try_send<F: Fabric<Memory = M>>(
+    pub fn try_send<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -451,7 +451,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Returns whether the message had to be held.
-    pub fn send<F: Fabric<Memory = M>>(
+    pub fn send<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -474,7 +474,7 @@ impl<M: Clone> Outgoing<M> {
         unsent.map(|message| outbox.hold(worker, peer_table, message)).is_some()
     }
 
-    pub fn hear<F: Fabric<Memory = M>>(
+    pub fn hear<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -534,7 +534,7 @@ impl<M: Clone> Outgoing<M> {
         }
     }
 
-    pub fn retract<F: Fabric<Memory = M>>(
+    pub fn retract<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -547,7 +547,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// The receiver has left, and all its frames have come. So what it has not pulled, it has not matched.
-    pub fn end_retractions<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
+    pub fn end_retractions<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
         let Some(outbox) = self.outboxes.get_mut(&to) else { return };
         let retracted = outbox.announced.values().filter(|message| message.is_retracted);
         for number in retracted.map(|message| message.number).collect::<Vec<_>>() {
@@ -559,7 +559,7 @@ impl<M: Clone> Outgoing<M> {
         !self.streaming.is_empty()
     }
 
-    pub fn advance<F: Fabric<Memory = M>>(
+    pub fn advance<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -634,7 +634,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Ends all that is unfinished towards the receivers that `affects` picks.
-    pub fn fail<F: Fabric<Memory = M>>(
+    pub fn fail<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
@@ -655,7 +655,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Drops the copies that wait for a receiver that has left.
-    pub fn drop_copies<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
+    pub fn drop_copies<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
         let Some(Outbox { held, held_by_tag, announced, .. }) = self.outboxes.get_mut(&to) else { return };
         for messages in [announced, held] {
             let copies: Vec<_> = messages.values().filter(|it| it.buffered).map(|it| it.number).collect();
@@ -670,7 +670,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Completes pending sends whose receives may never come. One that has come must get its data, so that is copied.
-    pub fn disown<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, requests: &[Request]) {
+    pub fn disown<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, requests: &[Request]) {
         if requests.is_empty() {
             return;
         }

@@ -23,7 +23,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Lends a standard message, unless it is better sent in the usual way.
-    pub fn try_trade<F: Fabric<Memory = M>>(
+    pub fn try_trade<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
@@ -54,7 +54,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Buffers the traded messages that were sent before the request numbered `fresh`.
-    pub fn end_stalled_trades<F: Fabric<Memory = M>>(&mut self, worker: &mut Worker<F>, fresh: u64) {
+    pub fn end_stalled_trades<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, fresh: u64) {
         let endings = worker.requests.ended;
         for outbox in self.outboxes.values_mut() {
             let Some(last) = outbox.last_traded else { continue };

@@ -7,7 +7,7 @@
 use std::thread;
 use std::time::Instant;
 
-use shoal_engine::{Buffer, CommId, Fabric, Process, Request, SendMode, Tag};
+use shoal_engine::{Buffer, CommId, Process, Request, SendMode, Tag, Transport};
 use shoal_os::Region;
 use shoal_report::Summary;
 

@@ -3,7 +3,7 @@
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use rustc_hash::FxHashMap;
-use shoal_engine::{CommId, Fabric, Observation};
+use shoal_engine::{CommId, Control, Observation};
 use shoal_report::limits::SERIES;
 use shoal_report::{Choice, Kind, RankTotals, Series, Span, Summary, Timeline};
 

@@ -13,7 +13,7 @@ mod timing;
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use shoal_engine::{Fabric, Process};
+use shoal_engine::{Memory, Process};
 use shoal_plan::Machine;
 use shoal_pmi::Client;
 

@@ -9,7 +9,7 @@ mod locks;
 use std::ops::Range;
 use std::sync::atomic::{self, Ordering::SeqCst};
 
-use shoal_engine::{Fabric, Purpose};
+use shoal_engine::{Purpose, SharedMemory};
 use shoal_os::Region;
 use shoal_plan::Rank;
 use zerocopy::{FromBytes, Immutable, IntoBytes};

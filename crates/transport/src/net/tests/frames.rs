@@ -119,7 +119,7 @@ fn the_sockets_in_reserve_come_out_of_the_other_half() {
         let listings = (0..2).map(|node| Listing { pid: 0, node, port: 0 }).collect();
         let directory = Directory::new(vec![node; 2], listings);
         let Caps { connections, pending_accepts, standbys: spares } =
-            Network::caps(Some(limit), 1, &directory);
+            TcpNetwork::caps(Some(limit), 1, &directory);
         let sockets = connections + pending_accepts + spares + Reserve::size(&directory, Some(limit));
         assert!(sockets + 6 < limit as usize / 2, "{sockets} sockets on {rails} rails, of {limit} files");
     }

@@ -6,14 +6,23 @@ mod frames;
 mod ports;
 mod strangers;
 
+use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Event, Lifetime, Process, Sources};
+use shoal_os::descriptor::await_input;
+use shoal_plan::Lane;
 
 use super::*;
-use crate::directory::{Listing, Node};
-use crate::emulation::Conditions;
+use crate::channel::Route;
+use crate::channel::limits::Caps;
+use crate::control::Reserve;
+use crate::directory::{Directory, Listing, Node, Secret};
+use crate::emulation::{Conditions, EmulatedNetwork};
 
 /// Far longer than anything should take.
 const HANG: Duration = Duration::from_secs(60);
@@ -28,7 +37,7 @@ enum Seen {
 
 /// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
 struct Member {
-    network: Network,
+    network: TcpNetwork,
     directory: Arc<Directory>,
     secret: Secret,
     sent: FxHashMap<Route, u64>,
@@ -64,7 +73,7 @@ impl Member {
     }
 
     fn step(&mut self) {
-        self.network.gather();
+        self.network.gather(Sources::All);
         while let Some(event) = self.network.next_event() {
             let seen = match event {
                 Event::Frame { from, lane, header, payload: (memory, offset) } => {
@@ -116,7 +125,7 @@ fn job_on(size: usize, board: Option<&EmulatedNetwork>) -> Vec<Member> {
     let member = |(me, endpoint)| {
         let board =
             board.map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
-        let network = Network::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
+        let network = TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
         Member {
             network,
             directory: directory.clone(),

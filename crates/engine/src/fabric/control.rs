@@ -1,0 +1,15 @@
+//! The clock, and the way to the node's agent.
+
+use std::time::Duration;
+
+/// What the engine needs in order to time waits and report them. The agent answers by [`Event::View`](super::Event::View).
+pub trait Control {
+    /// The time since some fixed instant.
+    fn now(&self) -> Duration;
+    /// Replaces this process's report to its node's [agent](crate::Agent), and wakes that.
+    fn publish_report(&mut self, bytes: &[u8]);
+    /// Whether a thread other than the caller might yet send this process a message. It may be slow.
+    fn has_other_callers(&self) -> bool {
+        false
+    }
+}

@@ -1,0 +1,62 @@
+//! Memory that the processes of one node have in common.
+
+use super::{At, Memory, Process};
+
+/// A single-writer counter in shared memory, and the signature of the call that raised it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counter {
+    /// It only grows.
+    pub value: u64,
+    /// Written before the value and read after it.
+    pub signature: [u64; 2],
+}
+
+/// A part of a segment, for as long as `memory` is held.
+pub struct Mapped<M> {
+    /// What holds the part.
+    pub memory: M,
+    /// Where in that it starts.
+    pub offset: usize,
+    /// Its size.
+    pub bytes: usize,
+}
+
+/// What another process on the node needs in order to read some memory of this one.
+pub type ExposedBuffer = [u64; 2];
+
+/// Shared segments with counters in them, and single copies out of another process's buffer.
+pub trait SharedMemory: Memory {
+    /// Sets aside a segment: zeroed memory for `sharers` processes of this node. Returns its key, which
+    /// no other segment of the node ever has.
+    fn reserve_segment(&mut self, bytes: usize, sharers: usize) -> u64;
+    /// A handle to a segment, good only for [`map_segment`](Self::map_segment). The segment lasts until each sharer has attached it
+    /// and dropped every handle to it.
+    fn attach_segment(&mut self, key: u64, bytes: usize, sharers: usize) -> std::io::Result<Self::Region>;
+    /// Maps at least `bytes` of the segment with this handle and key, from `offset` on.
+    fn map_segment(
+        &mut self,
+        (segment, _key): (&Self::Region, u64),
+        offset: usize,
+        bytes: usize,
+    ) -> std::io::Result<Mapped<Self::Region>> {
+        Ok(Mapped { memory: segment.clone(), offset, bytes })
+    }
+    /// Writes a counter with release order, and wakes whoever sleeps on this process.
+    fn signal(&mut self, at: At<Self::Region>, counter: Counter);
+    /// Reads a counter with acquire order.
+    fn observe(&mut self, at: At<Self::Region>) -> Counter;
+    /// Lets processes of this node read memory directly, from this position on, where the system allows that.
+    /// Whether it does never changes.
+    fn expose(&mut self, from: At<Self::Region>) -> Option<ExposedBuffer>;
+    /// Withdraws every buffer that has been exposed so far.
+    fn withdraw_exposed(&mut self);
+    /// Reads exposed memory. False if that failed or the buffer was withdrawn, and `to` then holds rubbish.
+    fn fetch(
+        &mut self,
+        exposer: Process,
+        exposed_buffer: ExposedBuffer,
+        offset: usize,
+        to: At<Self::Region>,
+        bytes: usize,
+    ) -> bool;
+}

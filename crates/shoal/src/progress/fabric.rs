@@ -1,0 +1,447 @@
+//! The real [`Fabric`](shoal_engine::Fabric): shared memory within a node, and the [`Network`] beyond it.
+
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use shoal_engine::wire::Header;
+use shoal_engine::{
+    At, Control, Counter, Event, ExposedBuffer, Lifetime, Mapped, Memory, Process, SharedMemory, Sources,
+    Transport,
+};
+use shoal_os::descriptor::{Checked, await_input};
+use shoal_os::{Operator, Region};
+use shoal_plan::Lane;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use crate::control::{EventFd, HeartbeatThread};
+use crate::diagnose::crash_report::Leases;
+use crate::diagnose::recorder::{Recorder, Slot};
+use crate::directory::{Directory, Secret};
+use crate::net::Network;
+use crate::shm::{Doorbell, Futex, Node, Withdrawal};
+
+/// The world as the engine of a real process sees it.
+pub struct RealFabric {
+    node: Node,
+    network: Box<dyn Network>,
+    heartbeat: HeartbeatThread,
+    recorder: Recorder,
+    started: Instant,
+    mtu: Option<usize>,
+    /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
+    view: Option<Vec<u8>>,
+    /// Whether any of the program's threads may call at any time.
+    is_threaded: bool,
+}
+
+/// What a thread can sleep on without holding the fabric.
+pub struct Descriptors {
+    /// Readable when there is a new connection or a hang-up.
+    pub control: Checked,
+    /// Readable when the view has changed, or a letter has come.
+    pub view: Arc<EventFd>,
+    /// Readable when frames from or to other nodes can move.
+    pub data: Checked,
+    /// Readable when something has happened on this node since [`RealFabric::announce_sleep`].
+    pub doorbell: Arc<Doorbell>,
+}
+
+impl RealFabric {
+    /// `segment` is the node's one file of shared memory, which must have been empty when the job began.
+    pub fn new(
+        network: Box<dyn Network>,
+        heartbeat: HeartbeatThread,
+        node_memory: OwnedFd,
+        me: Process,
+        directory: &Directory,
+        secret: Secret,
+        single_copy: bool,
+    ) -> io::Result<Self> {
+        let node = Node::new(node_memory, me, directory, secret, single_copy)?;
+        let slot = node.node_memory().slot(node.local(me).expect("a process is on its own node"));
+        Ok(Self {
+            recorder: Recorder::new(slot, me),
+            node,
+            network,
+            heartbeat,
+            started: Instant::now(),
+            mtu: directory.mtu(me),
+            view: None,
+            is_threaded: false,
+        })
+    }
+
+    /// What writes this process's slot.
+    #[inline(always)]
+    pub fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    /// This process's part in its node's control.
+    pub(crate) fn heartbeat(&mut self) -> &mut HeartbeatThread {
+        &mut self.heartbeat
+    }
+
+    /// The slots of this node's processes, in their order.
+    pub fn slots(&self) -> Vec<Slot> {
+        let node_memory = self.node.node_memory();
+        (0..node_memory.locals()).map(|local| node_memory.slot(local)).collect()
+    }
+
+    pub(crate) fn leases(&self) -> Leases {
+        self.node.node_memory().leases()
+    }
+
+    /// Says that any of the program's threads may call at any time.
+    pub fn expect_threads(&mut self) {
+        self.is_threaded = true;
+    }
+
+    /// Copies of the descriptors that announce work.
+    pub fn descriptors(&self) -> io::Result<Descriptors> {
+        Ok(Descriptors {
+            control: Checked::new(self.network.control_work().try_clone_to_owned()?),
+            view: self.heartbeat.view_event_fd(),
+            data: Checked::new(self.network.any_work().try_clone_to_owned()?),
+            doorbell: self.node.doorbell().clone(),
+        })
+    }
+
+    /// Asks for the doorbell to be rung. The caller must then look for work once more before it sleeps.
+    pub fn announce_sleep(&self, awaited: &[Process]) {
+        self.node.announce_sleep(awaited);
+    }
+
+    /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
+    pub fn await_work(&self, longest: Duration) {
+        let timeout = self.time_to_delivery().map_or(longest, |due| due.min(longest));
+        let doorbell = self.node.doorbell();
+        let [has_rung, _] = await_input([doorbell.as_fd(), self.network.any_work()], 2, Some(timeout));
+        if has_rung {
+            doorbell.answer();
+        }
+    }
+
+    /// Says that the doorbell need not be rung after all.
+    pub fn withdraw_sleep(&self) {
+        self.node.withdraw_sleep();
+    }
+
+    /// Says how many ranks there are to a core. Where it helps, they then wait in squads.
+    pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
+        self.node.set_crowding(crowding, directory);
+        if crowding > 1 {
+            self.recorder.expect_crowding();
+        }
+    }
+
+    /// Whether this process is in a squad, and so may nap.
+    #[inline]
+    pub fn has_poll_group(&self) -> bool {
+        self.node.has_poll_group()
+    }
+
+    /// The means to recall this process's loans.
+    pub(crate) fn withdrawal(&self) -> Withdrawal {
+        self.node.withdrawal()
+    }
+
+    /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
+    #[inline]
+    pub fn idles_over(&self, bytes: usize) -> bool {
+        self.network.idles_over(bytes)
+    }
+
+    /// Gives back their pages.
+    pub fn tidy_receive_buffers(&mut self) {
+        self.network.tidy_receive_buffers();
+    }
+
+    /// The futex on which this process naps.
+    pub fn futex(&self) -> Futex {
+        self.node.futex()
+    }
+
+    /// Whether this process polls for its squad, and so must not nap. If `relieve`, it takes the post from whoever has it.
+    pub fn stand_guard(&mut self, relieve: bool) -> bool {
+        self.node.stand_guard(relieve)
+    }
+
+    /// Says that this process has stopped polling.
+    #[inline]
+    pub fn stand_down(&mut self) {
+        self.node.stand_down();
+    }
+
+    /// How soon the network has something to do that no descriptor will announce.
+    pub fn time_to_delivery(&self) -> Option<Duration> {
+        self.network.next_due()
+    }
+
+    /// Sends what is queued for other nodes and waits for them to acknowledge it, but only until `deadline` for one that
+    /// does not read, and for none beyond `cutoff`. Then leaves the node.
+    pub fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) {
+        // There will be no next pass to leave this to.
+        self.node.wake_addressees();
+        self.network.close(deadline, cutoff);
+        self.heartbeat.stop();
+    }
+
+    #[cold]
+    fn last_words_or_view(&mut self) -> Option<Event<Region>> {
+        self.node
+            .last_words(|local| self.heartbeat.has_ended(local))
+            .or_else(|| self.view.take().map(Event::View))
+    }
+}
+
+impl Memory for RealFabric {
+    type Region = Region;
+    type Operator = Operator;
+
+    fn allocate(&mut self, bytes: usize) -> Region {
+        Region::zeroed(bytes)
+    }
+
+    #[inline]
+    fn copy(&mut self, from: At<Region>, to: At<Region>, bytes: usize) {
+        from.0.copy_to(from.1, to.0, to.1, bytes);
+    }
+
+    #[inline]
+    fn copy_uncached(&mut self, from: At<Region>, to: At<Region>, bytes: usize) {
+        from.0.stream_to(from.1, to.0, to.1, bytes);
+    }
+
+    #[inline]
+    fn is_fragmented(&self, memory: &Region) -> bool {
+        memory.is_fragmented()
+    }
+
+    fn combine(&mut self, operator: &Operator, [left, right]: [At<Region>; 2], to: At<Region>, bytes: usize) {
+        operator.combine((left.0, left.1), (right.0, right.1), (to.0, to.1), bytes);
+    }
+
+    #[inline]
+    fn fold(
+        &mut self,
+        operator: &Operator,
+        first: At<Region>,
+        stride: usize,
+        count: usize,
+        to: At<Region>,
+        bytes: usize,
+    ) {
+        operator.fold((first.0, first.1), stride, count, (to.0, to.1), bytes);
+    }
+
+    fn read(&mut self, from: At<Region>, to: &mut [u8]) {
+        from.0.read(from.1, to);
+    }
+
+    fn write(&mut self, to: At<Region>, from: &[u8]) {
+        to.0.write(to.1, from);
+    }
+
+    #[inline]
+    fn checksum(&mut self, from: At<Region>, bytes: usize) -> u32 {
+        from.0.checksum(from.1, bytes)
+    }
+
+    fn extend_checksum(&mut self, sum: u32, from: At<Region>, bytes: usize) -> u32 {
+        from.0.extend_checksum(sum, from.1, bytes)
+    }
+
+    fn is_scattered(&self, memory: &Region) -> bool {
+        memory.is_scattered()
+    }
+
+    fn is_empty(&self, memory: &Region) -> bool {
+        memory.is_empty()
+    }
+
+    /// What has not changed is not written, since a broadcast's root may have given a constant.
+    fn copy_back(&mut self, copy: &Region, buffer: &Region, bytes: usize) {
+        const PIECE_BYTES: usize = 64 << 10;
+        let end = bytes.min(copy.len());
+        for offset in (0..end).step_by(PIECE_BYTES) {
+            let bytes = PIECE_BYTES.min(end - offset);
+            let result = copy.to_vec(offset, bytes);
+            if result != buffer.to_vec(offset, bytes) {
+                buffer.write(offset, &result);
+            }
+        }
+    }
+
+    fn tidy(&mut self) {
+        self.network.tidy();
+        shoal_os::process::trim_heap();
+    }
+}
+
+impl SharedMemory for RealFabric {
+    fn reserve_segment(&mut self, bytes: usize, _sharers: usize) -> u64 {
+        self.node.node_memory().reserve_segment(bytes)
+    }
+
+    fn attach_segment(&mut self, key: u64, bytes: usize, sharers: usize) -> io::Result<Region> {
+        Ok(self.node.node_memory().attach_segment(key, bytes, sharers))
+    }
+
+    fn map_segment(
+        &mut self,
+        (segment, key): (&Region, u64),
+        offset: usize,
+        bytes: usize,
+    ) -> io::Result<Mapped<Region>> {
+        let memory = self.node.node_memory().map_segment(key, offset, bytes)?.guarded(segment.clone());
+        Ok(Mapped { bytes: memory.len(), memory, offset: 0 })
+    }
+
+    #[inline]
+    fn signal(&mut self, at: At<Region>, counter: Counter) {
+        self.node.signal(at, counter);
+    }
+
+    #[inline]
+    fn observe(&mut self, at: At<Region>) -> Counter {
+        Node::observe(at)
+    }
+
+    fn expose(&mut self, from: At<Region>) -> Option<ExposedBuffer> {
+        self.node.expose(from)
+    }
+
+    fn withdraw_exposed(&mut self) {
+        self.node.withdraw_exposed();
+    }
+
+    fn fetch(
+        &mut self,
+        exposer: Process,
+        exposed_buffer: ExposedBuffer,
+        offset: usize,
+        to: At<Region>,
+        bytes: usize,
+    ) -> bool {
+        self.node
+            .local(exposer)
+            .is_some_and(|exposer| self.node.fetch(exposer, exposed_buffer, offset, to, bytes))
+    }
+}
+
+impl Transport<Region> for RealFabric {
+    fn mtu(&self) -> Option<usize> {
+        self.mtu
+    }
+
+    #[inline(always)]
+    fn frame_bytes(&self, to: Process) -> usize {
+        match self.node.local(to) {
+            Some(_) => self.node.frame_bytes(),
+            None => MESSAGE_BYTES,
+        }
+    }
+
+    #[inline]
+    fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
+        match self.node.local(to) {
+            Some(local) => self.node.is_congested(local, lane),
+            None => self.network.is_congested(to, lane),
+        }
+    }
+
+    #[inline]
+    fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        payload: At<Region>,
+        lifetime: Lifetime<Region>,
+    ) {
+        match self.node.local(to) {
+            Some(local) => self.node.send(local, lane, header, payload),
+            None => {
+                self.recorder.count_sent(header.length());
+                self.network.send(to, lane, header, payload, lifetime);
+            }
+        }
+    }
+
+    fn release_payloads(&mut self) {
+        self.network.release_payloads();
+    }
+
+    fn forget(&mut self, process: Process) {
+        if let Some(local) = self.node.local(process) {
+            self.node.forget(local);
+        }
+        self.network.forget(process);
+    }
+
+    #[inline]
+    fn gather(&mut self, sources: Sources) {
+        if sources >= Sources::Network || self.network.has_backlog() {
+            self.network.gather(sources);
+        }
+        self.node.gather();
+        if let Some(view) = self.heartbeat.new_view() {
+            self.view = Some(view);
+        }
+    }
+
+    #[inline(always)]
+    fn next_event(&mut self) -> Option<Event<Region>> {
+        if self.view.is_some() {
+            return self.last_words_or_view();
+        }
+        if let Some(frame) = self.node.next_frame() {
+            return Some(frame);
+        }
+        let event = self.network.next_event()?;
+        if let Event::Frame { header, .. } = &event {
+            self.recorder.count_received(header.length());
+        }
+        Some(event)
+    }
+
+    fn hold_bulk(&mut self) {
+        self.network.hold_bulk();
+    }
+
+    #[inline]
+    fn cut_pass_short(&mut self) {
+        self.node.cut_pass_short();
+    }
+
+    #[inline]
+    fn cut_burst_short(&mut self) {
+        self.node.cut_burst_short();
+    }
+
+    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        self.network.stuck_peers()
+    }
+
+    #[inline]
+    fn has_backlog(&self) -> bool {
+        self.node.has_backlog() || self.network.has_backlog()
+    }
+}
+
+impl Control for RealFabric {
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn publish_report(&mut self, bytes: &[u8]) {
+        self.heartbeat.publish_report(bytes);
+    }
+
+    fn has_other_callers(&self) -> bool {
+        self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
+    }
+}

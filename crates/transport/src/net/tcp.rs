@@ -1,0 +1,172 @@
+//! The network that every machine has: frames over [channels](crate::channel) and TCP.
+//!
+//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each may need a
+//! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
+
+use std::io;
+use std::os::fd::BorrowedFd;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Resource, getrlimit};
+use shoal_engine::wire::Header;
+use shoal_engine::{At, Event, Lifetime, Process, Sources, Transport};
+use shoal_os::Region;
+use shoal_os::descriptor::await_input;
+use shoal_plan::Lane;
+use shoal_plan::limits::MESSAGE_BYTES;
+
+use super::{Endpoint, Network, accept_queues};
+use crate::channel::deframer::Record;
+use crate::channel::limits::{Caps, TICK};
+use crate::channel::{Arrival, Channels, Route};
+use crate::control::Reserve;
+use crate::directory::{Directory, Secret};
+use crate::emulation::{Emulated, EmulatedNetwork, Port};
+use crate::link::Span;
+use crate::tcp::Tcp;
+use crate::tcp::poller::{Poller, Timer};
+
+/// How many callers the kernel lets wait at one listener. If it does not say, Linux's smallest default is assumed.
+fn accept_queue_length() -> usize {
+    let text = std::fs::read_to_string("/proc/sys/net/core/somaxconn");
+    text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(128)
+}
+
+/// Channels over the kernel's TCP, on emulated links if the launcher has asked for those.
+pub struct TcpNetwork {
+    poller: Poller,
+    pub(super) channels: Channels<Emulated<Tcp>, Timer>,
+}
+
+impl TcpNetwork {
+    /// A network with no connections yet. It will take at most half of the files that the process may open.
+    pub fn new(
+        endpoint: Endpoint,
+        me: Process,
+        directory: Arc<Directory>,
+        secret: Secret,
+        emulated_network: Option<EmulatedNetwork>,
+    ) -> io::Result<Self> {
+        let poller = Poller::new()?;
+        let port = emulated_network.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
+        let (processes, nodes) = (directory.size(), directory.nodes().len());
+        let queues = accept_queues(accept_queue_length(), processes, nodes).map_err(|least| {
+            let remedy = format!("sysctl -w net.core.somaxconn={least}");
+            io::Error::other(format!("this machine lets too few callers wait at a port; run `{remedy}`"))
+        })?;
+        let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
+        let link = Emulated::new(tcp, port);
+        let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
+        let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
+        Ok(Self { poller, channels })
+    }
+
+    /// Its listeners, and the sockets that are kept for probes, come out of the same half.
+    pub(super) fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
+        let taken = (listeners + Reserve::size(directory, file_limit)) as u64;
+        let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
+        Caps::within(rest, directory.size(), directory.nodes().len())
+    }
+
+    /// Has `warn` called, once at most, if the program leaves the process no file for a connection.
+    pub fn warn_by(&mut self, warn: fn(String)) {
+        self.channels.warn = Some(warn);
+    }
+}
+
+impl Transport<Region> for TcpNetwork {
+    fn frame_bytes(&self, _to: Process) -> usize {
+        MESSAGE_BYTES
+    }
+
+    fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
+        self.channels.is_congested(Route { peer: to, lane })
+    }
+
+    fn send(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: &Header,
+        At(region, offset): At<Region>,
+        lifetime: Lifetime<Region>,
+    ) {
+        let route = Route { peer: to, lane };
+        self.channels.send(route, header, Span { region, offset, bytes: header.length() }, lifetime);
+    }
+
+    fn release_payloads(&mut self) {
+        self.channels.release_payloads();
+    }
+
+    fn forget(&mut self, process: Process) {
+        self.channels.forget(process);
+    }
+
+    /// One system call finds all that there is, whatever the sources.
+    fn gather(&mut self, _sources: Sources) {
+        self.channels.gather();
+    }
+
+    /// Payloads are not aligned.
+    fn next_event(&mut self) -> Option<Event<Region>> {
+        Some(match self.channels.next_arrival()? {
+            Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
+                let payload = (Arc::unwrap_or_clone(buffer), offset);
+                Event::Frame { from: peer, lane, header: prefix.header, payload }
+            }
+            Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
+        })
+    }
+
+    fn hold_bulk(&mut self) {
+        self.channels.hold_bulk();
+    }
+
+    fn has_backlog(&self) -> bool {
+        self.channels.has_backlog()
+    }
+
+    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
+        self.channels.stuck_peers()
+    }
+}
+
+impl Network for TcpNetwork {
+    fn any_work(&self) -> BorrowedFd<'_> {
+        self.poller.any()
+    }
+
+    fn control_work(&self) -> BorrowedFd<'_> {
+        self.poller.control()
+    }
+
+    fn next_due(&self) -> Option<Duration> {
+        self.channels.next_due()
+    }
+
+    fn tidy(&mut self) {
+        self.channels.tidy();
+    }
+
+    fn idles_over(&self, bytes: usize) -> bool {
+        self.channels.idles_over(bytes)
+    }
+
+    fn tidy_receive_buffers(&mut self) {
+        self.channels.tidy_receive_buffers();
+    }
+
+    fn close(&mut self, deadline: Instant, cutoff: Option<Instant>) -> bool {
+        loop {
+            self.gather(Sources::All);
+            while self.next_event().is_some() {}
+            let now = Instant::now();
+            if self.channels.wind_down(now >= deadline) || cutoff.is_some_and(|cutoff| now >= cutoff) {
+                return self.channels.close();
+            }
+            await_input([self.any_work()], 1, Some(self.next_due().unwrap_or(TICK)));
+        }
+    }
+}
