@@ -4,7 +4,7 @@ use shoal_plan::Lane;
 
 use crate::comm::create::PendingCreate;
 use crate::fault::Answer;
-use crate::wire::{Frame, FromSender, Header};
+use crate::wire::{FaultFrame, Frame, FromSender, Header};
 use crate::{At, Buffer, CommId, Engine, Event, Fabric, Process, Sources};
 
 /// A frame for a group that this process has not finished making.
@@ -83,13 +83,13 @@ impl<F: Fabric> Engine<F> {
                 self.take_answer(from, lane, header, payload);
             } else if id == CommId::SOUNDINGS {
                 match Frame::decode(header) {
-                    Some(Frame::StallQuery { holds }) => {
+                    Some(Frame::Fault(FaultFrame::StallQuery { holds })) => {
                         let mut question = vec![0; header.length()];
                         self.worker.fabric.read(payload, &mut question);
                         self.overflow.hear(&self.worker, from, holds, question);
                     }
-                    Some(frame) => self.soundings.hear(&mut self.worker, from, frame),
-                    None => {}
+                    Some(Frame::Fault(frame)) => self.soundings.hear(&mut self.worker, from, frame),
+                    _ => {}
                 }
             } else if matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Retract { .. })))
                 && self.is_stranger_for_good(id, false)

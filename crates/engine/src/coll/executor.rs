@@ -14,8 +14,8 @@ use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
 use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES};
-use crate::wire::Frame;
 use crate::wire::signature::Signature;
+use crate::wire::{CollFrame, Frame};
 use crate::worker::Worker;
 use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
 
@@ -521,7 +521,7 @@ impl<M: Clone> StrandState<M> {
                 if lane == Lane::Bulk && peer_table.is_congested(worker, to, lane) {
                     return Ok(None);
                 }
-                let frame = Frame::Collective { signature: spaces.signature, tag };
+                let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });
                 // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
                 let is_steady = lane == Lane::Bulk && from.space == Space::Input;
                 let lifetime =

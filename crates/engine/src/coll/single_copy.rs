@@ -21,7 +21,7 @@ use crate::coll::buffer_guard::{self, BufferGuards, Excerpt};
 use crate::comm::peer_table::PeerTable;
 use crate::error::Cause;
 use crate::limits::PACKED_EXPOSED_BUFFER_BYTES;
-use crate::wire::Frame;
+use crate::wire::{CollFrame, Frame};
 use crate::worker::Worker;
 use crate::{At, Buffer, Counter, ExposedBuffer, Fabric, Process, Request};
 
@@ -164,7 +164,7 @@ impl<F: Fabric> Worker<F> {
         let Some(posting) = self.single_copy.postings.iter().find(covers) else { return Ok(()) };
         let ((memory, start), bytes) =
             (posting.buffer.clone(), wanted.len().min(peer_table.frame_bytes(self, reader)));
-        let frame = Frame::Fetched { fallback };
+        let frame = Frame::Coll(CollFrame::Fetched { fallback });
         let Some(guards) = posting.guards.clone() else {
             peer_table.send(self, reader, lane, frame, At(&memory, start + wanted.start), bytes);
             return Ok(());
@@ -279,7 +279,14 @@ impl SingleCopyReader {
         let fallback = *self.fallback.insert(worker.single_copy.fallbacks_sent);
         worker.single_copy.fallbacks.push(CopyFallback { number: fallback, request, piece: None });
         let nothing = worker.nothing.clone();
-        peer_table.send(worker, exposer, lane, Frame::Fetch { fallback, offset, bytes }, At(&nothing, 0), 0);
+        peer_table.send(
+            worker,
+            exposer,
+            lane,
+            Frame::Coll(CollFrame::Fetch { fallback, offset, bytes }),
+            At(&nothing, 0),
+            0,
+        );
         false
     }
 }

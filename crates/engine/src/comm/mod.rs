@@ -26,7 +26,7 @@ use crate::fault::stalled_waits::Watch;
 use crate::limits::RAISED_ALLOWANCE_BYTES;
 use crate::p2p::{Incoming, Outgoing};
 use crate::wire::signature::Signature;
-use crate::wire::{Frame, FromReceiver, FromSender, Header};
+use crate::wire::{CollFrame, Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Fabric, Invocation, Request};
 
@@ -96,9 +96,9 @@ impl<F: Fabric> Comm<F> {
         let neighbours: Vec<_> = comm.peer_table.neighbours().collect();
         if neighbours[0] == comm.peer_table.rank {
             let key = worker.fabric.reserve_segment(SEGMENT_BYTES, neighbours.len());
-            neighbours[1..]
-                .iter()
-                .for_each(|&rank| comm.peer_table.tell(worker, rank, Frame::SharedSegment { key }));
+            neighbours[1..].iter().for_each(|&rank| {
+                comm.peer_table.tell(worker, rank, Frame::Coll(CollFrame::SharedSegment { key }))
+            });
             comm.attach_segment(worker, key);
         }
         comm
@@ -198,8 +198,8 @@ impl<F: Fabric> Comm<F> {
         };
         let (comm_error, bytes) = (self.error_state.comm_error, header.length());
         match frame {
-            Frame::Answer | Frame::Sounding | Frame::Echo { .. } | Frame::StallQuery { .. } => {}
-            Frame::SharedSegment { key } => self.attach_segment(worker, key),
+            Frame::Fault(_) => {}
+            Frame::Coll(CollFrame::SharedSegment { key }) => self.attach_segment(worker, key),
             // Its allowance has been lowered, and it has no use for any of what it was lent.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })
                 if self.state == CommState::Retired =>
@@ -212,15 +212,15 @@ impl<F: Fabric> Comm<F> {
             }
             _ if self.state == CommState::Retired
                 || comm_error.is_some_and(|comm_error| comm_error.revoked) => {}
-            Frame::Collective { .. } if comm_error.is_some() => {}
-            Frame::Collective { signature, tag } => {
+            Frame::Coll(CollFrame::Data { .. }) if comm_error.is_some() => {}
+            Frame::Coll(CollFrame::Data { signature, tag }) => {
                 if let Err(failure) =
                     self.collectives.deliver(worker, &self.peer_table, (from, signature, tag), payload, bytes)
                 {
                     self.close(worker, failure);
                 }
             }
-            Frame::Fetch { fallback, offset, bytes } => {
+            Frame::Coll(CollFrame::Fetch { fallback, offset, bytes }) => {
                 let wanted = offset..offset.saturating_add(bytes);
                 if let Some(request) = self.collectives.running_on(lane)
                     && let Err(cause) =
@@ -229,7 +229,7 @@ impl<F: Fabric> Comm<F> {
                     self.close(worker, self.peer_table.blame(self.peer_table.rank, cause));
                 }
             }
-            Frame::Fetched { fallback } => worker.take_fetched(fallback, payload, bytes),
+            Frame::Coll(CollFrame::Fetched { fallback }) => worker.take_fetched(fallback, payload, bytes),
             Frame::Sender(frame) => {
                 self.incoming.hear(worker, &mut self.peer_table, from, frame, payload, bytes)
             }

@@ -23,7 +23,7 @@ use crate::error::{Failure, Finding};
 use crate::limits::{REPORTED_STALLS, STALL_QUERY_TURN, STUCK_LIFE, TOMBSTONES};
 use crate::range_set::RangeSet;
 use crate::task::{CreateQuery, RollCall};
-use crate::wire::{Frame, Header};
+use crate::wire::{FaultFrame, Frame, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Engine, Fabric, Lifetime, Process};
 
@@ -153,7 +153,7 @@ impl<F: Fabric> Worker<F> {
         self.send_frame(
             to,
             lane,
-            Header::new(CommId::NONE, Frame::Answer, bytes.len(), 0),
+            Header::new(CommId::NONE, Frame::Fault(FaultFrame::Answer), bytes.len(), 0),
             At(&memory, 0),
             Lifetime::Call,
         );

@@ -9,7 +9,7 @@ use shoal_plan::Lane;
 
 use crate::agent::control::{CommKey, StallQuery, Topic, decode, encode};
 use crate::range_set::RangeSet;
-use crate::wire::{Frame, Header};
+use crate::wire::{FaultFrame, Frame, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Fabric, Lifetime, Process};
 
@@ -85,6 +85,7 @@ fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: 
     }
     let memory = worker.fabric.allocate(question.len());
     worker.fabric.write(At(&memory, 0), question);
-    let header = Header::new(CommId::SOUNDINGS, Frame::StallQuery { holds }, question.len(), 0);
+    let header =
+        Header::new(CommId::SOUNDINGS, Frame::Fault(FaultFrame::StallQuery { holds }), question.len(), 0);
     worker.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
 }

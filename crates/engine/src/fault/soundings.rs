@@ -18,7 +18,7 @@ use crate::limits::{
     BEAT, DISTANT_ECHO, LONGEST_SOUNDING_PERIOD, PROMPT_ECHO, SOUNDING_BYTES, SOUNDING_GAP, SOUNDING_GAPS,
     SOUNDING_HANDOVER, SOUNDING_PERIOD, SOUNDING_PERIOD_PER_LINK, SOUNDING_WINDOW, SOUNDINGS_PER_BEAT,
 };
-use crate::wire::{Frame, Header};
+use crate::wire::{FaultFrame, Frame, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Fabric, Lifetime, Process};
 
@@ -120,13 +120,13 @@ impl Soundings {
                 let peer = self.peers.entry(process).or_default();
                 (peer.due, peer.sounded_at) = (worker.clock + self.period, Some(worker.clock));
                 peer.holds_credit = true;
-                send(worker, process, Frame::Sounding);
+                send(worker, process, FaultFrame::Sounding);
             }
         }
     }
 
     #[cold]
-    pub fn hear<F: Fabric>(&mut self, worker: &mut Worker<F>, from: Process, frame: Frame) {
+    pub fn hear<F: Fabric>(&mut self, worker: &mut Worker<F>, from: Process, frame: FaultFrame) {
         worker.read_clock();
         if worker.failed.contains_key(&from) {
             return;
@@ -135,7 +135,7 @@ impl Soundings {
         let period = self.period.max(SOUNDING_PERIOD);
         let peer = self.peers.entry(from).or_default();
         match frame {
-            Frame::Sounding => {
+            FaultFrame::Sounding => {
                 // Two that have crossed would do so for ever, unless one end gives way.
                 let has_crossed = peer.sounded_at.is_some();
                 // A crowd cannot tell how fast one process may be sounded, so that one takes over from all but a few.
@@ -154,9 +154,9 @@ impl Soundings {
                         () => period + 2 * SOUNDING_GAP,
                     };
                 self.queue.retain(|&process| process != from);
-                send(worker, from, Frame::Echo { is_needed, takes_over: peer.is_adopted });
+                send(worker, from, FaultFrame::Echo { is_needed, takes_over: peer.is_adopted });
             }
-            Frame::Echo { is_needed, takes_over } => {
+            FaultFrame::Echo { is_needed, takes_over } => {
                 peer.is_adopted &= is_needed;
                 peer.has_taken_over = takes_over && !peer.is_adopted;
                 if peer.has_taken_over {
@@ -199,13 +199,13 @@ fn has_had_turn<F: Fabric>(worker: &Worker<F>, time: Duration) -> bool {
     (worker.clock + offset).as_nanos() % gap(worker).as_nanos() < time.as_nanos()
 }
 
-fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, frame: Frame) {
+fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, frame: FaultFrame) {
     let bytes =
         worker.fabric.mtu().filter(|mtu| SOUNDING_BYTES.contains(mtu)).unwrap_or(*SOUNDING_BYTES.start());
     // Every value of a byte occurs, so that damage to any shows.
     let padding: Vec<_> = (0..bytes).map(|index| index as u8).collect();
     let memory = worker.fabric.allocate(bytes);
     worker.fabric.write(At(&memory, 0), &padding);
-    let header = Header::new(CommId::SOUNDINGS, frame, bytes, 0);
+    let header = Header::new(CommId::SOUNDINGS, Frame::Fault(frame), bytes, 0);
     worker.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
 }

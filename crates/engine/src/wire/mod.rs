@@ -1,13 +1,17 @@
-//! Frames, which are the same in shared memory and on a socket.
+//! Frames, which are the same in shared memory and on a socket. The header is here, and each protocol has a file of its frames.
 
+mod coll;
+mod fault;
+mod p2p;
 pub(crate) mod signature;
 
 use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use self::signature::Signature;
-use crate::p2p::{BufferGuard, matched_part};
-use crate::{CommId, ExposedBuffer, Tag};
+pub(crate) use self::coll::CollFrame;
+pub(crate) use self::fault::FaultFrame;
+pub(crate) use self::p2p::{FromReceiver, FromSender};
+use crate::CommId;
 
 /// The size of a [`Header`].
 pub const HEADER_BYTES: usize = size_of::<Header>();
@@ -16,11 +20,11 @@ pub const HEADER_BYTES: usize = size_of::<Header>();
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct Header {
-    /// The one incarnation of one group that the frame belongs to.
+    /// The one incarnation of one communicator that the frame belongs to.
     pub comm: u64,
     /// Their meaning depends on `kind`.
     pub(crate) words: [u64; 3],
-    /// The frame's number among those of this group, sender, receiver and lane.
+    /// The frame's number among those of this communicator, sender, receiver and lane.
     pub(crate) sequence: u32,
     /// The kind in the top byte, and the payload's length below it.
     pub(crate) kind_and_length: u32,
@@ -38,17 +42,17 @@ impl Header {
         Self { comm: comm.0, words, sequence, kind_and_length, ..Self::default() }
     }
 
-    /// A sealed header of no group, for testing a fabric.
+    /// A checksummed header of no communicator, for testing a fabric.
     pub fn bare(length: usize, word: u64) -> Self {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.with_checksum()
     }
 
-    /// The same for a payload and a group, with the checksum that a channel wants.
+    /// The same for a payload and a communicator, with the checksum that a channel wants.
     pub fn bare_for(payload: &[u8], comm: u64, word: u64) -> Self {
         Self { comm, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.with_checksum()
     }
 
-    /// The group that the frame belongs to.
+    /// The communicator that the frame belongs to.
     pub fn comm(&self) -> CommId {
         CommId(self.comm)
     }
@@ -72,66 +76,23 @@ impl Header {
 /// What a frame says, apart from its payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame {
-    /// An [answer](crate::fault::Answer) to an inquiry. It belongs to no group.
-    Answer,
-    /// Padding that [tests a link](crate::fault::Soundings). It belongs to no group either.
-    Sounding,
-    /// The same in reply. Its sender says whether it needs the link too, and whether it will sound it from now on.
-    Echo { is_needed: bool, takes_over: bool },
-    /// An [inquiry](crate::fault::Overflow) for which the agents have no room, or the news that it holds no longer.
-    StallQuery { holds: bool },
-    /// Where the group's shared memory is, from its first rank on the node.
-    SharedSegment { key: u64 },
-    /// The payload of a plan's `Send`.
-    Collective { signature: Signature, tag: u8 },
-    /// Asks for the start of these bytes of a [loan](crate::coll::single_copy) that could not be read. It goes on its call's lane.
-    Fetch { fallback: u64, offset: usize, bytes: usize },
-    /// Brings them.
-    Fetched { fallback: u64 },
+    Coll(CollFrame),
     /// Point to point: from a message's sender.
     Sender(FromSender),
     /// Point to point: from its receiver.
     Receiver(FromReceiver),
+    Fault(FaultFrame),
 }
 
-/// Messages are numbered from 0 for each group, sender and receiver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FromSender {
-    /// A whole message.
-    Eager { number: u64, tag: Tag },
-    /// The envelope of a message whose data stays until it is pulled. `asked` is the pattern that it answers.
-    Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
-    /// An offer in its turn, whose head is the next frame.
-    RtsWithHead { number: u64, tag: Tag, bytes: usize },
-    /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of an offered message, which a pull then leaves out.
-    Head { number: u64 },
-    /// The next offer's data can be read directly.
-    ExposedBuffer(ExposedBuffer, Option<BufferGuard>),
-    /// Whether messages are being held for lack of credit, and that all before `turn` are not.
-    Backlog { holding: bool, turn: u64 },
-    /// A piece of a pulled message.
-    Fragment { number: u64, offset: usize, guard: Option<BufferGuard> },
-    /// Credit beyond an allowance that has been lowered.
-    Refund { bytes: usize },
-    /// Let no receive have an offer, unless it has been matched.
-    Retract { number: u64 },
-    /// The send of a retracted offer has ended as cancelled, so later messages may pass it.
-    Cancelled { number: u64 },
-}
+/// A frame's kind within its protocol, and the header's words.
+type Encoded = (u8, [u64; 3]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum FromReceiver {
-    /// So much more may be sent early, out of an allowance that is now so large.
-    Credit { bytes: usize, allowance_bytes: usize },
-    /// Offer the first held message that matches, now or when there is one.
-    Ask { tag: Option<Tag> },
-    /// Send so much of an offered message, and be done with it.
-    Cts { number: u64, bytes: usize },
-    /// A retracted offer will never be pulled.
-    Retracted { number: u64 },
-    /// A probe has matched a retracted offer, which will be pulled when the program receives it.
-    Claimed { number: u64 },
-}
+/// How many kinds of frame a protocol may have. A new protocol takes the next range, and a file of its own.
+const KINDS: u8 = 16;
+const COLL: u8 = KINDS;
+const SENDER: u8 = 2 * KINDS;
+const RECEIVER: u8 = 3 * KINDS;
+const FAULT: u8 = 4 * KINDS;
 
 impl Frame {
     #[inline(always)]
@@ -140,76 +101,28 @@ impl Frame {
     }
 
     #[inline(always)]
-    pub fn encode(self) -> (u8, [u64; 3]) {
-        match self {
-            Self::Answer => (14, [0; 3]),
-            Self::Sounding => (60, [0; 3]),
-            Self::Echo { is_needed, takes_over } => (61, [is_needed.into(), takes_over.into(), 0]),
-            Self::StallQuery { holds } => (66, [holds.into(), 0, 0]),
-            Self::SharedSegment { key } => (1, [key, 0, 0]),
-            Self::Collective { signature: Signature([a, b]), tag } => (2, [a, b, tag.into()]),
-            Self::Fetch { fallback, offset, bytes } => (40, [fallback, offset as u64, bytes as u64]),
-            Self::Fetched { fallback } => (41, [fallback, 0, 0]),
-            Self::Sender(FromSender::Eager { number, tag }) => (3, [number, tag, 0]),
-            Self::Sender(FromSender::Rts { number, tag, bytes, asked }) => {
-                let kind = asked.map_or(4, |pattern| 5 + u8::from(pattern.is_some()));
-                (kind, [number, tag, bytes as u64])
-            }
-            Self::Sender(FromSender::RtsWithHead { number, tag, bytes }) => (15, [number, tag, bytes as u64]),
-            Self::Sender(FromSender::Head { number }) => (16, [number, 0, 0]),
-            Self::Sender(FromSender::ExposedBuffer([a, b], guard)) => {
-                (7, [a, b, guard.map_or(0, BufferGuard::get)])
-            }
-            Self::Sender(FromSender::Backlog { holding, turn }) => (8, [holding.into(), turn, 0]),
-            Self::Sender(FromSender::Fragment { number, offset, guard }) => {
-                (9, [number, offset as u64, guard.map_or(0, BufferGuard::get)])
-            }
-            Self::Receiver(FromReceiver::Credit { bytes, allowance_bytes }) => {
-                (10, [bytes as u64, allowance_bytes as u64, 0])
-            }
-            Self::Receiver(FromReceiver::Ask { tag }) => (11, [tag.is_some().into(), tag.unwrap_or(0), 0]),
-            Self::Receiver(FromReceiver::Cts { number, bytes }) => (12, [number, bytes as u64, 0]),
-            Self::Sender(FromSender::Refund { bytes }) => (13, [bytes as u64, 0, 0]),
-            Self::Sender(FromSender::Retract { number }) => (17, [number, 0, 0]),
-            Self::Receiver(FromReceiver::Retracted { number }) => (18, [number, 0, 0]),
-            Self::Sender(FromSender::Cancelled { number }) => (30, [number, 0, 0]),
-            Self::Receiver(FromReceiver::Claimed { number }) => (31, [number, 0, 0]),
-        }
+    pub fn encode(self) -> Encoded {
+        let (first, (kind, words)) = match self {
+            Self::Coll(frame) => (COLL, frame.encode()),
+            Self::Sender(frame) => (SENDER, frame.encode()),
+            Self::Receiver(frame) => (RECEIVER, frame.encode()),
+            Self::Fault(frame) => (FAULT, frame.encode()),
+        };
+        debug_assert!(kind < KINDS);
+        (first + kind, words)
     }
 
     #[inline(always)]
     pub fn decode(header: &Header) -> Option<Self> {
-        let [a, b, c] = header.words;
-        let (tag, bytes) = (b, b as usize);
-        let rts = |asked| Self::Sender(FromSender::Rts { number: a, tag, bytes: c as usize, asked });
-        Some(match header.kind_and_length >> 24 {
-            1 => Self::SharedSegment { key: a },
-            2 => Self::Collective { signature: Signature([a, b]), tag: c as u8 },
-            40 => Self::Fetch { fallback: a, offset: b as usize, bytes: c as usize },
-            41 => Self::Fetched { fallback: a },
-            3 => Self::Sender(FromSender::Eager { number: a, tag }),
-            4 => rts(None),
-            5 => rts(Some(None)),
-            6 => rts(Some(Some(matched_part(tag)))),
-            7 => Self::Sender(FromSender::ExposedBuffer([a, b], BufferGuard::new(c))),
-            8 => Self::Sender(FromSender::Backlog { holding: a != 0, turn: b }),
-            9 => Self::Sender(FromSender::Fragment { number: a, offset: bytes, guard: BufferGuard::new(c) }),
-            10 => Self::Receiver(FromReceiver::Credit { bytes: a as usize, allowance_bytes: bytes }),
-            11 => Self::Receiver(FromReceiver::Ask { tag: (a != 0).then_some(tag) }),
-            12 => Self::Receiver(FromReceiver::Cts { number: a, bytes }),
-            13 => Self::Sender(FromSender::Refund { bytes: a as usize }),
-            14 => Self::Answer,
-            60 => Self::Sounding,
-            61 => Self::Echo { is_needed: a != 0, takes_over: tag != 0 },
-            66 => Self::StallQuery { holds: a != 0 },
-            15 => Self::Sender(FromSender::RtsWithHead { number: a, tag, bytes: c as usize }),
-            16 => Self::Sender(FromSender::Head { number: a }),
-            17 => Self::Sender(FromSender::Retract { number: a }),
-            18 => Self::Receiver(FromReceiver::Retracted { number: a }),
-            30 => Self::Sender(FromSender::Cancelled { number: a }),
-            31 => Self::Receiver(FromReceiver::Claimed { number: a }),
-            _ => return None,
-        })
+        let kind = (header.kind_and_length >> 24) as u8;
+        let encoded = (kind % KINDS, header.words);
+        match kind - kind % KINDS {
+            COLL => CollFrame::decode(encoded).map(Self::Coll),
+            SENDER => FromSender::decode(encoded).map(Self::Sender),
+            RECEIVER => FromReceiver::decode(encoded).map(Self::Receiver),
+            FAULT => FaultFrame::decode(encoded).map(Self::Fault),
+            _ => None,
+        }
     }
 }
 
@@ -223,4 +136,23 @@ pub(crate) fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
     let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc32Iscsi, (!sum).into());
     digest.update(bytes);
     digest.finalize() as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_kind_that_decodes_is_encoded_as_itself_and_keeps_its_fields() {
+        let mut known = 0;
+        for kind in 0..=u8::MAX {
+            let header =
+                Header { kind_and_length: u32::from(kind) << 24, words: [3, 5, 7], ..Header::default() };
+            let Some(frame) = Frame::decode(&header) else { continue };
+            assert_eq!(frame.encode().0, kind, "{frame:?}");
+            assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
+            known += 1;
+        }
+        assert_eq!(known, 25);
+    }
 }

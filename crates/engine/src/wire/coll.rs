@@ -1,0 +1,39 @@
+//! The frames of collectives.
+
+use super::Encoded;
+use super::signature::Signature;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum CollFrame {
+    /// The payload of a plan's `Send`.
+    Data { signature: Signature, tag: u8 },
+    /// Where the communicator's shared memory is, from its first rank on the node.
+    SharedSegment { key: u64 },
+    /// Asks for the start of these bytes of an [exposed buffer](crate::coll::single_copy) that could not be read. It goes on its call's lane.
+    Fetch { fallback: u64, offset: usize, bytes: usize },
+    /// Brings the bytes that a `Fetch` asked for.
+    Fetched { fallback: u64 },
+}
+
+impl CollFrame {
+    #[inline(always)]
+    pub(super) fn encode(self) -> Encoded {
+        match self {
+            Self::Data { signature: Signature([a, b]), tag } => (0, [a, b, tag.into()]),
+            Self::SharedSegment { key } => (1, [key, 0, 0]),
+            Self::Fetch { fallback, offset, bytes } => (2, [fallback, offset as u64, bytes as u64]),
+            Self::Fetched { fallback } => (3, [fallback, 0, 0]),
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn decode((kind, [a, b, c]): Encoded) -> Option<Self> {
+        Some(match kind {
+            0 => Self::Data { signature: Signature([a, b]), tag: c as u8 },
+            1 => Self::SharedSegment { key: a },
+            2 => Self::Fetch { fallback: a, offset: b as usize, bytes: c as usize },
+            3 => Self::Fetched { fallback: a },
+            _ => return None,
+        })
+    }
+}
