@@ -5,7 +5,8 @@ use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
 
-use shoal_pmi::{Client, Error, Server};
+use shoal_pmi::Error;
+use shoal_pmi::pmi1::{Client, Server};
 
 /// What opens a session.
 pub fn greeting() -> String {

@@ -4,12 +4,13 @@
 mod launcher;
 
 use libfuzzer_sys::fuzz_target;
+use shoal_pmi::Bootstrap;
 
 fuzz_target!(|said: &[u8]| {
     for script in [said, &[launcher::greeting().as_bytes(), said].concat()] {
         let _ = launcher::recite(script, 4, |mut client| {
-            let _ = (client.get("key"), client.put("key", "value"), client.barrier());
-            client.finalize();
+            let _ = (client.get("key"), client.put("key", "value"), client.fence());
+            Box::new(client).finalize();
         });
     }
 });

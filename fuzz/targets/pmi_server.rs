@@ -3,7 +3,7 @@
 
 use libfuzzer_sys::fuzz_target;
 use shoal_pmi::limits::LINE_BYTES;
-use shoal_pmi::{Action, Server};
+use shoal_pmi::pmi1::{Action, Server};
 
 fuzz_target!(|said: &[u8]| {
     let (mut server, mut unread) = (Server::new("job".into(), 4), Vec::new());

@@ -1,20 +1,10 @@
-//! PMI-1, the protocol between a launcher and the ranks that it starts.
-//!
-//! A rank inherits a socket and sends lines such as `cmd=put kvsname=job key=colour value=blue`, each
-//! answered by one line. There are three verbs of substance: *put* a value under a key, wait at a
-//! *barrier*, and *get* what anyone put before it. Slurm, Hydra and Flux all speak it.
-//!
-//! [`Client`] is the rank's end. [`Server`] is the launcher's, and does no I/O of its own.
+//! How ranks talk to the launcher that started them. Start-up sees only [`Bootstrap`], and each protocol has a folder.
 
-mod client;
+mod bootstrap;
 pub mod limits;
-mod line;
-mod mapping;
-mod server;
+pub mod pmi1;
 
-pub use client::{Client, Error};
-pub use mapping::{MAPPING_KEY, process_mapping};
-pub use server::{Action, Server};
+pub use bootstrap::{Bootstrap, Error};
 
 /// Shoal's ranks put this key before the last barrier of their start-up. It tells `shoal run` that from
 /// then on they look after their own failures. Other launchers store it like any other.

@@ -6,7 +6,8 @@ use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_pmi::{Action, Client, Error, Server};
+use shoal_pmi::pmi1::{Action, Client, Server};
+use shoal_pmi::{Bootstrap, Error};
 
 fn patient() -> Instant {
     Instant::now() + Duration::from_secs(60)
@@ -41,7 +42,7 @@ fn the_longest_value_comes_back_whole() {
     let (mut client, _) = session(true, patient());
     let value = "v".repeat(client.value_bytes());
     client.put("key", &value).unwrap();
-    client.barrier().unwrap();
+    client.fence().unwrap();
     assert_eq!(client.get("key").unwrap(), value);
     assert_eq!(client.get("other").unwrap_err().to_string(), "the launcher refused: no such key");
 }
@@ -56,8 +57,8 @@ fn an_abort_carries_its_code() {
 #[test]
 fn a_silent_launcher_holds_up_neither_a_barrier_nor_finalize() {
     let (mut client, _) = session(false, Instant::now() + Duration::from_secs(2));
-    assert!(matches!(client.barrier(), Err(Error::Late)));
-    client.finalize();
+    assert!(matches!(client.fence(), Err(Error::Late)));
+    Box::new(client).finalize();
 }
 
 #[test]

@@ -14,7 +14,7 @@ use shoal::emulation::EmulatedNetwork;
 use shoal::init::list_addresses;
 use shoal_os::process::{thread_with_stack, with_signals_blocked};
 use shoal_plan::Node;
-use shoal_pmi::{MAPPING_KEY, process_mapping};
+use shoal_pmi::pmi1::{MAPPING_KEY, process_mapping};
 
 use super::limits::STACK_BYTES;
 use super::machines::Listening;

@@ -481,7 +481,7 @@ fn a_process_listens_where_its_settings_say() {
     let agent = joined.directory.agent_address(joined.directory.node_of(joined.me));
     assert!(UdpSocket::bind(agent).is_err());
     println!("\nlistening {address}");
-    joined.pmi.into_iter().for_each(|mut pmi| init::conclude(&mut pmi).unwrap());
+    joined.pmi.into_iter().for_each(|mut pmi| init::conclude(&mut *pmi).unwrap());
 }
 
 #[test]

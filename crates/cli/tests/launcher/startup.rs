@@ -37,7 +37,7 @@ fn a_process_joins_its_job_or_is_a_job_of_one() {
     match joined.pmi {
         Some(_) if std::env::var("DESERTER") == Ok(me.to_string()) => std::process::exit(0),
         Some(mut pmi) => {
-            init::conclude(&mut pmi).unwrap();
+            init::conclude(&mut *pmi).unwrap();
             // This is how Hydra tells of another rank's failure.
             signal_hook::low_level::raise(signal_hook::consts::SIGUSR1).unwrap();
             pmi.finalize();

@@ -11,7 +11,7 @@ use std::{fs, iter};
 use rustix::net::{SendFlags, send};
 use shoal_os::descriptor::Checked;
 use shoal_os::launch::run_apart;
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use crate::progress::report;
 
@@ -34,7 +34,7 @@ pub(crate) fn hand_on(socket: Checked) -> io::Result<()> {
 /// Whether this rank is known to need a holder, and cannot have one. The one that is started as a trial soon ends.
 ///
 /// Until a rank has finalized, only Hydra's command line shows the option. So only ranks on its host can tell.
-pub(crate) fn is_impossible(pmi: &Client) -> bool {
+pub(crate) fn is_impossible(pmi: &dyn Bootstrap) -> bool {
     let command =
         pmi.hydra_pid().and_then(|pid| fs::read(format!("/proc/{pid}/cmdline")).ok()).unwrap_or_default();
     command.split(|&byte| byte == 0).any(|word| word.ends_with(b"-disable-auto-cleanup"))

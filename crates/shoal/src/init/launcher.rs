@@ -5,7 +5,8 @@ use std::time::Instant;
 use std::{env, process, thread};
 
 use shoal_os::launch;
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
+use shoal_pmi::pmi1::Client;
 
 use super::limits::{COMPLAINT_TIMEOUT, DEFERENCE};
 use super::{ForeignTask, StartupError};
@@ -14,7 +15,7 @@ const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
 /// Opens a session with the launcher that the environment names, if it names one. A launcher that offers no
 /// PMI-1 is an error, unless it has started just this process.
-pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
+pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupError> {
     let client = if env::var_os("PMI_FD").is_some() {
         let socket = launch::inherited(number("PMI_FD")?)
             .map_err(|cause| StartupError::Descriptor { variable: "PMI_FD", cause })?;
@@ -26,7 +27,7 @@ pub fn find(deadline: Instant) -> Result<Option<Client>, StartupError> {
     };
     // Hydra tells the survivors of a failure with this signal, which would kill them.
     launch::ignore_unless_handled(rustix::process::Signal::USR1);
-    Ok(Some(client))
+    Ok(Some(Box::new(client)))
 }
 
 /// Comes before a complaint about the settings, which every process probably shares. If rank 0 has one too, the
@@ -35,9 +36,9 @@ pub fn defer_to_rank_0() {
     let Ok(Some(mut pmi)) = find(Instant::now() + COMPLAINT_TIMEOUT) else { return };
     if pmi.rank() == 0 {
         // Hydra would take an unfinished session for a crash, and might drop the complaint.
-        let _ = pmi.put(COMPLAINT_KEY, "1").and_then(|()| pmi.barrier());
+        let _ = pmi.put(COMPLAINT_KEY, "1").and_then(|()| pmi.fence());
         pmi.finalize();
-    } else if pmi.barrier().is_ok() && pmi.get(COMPLAINT_KEY).is_ok_and(|value| value == "1") {
+    } else if pmi.fence().is_ok() && pmi.get(COMPLAINT_KEY).is_ok_and(|value| value == "1") {
         pmi.finalize();
         thread::sleep(DEFERENCE);
         process::exit(1);

@@ -43,7 +43,7 @@ use std::{env, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
-use shoal_pmi::{Client, STARTED_KEY};
+use shoal_pmi::{Bootstrap, STARTED_KEY};
 
 pub use self::address::{check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use self::cores::Cores;
@@ -87,7 +87,7 @@ pub struct Joined {
     /// The emulated links, if there are any.
     pub emulated_network: Option<EmulatedNetwork>,
     /// The launcher, if there is one. It expects to hear `finalize` or `abort`, from an idle spare too.
-    pub pmi: Option<Client>,
+    pub pmi: Option<Box<dyn Bootstrap>>,
 }
 
 /// Joins the job that this process was launched into. With no launcher, that is a job of one.
@@ -95,7 +95,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let patience = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
     let deadline = Instant::now() + patience;
     let mut pmi = launcher::find(deadline)?;
-    if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi)) {
+    if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
     }
     let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
@@ -115,7 +115,8 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
-    let program = pmi.as_mut().filter(|_| spares > 0).map(program::fingerprint).transpose()?;
+    let program =
+        pmi.as_deref_mut().filter(|_| spares > 0).map(|pmi| program::fingerprint(pmi)).transpose()?;
     let myself = Resident {
         process: me,
         port: endpoints[0].address().port(),
@@ -132,7 +133,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         residents: vec![myself],
     };
 
-    let (secret, (modex, segment, control)) = match &mut pmi {
+    let (secret, (modex, segment, control)) = match pmi.as_deref_mut() {
         Some(pmi) => {
             let (secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
             terms::compare(pmi, &first_terms, settings, &record.name)?;
@@ -170,15 +171,15 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
 }
 
 /// Waits for every process, and tells the launcher that from now on they look after their own failures.
-pub fn conclude(pmi: &mut Client) -> Result<(), shoal_pmi::Error> {
+pub fn conclude(pmi: &mut dyn Bootstrap) -> Result<(), shoal_pmi::Error> {
     if pmi.rank() == 0 {
         pmi.put(STARTED_KEY, "1")?;
     }
-    pmi.barrier()
+    pmi.fence()
 }
 
 fn start_as_leader(
-    pmi: &mut Client,
+    pmi: &mut dyn Bootstrap,
     leader: &NodeLeader,
     mut own: Record,
     settings: &Settings,
@@ -189,7 +190,7 @@ fn start_as_leader(
     own.try_samples();
     let control = create_control(&mut own, settings, secret)?;
     records::publish(pmi, &own)?;
-    pmi.barrier()?;
+    pmi.fence()?;
     let modex = modex::write(records::collect(pmi)?, pmi.size(), settings.spares, pmi.rank(), secret)?;
     let segment = new_segment()?;
     if let Some(socket) = settings.handover {
@@ -206,13 +207,13 @@ fn start_as_leader(
 }
 
 fn start_as_follower(
-    pmi: &mut Client,
+    pmi: &mut dyn Bootstrap,
     follower: &Follower,
 ) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
-    pmi.barrier()?;
-    pmi.barrier()?;
+    pmi.fence()?;
+    pmi.fence()?;
     let [modex, segment, control @ ..] = follower.fetch()?;
-    pmi.barrier()?;
+    pmi.fence()?;
     Ok((modex.into(), segment, ControlFiles::open(control)?))
 }
 

@@ -20,7 +20,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use super::StartupError;
 use super::descriptors::{receive_with_files, send_with_files};
@@ -81,18 +81,18 @@ impl NodeLeader {
     /// the barrier, so the result lists all of them.
     pub fn serve_through_barrier(
         &self,
-        pmi: &mut Client,
+        pmi: &mut dyn Bootstrap,
         gifts: &[BorrowedFd],
     ) -> Result<Vec<Resident>, StartupError> {
         let mut followers = Vec::new();
-        pmi.enter_barrier()?;
+        pmi.enter_fence()?;
         while first_readable(&[pmi.as_fd(), self.listener.as_fd()], self.deadline)? == 1 {
             if let Some((_, lines)) = receive_with_files(&self.listener, &mut [0]) {
                 // The kernel drops descriptors that the receiver has no room for.
                 followers.extend(self.receive(lines.first().ok_or(Errno::MFILE)?, gifts));
             }
         }
-        pmi.leave_barrier()?;
+        pmi.leave_fence()?;
         Ok(followers)
     }
 

@@ -10,14 +10,14 @@ use std::ops::Range;
 use std::path::Path;
 
 use shoal_engine::{Process, hash};
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use super::StartupError;
 use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
 
 /// A hash of this process's executable, of its name and arguments, and of its launcher's number for the program.
-pub fn fingerprint(pmi: &mut Client) -> Result<u64, StartupError> {
+pub fn fingerprint(pmi: &mut dyn Bootstrap) -> Result<u64, StartupError> {
     let mut words: Vec<_> = env::args_os().collect();
     if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
         words[0] = name.to_owned();

@@ -6,7 +6,7 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
@@ -89,12 +89,12 @@ pub fn open_hello(secret: &Secret, hello: &[u8]) -> Option<Resident> {
 }
 
 /// Gives every process the secret that rank 0 draws, and rank 0's `terms`. It takes one barrier.
-pub fn share_secret(pmi: &mut Client, terms: &str) -> Result<(Secret, String), StartupError> {
+pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, String), StartupError> {
     if pmi.rank() == 0 {
         let (secret, terms) = (BASE64.encode(Secret::random()?.expose()), BASE64.encode(terms));
         pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
-    pmi.barrier()?;
+    pmi.fence()?;
     let value = pmi.get(SECRET_KEY)?;
     let (secret, terms) = value.split_once(BEFORE_TERMS).unwrap_or((&value, ""));
     let [secret, terms] = [secret, terms].map(|text| BASE64.decode(text).map_err(|_| Damaged));
@@ -102,7 +102,7 @@ pub fn share_secret(pmi: &mut Client, terms: &str) -> Result<(Secret, String), S
     Ok((secret, String::from_utf8_lossy(&terms?).into_owned()))
 }
 
-pub fn publish(pmi: &mut Client, record: &Record) -> Result<(), StartupError> {
+pub fn publish(pmi: &mut dyn Bootstrap, record: &Record) -> Result<(), StartupError> {
     let text = BASE64.encode(encode(record));
     let part_bytes = pmi.value_bytes().saturating_sub(CONTINUED.len()).max(1);
     for (part, start) in (0..text.len()).step_by(part_bytes).enumerate() {
@@ -114,7 +114,7 @@ pub fn publish(pmi: &mut Client, record: &Record) -> Result<(), StartupError> {
 }
 
 /// Gets every node's record.
-pub fn collect(pmi: &mut Client) -> Result<Vec<Record>, StartupError> {
+pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
     let mut is_listed = vec![false; pmi.size()];
     let mut records = Vec::new();
     for process in 0..pmi.size() {
@@ -129,7 +129,7 @@ pub fn collect(pmi: &mut Client) -> Result<Vec<Record>, StartupError> {
     Ok(records)
 }
 
-fn get(pmi: &mut Client, lowest: Process) -> Result<Record, StartupError> {
+fn get(pmi: &mut dyn Bootstrap, lowest: Process) -> Result<Record, StartupError> {
     let mut text = String::new();
     for part in 0.. {
         let value = pmi.get(&key(lowest, part))?;

@@ -5,7 +5,7 @@
 
 use std::{process, thread};
 
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use super::StartupError;
 use super::limits::REPORTER_TIMEOUT;
@@ -44,12 +44,17 @@ fn difference(text: &str, settings: &Settings, rank: usize, node: &str) -> Optio
 }
 
 /// Takes rank 0's `text`. Of the processes that differ from it, one gets an error and the others leave without a word.
-pub fn compare(pmi: &mut Client, text: &str, settings: &Settings, node: &str) -> Result<(), StartupError> {
+pub fn compare(
+    pmi: &mut dyn Bootstrap,
+    text: &str,
+    settings: &Settings,
+    node: &str,
+) -> Result<(), StartupError> {
     let Some(error) = difference(text, settings, pmi.rank(), node) else { return Ok(()) };
     let rank = pmi.rank();
     let reporter = pmi
         .put(DISSENT_KEY, &rank.to_string())
-        .and_then(|()| pmi.barrier())
+        .and_then(|()| pmi.fence())
         .and_then(|()| pmi.get(DISSENT_KEY));
     if reporter.is_ok_and(|reporter| reporter != rank.to_string()) {
         thread::sleep(REPORTER_TIMEOUT);

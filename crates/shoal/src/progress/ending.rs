@@ -16,7 +16,7 @@ use shoal_engine::Membership;
 use shoal_os::exit;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
-use shoal_pmi::{Client, STORE_PREFIX};
+use shoal_pmi::{Bootstrap, STORE_PREFIX};
 
 use super::limits::{
     CONFIRM_BEFORE_ABORT_TIME, CONFIRM_IN_HASTE_TIME, LAST_WORDS_INTERVAL, LAST_WORDS_TIME, RELAY_TIME,
@@ -61,7 +61,7 @@ enum Launcher {
 }
 
 impl Launcher {
-    fn of(pmi: &mut Client) -> Self {
+    fn of(pmi: &mut dyn Bootstrap) -> Self {
         let job_prefix = env::var("SLURM_JOB_ID").map(|job| job + ".");
         match pmi.store() {
             store if store.starts_with(STORE_PREFIX) => Self::Shoal,
@@ -93,14 +93,14 @@ fn await_slower_ranks() {
     if let Some(member) = MEMBER.get().filter(|member| member.launcher == Launcher::Other)
         && let Some(mut pmi) = member.take_pmi()
     {
-        pmi.last_barrier(SLOWEST_SAVING_TIME);
+        pmi.last_fence(SLOWEST_SAVING_TIME);
         // Hydra would answer the socket's closing with SIGKILL, and give that as the job's status.
         std::mem::forget(pmi);
     }
 }
 
 /// Has the launcher end the job before it has started. An exit would not do: a wrapper may hide its status, and the launcher let the others wait.
-pub(crate) fn refuse_to_start(mut pmi: Client, reason: &str) -> ! {
+pub(crate) fn refuse_to_start(mut pmi: Box<dyn Bootstrap>, reason: &str) -> ! {
     report(reason);
     exit::begin(SURVIVOR_STATUS);
     exit::save_output();
@@ -138,13 +138,13 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
         let excused = runtime.with(|engine| engine.excused());
         runtime.with_launcher(|pmi| pmi.excuse(&excused));
     } else {
-        runtime.with_launcher(Client::fail);
+        runtime.with_launcher(|pmi| pmi.fail());
     }
 }
 
 /// Tells the launcher that this process ends in good order. Hydra kills or signals the other ranks when one ends without
 /// that. If it `is_evicted`, the others have gone on without it, and its status is not to become theirs.
-pub(super) fn take_leave(pmi: Option<Client>, is_evicted: bool) {
+pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
     let Some(pmi) = pmi else { return };
     if is_evicted && MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal) {
@@ -198,7 +198,7 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
             Launcher::Other => {
                 // Hydra kills at once, so all must have saved their output by then.
                 if member.processes > 1 && !has_met_silence {
-                    pmi.last_barrier(SLOWEST_SAVING_TIME);
+                    pmi.last_fence(SLOWEST_SAVING_TIME);
                 }
                 pmi.abort(status);
                 pmi.await_end();
@@ -275,7 +275,7 @@ fn standing(runtime: &Runtime) -> Option<Standing> {
 
 impl Member {
     /// None also if start-up is still talking to the launcher.
-    fn take_pmi(&self) -> Option<Client> {
+    fn take_pmi(&self) -> Option<Box<dyn Bootstrap>> {
         self.runtime.upgrade()?.launcher.try_lock().ok()?.take()
     }
 }

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 use shoal_engine::{CommId, Engine, JobConfig, Upcall};
 use shoal_os::{BiasedGuard, Region};
 use shoal_plan::Machine;
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use self::alarm::Alarm;
 pub use self::engine_guard::EngineGuard;
@@ -58,7 +58,7 @@ pub struct Runtime {
     lock: Arc<Lock<State>>,
     /// Until the runtime stops.
     service: Mutex<Option<JoinHandle<()>>>,
-    launcher: Mutex<Option<Client>>,
+    launcher: Mutex<Option<Box<dyn Bootstrap>>>,
     /// Set at the end of start-up, if a report or a trace is wanted.
     pub(crate) profiler: OnceLock<Profiler>,
 }
@@ -200,8 +200,8 @@ impl Runtime {
     }
 
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
-    pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut Client) -> T) -> Option<T> {
-        self.launcher.lock().ok()?.as_mut().map(talk)
+    pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut dyn Bootstrap) -> T) -> Option<T> {
+        self.launcher.lock().ok()?.as_deref_mut().map(|launcher| talk(launcher))
     }
 
     /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.

@@ -20,7 +20,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 use shoal_os::launch::group_of;
 use shoal_plan::{Node, Rank};
-use shoal_pmi::Server;
+use shoal_pmi::pmi1::Server;
 use signal_hook::consts::{SIGCHLD, SIGSTOP};
 
 use self::child::ChildRank;

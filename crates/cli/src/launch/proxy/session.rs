@@ -9,7 +9,7 @@ use std::os::unix::net::UnixStream;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use rustix::process::Pid;
 use shoal_plan::Rank;
-use shoal_pmi::{Action, Server};
+use shoal_pmi::pmi1::{Action, Server};
 
 pub struct Session {
     /// None once either side has hung up.

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use shoal_engine::{Memory, Process};
 use shoal_plan::Machine;
-use shoal_pmi::Client;
+use shoal_pmi::Bootstrap;
 
 use self::echo::Echo;
 pub use self::given::Given;
@@ -80,7 +80,7 @@ impl Echoes {
 /// Gives the engine the machine that all processes share. It is the last stage of start-up, for spares too.
 pub(crate) fn calibrate(
     runtime: &Runtime,
-    launcher: &mut Client,
+    launcher: &mut dyn Bootstrap,
     directory: &Directory,
     given: Given,
     crowding: usize,
@@ -90,7 +90,7 @@ pub(crate) fn calibrate(
     let echoes = Echoes::new(directory, crowding);
     if echoes.far.is_some() {
         // Processes that are still starting would disturb the measurement.
-        launcher.barrier()?;
+        launcher.fence()?;
     }
     let start = Instant::now();
     if launcher.rank() == 0 {

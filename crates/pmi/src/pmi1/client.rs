@@ -11,36 +11,11 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, SendFlags, recv, send};
 use shoal_os::descriptor::Checked;
 
+use super::line::Line;
 use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES, REQUEST_RUNS};
-use crate::line::Line;
+use crate::{Bootstrap, Error};
 
-/// Why a request failed.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    /// The deadline passed.
-    #[error("the launcher did not answer in time")]
-    Late,
-    /// The launcher closed its end.
-    #[error("the launcher has gone")]
-    Gone,
-    /// The launcher answered with an error.
-    #[error("the launcher refused: {0}")]
-    Refused(String),
-    /// The answer made no sense.
-    #[error("the launcher does not speak PMI-1: it said `{0}`")]
-    Garbled(String),
-    /// The rank or the size cannot be right.
-    #[error(
-        "PMI_RANK is {0} and PMI_SIZE is {1}; the rank must be below the size, and that at most {PROCESSES}"
-    )]
-    Misplaced(usize, usize),
-    /// The socket failed.
-    #[error("cannot reach the launcher: {0}")]
-    Io(#[from] io::Error),
-}
-
-/// A connection to the launcher. No method waits beyond the deadline that it was opened with, except that
-/// leaving has a short one of its own.
+/// A connection to the launcher.
 #[derive(Debug)]
 pub struct Client {
     socket: Checked,
@@ -85,117 +60,9 @@ impl Client {
         Ok(self)
     }
 
-    /// This process's number among those launched.
-    pub fn rank(&self) -> usize {
-        self.rank
-    }
-
-    /// How many processes were launched.
-    pub fn size(&self) -> usize {
-        self.size
-    }
-
-    /// The name of the job's store, which tells one launcher from another.
-    pub fn store(&self) -> &str {
-        &self.store
-    }
-
-    /// The longest value that [`put`](Self::put) takes.
-    pub fn value_bytes(&self) -> usize {
-        self.value_bytes
-    }
-
-    /// Stores a value, which all can get after the next barrier. Neither text may hold a space or `=`.
-    pub fn put(&mut self, key: &str, value: &str) -> Result<(), Error> {
-        self.ask(&format!("put kvsname={} key={key} value={value}", self.store), "put_result").map(drop)
-    }
-
-    /// Fetches a value that was put before an earlier barrier.
-    pub fn get(&mut self, key: &str) -> Result<String, Error> {
-        let reply = self.ask(&format!("get kvsname={} key={key}", self.store), "get_result")?;
-        field(&reply, "value").map(str::to_owned)
-    }
-
-    /// Which of the job's programs this process runs, if the launcher numbers them.
-    pub fn program(&mut self) -> Result<Option<usize>, Error> {
-        Ok(field(&self.ask("get_appnum", "appnum")?, "appnum")?.parse().ok())
-    }
-
-    /// Waits for every process.
-    pub fn barrier(&mut self) -> Result<(), Error> {
-        self.enter_barrier()?;
-        self.leave_barrier()
-    }
-
-    /// The first half of a barrier, for a caller with work to do meanwhile. The client's descriptor becomes
-    /// readable when every process has entered.
-    pub fn enter_barrier(&mut self) -> Result<(), Error> {
-        self.tell("barrier_in")
-    }
-
-    /// The second half of a barrier.
-    pub fn leave_barrier(&mut self) -> Result<(), Error> {
-        self.expect("barrier_out").map(drop)
-    }
-
-    /// A barrier for a process that is about to end, and goes on after `patience` whoever is missing.
-    pub fn last_barrier(&mut self, patience: Duration) {
-        self.deadline = Instant::now() + patience;
-        let _ = self.barrier();
-    }
-
-    /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.
-    ///
-    /// Returns the socket if the launcher would still take its closing for a failure, as Hydra does with `-disable-auto-cleanup`.
-    pub fn finalize(mut self) -> Option<Checked> {
-        self.deadline = Instant::now() + FAREWELL;
-        self.ask("finalize", "finalize_ack").ok()?;
-        // Without that option Hydra has now closed its end. Other launchers need not expect another word.
-        let is_watched = self.is_hydra() && self.ask("get_maxes", "maxes").is_ok();
-        is_watched.then_some(self.socket)
-    }
-
-    /// The number of the process `mpiexec.hydra`, on its own host, if that is the launcher.
-    pub fn hydra_pid(&self) -> Option<u32> {
-        self.store.split('_').nth(1).filter(|_| self.is_hydra())?.parse().ok()
-    }
-
     /// Whether the store has a name like `kvs_PID_GROUP_RANDOM_HOST`, as only that of MPICH's Hydra does.
     fn is_hydra(&self) -> bool {
         self.store.starts_with("kvs_") && self.store.split('_').count() >= 5
-    }
-
-    /// As [`finalize`](Self::finalize), and adds that the job goes on without this process. Only `shoal run` knows this.
-    pub fn withdraw(mut self) {
-        self.deadline = Instant::now() + FAREWELL;
-        let _ = self.ask("withdraw", "finalize_ack");
-    }
-
-    /// Says that the job has finished without these processes, in ascending order. Only `shoal run` knows this.
-    pub fn excuse(&mut self, processes: &[usize]) {
-        self.deadline = Instant::now() + FAREWELL;
-        let runs = processes.chunk_by(|one, next| one + 1 == *next);
-        let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();
-        let _ = runs
-            .chunks(REQUEST_RUNS)
-            .try_for_each(|runs| self.tell(&format!("excuse runs={}", runs.join(","))));
-    }
-
-    /// Says that the job has failed, however its processes exit, but ends none of them. Only `shoal run` knows this.
-    pub fn fail(&mut self) {
-        self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell("fail");
-    }
-
-    /// Asks the launcher, if it is still there, to end the whole job with `code`.
-    pub fn abort(&mut self, code: i32) {
-        self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell(&format!("abort exitcode={code}"));
-    }
-
-    /// Gives the launcher a moment to act on an abort. One that sees its last process end need not read any further.
-    pub fn await_end(&mut self) {
-        let _ = self.next_line();
     }
 
     fn ask(&mut self, request: &str, reply: &str) -> Result<Line, Error> {
@@ -262,6 +129,90 @@ impl Client {
                 Err(errno) => return Err(Error::Io(errno.into())),
             }
         }
+    }
+}
+
+impl Bootstrap for Client {
+    fn rank(&self) -> usize {
+        self.rank
+    }
+
+    fn size(&self) -> usize {
+        self.size
+    }
+
+    fn store(&self) -> &str {
+        &self.store
+    }
+
+    fn value_bytes(&self) -> usize {
+        self.value_bytes
+    }
+
+    fn put(&mut self, key: &str, value: &str) -> Result<(), Error> {
+        self.ask(&format!("put kvsname={} key={key} value={value}", self.store), "put_result").map(drop)
+    }
+
+    fn get(&mut self, key: &str) -> Result<String, Error> {
+        let reply = self.ask(&format!("get kvsname={} key={key}", self.store), "get_result")?;
+        field(&reply, "value").map(str::to_owned)
+    }
+
+    fn program(&mut self) -> Result<Option<usize>, Error> {
+        Ok(field(&self.ask("get_appnum", "appnum")?, "appnum")?.parse().ok())
+    }
+
+    fn enter_fence(&mut self) -> Result<(), Error> {
+        self.tell("barrier_in")
+    }
+
+    fn leave_fence(&mut self) -> Result<(), Error> {
+        self.expect("barrier_out").map(drop)
+    }
+
+    fn last_fence(&mut self, patience: Duration) {
+        self.deadline = Instant::now() + patience;
+        let _ = self.fence();
+    }
+
+    fn finalize(mut self: Box<Self>) -> Option<Checked> {
+        self.deadline = Instant::now() + FAREWELL;
+        self.ask("finalize", "finalize_ack").ok()?;
+        // Without that option Hydra has now closed its end. Other launchers need not expect another word.
+        let is_watched = self.is_hydra() && self.ask("get_maxes", "maxes").is_ok();
+        is_watched.then_some(self.socket)
+    }
+
+    fn hydra_pid(&self) -> Option<u32> {
+        self.store.split('_').nth(1).filter(|_| self.is_hydra())?.parse().ok()
+    }
+
+    fn withdraw(mut self: Box<Self>) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.ask("withdraw", "finalize_ack");
+    }
+
+    fn excuse(&mut self, processes: &[usize]) {
+        self.deadline = Instant::now() + FAREWELL;
+        let runs = processes.chunk_by(|one, next| one + 1 == *next);
+        let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();
+        let _ = runs
+            .chunks(REQUEST_RUNS)
+            .try_for_each(|runs| self.tell(&format!("excuse runs={}", runs.join(","))));
+    }
+
+    fn fail(&mut self) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.tell("fail");
+    }
+
+    fn abort(&mut self, code: i32) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.tell(&format!("abort exitcode={code}"));
+    }
+
+    fn await_end(&mut self) {
+        let _ = self.next_line();
     }
 }
 

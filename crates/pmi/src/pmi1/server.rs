@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
+use super::line::Line;
 use crate::limits::{KEY_BYTES, LINE_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
-use crate::line::Line;
 
 /// What the launcher must do about a request.
 #[derive(Debug, PartialEq, Eq)]
