@@ -3,7 +3,7 @@
 use crate::table::{Constant, Direction, Kind, Shape, Signature, Table, prefixed};
 
 const OPENING: &str = r#"/* Shoal's mpi.h: the MPI 5.0 standard ABI, and the MPIX_ calls that recover from failures.
- * Generated from crates/mpi/abi.table. */
+ * Generated from crates/mpi/table. */
 #ifndef SHOAL_MPI_H
 #define SHOAL_MPI_H
 

@@ -1,4 +1,4 @@
-//! Turns `abi.table` into the C header, the ABI's Rust definitions, the entry points and the page of calls.
+//! Turns `table/` into the C header, the ABI's Rust definitions, the entry points and the page of calls.
 
 mod header;
 mod page;
@@ -14,7 +14,7 @@ fn main() -> io::Result<()> {
     // Its handlers for signals and for `exit` must outlive a `dlclose`.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,nodelete");
 
-    let table = table::Table::parse(include_str!("../abi.table"));
+    let table = table::Table::parse(table::ABI);
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
     fs::write(out.join("mpi.h"), header::header(&table))?;
     fs::write(out.join("calls.md"), page::page(&table))?;

@@ -1,8 +1,25 @@
-//! Reads `abi.table`, whose opening comment describes its form.
+//! Reads the table of the ABI, whose form `table/types.table` describes.
 
 use std::collections::HashMap;
 
 type Word = &'static str;
+
+/// All the parts of the table.
+pub const ABI: &str = concat!(
+    include_str!("../table/types.table"),
+    include_str!("../table/env.table"),
+    include_str!("../table/error.table"),
+    include_str!("../table/comm.table"),
+    include_str!("../table/topo.table"),
+    include_str!("../table/datatype.table"),
+    include_str!("../table/coll.table"),
+    include_str!("../table/rma.table"),
+    include_str!("../table/p2p.table"),
+    include_str!("../table/request.table"),
+    include_str!("../table/io.table"),
+    include_str!("../table/ft.table"),
+    include_str!("../table/unsupported.table"),
+);
 
 /// The whole ABI, with large-count twins spelled out.
 #[derive(Default)]
@@ -83,7 +100,8 @@ pub fn prefixed(name: &str) -> String {
 impl Table {
     pub fn parse(text: Word) -> Self {
         let mut table = Self::default();
-        for section in text.split("\n[").skip(1) {
+        let uncommented: String = text.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
+        for section in uncommented.leak().split("\n[").skip(1) {
             let (heading, body) = cut(section, "]\n");
             table.add_section(&heading.split(' ').collect::<Vec<_>>(), body);
         }
@@ -114,7 +132,7 @@ impl Table {
             }
             ["callbacks"] => lines.for_each(|line| self.callbacks.extend(self.signatures(line))),
             ["calls", module, ref flags @ ..] => lines.for_each(|line| self.add_call(line, module, flags)),
-            _ => panic!("abi.table: unknown section {heading:?}"),
+            _ => panic!("the ABI's table: unknown section {heading:?}"),
         }
     }
 
@@ -202,5 +220,5 @@ impl Kind {
 }
 
 fn cut(text: Word, separator: &str) -> (Word, Word) {
-    text.split_once(separator).unwrap_or_else(|| panic!("abi.table: no {separator:?} in {text:?}"))
+    text.split_once(separator).unwrap_or_else(|| panic!("the ABI's table: no {separator:?} in {text:?}"))
 }

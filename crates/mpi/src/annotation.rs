@@ -1,6 +1,6 @@
 //! What a program attaches to a communicator, a datatype or a window: a name and attributes.
 //!
-//! An object embeds [`Annotations`], its handle implements [`Annotated`], and `abi.table` then points that kind's
+//! An object embeds [`Annotations`], its handle implements [`Annotated`], and `table/` then points that kind's
 //! calls at the functions here and in [`attribute`](crate::attribute).
 
 use std::cell::Cell;

@@ -14,7 +14,7 @@ use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
 
-/// A call's name, and its flags from `abi.table`.
+/// A call's name, and its flags from `table/`.
 pub struct Entry {
     pub name: &'static str,
     pub anytime: bool,
@@ -70,7 +70,7 @@ pub fn unsupported_on(comm: Comm) -> Result {
     unsupported()
 }
 
-/// For a collective without that flag in `abi.table`, since its other errors leave `comm` open. It fails as any collective
+/// For a collective without that flag in `table/`, since its other errors leave `comm` open. It fails as any collective
 /// does if `comm` is invalid or still being made.
 pub fn check_communicator(comm: Comm) -> Result {
     let named = comm::get_even_unfinished(comm).map_err(out_of_step)?;

@@ -1,7 +1,7 @@
 //! Shoal behind the MPI 5.0 standard C ABI: `libmpi_abi.so.1`.
 //!
 //! This crate only converts: handles to objects, addresses to regions, and errors to codes. The work is done
-//! by [`shoal::raw`]. Every exported symbol but `exit` is generated from `abi.table`, and calls the function that the
+//! by [`shoal::raw`]. Every exported symbol but `exit` is generated from `table/`, and calls the function that the
 //! table names for it.
 //!
 //! # Where things are

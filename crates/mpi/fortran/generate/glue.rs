@@ -302,7 +302,7 @@ fn array_length(procedure: &Procedure, name: &str, shape: Shape) -> String {
         ("recvtypes", _) => return "handle::peers(read(comm))".to_owned(),
         ("array_of_datatypes", _) => "max_datatypes",
         (_, Shape::Array(Some(length))) => length,
-        _ => panic!("abi.table: {} does not say how long {name} is", procedure.name()),
+        _ => panic!("the ABI's table: {} does not say how long {name} is", procedure.name()),
     };
     let is_large = procedure.parameter(length).is_some_and(|each| each.kind.base == "Count");
     format!("read::<{}>({length}) as i64", if is_large { "i64" } else { "c_int" })

@@ -36,7 +36,7 @@ pub fn mpif_h(table: &Table, has_interface: fn(&Procedure) -> bool) -> String {
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();
     assert_eq!(lines.lines().find(|line| line.len() > LAST_COLUMN), None, "a line of mpif.h is too long");
-    format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/abi.table.\n{lines}")
+    format!("! Shoal's mpif.h, for fixed and free form.\n! Generated from crates/mpi/table.\n{lines}")
 }
 
 /// It leaves the arguments unchecked, as they are without it. Each is named by one letter, to fit the line.

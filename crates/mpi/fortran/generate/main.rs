@@ -1,4 +1,4 @@
-//! Turns `abi.table` and `fortran.table` into `mpif.h`, the modules' source and the procedures behind them.
+//! Turns `table/` and `fortran.table` into `mpif.h`, the modules' source and the procedures behind them.
 
 mod constants;
 mod glue;
@@ -16,8 +16,7 @@ fn main() -> io::Result<()> {
     println!("cargo::rerun-if-changed=generate");
 
     let own = include_str!("../fortran.table");
-    let sections = &own[own.find("\n[").expect("the table has a section")..];
-    let table = table::Table::parse([include_str!("../../abi.table"), sections].concat().leak());
+    let table = table::Table::parse([table::ABI, own].concat().leak());
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
     fs::write(out.join("mpif.h"), header::mpif_h(&table, |_| false))?;
     fs::write(out.join("nonblocking.h"), header::mpif_h(&table, |procedure| procedure.keeps_addresses()))?;

@@ -11,7 +11,7 @@ use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, pr
 const COMMON: &str = include_str!("common.f90");
 
 pub fn modules(table: &Table) -> String {
-    let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/abi.table.".to_owned()];
+    let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/table.".to_owned()];
     lines.extend(common_module(table));
     let (buffers, renames) = buffers_module(table);
     lines.push(buffers);
@@ -193,7 +193,7 @@ fn number_type(kind: &Kind) -> &'static str {
         "int" | "count" | "displ" | "index" | "triplet" => "integer",
         "span" | "Aint" | "Offset" | "Count" => ADDRESS,
         "double" => "real(kind=8)",
-        other => panic!("abi.table: the Fortran bindings do not know the kind {other}"),
+        other => panic!("the ABI's table: the Fortran bindings do not know the kind {other}"),
     }
 }
 

@@ -1,6 +1,6 @@
 //! The procedures behind `mpif.h`, `use mpi` and `use mpi_f08`: `libmpi_fortran.so.1`.
 //!
-//! This crate is a client of the C ABI. Its entry points are generated from `abi.table`; each converts its
+//! This crate is a client of the C ABI. Its entry points are generated from `table/`; each converts its
 //! arguments with the modules here and calls the C function of the same name. Whatever else it has to ask, it
 //! asks through `PMPI_`, so that a profiler sees only the program's calls.
 //!

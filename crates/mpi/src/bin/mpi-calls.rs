@@ -8,5 +8,8 @@ fn main() {
 
 #[test]
 fn the_page_of_calls_is_current() {
-    assert!(PAGE == include_str!("../../../../docs/calls.md"), "abi.table has changed: run `make calls`");
+    assert!(
+        PAGE == include_str!("../../../../docs/calls.md"),
+        "the ABI's table has changed: run `make calls`"
+    );
 }

@@ -1,6 +1,6 @@
 //! Error handlers, and which one hears of an error.
 //!
-//! An object embeds a [`Slot`], its handle implements [`Handled`], and `abi.table` then points that kind's calls
+//! An object embeds a [`Slot`], its handle implements [`Handled`], and `table/` then points that kind's calls
 //! at the functions here.
 
 use std::cell::Cell;
