@@ -40,7 +40,7 @@ fuzz_target!(|stream: Stream| {
         }
     };
     let (mut deframer, mut pool, mut records) = (Deframer::default(), Pool::default(), Vec::new());
-    while deframer.read(&mut socket, &mut pool, |record| records.push(record)).is_ok() {}
+    while deframer.read(&mut socket, &mut pool, (0, &[]), |record| records.push(record)).is_ok() {}
     assert!(records.len() >= sent.len());
     for (record, sent) in records.iter().zip(&sent) {
         assert!(record.buffer.to_vec(record.offset, record.prefix.header.length()) == *sent);

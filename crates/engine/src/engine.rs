@@ -525,9 +525,9 @@ impl<F: Fabric> Engine<F> {
         if !self.worker.requests.woken.is_empty() {
             moved |= self.run_tasks();
         }
-        let Worker { has_unreleased_payloads, requests, buffered_bytes, .. } = &self.worker;
+        let Worker { in_place, requests, buffered_bytes, .. } = &self.worker;
         debug_assert!(
-            !has_unreleased_payloads || requests.pending + buffered_bytes > 0,
+            in_place.is_empty() || requests.pending + buffered_bytes > 0,
             "a payload outlives its request"
         );
         self.has_worked = moved;

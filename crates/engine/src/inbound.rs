@@ -5,7 +5,7 @@ use shoal_plan::Lane;
 use crate::comm::create::PendingCreate;
 use crate::fault::Answer;
 use crate::wire::{FaultFrame, Frame, FromSender, Header};
-use crate::{At, Buffer, CommId, Engine, Event, Fabric, Process, Sources};
+use crate::{At, Buffer, CommId, Engine, Event, Fabric, Process, Sources, Transfer};
 
 /// A frame for a group that this process has not finished making.
 pub(crate) struct Premature<M> {
@@ -65,6 +65,8 @@ impl<F: Fabric> Engine<F> {
             Event::Frame { from, lane, ref header, ref payload } => {
                 self.route(from, lane, header, At(&payload.0, payload.1))
             }
+            Event::Received(transfer, ref header) => self.take_received(transfer, header),
+            Event::Sent(transfer) => drop(self.worker.in_place.complete(transfer)),
             Event::Broken { peer, ref comms, is_damaged } => {
                 self.take_broken_channel(peer, comms, is_damaged)
             }
@@ -73,6 +75,15 @@ impl<F: Fabric> Engine<F> {
                 self.take_view(bytes);
             }
         }
+    }
+
+    #[inline(never)]
+    fn take_received(&mut self, transfer: Transfer, header: &Header) {
+        let (memory, offset) =
+            self.worker.in_place.complete(transfer).expect("a cancelled receive has no event");
+        self.worker.in_place.is_delivering = true;
+        self.route(transfer.peer, transfer.lane, header, At(&memory, offset));
+        self.worker.in_place.is_delivering = false;
     }
 
     #[inline(always)]

@@ -13,6 +13,7 @@ mod engine;
 mod error;
 mod fabric;
 mod fault;
+mod in_place;
 mod inbound;
 pub mod limits;
 mod losses;
@@ -35,10 +36,11 @@ pub use comm::standing::Standing;
 pub use engine::Engine;
 pub use error::{Error, ErrorKind};
 pub use fabric::{
-    At, Control, Counter, Event, ExposedBuffer, Fabric, Lifetime, Mapped, Memory, Process, SharedMemory,
-    Sources, Transport,
+    At, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory, Sources,
+    Transfer, Transport,
 };
 pub use fault::{Membership, Samples};
+use in_place::Lifetime;
 pub use missed::Missed;
 pub use p2p::{Buffer, Claim, Envelope, SendMode, Tag};
 pub use parting::{Exposure, Traffic};

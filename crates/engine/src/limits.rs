@@ -280,3 +280,6 @@ pub(crate) const REMEMBERED_CREATES_FROM_GROUP: usize = table(256, 2);
 pub(crate) const LEADER_QUERY_PERIOD: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.
 pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);
+
+/// A plan's receive of at least this size is posted in the transport, which then saves a copy but makes one more system call.
+pub(crate) const POSTED_RECEIVE_BYTES: usize = table(32 << 10, 64);

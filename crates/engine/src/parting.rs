@@ -80,7 +80,7 @@ impl<F: Fabric> Engine<F> {
         &mut self,
         mut copy: impl FnMut(&mut F, &F::Region) -> Option<F::Region>,
     ) -> Exposure {
-        self.worker.release_payloads();
+        self.worker.release_all_buffers();
         let (owners, mut exposure) = (self.owners_of_parts(), Exposure::default());
         let Worker { fabric, requests, single_copy, .. } = &mut self.worker;
         let owner_of = |part| owners.get(&part).copied().unwrap_or(Some(part));

@@ -13,6 +13,7 @@ use crate::coll::LargeLanes;
 use crate::coll::single_copy::SingleCopy;
 use crate::fault::Outages;
 use crate::fault::{Answer, DeadlockProbes, MessageDeadlines, Revocations};
+use crate::in_place::InPlace;
 use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
 use crate::range_set::RangeSet;
 use crate::request::Requests;
@@ -124,8 +125,7 @@ pub(crate) struct Worker<F: Fabric> {
     pub is_guarding: bool,
     /// Whether this pass leaves bulk data for a later one.
     pub holds_bulk: bool,
-    /// Whether the fabric may hold memory that frames were sent from.
-    pub has_unreleased_payloads: bool,
+    pub in_place: InPlace<F::Region>,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
     /// What the process has sent to itself.
@@ -187,7 +187,7 @@ impl<F: Fabric> Worker<F> {
             is_finalizing: false,
             is_guarding: false,
             holds_bulk: false,
-            has_unreleased_payloads: false,
+            in_place: InPlace::default(),
             is_seeking_afar: false,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
@@ -278,26 +278,23 @@ impl<F: Fabric> Worker<F> {
         lifetime: Lifetime<F::Region>,
     ) {
         if !self.is_remote(to) {
-            return self.fabric.send(to, lane, &header, payload, Lifetime::Call);
+            return self.fabric.send(to, lane, &header, payload);
         }
         // The checksum and the socket would each pack it.
         let bytes = header.length();
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
             packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
-        self.has_unreleased_payloads |= matches!(lifetime, Lifetime::UntilReleased(_));
         header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
-        self.fabric.send(to, lane, &header.with_checksum(), payload, lifetime);
+        let header = header.with_checksum();
+        match lifetime {
+            Lifetime::Call => self.fabric.send(to, lane, &header, payload),
+            Lifetime::Request(request, source) => {
+                self.send_in_place(request, (to, lane), &header, payload, source)
+            }
+        }
         if let Some(packed) = packed {
             self.recycle(packed);
-        }
-    }
-
-    /// Must come before memory that was sent [until released](Lifetime::UntilReleased) is changed, or goes back to its owner.
-    #[inline]
-    pub fn release_payloads(&mut self) {
-        if std::mem::take(&mut self.has_unreleased_payloads) {
-            self.fabric.release_payloads();
         }
     }
 

@@ -145,6 +145,17 @@ pub(crate) fn cut_bytes(bytes: usize, element_bytes: usize, parts: usize, index:
     elements.start * element_bytes..elements.end * element_bytes
 }
 
+/// Waits for a strand's oldest posted receive.
+pub(crate) const AWAIT_RECEIVE: Step = Step::AwaitReceive { count: 1 };
+
+/// Waits for the receives that the last steps have posted, which may be served in any order. No older one may be open.
+pub(crate) fn await_posted(steps: &mut Vec<Step>) {
+    let count = steps.iter().rev().take_while(|step| matches!(step, Step::PostReceive { .. })).count();
+    if count > 0 {
+        steps.push(Step::AwaitReceive { count });
+    }
+}
+
 /// Appends a copy, as a longer row or one more row of the previous step where that is possible. So an
 /// algorithm can speak of single blocks, and regular placements still take a step or two.
 pub(crate) fn copy(steps: &mut Vec<Step>, from: BufferOffset, to: BufferOffset, bytes: usize) {

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::builder::PlanBuilder;
+use crate::builder::{PlanBuilder, await_posted};
 use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
 use crate::machine::overlapped_ns;
 use crate::node_barrier::NodeBarrier;
@@ -191,7 +191,7 @@ impl Hierarchical {
             }
             for (part, to) in round.parts.iter().zip(places) {
                 if let Some(link) = part.source.as_ref().filter(is_mine) {
-                    steps.push(Step::Receive {
+                    steps.push(Step::PostReceive {
                         from: rank_of(link),
                         tag: TAG,
                         to,
@@ -199,6 +199,7 @@ impl Hierarchical {
                     });
                 }
             }
+            await_posted(&mut steps);
             node_barrier.hold(leaders, readers, &mut steps);
             known = round.span();
         }

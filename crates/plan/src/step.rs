@@ -99,13 +99,15 @@ pub enum Step {
     Pace { local: usize, strand: usize, mark: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: BufferOffset, bytes: usize },
-    /// Waits for a message. Those with the same sender and tag arrive in order, provided that all or none
-    /// of them are empty. Adjacent receives of one round may be served in any order.
-    Receive { from: Rank, tag: u8, to: BufferOffset, bytes: usize },
+    /// Says where a message goes, and does not wait. It may be written there at any time until it has been awaited, in this round or
+    /// a later one. Messages with the same sender and tag arrive in order, provided that all or none of them are empty.
+    PostReceive { from: Rank, tag: u8, to: BufferOffset, bytes: usize },
+    /// Waits for the strand's `count` oldest posted receives that it has not awaited yet.
+    AwaitReceive { count: usize },
     /// Writes a digest of counts, in [`STAMP_BYTES`](crate::limits::STAMP_BYTES).
     Stamp { to: BufferOffset, digest: u64 },
     /// Fails the call unless the stamp that came from a rank has this digest. So does a message of another length
-    /// than its `Receive`.
+    /// than its `PostReceive`.
     Verify { from: Rank, at: BufferOffset, digest: u64 },
 }
 

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use crate::builder::{PlanBuilder, await_one};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one};
 use crate::{BufferOffset, Layout, Node, Rank, Space, Step, Strand};
 
 /// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
@@ -179,7 +179,10 @@ impl Stream {
             let from = slab_source.load(slab, steps);
             if bytes > 0 {
                 if slab.slab_index >= self.window_slabs {
-                    steps.push(Step::Receive { from: to, tag: self.grant_tag(), to: from, bytes: 0 });
+                    steps.extend([
+                        Step::PostReceive { from: to, tag: self.grant_tag(), to: from, bytes: 0 },
+                        AWAIT_RECEIVE,
+                    ]);
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
@@ -191,12 +194,15 @@ impl Stream {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab)) {
             let (to, bytes) = (slab_source.receive_slot(slab, steps), slab_source.bytes(slab));
             if bytes > 0 {
-                steps.push(Step::Receive {
-                    from: self.rank_on(slab.from, slab),
-                    tag: self.data_tag(),
-                    to,
-                    bytes,
-                });
+                steps.extend([
+                    Step::PostReceive {
+                        from: self.rank_on(slab.from, slab),
+                        tag: self.data_tag(),
+                        to,
+                        bytes,
+                    },
+                    AWAIT_RECEIVE,
+                ]);
             }
             steps.push(Step::Signal { mark: slab.slab_index + 1 });
         }

@@ -27,7 +27,7 @@ fn measure(plan: &Plan, of_step: fn(&Step) -> usize, combine: fn(usize, usize) -
 
 /// Every byte that goes through a socket is also checksummed, by the same rank.
 fn socket_bytes(step: &Step) -> usize {
-    if let Step::Send { bytes, .. } | Step::Receive { bytes, .. } = step { *bytes } else { 0 }
+    if let Step::Send { bytes, .. } | Step::PostReceive { bytes, .. } = step { *bytes } else { 0 }
 }
 
 fn copied_bytes(step: &Step) -> usize {
@@ -40,7 +40,7 @@ fn staged_bytes(step: &Step) -> usize {
         |place: BufferOffset, bytes| if place.space == Space::Shared { place.offset + bytes } else { 0 };
     match *step {
         Step::Copy { to, count, bytes, .. } => end(to.row(count - 1), bytes),
-        Step::Receive { to, bytes, .. } => end(to, bytes),
+        Step::PostReceive { to, bytes, .. } => end(to, bytes),
         _ => 0,
     }
 }

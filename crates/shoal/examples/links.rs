@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Lifetime, Process, Sources, Transport};
+use shoal_engine::{At, Event, Process, Sources, Transport};
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_transport::net::{Endpoint, Network, TcpNetwork};
@@ -56,7 +56,7 @@ fn ping_pong(network: &mut TcpNetwork, me: Process) -> Vec<Duration> {
         let start = Instant::now();
         for sender in [0, 1] {
             match me == sender {
-                true => network.send(1 - me, Lane::Small, &header, At(&payload, 0), Lifetime::Call),
+                true => network.send(1 - me, Lane::Small, &header, At(&payload, 0)),
                 false => receive(network),
             }
         }
@@ -76,13 +76,13 @@ fn stream(network: &mut TcpNetwork, me: Process, frame_bytes: usize) {
                 receive(network);
             }
             if frame < frames {
-                network.send(peer, Lane::Bulk, &header, At(&payload, 0), Lifetime::Call);
+                network.send(peer, Lane::Bulk, &header, At(&payload, 0));
             }
         }
     } else {
         for _ in 0..frames {
             receive(network);
-            network.send(peer, Lane::Small, &Header::bare(0, 0), At(&payload, 0), Lifetime::Call);
+            network.send(peer, Lane::Small, &Header::bare(0, 0), At(&payload, 0));
         }
     }
 }

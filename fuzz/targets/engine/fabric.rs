@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use shoal_engine::wire::Header;
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
+    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport,
 };
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -153,7 +153,7 @@ impl Transport<Memory> for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         touch(payload, header.length());
         self.emit(to, Content::Frame(lane, *header));
     }

@@ -49,7 +49,9 @@ struct Stage<'a> {
     /// By rank and strand: each mark that its counter has reached, and when.
     counters: HashMap<(Rank, usize), Vec<(usize, usize)>>,
     /// By sender, receiver, tag and emptiness: the hops of the messages under way.
-    post: HashMap<(Rank, Rank, u8, bool), VecDeque<usize>>,
+    post: HashMap<Route, VecDeque<usize>>,
+    /// The receives that each strand has posted and not awaited.
+    posted: HashMap<(Rank, usize), VecDeque<Route>>,
     steps_taken: usize,
 }
 
@@ -66,8 +68,8 @@ pub fn play(layout: &Layout, candidate: &Candidate) -> Result<Vec<Hop>> {
         };
         cursors.extend(candidate.plan(rank).strands.into_iter().enumerate().map(start));
     }
-    let (counters, post) = Default::default();
-    let mut stage = Stage { layout, hops: vec![Hop::default()], counters, post, steps_taken: 0 };
+    let (counters, post, posted) = Default::default();
+    let mut stage = Stage { layout, hops: vec![Hop::default()], counters, post, posted, steps_taken: 0 };
     while !cursors.is_empty() {
         let before = stage.steps_taken;
         cursors.retain_mut(|cursor| !stage.finishes(cursor));
@@ -114,8 +116,23 @@ impl Stage<'_> {
                 let load = self.hops[clock + 1].loads.entry((rank, to)).or_default();
                 *load = Load { messages: load.messages + 1, bytes: load.bytes + bytes };
             }
-            Step::Receive { from, tag, bytes, .. } => {
-                return self.post.get_mut(&(from, rank, tag, bytes == 0))?.pop_front();
+            Step::PostReceive { from, tag, bytes, .. } => {
+                self.posted.entry((rank, number)).or_default().push_back((from, rank, tag, bytes == 0));
+            }
+            Step::AwaitReceive { count } => {
+                let posted = self.posted.get_mut(&(rank, number))?;
+                let awaited = || posted.iter().take(count);
+                let has_come = |route| {
+                    self.post.get(route).map_or(0, VecDeque::len)
+                        >= awaited().filter(|it| *it == route).count()
+                };
+                if !awaited().all(has_come) {
+                    return None;
+                }
+                return posted
+                    .drain(..count)
+                    .filter_map(|route| self.post.get_mut(&route)?.pop_front())
+                    .max();
             }
             _ => work(step)
                 .into_iter()
@@ -124,6 +141,9 @@ impl Stage<'_> {
         Some(clock)
     }
 }
+
+/// A sender, a receiver, a tag, and whether the messages are empty.
+type Route = (Rank, Rank, u8, bool);
 
 fn work(step: &Step) -> Option<Work> {
     match step {

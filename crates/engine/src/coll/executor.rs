@@ -9,17 +9,20 @@ use shoal_plan::limits::{STAMP_BYTES, counter_offset, exposed_buffer_offset};
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Plan, Rank, Space, Step, Strand};
 
 use super::buffer_guard::{BufferGuards, Excerpt};
+use super::receives::{Receive, Receives};
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
-use crate::limits::{PARTNER_ROUNDS, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES};
+use crate::limits::{
+    PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES,
+};
 use crate::wire::signature::Signature;
-use crate::wire::{CollFrame, Frame};
+use crate::wire::{CollFrame, Frame, Header};
 use crate::worker::Worker;
 use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
 
-/// A frame that came before its `Receive`.
+/// A frame that came before its `PostReceive`.
 pub(super) struct Unexpected<M> {
     pub from: Rank,
     pub signature: Signature,
@@ -216,8 +219,7 @@ impl<M: Clone> RunningPlan<M> {
                 steps,
                 next: 0,
                 ready: 0,
-                listening: Vec::new(),
-                receiving_until: 0,
+                receives: Receives::default(),
                 reader: SingleCopyReader::default(),
                 upcall: None,
             }
@@ -243,7 +245,7 @@ impl<M: Clone> RunningPlan<M> {
         let steps = self
             .strand_states
             .iter()
-            .map(|strand_state| bytes(&strand_state.steps) + bytes(&strand_state.listening));
+            .map(|strand_state| bytes(&strand_state.steps) + strand_state.receives.heap_bytes());
         let partners = self.partners.iter().filter_map(OnceCell::get).map(bytes);
         bytes(&self.strand_states) + steps.chain(partners).sum::<usize>()
     }
@@ -269,7 +271,7 @@ impl<M: Clone> RunningPlan<M> {
 
     /// Where a frame belongs, if a strand is listening for it. It then counts as received.
     pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
-        self.strand_states.iter_mut().find_map(|strand_state| strand_state.claim(from, tag, bytes))
+        self.strand_states.iter_mut().find_map(|strand_state| strand_state.receives.claim(from, tag, bytes))
     }
 
     /// Whether any strand has a message ahead of it in its present round.
@@ -277,13 +279,13 @@ impl<M: Clone> RunningPlan<M> {
         let unfinished = self.strand_states.iter().filter(|strand_state| !strand_state.is_finished());
         unfinished
             .flat_map(|strand_state| &strand_state.steps[strand_state.next..])
-            .any(|step| matches!(step, Step::Send { .. } | Step::Receive { .. }))
+            .any(|step| matches!(step, Step::Send { .. } | Step::AwaitReceive { .. }))
     }
 
     pub fn needs_network(&self) -> bool {
-        self.strand_states
-            .iter()
-            .any(|strand_state| matches!(strand_state.step(), Some(Step::Send { .. } | Step::Receive { .. })))
+        self.strand_states.iter().any(|strand_state| {
+            matches!(strand_state.step(), Some(Step::Send { .. } | Step::AwaitReceive { .. }))
+        })
     }
 
     /// One rank of each node that the first rounds, or all, send to or receive from. Only a stall pays for finding them.
@@ -301,7 +303,7 @@ impl<M: Clone> RunningPlan<M> {
                         None => &strand_state.steps,
                     };
                     partners.extend(steps.iter().filter_map(|step| match *step {
-                        Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } => Some(peer),
+                        Step::Send { to: peer, .. } | Step::PostReceive { from: peer, .. } => Some(peer),
                         _ => None,
                     }));
                 }
@@ -315,12 +317,7 @@ impl<M: Clone> RunningPlan<M> {
     pub fn awaited(&self, peer_table: &PeerTable, with_receivers: bool, each: &mut impl FnMut(Rank)) {
         let (layout, node) = (peer_table.layout(), peer_table.layout().node_of(peer_table.rank));
         for strand_state in &self.strand_states {
-            // Among adjacent `Receive`s the cursor stays at the first, even once that has had its frame.
-            let current = strand_state.step().filter(|_| strand_state.listening.is_empty());
-            for step in current
-                .into_iter()
-                .chain(strand_state.listening.iter().map(|&index| &strand_state.steps[index]))
-            {
+            if let Some(step) = strand_state.step() {
                 match *step {
                     Step::Await { ref locals, .. } => {
                         each(layout.rank_at(node, locals.start + strand_state.ready))
@@ -328,7 +325,7 @@ impl<M: Clone> RunningPlan<M> {
                     Step::Fetch { local, .. } => each(layout.rank_at(node, local)),
                     Step::Pace { local, .. } => each(layout.rank_at(node, local)),
                     Step::Send { to, .. } if with_receivers => each(to),
-                    Step::Receive { from, .. } => each(from),
+                    Step::AwaitReceive { count } => strand_state.receives.missing(count).for_each(&mut *each),
                     _ => {}
                 }
             }
@@ -350,9 +347,7 @@ struct StrandState<M> {
     next: usize,
     /// At an `Await`: how many of its ranks have been seen.
     ready: usize,
-    /// At adjacent `Receive`s: those that are still open, and the step after the last.
-    listening: Vec<usize>,
-    receiving_until: usize,
+    receives: Receives,
     reader: SingleCopyReader,
     /// At a user's arithmetic.
     upcall: Option<Arc<Upcall<M>>>,
@@ -360,7 +355,7 @@ struct StrandState<M> {
 
 impl<M: Clone> StrandState<M> {
     fn enter(&mut self, round: usize) {
-        (self.round, self.next, self.receiving_until) = (round, 0, 0);
+        (self.round, self.next) = (round, 0);
         if let Some(strand) = &self.strand
             && !self.is_finished()
             && self.written.replace(round) != Some(round)
@@ -387,8 +382,11 @@ impl<M: Clone> StrandState<M> {
         while !self.is_finished() {
             match self.steps.get(self.next) {
                 None => self.enter(self.round + 1),
-                // What has been done is published before the strand gives way.
-                Some(step) if work_bytes >= SLICE_BYTES && !matches!(step, Step::Signal { .. }) => {
+                // What has been done is published, and receives are posted, before the strand gives way.
+                Some(step)
+                    if work_bytes >= SLICE_BYTES
+                        && !matches!(step, Step::Signal { .. } | Step::PostReceive { .. }) =>
+                {
                     break;
                 }
                 Some(_) => match self.perform(context)? {
@@ -396,6 +394,13 @@ impl<M: Clone> StrandState<M> {
                     None => break,
                 },
             }
+        }
+        while let Some(Receive { from, tag, to, bytes }) = self.receives.next_for_transport() {
+            let Context { worker, peer_table, spaces, lane, .. } = context;
+            let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });
+            let (from, header) =
+                (peer_table.group.process(from), Header::new(peer_table.id, frame, bytes, 0));
+            worker.post_receive(spaces.request, (from, *lane), &header, spaces.at(to));
         }
         Ok(self.position() != start)
     }
@@ -524,8 +529,11 @@ impl<M: Clone> StrandState<M> {
                 let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });
                 // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
                 let is_steady = lane == Lane::Bulk && from.space == Space::Input;
-                let lifetime =
-                    if is_steady { Lifetime::UntilReleased(spaces.at(from)) } else { Lifetime::Call };
+                let lifetime = if is_steady {
+                    Lifetime::Request(spaces.request, spaces.at(from))
+                } else {
+                    Lifetime::Call
+                };
                 // The place of an empty message means nothing, and may be in a buffer that the call lacks.
                 let payload = spaces.source(
                     worker,
@@ -537,7 +545,15 @@ impl<M: Clone> StrandState<M> {
                 payload.release(worker);
                 bytes
             }
-            Step::Receive { .. } => return self.receive(context),
+            Step::PostReceive { from, tag, to, bytes } => {
+                self.post_receive(context, Receive { from, tag, to, bytes })?
+            }
+            Step::AwaitReceive { count } => {
+                if !self.receives.take(count) {
+                    return Ok(None);
+                }
+                0
+            }
             Step::Stamp { to, digest } => {
                 worker.fabric.write(spaces.at(to), &digest.to_le_bytes());
                 0
@@ -580,58 +596,25 @@ impl<M: Clone> StrandState<M> {
         Ok(Some(bytes))
     }
 
-    /// Opens a run of receives, serves what has come early, and passes the run once all of it is served.
-    fn receive<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
-        let mut work_bytes = 0;
-        if self.receiving_until <= self.next {
-            let run = self.steps[self.next..].iter().take_while(|step| matches!(step, Step::Receive { .. }));
-            self.receiving_until = self.next + run.count();
-            self.listening.extend(self.next..self.receiving_until);
-            let mut index = 0;
-            while let Some(unexpected) = context.unexpected.get(index).filter(|_| !self.listening.is_empty())
-            {
-                let ours = unexpected.signature == context.spaces.signature;
-                let Some(to) = ours
-                    .then(|| self.claim(unexpected.from, unexpected.tag, unexpected.data.bytes))
-                    .flatten()
-                else {
-                    index += 1;
-                    continue;
-                };
-                let to = to.map_err(|cause| context.peer_table.blame(unexpected.from, cause))?;
-                let data = context.unexpected.remove(index).data;
-                context.spaces.store(
-                    context.worker,
-                    At(&data.memory, 0),
-                    to,
-                    data.bytes,
-                    self.is_output_uncached,
-                );
-                work_bytes += data.bytes;
-                context.worker.recycle(data);
-            }
-        }
-        Ok(self.listening.is_empty().then(|| {
-            self.next = self.receiving_until;
-            work_bytes
-        }))
-    }
-
-    fn claim(
+    /// Opens a receive, and serves it if its message has come already. Returns the bytes that it copied.
+    fn post_receive<F: Fabric<Region = M>>(
         &mut self,
-        sender: Rank,
-        sent_tag: u8,
-        sent_bytes: usize,
-    ) -> Option<Result<BufferOffset, Cause>> {
-        let (position, to) =
-            self.listening.iter().enumerate().find_map(|(position, &index)| match self.steps[index] {
-                Step::Receive { from, tag, to, bytes } if (from, tag) == (sender, sent_tag) => {
-                    Some((position, if bytes == sent_bytes { Ok(to) } else { Err(Cause::Counts) }))
-                }
-                _ => None,
-            })?;
-        self.listening.remove(position);
-        Some(to)
+        Context { worker, peer_table, unexpected, spaces, .. }: &mut Context<F>,
+        receive: Receive,
+    ) -> Result<usize, Failure> {
+        let Receive { from, tag, to, bytes } = receive;
+        let wants_in_place = bytes >= POSTED_RECEIVE_BYTES
+            && spaces.guarded_part(to, bytes).is_none()
+            && !worker.fabric.is_scattered(spaces.at(to).0);
+        self.receives.post(receive, wants_in_place);
+        let is_ours = |it: &Unexpected<M>| (it.from, it.tag, it.signature) == (from, tag, spaces.signature);
+        let Some(index) = unexpected.iter().position(is_ours) else { return Ok(0) };
+        let data = unexpected.remove(index).data;
+        let claimed = self.receives.claim(from, tag, data.bytes).expect("it has just been posted");
+        let to = claimed.map_err(|cause| peer_table.blame(from, cause))?;
+        spaces.store(worker, At(&data.memory, 0), to, bytes, self.is_output_uncached);
+        worker.recycle(data);
+        Ok(bytes)
     }
 
     /// Whether a counter has reached `mark` in this very call.

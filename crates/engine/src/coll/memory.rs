@@ -132,7 +132,6 @@ impl<F: Fabric> Engine<F> {
     #[cold]
     pub fn take_idle_memory(&mut self) -> Vec<F::Region> {
         let mut idle = Vec::new();
-        self.worker.release_payloads();
         self.worker.empty_pool(&mut idle);
         self.worker.large_lanes.scratch_bytes = 0;
         for (comm, lane) in &self.worker.large_lanes.recent {

@@ -9,6 +9,7 @@ mod executor;
 mod memory;
 pub(crate) mod observation;
 mod plans;
+mod receives;
 pub(crate) mod single_copy;
 mod upcall;
 mod vector;
@@ -239,7 +240,7 @@ pub(crate) struct Collectives<F: Fabric> {
     /// Its handle and key, which are unknown until the node's first member has said where it is.
     pub segment: Option<(F::Region, u64)>,
     lane_queues: [LaneQueue<F>; 2],
-    /// Frames that came before their `Receive`. Plans bound them, and no peer is more than one call ahead.
+    /// Frames that came before their `PostReceive`. Plans bound them, and no peer is more than one call ahead.
     unexpected: Vec<Unexpected<F::Region>>,
 }
 
@@ -420,7 +421,7 @@ impl<F: Fabric> Collectives<F> {
             moved = true;
             worker.single_copy.settle(request);
             if lane == Lane::Bulk {
-                worker.release_payloads();
+                worker.release_buffers(request);
             }
             if lane_queue.proceed(worker, peer_table)? {
                 lane_queue.prepare(worker, peer_table, segment, lane)?;
@@ -440,7 +441,7 @@ impl<F: Fabric> Collectives<F> {
         Ok(moved)
     }
 
-    /// Takes a frame to its `Receive`, or keeps it until that is reached.
+    /// Takes a frame to its `PostReceive`, or keeps it until that is reached.
     pub fn deliver(
         &mut self,
         worker: &mut Worker<F>,
@@ -455,7 +456,9 @@ impl<F: Fabric> Collectives<F> {
                 && let Some(to) = running_plan.claim(from, tag, bytes)
             {
                 let to = to.map_err(|cause| peer_table.blame(from, cause))?;
-                spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
+                if !worker.in_place.is_delivering {
+                    spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
+                }
                 return Ok(());
             }
         }
@@ -467,12 +470,12 @@ impl<F: Fabric> Collectives<F> {
     /// Ends every pending call with an error, and lets go of its buffers. No other call will run, so the plans go too.
     pub fn fail(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, failure: Failure) {
         self.unexpected.clear();
-        worker.release_payloads();
         for lane_queue in &mut self.lane_queues {
             // Its memory outlives the loans.
             let mut ended = std::mem::take(lane_queue);
             lane_queue.finished = ended.finished;
             for pending in ended.queue.drain(..) {
+                worker.release_buffers(pending.request);
                 let error = peer_table.error(
                     worker,
                     failure,

@@ -34,6 +34,10 @@ pub enum Event<M> {
         /// The lane that it came on.
         lane: Lane,
     },
+    /// The next frame from a process has arrived, whole and undamaged, in the buffer of a [posted receive](Transport::post).
+    Received(Transfer, Header),
+    /// A frame that was [sent in place](Transport::send_in_place) no longer needs its source.
+    Sent(Transfer),
     /// Frames for `peer` have made no progress for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT), though new connections
     /// were tried. It comes again for as long as that lasts. The frames are kept, and arrive if the link heals.
     Broken {
@@ -48,22 +52,16 @@ pub enum Event<M> {
     View(Vec<u8>),
 }
 
-/// For how long the payload of a frame stays as it is.
-pub enum Lifetime<'a, M> {
-    /// Until [`Transport::send`] returns.
-    Call,
-    /// The same bytes lie here until [`Transport::release_payloads`]: the payload itself, or what it is a copy of. If the frame
-    /// is acknowledged by then, they are never copied.
-    UntilReleased(At<'a, M>),
+/// Names a send or a posted receive whose buffer the transport holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transfer {
+    /// The process at the other end.
+    pub peer: Process,
+    /// The lane of its frame.
+    pub lane: Lane,
+    /// The caller chooses this, and never uses it twice.
+    pub id: [u64; 2],
 }
-
-impl<M> Clone for Lifetime<'_, M> {
-    fn clone(&self) -> Self {
-        *self
-    }
-}
-
-impl<M> Copy for Lifetime<'_, M> {}
 
 /// Carries frames exactly once and in order on each lane. `M` is a [handle to memory](super::Memory::Region).
 pub trait Transport<M> {
@@ -78,9 +76,24 @@ pub trait Transport<M> {
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool;
     /// Sends a frame to another process, where it arrives once, after all earlier ones on the lane. What cannot leave at once is
     /// copied and queued.
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<M>, lifetime: Lifetime<M>);
-    /// Copies the payloads that may yet have to be sent again, and lets go of the memory that they were sent from.
-    fn release_payloads(&mut self) {}
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<M>);
+    /// Like [`send`](Self::send), but `source` has the same bytes as `payload`, and the transport may keep it in place of a copy.
+    /// Returns whether it has. If so, `source` must stay as it is until [`Event::Sent`] or [`release`](Self::release).
+    fn send_in_place(&mut self, transfer: Transfer, header: &Header, payload: At<M>, _source: At<M>) -> bool {
+        self.send(transfer.peer, transfer.lane, header, payload);
+        false
+    }
+    /// Lets go of a send's source at once, after copying it if the frame may have to be sent again. Its event may still come.
+    fn release(&mut self, _transfer: Transfer) {}
+
+    /// Posts a receive, and returns whether the transport has taken it. If so, the next frame from that peer and lane that
+    /// [is like](Header::is_like) `header` comes as [`Event::Received`], with its payload at `to`. Until then, `to` holds rubbish.
+    fn post(&mut self, _transfer: Transfer, _header: &Header, _to: At<M>) -> bool {
+        false
+    }
+    /// Takes back a posted receive, whose buffer is never touched again. Its frame is not lost, and comes as [`Event::Frame`].
+    fn cancel(&mut self, _transfer: Transfer) {}
+
     /// Drops what is queued for a failed process, and any connection to it.
     fn forget(&mut self, process: Process);
     /// Sends what it can of the queued frames, and looks for a bounded number of new events.

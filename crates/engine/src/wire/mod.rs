@@ -68,6 +68,11 @@ impl Header {
         (self.kind_and_length & 0xff_ffff) as usize
     }
 
+    /// Whether two headers differ at most in their numbers and checksums.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (self.comm, self.words, self.kind_and_length) == (other.comm, other.words, other.kind_and_length)
+    }
+
     pub(crate) fn with_checksum(self) -> Self {
         Self { header_checksum: checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]), ..self }
     }

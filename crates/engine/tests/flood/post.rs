@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, JobConfig, Lifetime, Memory as _, Process, SharedMemory,
-    Sources, Transport,
+    At, Control, Counter, Event, ExposedBuffer, JobConfig, Memory as _, Process, SharedMemory, Sources,
+    Transport,
 };
 use shoal_plan::{Lane, Machine, RankMap};
 
@@ -120,7 +120,7 @@ impl Transport<Memory> for Post {
         self.queued_for.contains(&to)
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>, _: Lifetime<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         let payload = (memory(bytes_at(payload, header.length())), 0);
         self.sent.push_back((to, Event::Frame { from: self.me, header: *header, payload, lane }));
         self.queued_for.insert(to);

@@ -16,7 +16,7 @@
 
 use std::ops::Range;
 
-use crate::builder::{PlanBuilder, await_one, copy, cut};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, copy, cut};
 use crate::hierarchical::Hierarchical;
 use crate::limits::{PACKED_SLAB_BYTES, RING_BYTES};
 use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Rows, Space, Step, Strand};
@@ -243,7 +243,7 @@ impl Climber {
             copy(steps, from, self.slots.row(self.builder.local), bytes);
             steps.extend([Step::Signal { mark }, await_one(local, TREE, mark)]);
         } else {
-            steps.push(Step::Receive { from: to, tag: GRANT_TAG, to: from, bytes: 0 });
+            steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
             steps.push(Step::Send { to, tag: DATA_TAG, from, bytes });
         }
     }
@@ -256,7 +256,7 @@ impl Climber {
             steps.push(Step::Signal { mark });
         } else {
             steps.push(Step::Send { to: from, tag: GRANT_TAG, from: to, bytes: 0 });
-            steps.push(Step::Receive { from, tag: DATA_TAG, to, bytes });
+            steps.extend([Step::PostReceive { from, tag: DATA_TAG, to, bytes }, AWAIT_RECEIVE]);
         }
     }
 }

@@ -16,7 +16,7 @@
 
 use std::iter::successors;
 
-use crate::builder::{PlanBuilder, copy};
+use crate::builder::{PlanBuilder, await_posted, copy};
 use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
 use crate::node_barrier::NodeBarrier;
 use crate::pattern::radix_choices;
@@ -110,6 +110,7 @@ impl Digits {
             for digit in self.digits(unit) {
                 self.receive(builder, unit, digit, &mut bundles, &mut steps);
             }
+            await_posted(&mut steps);
             let is_last = unit * self.radix >= self.nodes;
             node_barrier.hold(leaders, if is_last { builder.locals } else { leaders }, &mut steps);
         }
@@ -190,7 +191,7 @@ impl Digits {
         let bytes = self.message_bytes(builder, sender, unit, digit);
         let mut to = builder.shared(bytes);
         if self.leader(builder, builder.node, digit) == builder.rank {
-            steps.push(Step::Receive { from: self.leader(builder, sender, digit), tag: TAG, to, bytes });
+            steps.push(Step::PostReceive { from: self.leader(builder, sender, digit), tag: TAG, to, bytes });
         }
         for distance in self.distances(unit, digit) {
             bundles[distance] = to;

@@ -17,7 +17,7 @@
 
 use std::ops::Range;
 
-use crate::builder::{PlanBuilder, copy, cut_bytes};
+use crate::builder::{PlanBuilder, await_posted, copy, cut_bytes};
 use crate::limits::{RING_BYTES, UNCREDITED_BYTES};
 use crate::node_barrier::NodeBarrier;
 use crate::order::{Merger, Operand, Subtree, count_values, values};
@@ -245,10 +245,16 @@ impl<'a> Halver<'a> {
             {
                 let bytes = known[index].len() * overlap.len();
                 let to = self.builder.scratch(bytes);
-                self.steps.push(Step::Receive { from: self.leader(team, peer, node), tag: TAG, to, bytes });
+                self.steps.push(Step::PostReceive {
+                    from: self.leader(team, peer, node),
+                    tag: TAG,
+                    to,
+                    bytes,
+                });
                 arrivals.push((to, overlap, index));
             }
         }
+        await_posted(&mut self.steps);
         arrivals.into_iter().for_each(|(at, overlap, part)| self.file(at, &overlap, &new, rows(part)));
         new
     }
@@ -264,13 +270,14 @@ impl<'a> Halver<'a> {
         }
         for (peer, overlap) in self.holders(team, team, &old).into_iter().filter(|(peer, _)| *peer != node) {
             let from = self.leader(team, peer, node);
-            self.steps.push(Step::Receive {
+            self.steps.push(Step::PostReceive {
                 from,
                 tag: TAG,
                 to: result + overlap.start,
                 bytes: overlap.len(),
             });
         }
+        await_posted(&mut self.steps);
     }
 
     /// Edges are proportional, so that the segments of even parts nest exactly.

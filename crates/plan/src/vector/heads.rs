@@ -5,7 +5,7 @@
 
 use super::count_table::Run;
 use super::{HEADS, Shape};
-use crate::builder::PlanBuilder;
+use crate::builder::{PlanBuilder, await_posted};
 use crate::limits::STAMP_BYTES;
 use crate::{BufferOffset, Step, Strand};
 
@@ -61,8 +61,9 @@ fn receive(builder: &PlanBuilder, shape: Shape, heads: &[Head], steps: &mut Vec<
     let mine = heads.iter().filter(|head| head.leader == builder.local);
     let mine = mine.map(|head| (head, shape.counterpart(builder, head.run.peer, 0)));
     for (head, from) in mine.clone() {
-        steps.push(Step::Receive { from, tag: TAG, to: head.place, bytes: STAMP_BYTES + head.bytes });
+        steps.push(Step::PostReceive { from, tag: TAG, to: head.place, bytes: STAMP_BYTES + head.bytes });
     }
+    await_posted(steps);
     steps.extend(mine.map(|(head, from)| Step::Verify { from, at: head.place, digest: head.run.digest }));
     steps.push(Step::Signal { mark: VERIFIED });
     let leaders = heads.iter().map(|head| head.leader);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use super::count_table::Run;
 use super::{STREAM, Shape};
-use crate::builder::{PlanBuilder, Ring, await_one, cut, stride};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one, cut, stride};
 use crate::limits::{LINE_BYTES, RING_BYTES};
 use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
 use crate::{Rank, Space, Step, Strand};
@@ -117,7 +117,7 @@ impl Way {
         );
         steps.push(self.builder.await_all(PACK, slab_index + 1));
         steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier)));
-        steps.push(Step::Receive { from: to, tag: GRANT_TAG, to: from, bytes: 0 });
+        steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
         steps.extend([Step::Send { to, tag: DATA_TAG, from, bytes }, Step::Signal { mark: slab_index + 1 }]);
     }
 
@@ -131,7 +131,8 @@ impl Way {
             self.ring.predecessor(slab_index).map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
         );
         steps.extend([
-            Step::Receive { from, tag: DATA_TAG, to, bytes },
+            Step::PostReceive { from, tag: DATA_TAG, to, bytes },
+            AWAIT_RECEIVE,
             Step::Signal { mark: slab_index + 1 },
         ]);
     }

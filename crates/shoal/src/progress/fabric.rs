@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use shoal_engine::wire::Header;
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Lifetime, Mapped, Memory, Process, SharedMemory, Sources,
+    At, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources, Transfer,
     Transport,
 };
 use shoal_os::descriptor::{Checked, await_input};
@@ -354,25 +354,41 @@ impl Transport<Region> for RealFabric {
     }
 
     #[inline]
-    fn send(
-        &mut self,
-        to: Process,
-        lane: Lane,
-        header: &Header,
-        payload: At<Region>,
-        lifetime: Lifetime<Region>,
-    ) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Region>) {
         match self.node.local(to) {
             Some(local) => self.node.send(local, lane, header, payload),
             None => {
                 self.recorder.count_sent(header.length());
-                self.network.send(to, lane, header, payload, lifetime);
+                self.network.send(to, lane, header, payload);
             }
         }
     }
 
-    fn release_payloads(&mut self) {
-        self.network.release_payloads();
+    fn send_in_place(
+        &mut self,
+        transfer: Transfer,
+        header: &Header,
+        payload: At<Region>,
+        source: At<Region>,
+    ) -> bool {
+        if self.node.local(transfer.peer).is_some() {
+            self.send(transfer.peer, transfer.lane, header, payload);
+            return false;
+        }
+        self.recorder.count_sent(header.length());
+        self.network.send_in_place(transfer, header, payload, source)
+    }
+
+    fn release(&mut self, transfer: Transfer) {
+        self.network.release(transfer);
+    }
+
+    fn post(&mut self, transfer: Transfer, header: &Header, to: At<Region>) -> bool {
+        self.node.local(transfer.peer).is_none() && self.network.post(transfer, header, to)
+    }
+
+    fn cancel(&mut self, transfer: Transfer) {
+        self.network.cancel(transfer);
     }
 
     fn forget(&mut self, process: Process) {
@@ -402,7 +418,7 @@ impl Transport<Region> for RealFabric {
             return Some(frame);
         }
         let event = self.network.next_event()?;
-        if let Event::Frame { header, .. } = &event {
+        if let Event::Frame { header, .. } | Event::Received(_, header) = &event {
             self.recorder.count_received(header.length());
         }
         Some(event)

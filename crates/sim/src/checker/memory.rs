@@ -117,6 +117,20 @@ impl Memory {
         })
     }
 
+    /// Checks that every use of `range` so far is sure to be over.
+    pub fn check_free(&self, range: Range<usize>, clock: &Clock) -> Result<(), Refusal> {
+        for (&start, cell) in self.cells.range(..range.end).rev() {
+            let common = start.max(range.start)..range.end.min(start + cell.value.bytes());
+            if common.is_empty() {
+                break;
+            }
+            if let Some(other) = cell.rival(&common, clock) {
+                return Err(Refusal::Race { offset: common.start, other });
+            }
+        }
+        Ok(())
+    }
+
     fn write_row(&mut self, row: Range<usize>, value: Value, clock: &Clock) -> Result<(), Refusal> {
         while let Some((&start, cell)) = self.cells.range_mut(..row.end).next_back()
             && let end = start + cell.value.bytes()

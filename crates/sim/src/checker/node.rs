@@ -1,6 +1,6 @@
 //! Runs the strands of one node as far as they can go, and judges what they leave.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use shoal_plan::limits::{MESSAGE_BYTES, SHARED_BYTES, STAMP_BYTES};
 use shoal_plan::{BufferOffset, Call, Layout, Node, Plan, Rank, Rows, Space, Step, Strand};
@@ -28,6 +28,19 @@ struct Runner<'a> {
     steps: Vec<Step>,
     index: usize,
     clock: Clock,
+    /// Its receives that have not had their messages, oldest first.
+    posted: VecDeque<Posted>,
+    /// At an `AwaitReceive`: how many of its messages have come.
+    arrived: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Posted {
+    route: Route,
+    to: BufferOffset,
+    bytes: usize,
+    /// Whether all earlier uses of its buffer are known to have ended before it was posted.
+    is_checked: bool,
 }
 
 impl Runner<'_> {
@@ -51,6 +64,10 @@ impl Runner<'_> {
     }
 }
 
+fn buffer_key(local: usize, BufferOffset { space, offset }: BufferOffset) -> (usize, usize, usize) {
+    (space as usize, if space == Space::Shared { 0 } else { local }, offset)
+}
+
 struct RankState<'a> {
     rank: Rank,
     input_bytes: usize,
@@ -70,6 +87,9 @@ pub struct NodeRun<'a> {
     ready: VecDeque<usize>,
     ranks: Vec<RankState<'a>>,
     shared: Memory,
+    /// The buffers of all posted receives, which no step may touch. The key is the space, its owner unless it is shared, and the
+    /// offset. The value is the end.
+    posted_buffers: BTreeMap<(usize, usize, usize), usize>,
     pub counters: Counters,
     pub post: Post,
     pub steps: usize,
@@ -102,7 +122,18 @@ impl<'a> NodeRun<'a> {
             });
             for (number, strand) in plans[rank].strands.iter().enumerate() {
                 let (steps, clock) = (Vec::new(), counters.clock(number, local));
-                runners.push(Runner { rank, local, number, strand, next_round: 0, steps, index: 0, clock });
+                runners.push(Runner {
+                    rank,
+                    local,
+                    number,
+                    strand,
+                    next_round: 0,
+                    steps,
+                    index: 0,
+                    clock,
+                    posted: VecDeque::new(),
+                    arrived: 0,
+                });
             }
         }
         Self {
@@ -114,6 +145,7 @@ impl<'a> NodeRun<'a> {
             runners,
             ranks,
             shared: Memory::undefined(SHARED_BYTES),
+            posted_buffers: BTreeMap::new(),
             counters,
             post: Post::default(),
             steps: 0,
@@ -144,14 +176,22 @@ impl<'a> NodeRun<'a> {
 
     fn advance(&mut self, runner: usize) -> Result<(), Breach> {
         while let Some(step) = self.runners[runner].step() {
+            if matches!(step, Step::Await { .. }) {
+                self.check_posted(runner)?;
+            }
             if !self.take(runner, step)? {
-                break;
+                return Ok(());
             }
             let Runner { steps, index, .. } = &mut self.runners[runner];
-            overlap::check(&steps[..=*index])?;
+            overlap::check(&steps[*index])?;
             *index += 1;
             self.steps += 1;
         }
+        require!(
+            self.runners[runner].posted.is_empty(),
+            Unpaired,
+            "a strand ends with a receive that it has not awaited"
+        );
         Ok(())
     }
 
@@ -195,9 +235,11 @@ impl<'a> NodeRun<'a> {
             Step::Send { to, tag, from, bytes } => {
                 self.send(runner, Route { from: rank, to, tag }, from, bytes)?
             }
-            Step::Receive { from, tag, to, bytes } => {
-                return self.receive(runner, Route { from, to: rank, tag }, to, bytes);
-            }
+            Step::PostReceive { from, tag, to, bytes } => self.post_receive(
+                runner,
+                Posted { route: Route { from, to: rank, tag }, to, bytes, is_checked: false },
+            )?,
+            Step::AwaitReceive { count } => return self.await_receives(runner, count),
         }
         Ok(true)
     }
@@ -231,18 +273,63 @@ impl<'a> NodeRun<'a> {
         self.post.send(runner, Message { route, value, started, sent_at })
     }
 
-    fn receive(
-        &mut self,
-        runner: usize,
-        route: Route,
-        to: BufferOffset,
-        bytes: usize,
-    ) -> Result<bool, Breach> {
+    fn post_receive(&mut self, runner: usize, posted: Posted) -> Result<(), Breach> {
+        let (Posted { route, to, bytes, .. }, local) = (posted, self.runners[runner].local);
         self.check_route(route)?;
-        let Some(message) = self.post.receive(route, runner, bytes)? else { return Ok(false) };
-        self.counters.hear(&mut self.runners[runner].clock, &message.started);
-        self.write(runner, to, message.value)?;
+        if bytes > 0 {
+            self.require_unposted(local, to.space, Extent::run(to.offset, bytes))?;
+            self.posted_buffers.insert(buffer_key(local, to), to.offset + bytes);
+        }
+        self.runners[runner].posted.push_back(posted);
+        Ok(())
+    }
+
+    fn await_receives(&mut self, runner: usize, count: usize) -> Result<bool, Breach> {
+        while self.runners[runner].arrived < count {
+            let Runner { local, posted, arrived, clock, .. } = &mut self.runners[runner];
+            require!(!posted.is_empty(), Malformed, "it awaits more receives than are posted");
+            let Posted { route, to, bytes, .. } = posted[0];
+            let Some(message) = self.post.receive(route, runner, bytes)? else { return Ok(false) };
+            posted.pop_front();
+            *arrived += 1;
+            if bytes > 0 {
+                self.posted_buffers.remove(&buffer_key(*local, to));
+            }
+            self.counters.hear(clock, &message.started);
+            self.write(runner, to, message.value)?;
+        }
+        self.runners[runner].arrived = 0;
         Ok(true)
+    }
+
+    /// A message may land as soon as its receive is posted, so an `Await` after that must not be what frees its buffer.
+    fn check_posted(&mut self, runner: usize) -> Result<(), Breach> {
+        for index in 0..self.runners[runner].posted.len() {
+            let Runner { local, posted, clock, .. } = &mut self.runners[runner];
+            let Posted { to, bytes, ref mut is_checked, .. } = posted[index];
+            let range = to.offset..to.offset + bytes;
+            match to.space {
+                _ if std::mem::replace(is_checked, true) || bytes == 0 => Ok(()),
+                Space::Input => Ok(()), // The write itself is refused.
+                Space::Output => self.ranks[*local].output.check_free(range, clock),
+                Space::Scratch => self.ranks[*local].scratch.check_free(range, clock),
+                Space::Shared => self.shared.check_free(range, clock),
+            }
+            .map_err(|refusal| self.explain(refusal, to.space))?;
+        }
+        Ok(())
+    }
+
+    fn require_unposted(&self, owner: usize, space: Space, extent: Extent) -> Result<(), Breach> {
+        if extent.is_empty() {
+            return Ok(());
+        }
+        let span = extent.span();
+        let before_end = buffer_key(owner, space.at(0))..buffer_key(owner, space.at(span.end));
+        let mut near = self.posted_buffers.range(before_end).rev().take_while(|(_, end)| **end > span.start);
+        let clash = near.any(|(&(_, _, start), &end)| extent.touches(&(start..end)));
+        require!(!clash, Race, "a posted receive may write that part of {space:?} at any time");
+        Ok(())
     }
 
     fn check_route(&self, Route { from, to, .. }: Route) -> Result<(), Breach> {
@@ -267,6 +354,7 @@ impl<'a> NodeRun<'a> {
         space: Space,
         extent: Extent,
     ) -> Result<Value, Breach> {
+        self.require_unposted(owner, space, extent)?;
         let (owner, clock) = (&mut self.ranks[owner], &self.runners[runner].clock);
         match space {
             _ if extent.is_empty() => Ok(Value::default()),
@@ -287,6 +375,7 @@ impl<'a> NodeRun<'a> {
 
     fn write_rows(&mut self, runner: usize, to: Rows, extent: Extent, value: Value) -> Result<(), Breach> {
         let (Runner { local, clock, .. }, space) = (&self.runners[runner], to.first.space);
+        self.require_unposted(*local, space, extent)?;
         match space {
             _ if extent.is_empty() => Ok(()),
             Space::Input => return Err(Breach(Rule::OutOfBounds, "it writes to the input".into())),

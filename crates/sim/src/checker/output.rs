@@ -51,6 +51,12 @@ impl<'a> Output<'a> {
         self.memory.write(extent, value, clock)
     }
 
+    /// See [`Memory::check_free`].
+    pub fn check_free(&mut self, range: Range<usize>, clock: &Clock) -> Result<(), Refusal> {
+        self.restore()?;
+        self.memory.check_free(range, clock)
+    }
+
     /// What has not been compared with the result yet, by offset.
     pub fn unverified(&self) -> impl Iterator<Item = (usize, &Value)> {
         self.memory.contents()

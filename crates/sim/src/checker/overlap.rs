@@ -8,9 +8,8 @@ use shoal_plan::{BufferOffset, Space, Step};
 use super::extent::Extent;
 use super::{Breach, require};
 
-/// Checks the last of `steps`, which are the start of a round.
-pub fn check(steps: &[Step]) -> Result<(), Breach> {
-    let Some((step, earlier)) = steps.split_last() else { return Ok(()) };
+/// Checks that a step does not write over what it has yet to read.
+pub fn check(step: &Step) -> Result<(), Breach> {
     match *step {
         Step::Copy { from, to, count, bytes } => {
             require!(count < 2 || to.stride >= bytes, Overlap, "the rows that it writes overlap each other");
@@ -25,14 +24,7 @@ pub fn check(steps: &[Step]) -> Result<(), Breach> {
         Step::Fold { from, count, to, bytes } => {
             require_same_or_apart((0..count).map(|row| from.row(row)), to, bytes)?;
         }
-        Step::Receive { to, bytes, .. } => {
-            let mut adjacent = earlier.iter().rev().map_while(|step| match *step {
-                Step::Receive { to, bytes, .. } => Some((to, bytes)),
-                _ => None,
-            });
-            let clash = adjacent.any(|other| touch((to, bytes), other));
-            require!(!clash, Overlap, "an adjacent receive, which may be served later, writes there too");
-        }
+        Step::PostReceive { .. } | Step::AwaitReceive { .. } => {}
         Step::Expose { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
     }

@@ -15,13 +15,13 @@ mod tests;
 mod world;
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::{self, Header};
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
+    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transfer, Transport,
 };
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
@@ -50,17 +50,17 @@ pub struct Port {
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
     /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
-    unreleased: Vec<(Memory, usize, Header)>,
+    unreleased: BTreeMap<[u64; 2], (Memory, usize, Header)>,
 }
 
 impl Port {
     pub(crate) fn new(me: Process, world: Rc<RefCell<World>>) -> Self {
-        Self { me, world, gathered: VecDeque::new(), on_show: None, unreleased: Vec::new() }
+        Self { me, world, gathered: VecDeque::new(), on_show: None, unreleased: BTreeMap::new() }
     }
 
     /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
     pub(crate) fn holds_payload_in(&self, memory: &Memory) -> bool {
-        self.unreleased.iter().any(|(held, ..)| held.is(memory))
+        self.unreleased.values().any(|(held, ..)| held.is(memory))
     }
 
     /// Spends the time that it takes to pass over some memory.
@@ -244,24 +244,12 @@ impl Transport<Memory> for Port {
         self.world.borrow().hosts[self.me].backlogged.contains(&Route { from: self.me, to, lane })
     }
 
-    fn send(
-        &mut self,
-        to: Process,
-        lane: Lane,
-        header: &Header,
-        payload: At<Memory>,
-        lifetime: Lifetime<Memory>,
-    ) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
         assert_ne!(to, self.me, "frames go to other processes");
         let most =
             if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
         self.handle(to, header.length());
-        if let Lifetime::UntilReleased(At(memory, offset)) = lifetime
-            && header.length() > 0
-        {
-            self.unreleased.push((memory.clone(), offset, *header));
-        }
         let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
         let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
         assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
@@ -269,11 +257,23 @@ impl Transport<Memory> for Port {
         world.send(Route { from: self.me, to, lane }, *header, payload);
     }
 
-    fn release_payloads(&mut self) {
-        for (memory, offset, header) in self.unreleased.drain(..) {
-            let checksum = wire::checksum(&memory.read(offset, header.length()));
-            assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
-        }
+    /// It holds every source for as long as it may, and checks it at the end.
+    fn send_in_place(
+        &mut self,
+        transfer: Transfer,
+        header: &Header,
+        payload: At<Memory>,
+        source: At<Memory>,
+    ) -> bool {
+        self.send(transfer.peer, transfer.lane, header, payload);
+        self.unreleased.insert(transfer.id, (source.0.clone(), source.1, *header));
+        true
+    }
+
+    fn release(&mut self, transfer: Transfer) {
+        let (memory, offset, header) = self.unreleased.remove(&transfer.id).expect("it is released once");
+        let checksum = wire::checksum(&memory.read(offset, header.length()));
+        assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
     }
 
     fn forget(&mut self, process: Process) {
@@ -302,7 +302,7 @@ impl Transport<Memory> for Port {
         let event = self.gathered.pop_front()?;
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
-            Event::View(_) => {}
+            Event::View(_) | Event::Received(..) | Event::Sent(_) => {}
             Event::Broken { peer, comms, .. } => self
                 .world
                 .borrow()

@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::wire::{HEADER_BYTES, Header};
-use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Lifetime, Process, SharedMemory, Sources, Transport,
-};
+use shoal_engine::{At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport};
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
 
@@ -203,7 +201,7 @@ impl Transport<Memory> for Port {
         false
     }
 
-    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>, _: Lifetime<Memory>) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, _: At<Memory>) {
         let frame = Event::Frame { from: self.me, header: *header, payload: Default::default(), lane };
         self.post(to, lane, HEADER_BYTES + header.length(), frame);
     }

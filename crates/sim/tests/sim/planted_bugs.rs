@@ -21,7 +21,18 @@ fn rewrite(plans: &[Plan], edit: &mut impl FnMut(Rank, Step) -> Vec<Step>) -> Ve
         let round = |round| {
             let mut steps = Vec::new();
             strand.write_round(round, &mut steps);
-            steps.into_iter().flat_map(|step| edit(rank, step)).collect()
+            // A receive that is left out is not awaited either.
+            let (mut edited, mut left_out) = (Vec::new(), 0);
+            for mut step in steps {
+                if let Step::AwaitReceive { count } = &mut step {
+                    *count -= std::mem::take(&mut left_out);
+                }
+                let is_post = matches!(step, Step::PostReceive { .. });
+                let replacement = edit(rank, step);
+                left_out += usize::from(is_post && replacement.is_empty());
+                edited.extend(replacement);
+            }
+            edited
         };
         let rounds: Vec<Vec<Step>> = (0..strand.rounds()).map(round).collect();
         Strand::repeat(rounds.len(), move |round, steps| steps.extend_from_slice(&rounds[round]))
@@ -172,7 +183,7 @@ fn a_short_message_is_caught() {
 fn a_root_that_finishes_before_the_others_start_is_caught() {
     let case = Case::new(Layout::block(&[1, 1, 1]), Collective::Broadcast { root: 0 }, 8);
     assert_caught(case, &[Rule::EarlyFinish], |_, step| {
-        matches!(step, Step::Send { bytes: 0, .. } | Step::Receive { bytes: 0, .. }).then(Vec::new)
+        matches!(step, Step::Send { bytes: 0, .. } | Step::PostReceive { bytes: 0, .. }).then(Vec::new)
     });
 }
 
@@ -360,7 +371,7 @@ fn blocks_that_are_stored_by_seat_instead_of_by_rank_are_caught() {
         let (_, plans) = Case::new(Layout::block(&[3, 3]), collective, 8).candidates().next().unwrap();
         let cyclic = Layout::cyclic(&[3, 3]);
         let mut moved = rewrite(&plans, &mut |_, mut step| {
-            if let Step::Send { to: peer, .. } | Step::Receive { from: peer, .. } = &mut step {
+            if let Step::Send { to: peer, .. } | Step::PostReceive { from: peer, .. } = &mut step {
                 *peer = cyclic.rank_at_sorted(*peer);
             }
             vec![step]
@@ -389,4 +400,53 @@ fn one_wrong_step_among_32768_ranks_is_caught() {
         vec![step]
     });
     assert_eq!(case.check(&spoilt).unwrap_err().rule, Rule::WrongResult);
+}
+
+#[test]
+fn a_receive_that_is_never_awaited_is_caught() {
+    let case = Case::new(Layout::block(&[2, 2]), Collective::Allgather, 8);
+    assert_caught(case, &[Rule::Race, Rule::Unpaired], |_, step| {
+        matches!(step, Step::AwaitReceive { .. }).then(Vec::new)
+    });
+}
+
+#[test]
+fn a_step_that_uses_the_buffer_of_a_posted_receive_is_caught() {
+    let case = Case::new(Layout::block(&[2, 2]), Collective::Allgather, 8);
+    assert_caught(case, &[Rule::Race], |_, step| match *step {
+        Step::PostReceive { to, bytes: 8.., .. } => Some(vec![step.clone(), Step::Stamp { to, digest: 0 }]),
+        _ => None,
+    });
+}
+
+/// Two ranks swap blocks through scratch, which a second strand uses first.
+fn swap_through_scratch(receive: impl Fn([Step; 3]) -> [Step; 3]) -> Result<(), Rule> {
+    let case = Case::new(Layout::block(&[1, 1]), Collective::Allgather, 8);
+    let copy = |from: BufferOffset, to: BufferOffset| Step::Copy {
+        from: from.every(0),
+        to: to.every(0),
+        count: 1,
+        bytes: 8,
+    };
+    let (input, scratch) = (Space::Input.at(0), Space::Scratch.at(0));
+    let (_, mut plans) = case.candidates().next().unwrap();
+    for (rank, plan) in plans.iter_mut().enumerate() {
+        let own =
+            vec![copy(input, scratch), copy(scratch, Space::Output.at(8 * rank)), Step::Signal { mark: 1 }];
+        let mut other = vec![Step::Send { to: 1 - rank, tag: 0, from: input, bytes: 8 }];
+        other.extend(receive([
+            Step::Await { locals: 0..1, strand: 0, mark: 1 },
+            Step::PostReceive { from: 1 - rank, tag: 0, to: scratch, bytes: 8 },
+            Step::AwaitReceive { count: 1 },
+        ]));
+        other.push(copy(scratch, Space::Output.at(8 - 8 * rank)));
+        (plan.strands, plan.scratch_bytes) = (vec![Strand::once(own), Strand::once(other)], 8);
+    }
+    case.check(&plans).map(drop).map_err(|flaw| flaw.rule)
+}
+
+#[test]
+fn a_receive_that_is_posted_before_its_buffer_is_free_is_caught() {
+    assert_eq!(swap_through_scratch(|steps| steps), Ok(()));
+    assert_eq!(swap_through_scratch(|[free, post, arrive]| [post, free, arrive]), Err(Rule::Race));
 }

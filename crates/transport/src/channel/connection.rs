@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zerocopy::IntoBytes;
 
+use super::PostedReceive;
 use super::deframer::{Deframer, End, Pool, Record};
 use super::handshake::{FILLER, Greeting};
 use super::limits::{TURN_BYTES, WRITTEN_FRAMES};
@@ -35,7 +36,7 @@ pub(super) struct Connection<S> {
     /// The frame that is to be written next, and how much of its record has been.
     next: u32,
     offset: usize,
-    deframer: Deframer,
+    pub deframer: Deframer,
 }
 
 impl<S> Connection<S> {
@@ -214,6 +215,7 @@ impl<S> Connection<S> {
         link: &mut impl Link<Stream = S>,
         secret: &Secret,
         pool: &mut Pool,
+        posted: (u32, &[PostedReceive]),
         deliver: impl FnMut(Record),
     ) -> Result<usize, End> {
         if let Some(greeting) = &mut self.greeting {
@@ -226,7 +228,7 @@ impl<S> Connection<S> {
             self.greeting = None;
             self.flow = Flow::after_handshake(self.written_bytes);
         }
-        self.deframer.read(|room| link.read(&mut self.stream, room), pool, deliver)
+        self.deframer.read(|room| link.read(&mut self.stream, room), pool, posted, deliver)
     }
 
     /// Closes it without losing what it has written.

@@ -3,6 +3,8 @@
 //! Every buffer has room for a read-ahead and then the largest record, and a read goes beyond the read-ahead
 //! only to finish a record and fetch the next prefix. So a large payload never has to move, and a
 //! connection holds a buffer only while one is arriving.
+//!
+//! While a channel has posted receives, a prefix is read alone, so that the payload can be read straight into its buffer.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -10,8 +12,9 @@ use std::sync::Arc;
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
 
+use super::PostedReceive;
 use super::limits::{KEPT_BUFFERS, LARGE_FRAME_BYTES, READ_AHEAD_BYTES};
-use super::record::{PREFIX_BYTES, Prefix};
+use super::record::{BARE, PREFIX_BYTES, Prefix};
 use crate::link::Span;
 
 const BUFFER_BYTES: usize = READ_AHEAD_BYTES + MESSAGE_BYTES + 2 * PREFIX_BYTES;
@@ -107,6 +110,8 @@ struct Window {
     index: usize,
     start: usize,
     end: usize,
+    /// The posted buffer that has the first record's payload, in place of that part of `buffer`.
+    posted: Option<Arc<Region>>,
 }
 
 impl Deframer {
@@ -115,35 +120,51 @@ impl Deframer {
         self.carry.is_empty() && self.unfinished.is_none()
     }
 
-    /// Reads once, or twice if that may finish a record, and returns how many bytes came.
+    /// Reads once, or twice if that may finish a record, and returns how many bytes came. The frame with the given number
+    /// goes to the first of the `posted` receives that is for it.
     pub fn read(
         &mut self,
         mut source: impl FnMut(Span) -> io::Result<usize>,
         pool: &mut Pool,
+        (number, posted): (u32, &[PostedReceive]),
         mut deliver: impl FnMut(Record),
     ) -> Result<usize, End> {
         let mut window = self.unfinished.take().unwrap_or_else(|| self.open_window(pool));
         let mut total_bytes = 0;
         loop {
-            let room_bytes = window.reach()? - window.end;
-            let bytes = match source(Span { region: &window.buffer, offset: window.end, bytes: room_bytes }) {
+            let wants_prefix = !posted.is_empty() && !window.choose_buffer(number, posted)?;
+            let room = window.room(wants_prefix)?;
+            let room_bytes = room.bytes;
+            let bytes = match source(room) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
                 Ok(0) | Err(_) => return Err(End::Closed),
                 Ok(bytes) => bytes,
             };
             window.end += bytes;
             total_bytes += bytes;
-            pool.note_filled(&window);
+            if window.posted.is_none() {
+                pool.note_filled(&window);
+            }
             window.split(&mut deliver)?;
-            if window.end - window.start <= PREFIX_BYTES || bytes < room_bytes {
+            let least_bytes = if wants_prefix { PREFIX_BYTES } else { PREFIX_BYTES + 1 };
+            if window.end - window.start < least_bytes || bytes < room_bytes {
                 return self.put_down(window).map(|()| total_bytes);
             }
         }
     }
 
+    /// Moves a payload that has partly arrived out of this posted buffer.
+    pub(super) fn leave(&mut self, buffer: &Arc<Region>) {
+        if let Some(window) = &mut self.unfinished
+            && window.posted.take_if(|posted| Arc::ptr_eq(posted, buffer)).is_some()
+        {
+            buffer.copy_to(0, &window.buffer, window.start + PREFIX_BYTES, window.payload_bytes());
+        }
+    }
+
     fn open_window(&mut self, pool: &mut Pool) -> Window {
         let (buffer, index) = pool.take();
-        let window = Window { buffer, index, start: 0, end: self.carry.len() };
+        let window = Window { buffer, index, start: 0, end: self.carry.len(), posted: None };
         window.buffer.write(0, &self.carry);
         self.carry.clear();
         self.carry.shrink_to(PREFIX_BYTES);
@@ -154,7 +175,7 @@ impl Deframer {
     fn put_down(&mut self, window: Window) -> Result<(), End> {
         let left_bytes = window.end - window.start;
         let is_large = |prefix: Prefix| prefix.header.length() > LARGE_FRAME_BYTES;
-        if left_bytes > PREFIX_BYTES && window.prefix()?.is_some_and(is_large) {
+        if window.posted.is_some() || left_bytes > PREFIX_BYTES && window.prefix()?.is_some_and(is_large) {
             self.unfinished = Some(window);
         } else {
             self.carry.resize(left_bytes, 0);
@@ -165,6 +186,35 @@ impl Deframer {
 }
 
 impl Window {
+    /// How much of the first record's payload has come, after its whole prefix.
+    fn payload_bytes(&self) -> usize {
+        self.end - self.start - PREFIX_BYTES
+    }
+
+    /// Has the first record's payload go on in its posted buffer, if it has one. False if its prefix has yet to come.
+    fn choose_buffer(&mut self, number: u32, posted: &[PostedReceive]) -> Result<bool, End> {
+        let Some(prefix) = self.prefix()? else { return Ok(false) };
+        if self.posted.is_none()
+            && prefix.number == number
+            && prefix.flags & BARE == 0
+            && let Some(receive) = posted.iter().find(|receive| receive.header.is_like(&prefix.header))
+        {
+            self.buffer.copy_to(self.start + PREFIX_BYTES, &receive.buffer, 0, self.payload_bytes());
+            self.posted = Some(receive.buffer.clone());
+        }
+        Ok(true)
+    }
+
+    /// Where the next read goes.
+    fn room(&self, is_for_prefix: bool) -> Result<Span<'_>, End> {
+        if let Some(region) = &self.posted {
+            let offset = self.payload_bytes();
+            return Ok(Span { region, offset, bytes: region.len() - offset });
+        }
+        let reach = if is_for_prefix { self.start + PREFIX_BYTES } else { self.reach()? };
+        Ok(Span { region: &self.buffer, offset: self.end, bytes: reach - self.end })
+    }
+
     /// How far into the buffer the next read may go.
     fn reach(&self) -> Result<usize, End> {
         let next_prefix_end = |prefix: Prefix| self.start + prefix.header.length() + 2 * PREFIX_BYTES;
@@ -178,11 +228,15 @@ impl Window {
             if offset + bytes > self.end {
                 break;
             }
-            if bytes > 0 && self.buffer.checksum(offset, bytes) != prefix.header.payload_checksum {
+            self.start = offset + bytes;
+            let (buffer, offset) = match self.posted.take() {
+                Some(buffer) => (buffer, 0),
+                None => (self.buffer.clone(), offset),
+            };
+            if bytes > 0 && buffer.checksum(offset, bytes) != prefix.header.payload_checksum {
                 return Err(End::Damaged);
             }
-            deliver(Record { prefix, buffer: self.buffer.clone(), offset });
-            self.start = offset + bytes;
+            deliver(Record { prefix, buffer, offset });
         }
         Ok(())
     }
@@ -230,7 +284,7 @@ mod tests {
         let (mut source, mut pool) = (trickle(stream, piece_bytes), Pool::default());
         let (mut deframer, mut records) = (Deframer::default(), Vec::new());
         let end = loop {
-            if let Err(end) = deframer.read(&mut source, &mut pool, |record| records.push(record)) {
+            if let Err(end) = deframer.read(&mut source, &mut pool, (0, &[]), |record| records.push(record)) {
                 break end;
             }
         };
@@ -254,7 +308,7 @@ mod tests {
         let (stream, mut pool) = (stream(), Pool::default());
         let mut deframers = [(); 3].map(|()| Deframer::default());
         for deframer in &mut deframers {
-            deframer.read(trickle(&stream, 2 * PREFIX_BYTES + 2), &mut pool, drop).unwrap();
+            deframer.read(trickle(&stream, 2 * PREFIX_BYTES + 2), &mut pool, (0, &[]), drop).unwrap();
         }
         assert_eq!(pool.buffers.len(), 1);
     }

@@ -12,6 +12,7 @@ mod connect_limit;
 mod connection;
 pub mod deframer;
 pub mod handshake;
+mod in_place;
 pub mod limits;
 mod outbox;
 pub mod record;
@@ -29,15 +30,17 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, mem};
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use shoal_engine::wire::Header;
-use shoal_engine::{CommId, Lifetime, PeerMap, Process};
+use shoal_engine::{At, CommId, Event, PeerMap, Process, Transfer};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
 use self::accept::PendingAccept;
 use self::connect_limit::ConnectLimit;
 use self::deframer::{Pool, Record};
+pub use self::in_place::PostedReceive;
+use self::in_place::PostedReceives;
 use self::limits::Caps;
 use self::outbox::Store;
 use self::state::{Channel, Summary};
@@ -72,6 +75,10 @@ impl Route {
 pub enum Arrival {
     /// The next frame of a channel, intact.
     Frame(Route, Record),
+    /// The next frame of a channel, intact and in the buffer of its posted receive.
+    Received(Transfer, Header),
+    /// A frame that was sent in place no longer needs its source.
+    Sent(Transfer),
     /// Frames have made no progress for [`LINK_TIMEOUT`](limits::LINK_TIMEOUT). It is repeated while that lasts.
     Broken {
         /// Whom they are for.
@@ -81,6 +88,21 @@ pub enum Arrival {
         /// Whether a connection has ended in damage meanwhile.
         is_damaged: bool,
     },
+}
+
+impl From<Arrival> for Event<Region> {
+    #[inline]
+    fn from(arrival: Arrival) -> Self {
+        match arrival {
+            Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
+                let payload = (Arc::unwrap_or_clone(buffer), offset);
+                Self::Frame { from: peer, lane, header: prefix.header, payload }
+            }
+            Arrival::Received(transfer, header) => Self::Received(transfer, header),
+            Arrival::Sent(transfer) => Self::Sent(transfer),
+            Arrival::Broken { peer, comms, is_damaged } => Self::Broken { peer, comms, is_damaged },
+        }
+    }
 }
 
 /// Whether this node's channels are getting answers from an interface just now, through a queue that is seconds deep.
@@ -108,6 +130,7 @@ struct Context<L, C> {
     secret: Secret,
     inbox: VecDeque<Arrival>,
     pool: Pool,
+    posted: PostedReceives,
     store: Store,
     /// The process's running time, as of the last sweep.
     running: Duration,
@@ -148,8 +171,6 @@ pub struct Channels<L: Link, C> {
     ready: Vec<Token>,
     turns: Turns,
     acks_due: Vec<Route>,
-    /// Those that may hold a payload that was sent in place.
-    borrowers: FxHashSet<Route>,
 
     caps: Caps,
     counts: ConnectionCounts,
@@ -193,6 +214,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 secret,
                 inbox,
                 pool: Pool::stocked(),
+                posted: PostedReceives::default(),
                 store,
                 running,
                 uses,
@@ -204,7 +226,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
             ready: Vec::new(),
             turns: Turns::default(),
             acks_due: Vec::new(),
-            borrowers: FxHashSet::default(),
             caps,
             counts: ConnectionCounts::default(),
             connect_queue: VecDeque::new(),
@@ -225,25 +246,27 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
-    pub fn send(&mut self, route: Route, header: &Header, payload: Span, lifetime: Lifetime<Region>) {
-        if let Lifetime::UntilReleased(_) = lifetime {
-            self.borrowers.insert(route);
-        }
-        let send =
-            |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload, lifetime);
-        if self.update(route, send).is_none() && !self.forgotten.get(route.peer) {
-            self.open(route);
-            self.update(route, send);
-        }
+    pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
+        self.send_from(route, header, payload, None);
     }
 
-    /// Copies the payloads that were sent in place and are still unacknowledged.
-    pub fn release_payloads(&mut self) {
-        for route in self.borrowers.drain() {
-            if let Some(channel) = self.channels.get_mut(&route) {
-                channel.outbox.copy_payloads(&mut self.cx.store);
-            }
+    /// Returns whether `source` is kept in place of a copy.
+    #[inline]
+    fn send_from(
+        &mut self,
+        route: Route,
+        header: &Header,
+        payload: Span,
+        source: Option<(Transfer, At<Region>)>,
+    ) -> bool {
+        let send =
+            |channel: &mut Channel<_>, cx: &mut Context<L, C>| channel.send(cx, header, payload, source);
+        let mut is_kept = self.update(route, send);
+        if is_kept.is_none() && !self.forgotten.get(route.peer) {
+            self.open(route);
+            is_kept = self.update(route, send);
         }
+        is_kept == Some(true)
     }
 
     /// Puts a channel in the table. The next [`update`](Self::update) takes it out again if it has no need to be there.
@@ -264,7 +287,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.counts.backlogs > 0 || !self.acks_due.is_empty()
     }
 
-    /// See [`Fabric::stuck_peers`](shoal_engine::Fabric::stuck_peers).
+    /// See [`Transport::stuck_peers`](shoal_engine::Transport::stuck_peers).
     pub fn stuck_peers(&self) -> Vec<(Process, Duration)> {
         let stuck = self.channels.values().filter(|channel| channel.is_failing(&self.cx));
         stuck.map(|channel| (channel.route.peer, channel.watchdog.stall)).collect()
@@ -340,13 +363,23 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn next_arrival(&mut self) -> Option<Arrival> {
         // Every pass over shared memory ends here.
-        if self.cx.inbox.is_empty() && self.turns.is_empty() { None } else { self.serve_until_arrival() }
+        if !self.has_arrivals() && self.turns.is_empty() { None } else { self.serve_until_arrival() }
+    }
+
+    #[inline]
+    fn has_arrivals(&self) -> bool {
+        !self.cx.inbox.is_empty() || !self.cx.store.sent.is_empty()
     }
 
     fn serve_until_arrival(&mut self) -> Option<Arrival> {
         loop {
-            if let Some(arrival) = self.cx.inbox.pop_front() {
-                return Some(arrival);
+            match self.cx.inbox.pop_front() {
+                Some(Arrival::Frame(route, record)) => return Some(self.cx.posted.complete(route, record)),
+                Some(arrival) => return Some(arrival),
+                None => {}
+            }
+            if let Some(transfer) = self.cx.store.sent.pop_front() {
+                return Some(Arrival::Sent(transfer));
             }
             let route = self.turns.next()?;
             let bytes = self.update(route, Channel::serve).unwrap_or(0);
@@ -356,7 +389,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// How soon there will be something to do that neither the link's descriptors nor the alarm announce.
     pub fn next_due(&self) -> Option<Duration> {
-        if self.cx.inbox.is_empty() && self.acks_due.is_empty() {
+        if !self.has_arrivals() && self.acks_due.is_empty() {
             self.cx.link.next_due()
         } else {
             Some(Duration::ZERO)

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use shoal_engine::CommId;
+use shoal_engine::{CommId, Transfer};
 use shoal_os::{Region, drop_with_pages};
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -25,6 +25,8 @@ pub(super) struct Store {
     /// Large buffers, the latest and so the warmest last. Fresh ones would cost a page fault every 4 KiB.
     pool: Vec<Vec<u8>>,
     pooled_bytes: usize,
+    /// The sends in place that have completed, and have yet to be reported.
+    pub sent: VecDeque<Transfer>,
 }
 
 impl Store {
@@ -73,7 +75,7 @@ struct Kept {
     /// Only the prefix, while the payload is in place.
     record: Vec<u8>,
     /// The sender's own memory. Such a frame has been written whole to the latest connection.
-    in_place: Option<Box<Region>>,
+    in_place: Option<Box<(Transfer, Region)>>,
     /// By the process's running time.
     sent_at: Duration,
 }
@@ -81,7 +83,14 @@ struct Kept {
 impl Kept {
     /// The length of its record, as it is written.
     fn bytes(&self) -> usize {
-        self.record.len() + self.in_place.as_ref().map_or(0, |payload| payload.len())
+        self.record.len() + self.in_place.as_ref().map_or(0, |in_place| in_place.1.len())
+    }
+
+    /// Copies a payload that is in place, and returns the send that this completes.
+    fn copy_payload(&mut self, store: &mut Store) -> Option<Transfer> {
+        let (transfer, region) = *self.in_place.take()?;
+        self.record = store.record(&self.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
+        Some(transfer)
     }
 
     fn prefix(&self) -> Prefix {
@@ -131,8 +140,14 @@ impl Outbox {
     }
 
     /// Keeps a frame without copying its payload. It counts in full, since it may be copied at any time.
-    pub fn push_in_place(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
-        let in_place = Some(Box::new(payload.region.slice(payload.offset, payload.bytes)));
+    pub fn push_in_place(
+        &mut self,
+        prefix: &Prefix,
+        (transfer, payload): (Transfer, Span),
+        now: Duration,
+        store: &mut Store,
+    ) {
+        let in_place = Some(Box::new((transfer, payload.region.slice(payload.offset, payload.bytes))));
         self.keep(Kept { record: prefix.as_bytes().to_vec(), in_place, sent_at: now }, store);
     }
 
@@ -146,10 +161,16 @@ impl Outbox {
     /// Copies the payloads that are in place.
     pub fn copy_payloads(&mut self, store: &mut Store) {
         for kept in &mut self.frames {
-            if let Some(region) = kept.in_place.take() {
-                kept.record =
-                    store.record(&kept.prefix(), Span { region: &region, offset: 0, bytes: region.len() });
-            }
+            let sent = kept.copy_payload(store);
+            store.sent.extend(sent);
+        }
+    }
+
+    /// Copies the payload of one send, if it is still in place.
+    pub fn copy_payload(&mut self, transfer: Transfer, store: &mut Store) {
+        let is_wanted = |kept: &&mut Kept| kept.in_place.as_ref().is_some_and(|it| it.0 == transfer);
+        if let Some(kept) = self.frames.iter_mut().find(is_wanted) {
+            kept.copy_payload(store);
         }
     }
 
@@ -160,6 +181,9 @@ impl Outbox {
             self.bytes -= kept.bytes() + OVERHEAD_BYTES;
             store.kept_bytes -= kept.bytes() + OVERHEAD_BYTES;
             store.give_back(kept.record);
+            if let Some(in_place) = kept.in_place {
+                store.sent.push_back(in_place.0);
+            }
         }
         self.first = ack;
         self.unasked_bytes = self.unasked_bytes.min(self.bytes);

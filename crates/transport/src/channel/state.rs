@@ -4,7 +4,7 @@ use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Lifetime};
+use shoal_engine::{At, CommId, Transfer};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
@@ -157,14 +157,15 @@ impl<S> Channel<S> {
         self.connection.as_ref().is_some_and(|open| open.ack != self.received)
     }
 
+    /// Returns whether `source` is kept in place of a copy of the payload.
     #[inline]
     pub fn send(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
         header: &Header,
         payload: Span,
-        lifetime: Lifetime<Region>,
-    ) {
+        source: Option<(Transfer, At<Region>)>,
+    ) -> bool {
         let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
@@ -176,15 +177,15 @@ impl<S> Channel<S> {
         self.mark_used(&mut cx.uses);
         let Some(open) = self.connection.as_mut().filter(|open| !open.has_unwritten_frames(&self.outbox))
         else {
-            return self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
+            self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
+            return false;
         };
         // The copy comes second, so that it delays nothing.
         let is_written = open.is_proved() && open.write_directly(&mut cx.link, &prefix, payload);
-        if is_written
-            && let Lifetime::UntilReleased(At(region, offset)) = lifetime
-            && !region.is_scattered()
-        {
-            self.outbox.push_in_place(&prefix, Span { region, offset, ..payload }, cx.running, &mut cx.store);
+        let source = source.filter(|(_, At(region, _))| is_written && !region.is_scattered());
+        if let Some((transfer, At(region, offset))) = source {
+            let source = Span { region, offset, ..payload };
+            self.outbox.push_in_place(&prefix, (transfer, source), cx.running, &mut cx.store);
         } else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
         }
@@ -194,6 +195,7 @@ impl<S> Channel<S> {
             (self.is_ack_due, self.ack_age) = (false, Duration::ZERO);
         }
         self.watch(cx);
+        source.is_some()
     }
 
     /// Gives the channel's streams their turn, and returns the bytes that they moved.
@@ -223,24 +225,27 @@ impl<S> Channel<S> {
         let Some(open) = &mut self.connection else { return 0 };
         let (mut ack, mut flags, mut has_heard) = (self.outbox.first, 0, false);
         let (was_welcomed, was_proved, age) = (open.is_welcomed(), open.is_proved(), open.flow.age);
-        let outcome = open.read(&mut cx.link, &cx.secret, &mut cx.pool, |record: Record| {
-            let Prefix { number, flags: its_flags, .. } = record.prefix;
-            let is_frame = its_flags & BARE == 0;
-            // A connection starts no later than the first frame that is missing, and leaves out none.
-            let is_gap = is_frame && is_before(self.received, number);
-            if is_gap || is_before(self.outbox.end(), record.prefix.ack) {
-                flags |= DAMAGE;
-            }
-            if flags & DAMAGE == 0 {
-                (flags, has_heard) = (flags | its_flags, true);
-                ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
-                if is_frame && number == self.received {
-                    self.received = self.received.wrapping_add(1);
-                    self.owes_for_data |= record.prefix.header.comm() != CommId::SOUNDINGS;
-                    cx.inbox.push_back(Arrival::Frame(self.route, record));
+        // A frame in the inbox may have the first claim to a posted receive.
+        let posted = if cx.inbox.is_empty() { cx.posted.of(self.route) } else { &[] };
+        let outcome =
+            open.read(&mut cx.link, &cx.secret, &mut cx.pool, (self.received, posted), |record: Record| {
+                let Prefix { number, flags: its_flags, .. } = record.prefix;
+                let is_frame = its_flags & BARE == 0;
+                // A connection starts no later than the first frame that is missing, and leaves out none.
+                let is_gap = is_frame && is_before(self.received, number);
+                if is_gap || is_before(self.outbox.end(), record.prefix.ack) {
+                    flags |= DAMAGE;
                 }
-            }
-        });
+                if flags & DAMAGE == 0 {
+                    (flags, has_heard) = (flags | its_flags, true);
+                    ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
+                    if is_frame && number == self.received {
+                        self.received = self.received.wrapping_add(1);
+                        self.owes_for_data |= record.prefix.header.comm() != CommId::SOUNDINGS;
+                        cx.inbox.push_back(Arrival::Frame(self.route, record));
+                    }
+                }
+            });
         if has_heard && !open.has_heard {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
         }

@@ -10,16 +10,15 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Lifetime, Process, Sources, Transport};
+use shoal_engine::{At, Event, Process, Sources, Transfer, Transport};
 use shoal_os::Region;
 use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::{Endpoint, Network, accept_queues};
-use crate::channel::deframer::Record;
 use crate::channel::limits::{Caps, TICK};
-use crate::channel::{Arrival, Channels, Route};
+use crate::channel::{Channels, Route};
 use crate::control::Reserve;
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, EmulatedNetwork, Port};
@@ -84,20 +83,31 @@ impl Transport<Region> for TcpNetwork {
         self.channels.is_congested(Route { peer: to, lane })
     }
 
-    fn send(
-        &mut self,
-        to: Process,
-        lane: Lane,
-        header: &Header,
-        At(region, offset): At<Region>,
-        lifetime: Lifetime<Region>,
-    ) {
+    fn send(&mut self, to: Process, lane: Lane, header: &Header, At(region, offset): At<Region>) {
         let route = Route { peer: to, lane };
-        self.channels.send(route, header, Span { region, offset, bytes: header.length() }, lifetime);
+        self.channels.send(route, header, Span { region, offset, bytes: header.length() });
     }
 
-    fn release_payloads(&mut self) {
-        self.channels.release_payloads();
+    fn send_in_place(
+        &mut self,
+        transfer: Transfer,
+        header: &Header,
+        payload: At<Region>,
+        source: At<Region>,
+    ) -> bool {
+        self.channels.send_in_place(transfer, header, payload, source)
+    }
+
+    fn release(&mut self, transfer: Transfer) {
+        self.channels.release(transfer);
+    }
+
+    fn post(&mut self, transfer: Transfer, header: &Header, to: At<Region>) -> bool {
+        self.channels.post(transfer, header, to)
+    }
+
+    fn cancel(&mut self, transfer: Transfer) {
+        self.channels.cancel(transfer);
     }
 
     fn forget(&mut self, process: Process) {
@@ -111,13 +121,7 @@ impl Transport<Region> for TcpNetwork {
 
     /// Payloads are not aligned.
     fn next_event(&mut self) -> Option<Event<Region>> {
-        Some(match self.channels.next_arrival()? {
-            Arrival::Frame(Route { peer, lane }, Record { prefix, buffer, offset }) => {
-                let payload = (Arc::unwrap_or_clone(buffer), offset);
-                Event::Frame { from: peer, lane, header: prefix.header, payload }
-            }
-            Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
-        })
+        self.channels.next_arrival().map(Event::from)
     }
 
     fn hold_bulk(&mut self) {

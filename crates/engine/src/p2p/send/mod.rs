@@ -78,7 +78,7 @@ impl<M: Clone> Message<M> {
         if self.buffered || self.is_retracted {
             return;
         }
-        worker.release_payloads();
+        worker.release_buffers(self.request);
         self.is_overdraft = worker.buffered_bytes > SEND_BUFFER_BYTES;
         worker.overdrafts += usize::from(self.is_overdraft);
         worker.buffered_bytes += eager_cost_bytes(self.data.bytes);
@@ -88,7 +88,7 @@ impl<M: Clone> Message<M> {
     }
 
     fn end<F: Fabric<Region = M>>(self, worker: &mut Worker<F>, result: Result<Outcome, crate::Error>) {
-        worker.release_payloads();
+        worker.release_buffers(self.request);
         if self.buffered {
             worker.buffered_bytes -= eager_cost_bytes(self.data.bytes);
             worker.buffered_remote -= usize::from(self.is_remote);
@@ -402,7 +402,7 @@ impl<M: Clone> Outbox<M> {
         });
         let fragment = At(&message.data.memory, rest.start);
         peer_table.send_for(
-            Lifetime::UntilReleased(fragment),
+            Lifetime::Request(message.request, fragment),
             worker,
             (self.to, Lane::Bulk),
             frame,

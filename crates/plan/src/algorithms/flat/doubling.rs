@@ -17,7 +17,7 @@
 
 use std::iter::successors;
 
-use crate::builder::{PlanBuilder, await_one, copy};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, copy};
 use crate::limits::{LINE_BYTES, MESSAGE_BYTES, SAMPLED_NODES, UNCREDITED_BYTES};
 use crate::{BufferOffset, Candidate, Cost, Problem, Rank, Rows, Space, Step, Strand};
 
@@ -138,7 +138,10 @@ impl Cells {
         steps: &mut Vec<Step>,
     ) {
         if builder.layout.node_of(source) != builder.node {
-            return steps.push(Step::Receive { from: source, tag: TAG, to, bytes: builder.call.bytes });
+            return steps.extend([
+                Step::PostReceive { from: source, tag: TAG, to, bytes: builder.call.bytes },
+                AWAIT_RECEIVE,
+            ]);
         }
         let local = builder.layout.local_of(source);
         steps.push(await_one(local, 0, cell + 1));

@@ -22,7 +22,7 @@
 use std::ops::Range;
 
 use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed};
-use crate::builder::{PlanBuilder, await_one, cut};
+use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, cut};
 use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, STRANDS, TRANSPOSE_WINDOW_BYTES};
 use crate::stream::WIDEST_WINDOWS;
 use crate::{Algorithm, Candidate, Cost, Node, Problem, Rank, Space, Step, Strand};
@@ -174,7 +174,10 @@ impl Pairs {
         if self.number(builder.layout.node_of(to), builder.layout.local_of(to), slab_index)
             >= self.schedule.window_pieces
         {
-            steps.push(Step::Receive { from: to, tag: grant_tag, to: Space::Shared.at(0), bytes: 0 });
+            steps.extend([
+                Step::PostReceive { from: to, tag: grant_tag, to: Space::Shared.at(0), bytes: 0 },
+                AWAIT_RECEIVE,
+            ]);
         }
         let from = builder.input() + to * builder.call.bytes + piece.start;
         steps.push(Step::Send { to, tag, from, bytes: piece.len() });
@@ -197,7 +200,7 @@ impl Pairs {
                 steps.push(Step::Send { to: from, tag: grant_tag, from: Space::Shared.at(0), bytes: 0 });
             }
             let to = Space::Output.at(from * builder.call.bytes + piece.start);
-            steps.push(Step::Receive { from, tag, to, bytes: piece.len() });
+            steps.extend([Step::PostReceive { from, tag, to, bytes: piece.len() }, AWAIT_RECEIVE]);
         }
         steps.push(Step::Signal { mark: slab_index + 1 });
     }

@@ -3,6 +3,7 @@
 mod alarms;
 mod crowded_cores;
 mod full_links;
+mod in_place;
 mod repairs;
 mod second_looks;
 mod shortages;
@@ -51,6 +52,29 @@ struct Member {
     mode: Mode,
     sent: FxHashMap<Route, u64>,
     received: FxHashMap<Route, u64>,
+    /// The sources of its sends in place that have not completed.
+    held: Vec<(Transfer, Region)>,
+    posted: FxHashMap<Route, (Transfer, Region)>,
+    /// The buffers of receives that have completed or been cancelled, filled with [`POISON`].
+    returned: Vec<Region>,
+}
+
+const POISON: u8 = 0xa5;
+
+fn poison(region: Region) -> Region {
+    region.write(0, &vec![POISON; region.len()]);
+    region
+}
+
+impl Member {
+    fn check_frame(&mut self, route: Route, payload: &[u8], seed: u64) {
+        let number = self.received.entry(route).or_default();
+        assert!(
+            payload == pattern(*number, payload.len()),
+            "seed {seed}: frame {number} of {route:?} is wrong"
+        );
+        *number += 1;
+    }
 }
 
 /// Members that number the frames of each channel, and check the numbers and payloads of those that come.
@@ -88,6 +112,9 @@ impl Job {
                 mode: Mode::Waiting,
                 sent: FxHashMap::default(),
                 received: FxHashMap::default(),
+                held: Vec::new(),
+                posted: FxHashMap::default(),
+                returned: Vec::new(),
             }
         };
         let members = places.iter().enumerate().map(member).collect();
@@ -128,8 +155,11 @@ impl Job {
         region.write(0, &payload);
         let (header, copy) = (Header::bare_for(&payload, comm, 0), &Region::zeroed(bytes));
         copy.write(0, &payload);
-        let lifetime = if is_steady { Lifetime::UntilReleased(At(region, 0)) } else { Lifetime::Call };
-        member.channels.send(route, &header, Span { region: copy, offset: 0, bytes }, lifetime);
+        let transfer = Transfer { peer: route.peer, lane: route.lane, id: [0, *number as u64] };
+        let source = is_steady.then_some((transfer, At(region, 0)));
+        if member.channels.send_from(route, &header, Span { region: copy, offset: 0, bytes }, source) {
+            member.held.push((transfer, region.clone()));
+        }
         copy.write(0, &vec![0xee; bytes]);
         *number += 1;
         self.in_flight += 1;
@@ -151,12 +181,28 @@ impl Job {
             while let Some(arrival) = member.channels.next_arrival() {
                 match arrival {
                     Arrival::Frame(route, Record { prefix, buffer, offset }) => {
-                        let (number, bytes) =
-                            (member.received.entry(route).or_default(), prefix.header.length());
-                        let is_right = buffer.to_vec(offset, bytes) == pattern(*number, bytes);
-                        assert!(is_right, "seed {}: frame {number} of {route:?} is wrong", self.seed);
-                        *number += 1;
+                        let (posted, bytes) = (member.posted.get(&route), prefix.header.length());
+                        assert!(
+                            posted.is_none_or(|(_, buffer)| buffer.len() != bytes),
+                            "it has missed its receive"
+                        );
+                        member.check_frame(route, &buffer.to_vec(offset, bytes), self.seed);
                         self.in_flight -= 1;
+                    }
+                    Arrival::Received(transfer, header) => {
+                        let (posted, buffer) = member.posted.remove(&transfer.into()).unwrap();
+                        assert_eq!(transfer, posted);
+                        member.check_frame(transfer.into(), &buffer.to_vec(0, header.length()), self.seed);
+                        member.returned.push(poison(buffer));
+                        self.in_flight -= 1;
+                    }
+                    Arrival::Sent(transfer) => {
+                        let index = member
+                            .held
+                            .iter()
+                            .position(|(it, _)| *it == transfer)
+                            .expect("it completes once");
+                        poison(member.held.remove(index).1);
                     }
                     Arrival::Broken { peer, comms, is_damaged } => {
                         let time = self.world.borrow().now;

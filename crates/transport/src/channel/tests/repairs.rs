@@ -60,7 +60,8 @@ fn a_payload_that_was_sent_in_place_is_sent_again_before_and_after_its_release()
         job.world().kill_flows(0);
         let memory = job.send_for(true, 0, 0, Route { peer: 1, lane: Lane::Small }, 20_000);
         if is_released {
-            job.members[0].channels.release_payloads();
+            let (transfer, _) = job.members[0].held[0];
+            job.members[0].channels.release(transfer);
             memory.write(0, &[0xff; 20_000]);
         }
         job.deliver_within(ms(2000));

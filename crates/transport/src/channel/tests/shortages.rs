@@ -2,6 +2,8 @@
 
 use shoal_engine::CommId;
 
+use rustc_hash::FxHashSet;
+
 use super::limits::LINK_TIMEOUT;
 use super::*;
 

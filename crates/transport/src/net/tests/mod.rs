@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Lifetime, Process, Sources};
+use shoal_engine::{At, Event, Process, Sources};
 use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
 
@@ -55,7 +55,7 @@ impl Member {
         let payload = Region::zeroed(bytes + 3);
         let bytes = pattern(*number, bytes);
         payload.write(3, &bytes);
-        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3), Lifetime::Call);
+        self.network.send(to, lane, &Header::bare_for(&bytes, 0, *number), At(&payload, 3));
         *number += 1;
     }
 
@@ -90,7 +90,9 @@ impl Member {
                     None
                 }
                 Event::Broken { peer, .. } => Some(Seen::Broken(peer)),
-                Event::View(_) => panic!("views come from the fabric"),
+                Event::View(_) | Event::Received(..) | Event::Sent(_) => {
+                    panic!("nothing has asked for this event")
+                }
             };
             self.seen.extend(seen);
         }
