@@ -317,6 +317,7 @@ lint:
 	@$(CARGO) clippy --version > /dev/null 2>&1 || rustup component add clippy
 	$(CARGO) fmt --all --check
 	nice $(CARGO) clippy --workspace --all-targets --locked --target-dir $(TARGET)/lint -- -D warnings
+	nice $(CARGO) check --manifest-path fuzz/Cargo.toml --locked --target-dir $(TARGET)/lint
 
 clean:
 	$(CARGO) clean

@@ -1,7 +1,7 @@
 //! Where a job's time went.
 //!
 //! Each rank fills a [`Series`] for each collective that it repeats, and ends with a [`Summary`] of itself. Summaries
-//! merge, in any order, into one of the job, from which come the [`page`] and the [`trace`]. Nothing here reads a
+//! merge, in any order, into one of the job, from which come the [`page()`] and the [`trace`]. Nothing here reads a
 //! clock or sends a message. `shoal status` shares the judging of [`links`], and the [`units`].
 
 mod histogram;

@@ -6,7 +6,7 @@
 //!
 //! | Module | Answers |
 //! |---|---|
-//! | [`detector`] | Who has failed, and for how long has each process been silent? |
+//! | [`failure_detector`] | Who has failed, and for how long has each process been silent? |
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
 //! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |

@@ -29,7 +29,7 @@ pub struct Status {
     pub recruits: usize,
     /// The nodes whose links fail the probes or the data of stalled waits, each with the ticks for which they have.
     failing_links: Vec<(Node, u8)>,
-    /// See [`Membership::gateway`](super::failure_detector::Membership::gateway).
+    /// See [`Membership::gateway`](super::failure_detector::FailureDetector::gateway).
     pub gateway: Option<Node>,
 }
 

@@ -11,7 +11,7 @@
 //! A node's ranks first add up their counts in a [`CountExchange`], after which each knows where its blocks lie in every run.
 //! That takes no message. The [head](heads) of each run goes at once, so a small call costs one hop. The
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
-//! through a ring for each sender meanwhile, or are read [directly](direct).
+//! through a ring for each sender meanwhile, or are read [directly](single_copy).
 
 mod count_exchange;
 mod count_table;

@@ -7,8 +7,8 @@
 //! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
 //!    others, its *guests*, introduce themselves.
 //! 3. Each host puts its node's record.
-//! 4. Each host gets all records, and hands their [census] to its guests together with the node's memory
-//!    and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a [witness].
+//! 4. Each host gets all records, and hands their [modex] to its guests together with the node's memory
+//!    and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a [node_monitor].
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
 //! the [gauge](crate::init::calibration) ends start-up.
@@ -115,8 +115,10 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
-    let program =
-        pmi.as_deref_mut().filter(|_| spares > 0).map(|pmi| program::fingerprint(pmi)).transpose()?;
+    let program = match pmi.as_deref_mut() {
+        Some(pmi) if spares > 0 => Some(program::fingerprint(pmi)?),
+        _ => None,
+    };
     let myself = Resident {
         process: me,
         port: endpoints[0].address().port(),

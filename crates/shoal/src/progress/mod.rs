@@ -201,7 +201,7 @@ impl Runtime {
 
     /// Talks to the launcher, if there is one. The service thread drives the engine meanwhile.
     pub(crate) fn with_launcher<T>(&self, talk: impl FnOnce(&mut dyn Bootstrap) -> T) -> Option<T> {
-        self.launcher.lock().ok()?.as_deref_mut().map(|launcher| talk(launcher))
+        Some(talk(self.launcher.lock().ok()?.as_deref_mut()?))
     }
 
     /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.

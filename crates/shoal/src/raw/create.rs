@@ -47,7 +47,7 @@ impl Comm {
         adopt(&self.runtime, outcome)
     }
 
-    /// Stands in for [`Action::Duplicate`] on a rank that cannot use the result. The others' duplicates are closed.
+    /// Stands in for [`Action::Duplicate`](super::Action::Duplicate) on a rank that cannot use the result. The others' duplicates are closed.
     pub fn decline_duplicate(&self) {
         self.runtime.with(|engine| engine.decline_duplicate(self.comm));
     }

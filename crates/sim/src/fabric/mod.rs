@@ -1,6 +1,6 @@
 //! The simulated fabric: one [`World`], and for each process a [`Port`] into it.
 //!
-//! It holds the engine to the letter of [`Fabric`]'s contract, and panics where production would quietly
+//! It holds the engine to the letter of [`Fabric`](shoal_engine::Fabric)'s contract, and panics where production would quietly
 //! misbehave: on overlapping copies, oversized frames, and memory that is used after its time.
 
 mod agenda;

@@ -155,7 +155,7 @@ impl Job {
         region.write(0, &payload);
         let (header, copy) = (Header::bare_for(&payload, comm, 0), &Region::zeroed(bytes));
         copy.write(0, &payload);
-        let transfer = Transfer { peer: route.peer, lane: route.lane, id: [0, *number as u64] };
+        let transfer = Transfer { peer: route.peer, lane: route.lane, id: [0, *number] };
         let source = is_steady.then_some((transfer, At(region, 0)));
         if member.channels.send_from(route, &header, Span { region: copy, offset: 0, bytes }, source) {
             member.held.push((transfer, region.clone()));
