@@ -7,9 +7,15 @@
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod cores;
 mod launcher;
+#[path = "../../crates/shoal/src/init/limits.rs"]
+#[expect(dead_code, reason = "the rest of start-up has the others")]
+mod limits;
 #[path = "../../crates/shoal/src/init/modex.rs"]
 #[expect(dead_code, reason = "only the directory is looked at")]
 mod modex;
+#[path = "../../crates/shoal/src/init/program.rs"]
+#[expect(dead_code, reason = "only what is decoded is fuzzed")]
+mod program;
 #[path = "../../crates/shoal/src/init/records.rs"]
 #[expect(dead_code, reason = "what only writes is not fuzzed")]
 mod records;

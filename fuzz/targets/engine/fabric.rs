@@ -7,9 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport,
-};
+use shoal_engine::{At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transport};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 

@@ -4,7 +4,7 @@
 //! first that is not silent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's
 //! promise comes with a tally of its members' entries.
 //!
-//! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [chair] for a vote, and waits
+//! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [coordinator] for a vote, and waits
 //! until the [`FailureLog`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
 
 mod coordinator;
