@@ -119,7 +119,7 @@ impl<'env> Arguments<'_, 'env> {
     }
 
     /// A buffer that faces all ranks is cut by its counts. One that faces the root is a single block, or is unused.
-    pub fn uneven<T: Data>(
+    pub fn vector_coll<T: Data>(
         self,
         flow: Flow,
         (input, input_counts): (&'env [T], &[usize]),

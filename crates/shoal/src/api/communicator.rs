@@ -115,7 +115,7 @@ impl<'job> Communicator<'job> {
         counts: &[usize],
         root: Rank,
     ) -> Result<()> {
-        self.perform(|arguments| arguments.uneven(Flow::To(root), (input, &[]), (output, counts)))
+        self.perform(|arguments| arguments.vector_coll(Flow::To(root), (input, &[]), (output, counts)))
     }
 
     /// A [`scatter`](Self::scatter) of blocks that differ. Only the root's counts are read.
@@ -126,7 +126,7 @@ impl<'job> Communicator<'job> {
         output: &mut [T],
         root: Rank,
     ) -> Result<()> {
-        self.perform(|arguments| arguments.uneven(Flow::From(root), (input, counts), (output, &[])))
+        self.perform(|arguments| arguments.vector_coll(Flow::From(root), (input, counts), (output, &[])))
     }
 
     /// An [`allgather`](Self::allgather) of blocks that differ. All ranks give the same counts.
@@ -148,7 +148,7 @@ impl<'job> Communicator<'job> {
         output_counts: &[usize],
     ) -> Result<()> {
         self.perform(|arguments| {
-            arguments.uneven(Flow::AllToAll, (input, input_counts), (output, output_counts))
+            arguments.vector_coll(Flow::AllToAll, (input, input_counts), (output, output_counts))
         })
     }
 

@@ -6,5 +6,5 @@ use std::time::Duration;
 /// communicator. It is half of the 10 s within which an error is due.
 pub const ABANDONED_COLLECTIVE_TIME: Duration = Duration::from_secs(5);
 
-/// How often it looks meanwhile.
+/// How often a failed scope polls its collectives during that wait.
 pub const ABANDONED_COLLECTIVE_POLL: Duration = Duration::from_micros(200);

@@ -121,7 +121,7 @@ impl<'a, 'env> Scope<'a, 'env> {
         counts: &[usize],
         root: Rank,
     ) -> Result<Pending<'_>> {
-        Ok(self.start(self.arguments.uneven(Flow::To(root), (input, &[]), (output, counts))?))
+        Ok(self.start(self.arguments.vector_coll(Flow::To(root), (input, &[]), (output, counts))?))
     }
 
     /// Starts a [`scatterv`](crate::Communicator::scatterv).
@@ -132,7 +132,7 @@ impl<'a, 'env> Scope<'a, 'env> {
         output: &'env mut [T],
         root: Rank,
     ) -> Result<Pending<'_>> {
-        Ok(self.start(self.arguments.uneven(Flow::From(root), (input, counts), (output, &[]))?))
+        Ok(self.start(self.arguments.vector_coll(Flow::From(root), (input, counts), (output, &[]))?))
     }
 
     /// Starts an [`allgatherv`](crate::Communicator::allgatherv).
@@ -153,7 +153,7 @@ impl<'a, 'env> Scope<'a, 'env> {
         output: &'env mut [T],
         output_counts: &[usize],
     ) -> Result<Pending<'_>> {
-        Ok(self.start(self.arguments.uneven(
+        Ok(self.start(self.arguments.vector_coll(
             Flow::AllToAll,
             (input, input_counts),
             (output, output_counts),

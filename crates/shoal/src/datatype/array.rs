@@ -7,7 +7,7 @@ use super::{Builder, Typemap};
 pub struct Dimension {
     /// The indices that it has.
     pub size: usize,
-    /// The ones taken.
+    /// The indices that are taken.
     pub cut: Cut,
 }
 

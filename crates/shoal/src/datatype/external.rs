@@ -12,24 +12,24 @@ const BATCH_WORDS: usize = 64;
 /// A basic value: one word, or the two of a complex number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Scalar {
-    /// One or two.
+    /// The number of words: one or two.
     pub words: usize,
-    /// The size of each, which is also their alignment.
+    /// The size of a word, which is also its alignment.
     pub word_bytes: usize,
-    /// What each becomes in external32.
+    /// What each word becomes in external32.
     pub encoding: Encoding,
 }
 
 /// How a word in external32 differs from the native one, besides the order of its bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
-    /// It does not.
+    /// Only the byte order differs.
     Same,
-    /// It is the lower half of a signed integer.
+    /// The external word is the lower half of a signed integer.
     SignedHalf,
-    /// It is the lower half of an unsigned one.
+    /// The external word is the lower half of an unsigned integer.
     UnsignedHalf,
-    /// It is an IEEE quadruple, where the native word is the x87's 80 bits.
+    /// The external word is an IEEE quadruple, where the native word is the x87's 80 bits.
     Extended,
 }
 

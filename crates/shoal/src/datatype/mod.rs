@@ -41,7 +41,7 @@ pub struct Builder {
 struct Bounds {
     lower: Bound,
     upper: Bound,
-    /// Those of the data alone.
+    /// The bounds of the data alone, without markers or padding.
     true_lower: Bound,
     true_upper: Bound,
     alignment_bytes: usize,
@@ -93,12 +93,12 @@ impl Typemap {
         }
     }
 
-    /// `count` of these, side by side.
+    /// `count` elements of this type, side by side.
     pub fn contiguous(&self, count: usize) -> Option<Self> {
         self.strided(count, self.extent_bytes())
     }
 
-    /// `count` of these, `stride_bytes` apart.
+    /// `count` elements of this type, `stride_bytes` apart.
     pub fn strided(&self, count: usize, stride_bytes: isize) -> Option<Self> {
         let mut builder = Builder::default();
         builder.push_strided(0, count, stride_bytes, self)?;
@@ -199,7 +199,7 @@ impl Builder {
         Some(())
     }
 
-    /// The type.
+    /// The finished type, with no padding added.
     pub fn finish(self) -> Option<Typemap> {
         let Self { signature, element, bounds, .. } = self;
         bounds.upper.displacement.checked_sub(bounds.lower.displacement)?;

@@ -1,4 +1,4 @@
-//! The sequence of values in a datatype, without their places.
+//! The sequence of values in a datatype, without their displacements.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use super::Scalar;
 #[derive(Clone, Default)]
 pub struct Signature {
     terms: Arc<Vec<(usize, Term)>>,
-    total: Tally,
+    total: TypeSizes,
 }
 
 #[derive(Clone)]
@@ -17,9 +17,9 @@ enum Term {
     Nested(Signature),
 }
 
-/// One stretch of values, by each of its measures.
+/// The size of a run of values: their number, their native bytes and their external32 bytes.
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct TypeSizes {
     values: usize,
     bytes: usize,
     external_bytes: usize,
@@ -89,8 +89,8 @@ impl Signature {
     }
 
     /// The start of an endless repetition of this that comes to exactly `amount` by `measure`.
-    fn prefix(&self, amount: usize, measure: fn(Tally) -> usize) -> Option<Tally> {
-        let mut tally = Tally::default();
+    fn prefix(&self, amount: usize, measure: fn(TypeSizes) -> usize) -> Option<TypeSizes> {
+        let mut tally = TypeSizes::default();
         tally.add(amount.checked_div(measure(self.total)).unwrap_or(0), self.total);
         let mut terms = self.terms.iter();
         while measure(tally) < amount {
@@ -123,10 +123,10 @@ impl Drop for Signature {
 }
 
 impl Term {
-    fn tally(&self) -> Tally {
+    fn tally(&self) -> TypeSizes {
         match self {
             Self::Scalar(scalar) => {
-                Tally { values: 1, bytes: scalar.bytes(), external_bytes: scalar.external_bytes() }
+                TypeSizes { values: 1, bytes: scalar.bytes(), external_bytes: scalar.external_bytes() }
             }
             Self::Nested(nested) => nested.total,
         }
@@ -141,7 +141,7 @@ impl Term {
     }
 }
 
-impl Tally {
+impl TypeSizes {
     fn add(&mut self, count: usize, other: Self) {
         self.values += count * other.values;
         self.bytes += count * other.bytes;

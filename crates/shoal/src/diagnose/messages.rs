@@ -1,7 +1,8 @@
-//! What a process asks of its node's agent, and who deals with each letter there.
+//! What a process asks of its node's agent, and who deals with each control message there.
 //!
-//! Letters are handled by the pulse thread that holds the node's lease. It reads the recorder's slots of all the node's
-//! processes, living or not, and needs no engine's lock. Any letter may be lost or repeated.
+//! The messages are handled by the heartbeat thread that holds the node's lease. It reads the recorder's
+//! slots of all the node's processes, living or not, and needs no engine's lock. Any message may be lost or
+//! repeated.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,10 +19,11 @@ use crate::diagnose::status;
 /// How often a process looks for its agent's reply.
 const LOOK_TIME: Duration = Duration::from_millis(2);
 
-/// From a process to its agent.
+/// A message from a process to its agent.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// Find out whether this process is to report. Only if it is does a reply come, to this or a repetition.
+    /// Find out whether this process is to report. A reply comes only if it is, and may answer a repeat of
+    /// the request.
     CrashReport(Plea),
     /// Tell every node that the report is out.
     Announce,
@@ -29,7 +31,7 @@ pub enum Request {
     Paths { ping: Option<Node> },
 }
 
-/// From an agent to one of its processes.
+/// A message from an agent to one of its processes.
 #[derive(Serialize, Deserialize)]
 pub enum Delivery {
     /// What follows the report's first line.
@@ -39,11 +41,11 @@ pub enum Delivery {
         paths: Vec<Path>,
         is_echoed: bool,
     },
-    /// The owner has a question for this process's engine.
+    /// The job's owner has a question for this process's engine.
     Question(status::ControlMessage),
 }
 
-/// What this process does with letters whenever it holds the lease.
+/// The handler of control messages, which runs whenever this process holds the lease.
 pub fn handler(slots: Vec<Slot>, residents: Vec<usize>, mut collector: Collector) -> MessageHandler {
     Box::new(move |holder, author, bytes| match author {
         Author::Owner => status::answer_for_node(holder, &slots, &residents, bytes),
@@ -67,12 +69,12 @@ pub fn handler(slots: Vec<Slot>, residents: Vec<usize>, mut collector: Collector
 pub fn ask<T>(
     queues: &mut ControlQueues,
     request: &Request,
-    patience: Duration,
+    timeout: Duration,
     accept: impl Fn(Delivery) -> Option<T>,
 ) -> Option<T> {
     let start = Instant::now();
     queues.send(&encode(request));
-    while start.elapsed() < patience {
+    while start.elapsed() < timeout {
         thread::sleep(LOOK_TIME);
         if let Some(reply) = deliveries(queues).filter_map(&accept).last() {
             return Some(reply);

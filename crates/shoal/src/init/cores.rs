@@ -22,7 +22,7 @@ pub struct Cores {
 }
 
 impl Cores {
-    /// Those of any of these processes.
+    /// The cores that any of these processes may run on.
     pub fn of(pids: impl Iterator<Item = u32>) -> Self {
         let Ok(kernel) = fs::read("/proc/sys/kernel/random/boot_id") else { return Self::default() };
         let sets = pids.filter_map(|pid| sched_getaffinity(Pid::from_raw(pid.try_into().ok()?)).ok());

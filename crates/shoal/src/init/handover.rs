@@ -1,8 +1,8 @@
-//! Handing a node's agent to `shoal run`, or else to a [witness](super::node_monitor), which speaks for the node once all its
-//! processes have ended.
+//! Handing a node's agent to `shoal run`, or else to a [node monitor](super::node_monitor), which speaks for
+//! the node once all its processes have ended.
 //!
-//! The launcher's ranks inherit one socket. On it each node's host sends the job's secret, the census and the node's
-//! control files.
+//! The launcher's ranks inherit one socket. On it each node leader sends the job's secret, the modex and the
+//! node's control files.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
@@ -25,7 +25,8 @@ use crate::init::settings::Settings;
 
 #[derive(Serialize, Deserialize)]
 struct Handover {
-    /// A hash of it. A launcher of another build might misread the node's files, and so must not speak for it.
+    /// A hash of the build's name. A launcher of another build might misread the node's files, and so must
+    /// not speak for it.
     build: u64,
     secret: [u8; SECRET_BYTES],
     spares: usize,

@@ -3,19 +3,20 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// How long a guest waits for a place in its host's queue, before it looks at the time and calls again.
+/// How long a follower waits for a place in its leader's queue, before it looks at the time and calls again.
 pub const KNOCK_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// How long a guest waits before it calls again.
+/// How long a follower waits before it calls again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(2);
 
-/// Room for a hello and its seal.
+/// Room for a hello and its MAC.
 pub const HELLO_BYTES: usize = 96;
 
-/// What a host passes to each guest: the census, the node's memory and its control files.
+/// What a node leader passes to each follower: the modex, the node's memory and its control files.
 pub const PASSED_FILES: usize = 2 + shoal_transport::control::ControlFiles::COUNT;
 
-/// Room for what a host tells the launcher of its node, and how long it waits for a launcher that is not reading.
+/// Room for what a node leader tells the launcher of its node, and how long it waits for a launcher that is
+/// not reading.
 pub const HANDOVER_BYTES: usize = 64;
 pub const HANDOVER_TIME: Duration = Duration::from_secs(5);
 
@@ -40,10 +41,12 @@ pub const COMPLAINT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long it then leaves rank 0 to say so. A launcher may end the job at the first exit.
 pub const DEFERENCE: Duration = Duration::from_millis(500);
 
-/// How long a process whose terms differ from rank 0's leaves another such to say so. That one's exit usually ends the job.
+/// How long a process whose terms differ from rank 0's waits for another such process to report that. The
+/// other's exit usually ends the job.
 pub const REPORTER_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// How often a witness looks whether the process that it waits for has finalized. It hears of a crash at once.
+/// How often a node monitor looks whether the process that it waits for has finalized. It hears of a crash at
+/// once.
 pub const NODE_MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How much of its executable a process reads at once, to hash it.

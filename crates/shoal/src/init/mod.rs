@@ -4,14 +4,15 @@
 //! reads it. Four barriers separate the stages:
 //!
 //! 1. Rank 0 puts the job's secret, and the [terms] that all must share.
-//! 2. The ranks of each node meet at a socket named after it. One becomes the *host*, and the
-//!    others, its *guests*, introduce themselves.
-//! 3. Each host puts its node's record.
-//! 4. Each host gets all records, and hands their [modex] to its guests together with the node's memory
-//!    and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a [node_monitor].
+//! 2. The ranks of each node meet at a socket named after it. One becomes the *node leader*, and the others,
+//!    its *followers*, introduce themselves.
+//! 3. Each node leader puts its node's record.
+//! 4. Each node leader gets all records, and hands their [modex] to its followers together with the node's
+//!    memory and its agent's files. It [hands those over](handover) to `shoal run` too, or else to a
+//!    [node_monitor].
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
-//! the [gauge](crate::init::calibration) ends start-up.
+//! [calibration] ends start-up.
 
 mod address;
 pub mod calibration;
@@ -92,8 +93,8 @@ pub struct Joined {
 
 /// Joins the job that this process was launched into. With no launcher, that is a job of one.
 pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
-    let patience = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
-    let deadline = Instant::now() + patience;
+    let timeout = if settings.timeouts { settings.startup_deadline } else { Settings::FOREVER };
+    let deadline = Instant::now() + timeout;
     let mut pmi = launcher::find(deadline)?;
     if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);

@@ -1,8 +1,10 @@
-//! What a host makes of all nodes' records, as a file in memory that it hands to its guests.
+//! The modex: every node's record, gathered into a file in memory that each node leader hands to its
+//! followers.
 //!
-//! The file starts with the memory of the [`Directory`], which everybody maps. So a node has one copy of all that grows with
-//! the ranks, and a guest decodes only the summary that follows, which grows with the nodes. The last word
-//! is the number of processes. Each process keeps the file open, which is how the job's owner finds the job.
+//! The file starts with the memory of the [`Directory`], which everybody maps. So a node has one copy of all
+//! that grows with the ranks, and a follower decodes only the summary that follows, which grows with the
+//! nodes. The last word is the number of processes. Each process keeps the file open, which is how the job's
+//! owner finds the job.
 
 use std::fs::File;
 use std::io::Write;
@@ -54,7 +56,7 @@ struct Summary {
     owners_key: [u8; SECRET_BYTES],
 }
 
-/// Writes the file of `host`'s node, for a job of `size` processes, of which the last are `spares`.
+/// Writes the file of `leader`'s node, for a job of `size` processes, of which the last are `spares`.
 pub fn write(
     records: Vec<Record>,
     size: usize,
@@ -80,7 +82,7 @@ pub fn write(
         owners_key: *secret.owners_key().expose(),
     }));
     bytes.extend((size as u64).as_bytes());
-    // Passing the limit would raise SIGXFSZ.
+    // Passing the limit on file sizes would raise SIGXFSZ.
     if getrlimit(Resource::Fsize).current.is_some_and(|most| most < bytes.len() as u64) {
         return Err(file_size_limit().into());
     }
@@ -118,7 +120,7 @@ impl JobOverview {
 fn summary(file: &File, size: usize) -> Result<Summary, StartupError> {
     let directory_bytes = size * Directory::PROCESS_BYTES;
     let mut summary = vec![0; (file.metadata()?.len() as usize).checked_sub(directory_bytes).ok_or(Damaged)?];
-    // All guests share the file's position, so none may use it.
+    // All followers share the file's position, so none may use it.
     file.read_exact_at(&mut summary, directory_bytes as u64)?;
     postcard::from_bytes(&summary).map_err(|_| Damaged)
 }

@@ -1,15 +1,15 @@
 //! How the processes of a node find one another.
 //!
 //! They meet at an abstract Unix socket, whose name only the job can work out. Processes that reach the same
-//! socket can pass each other memory, so they *are* a node, whatever the launcher believes. Whoever binds
-//! the name first is the host.
+//! socket can pass each other memory, so they *are* a node, whatever the launcher believes. Whoever binds the
+//! name first is the node leader.
 //!
-//! A guest *visits*: it makes a socket pair, says hello into one end, passes the other to the host, gets an answer and
-//! hangs up. The host thus holds one line at a time, however many guests it has.
+//! A follower *visits*: it makes a socket pair, says hello into one end, passes the other to the node leader,
+//! gets an answer and hangs up. The node leader thus holds one line at a time, however many followers it has.
 //!
-//! Any user can reach an abstract socket, and could fill its queue or send it a file that takes an hour to close. So it
-//! is a datagram socket, on which the kernel drops whatever lacks a secret tag. Answers have a tag too, since a stranger
-//! may take the name of a host that has died.
+//! Any user can reach an abstract socket, and could fill its queue or send it a file that takes an hour to
+//! close. So it is a datagram socket, on which the kernel drops whatever lacks a secret tag. Answers have a
+//! tag too, since a stranger may take the name of a node leader that has died.
 
 use std::fs;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -47,7 +47,7 @@ pub struct Follower {
     deadline: Instant,
 }
 
-/// Becomes the host of the processes that give the same `label`, or is introduced to their host.
+/// Becomes the node leader of the processes that give the same `label`, or is introduced to their leader.
 pub fn attend(secret: &Secret, label: &str, me: Resident, deadline: Instant) -> Result<Role, StartupError> {
     let scope = scope();
     let [name, knock_tag] =
@@ -77,7 +77,7 @@ fn answer_tag(secret: &Secret) -> MacTag {
 }
 
 impl NodeLeader {
-    /// Waits at a barrier, and meanwhile answers each visitor with `gifts`. Guests visit before they enter
+    /// Waits at a barrier, and meanwhile answers each visitor with `gifts`. Followers visit before they enter
     /// the barrier, so the result lists all of them.
     pub fn serve_through_barrier(
         &self,
@@ -97,18 +97,18 @@ impl NodeLeader {
     }
 
     /// Whatever goes wrong here is the visitor's problem: it will call again.
-    fn receive(&self, pending_accept: &OwnedFd, gifts: &[BorrowedFd]) -> Option<Resident> {
+    fn receive(&self, connection: &OwnedFd, gifts: &[BorrowedFd]) -> Option<Resident> {
         let mut hello = [0; HELLO_BYTES];
-        let (bytes, _) = net::recv(pending_accept, &mut hello, RecvFlags::DONTWAIT).ok()?;
+        let (bytes, _) = net::recv(connection, &mut hello, RecvFlags::DONTWAIT).ok()?;
         let follower = open_hello(&self.secret, &hello[..bytes])?;
-        send_with_files(pending_accept, &answer_tag(&self.secret), gifts, SendFlags::DONTWAIT)
+        send_with_files(connection, &answer_tag(&self.secret), gifts, SendFlags::DONTWAIT)
             .ok()
             .map(|()| follower)
     }
 }
 
 impl Follower {
-    /// Visits the host once it has the gifts.
+    /// Visits the node leader once it has the gifts.
     pub fn fetch(&self) -> Result<[OwnedFd; PASSED_FILES], StartupError> {
         // The kernel drops descriptors that the receiver has no room for.
         self.visit()?.try_into().map_err(|_| Errno::MFILE.into())
@@ -125,7 +125,8 @@ impl Follower {
                     thread::sleep(RETRY_PAUSE);
                 }
                 Err(Errno::AGAIN | Errno::INTR) => {}
-                // A user may have only so many files on their way. The hosts need some of that to answer.
+                // A user may have only so many files on their way. The node leaders need some of that to
+                // answer.
                 Err(Errno::TOOMANYREFS) => thread::sleep(KNOCK_TIMEOUT),
                 Err(Errno::CONNREFUSED) => return Err(StartupError::LeaderGone),
                 Err(errno) => return Err(errno.into()),
@@ -153,7 +154,7 @@ fn datagram_socket() -> Result<OwnedFd, Errno> {
     net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
 }
 
-/// None if the host hung up without an answer.
+/// The files that the leader passes. `None` if the node leader hung up without an answer.
 fn receive_gifts(socket: &OwnedFd) -> Option<Vec<OwnedFd>> {
     receive_with_files(socket, &mut [0]).map(|(_, gifts)| gifts)
 }

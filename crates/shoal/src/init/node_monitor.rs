@@ -1,7 +1,9 @@
-//! A node's witness: a small process that outlives the node's ranks, and tells the other nodes that they have all ended.
+//! The node monitor: a small process that outlives the node's ranks, and tells the other nodes that they have
+//! all ended.
 //!
-//! `shoal run` does that itself. Under another launcher each node's host starts `shoal witness`, from the tree that the
-//! library is installed in. Without it a node whose ranks all crash is only silent, and counts against a quorum.
+//! `shoal run` does that itself. Under another launcher each node leader starts `shoal witness`, from
+//! the tree that the library is installed in. Without it a node whose ranks all crash is only silent, and
+//! counts against a quorum.
 
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
@@ -16,7 +18,7 @@ use shoal_os::process::with_signals_blocked;
 use super::handover;
 use super::limits::NODE_MONITOR_INTERVAL;
 
-/// Starts a witness, with whatever `hand_over` has sent on the socket that it is given.
+/// Starts a node monitor, with whatever `hand_over` has sent on the socket that it is given.
 pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Result<()> {
     let (theirs, ours) = handover::sockets()?;
     hand_over(ours.as_raw_fd())?;
@@ -42,8 +44,8 @@ fn shoal_command() -> Option<PathBuf> {
     })
 }
 
-/// Starts the witness proper, which is then no child of the program's, since that may wait for all of those. It gets none
-/// of the program's files either: launchers learn of a crash from the closing of one.
+/// Starts the node monitor proper, which is then no child of the program's, since that may wait for all of
+/// those. It gets none of the program's files either: launchers learn of a crash from the closing of one.
 pub fn detach() -> io::Result<()> {
     let descriptors = fs::read_dir("/proc/self/fd")?.flatten();
     let descriptors = descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok());

@@ -26,7 +26,8 @@ pub fn fingerprint(pmi: &mut dyn Bootstrap) -> Result<u64, StartupError> {
     Ok(hash((hash_executable().ok(), words, pmi.program()?)))
 }
 
-/// By its contents, since machines may keep one program at different paths, or different ones at the same.
+/// Hashes the executable's contents, since machines may keep one program at different paths, or different
+/// ones at the same.
 fn hash_executable() -> io::Result<u64> {
     let (file, mut chunk, mut sum) = (File::open("/proc/self/exe")?, Vec::new(), 0);
     while (&file).take(EXECUTABLE_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {

@@ -27,21 +27,21 @@ pub struct Resident {
     pub process: Process,
     pub port: u16,
     pub pid: u32,
-    /// Offered if it is willing to lend its buffers.
+    /// Offered if the process is willing to expose its buffers for single copy.
     pub sample: Option<Sample>,
     /// Its [fingerprint](super::program::fingerprint), in a job with spares. To stay short, a record leaves out one that is
     /// the same as the previous resident's.
     pub program: Option<u64>,
 }
 
-/// A node, as its host describes it.
+/// A node, as its node leader describes it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Record {
     pub name: String,
     pub interfaces: Vec<Interface>,
     pub agent_port: u16,
     pub cores: Cores,
-    /// Whether the host could read the memory of all residents.
+    /// Whether the node leader could read the memory of all residents.
     pub may_fetch: bool,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
@@ -78,7 +78,7 @@ impl Record {
     }
 }
 
-/// What a guest says to its host: an encoded [`Resident`], under the job's seal.
+/// What a follower says to its node leader: an encoded [`Resident`], with a MAC under the job's secret.
 pub fn sign_hello(secret: &Secret, body: &[u8]) -> Vec<u8> {
     [&secret.mac(HELLO_PURPOSE, &[body]), body].concat()
 }

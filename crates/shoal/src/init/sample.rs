@@ -1,14 +1,14 @@
 //! Finding out whether the processes of a node may read each other's memory.
 //!
-//! Each offers a [`Token`], and the host tries to read them all. Finding one shows both the permission and the right
-//! process, which pid namespaces make doubtful.
+//! Each offers a [`Token`], and the node leader tries to read them all. Finding one shows both the permission
+//! and the right process, which pid namespaces make doubtful.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use shoal_os::{Peer, Token};
 
-/// A token on its way to the host.
+/// A token on its way to the node leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sample {
     address: u64,

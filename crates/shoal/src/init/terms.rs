@@ -17,8 +17,8 @@ pub const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " from sources ", env
 /// Each process whose terms differ puts its rank here. The one that stays speaks for all.
 const DISSENT_KEY: &str = "shoal-dissent";
 
-/// Each with the name that an error gives it. None has a line break. The build is first, since it decides on the rest.
-/// It is kept in one piece in the library, where `strings` finds it.
+/// The terms, each with the name that an error gives it. None has a line break. The build is first, since it
+/// decides on the rest. It is kept in one piece in the library, where `strings` finds it.
 fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
     vec![
         ("the build of Shoal", std::hint::black_box(BUILD).into()),

@@ -24,10 +24,10 @@ pub fn check_udp(
     if directory.nodes().len() == 1 || directory.residents(node).next() != Some(me) {
         return Ok(());
     }
-    let least_patience = if node == 0 { UDP_TIMEOUT - UDP_HEAD_START } else { UDP_TIMEOUT };
+    let least_timeout = if node == 0 { UDP_TIMEOUT - UDP_HEAD_START } else { UDP_TIMEOUT };
     let (mut waited, mut last_look) = (start.elapsed().min(UDP_MOST_CREDIT), Instant::now());
     while !runtime.poll(|engine| engine.has_heard_all_nodes()) {
-        if settings.timeouts && waited >= least_patience {
+        if settings.timeouts && waited >= least_timeout {
             let silent = runtime.with(|engine| {
                 (0..directory.size())
                     .find(|&other| directory.node_of(other) != node && engine.is_silent(other))

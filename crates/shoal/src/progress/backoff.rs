@@ -1,8 +1,8 @@
 //! What a waiter does between two fruitless passes: spin, then yield, then give up and sleep.
 //!
-//! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Nothing tells a
-//! process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its yields
-//! really gave the core away. Where hops are long, it soon naps instead.
+//! Spinning is the fastest way to wait on a core of one's own and the slowest on a shared one. Nothing tells
+//! a process which it has, since other nodes or jobs may be on the same cores. So it counts how many of its
+//! yields really gave the core away. Where hops are long, it soon takes short sleeps instead.
 
 use std::hint;
 use std::time::{Duration, Instant};
@@ -39,17 +39,17 @@ impl Backoff {
         (self.spins, self.first_yield, self.is_drowsy, self.is_exhausted) = (0, None, false, false);
     }
 
-    /// A whole nap has brought nothing.
+    /// A short sleep has run to its end and brought nothing.
     pub fn exhaust(&mut self) {
         self.is_exhausted = true;
     }
 
-    /// One of a series of shorter naps has ended.
+    /// One of a series of shorter sleeps has ended.
     pub fn tire(&mut self) {
         self.is_exhausted |= self.first_yield.is_some_and(|start| start.elapsed() >= YIELD_TIME);
     }
 
-    /// Whether it is time to nap, even with no sentry.
+    /// Whether it is time for a short sleep, even with no poller.
     #[inline]
     pub fn is_drowsy(&self) -> bool {
         self.is_drowsy
@@ -71,7 +71,7 @@ impl Backoff {
     #[inline]
     pub fn rest(&mut self, sources: Sources, may_sleep: bool) -> bool {
         if self.is_crowded || self.spins >= SPIN_PASSES {
-            // One that polls may have work between its polls, and a yield costs several of them.
+            // A caller that polls may have work between its polls, and a yield costs several of them.
             if !may_sleep {
                 self.spins = 0;
             }
@@ -88,7 +88,8 @@ impl Backoff {
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME;
         if waited >= LONGEST_YIELD_TIME {
             self.is_exhausted = true;
-            // One that polls goes on yielding instead, until a whole sample shows that the core is its own.
+            // A caller that polls goes on yielding instead, until a whole sample shows that the core is its
+            // own.
             if may_sleep || !self.is_crowded && self.yields == 0 {
                 return false;
             }

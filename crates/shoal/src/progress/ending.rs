@@ -49,11 +49,11 @@ struct Member {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Launcher {
-    /// It sees for itself which rank ended first, and whether that had finalized. On several machines, each machine's
-    /// launcher hears of an abort from its own ranks.
+    /// `shoal run` sees for itself which rank ended first, and whether that had finalized. On several
+    /// machines, each machine's launcher hears of an abort from its own ranks.
     Shoal,
-    /// It answers an abort by killing the tasks, and then reports their 137 and not the code. So the tasks exit by
-    /// themselves, and the abort is only for any that cannot.
+    /// Slurm answers an abort by killing the tasks, and then reports their 137 and not the code. So the tasks
+    /// exit by themselves, and the abort is only for any that cannot.
     Slurm,
     /// Hydra kills all ranks as soon as one exits unannounced, and mixes their statuses. So it must hear of an abort
     /// first. Also for a job with no launcher.
@@ -152,7 +152,7 @@ pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     } else {
         MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
         if let Some(socket) = pmi.finalize() {
-            // If it cannot be handed on, it closes here.
+            // If the socket cannot be handed on, it closes here.
             let _ = holder::hand_on(socket);
         }
     }
@@ -205,7 +205,8 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
             }
         }
     } else if member.launcher == Launcher::Other && member.processes > 1 {
-        // It is still in start-up and cannot tell Hydra, which must hear from another before it sees this exit.
+        // This process is still in start-up and cannot tell Hydra, which must hear from another before it
+        // sees this exit.
         thread::sleep(SLOWEST_SAVING_TIME + shoal_pmi::limits::FAREWELL);
     }
     exit_now(status)
@@ -274,7 +275,7 @@ fn standing(runtime: &Runtime) -> Option<Standing> {
 }
 
 impl Member {
-    /// None also if start-up is still talking to the launcher.
+    /// Takes the connection to the launcher. `None` also if start-up is still talking to the launcher.
     fn take_pmi(&self) -> Option<Box<dyn Bootstrap>> {
         self.runtime.upgrade()?.launcher.try_lock().ok()?.take()
     }

@@ -7,7 +7,7 @@ use shoal_os::BiasedGuard;
 use super::state::State;
 use super::{RealEngine, Runtime};
 
-/// The engine, under the lock.
+/// The engine, with its lock held.
 #[must_use = "only `end` and `until` hand unfinished work to the service thread"]
 pub struct EngineGuard<'a> {
     pub(crate) runtime: &'a Runtime,

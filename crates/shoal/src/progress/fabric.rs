@@ -40,7 +40,7 @@ pub struct RealFabric {
 pub struct Descriptors {
     /// Readable when there is a new connection or a hang-up.
     pub control: Checked,
-    /// Readable when the view has changed, or a letter has come.
+    /// Readable when the view has changed, or a control message has come.
     pub view: Arc<EventFd>,
     /// Readable when frames from or to other nodes can move.
     pub data: Checked,
@@ -129,7 +129,7 @@ impl RealFabric {
         self.node.withdraw_sleep();
     }
 
-    /// Says how many ranks there are to a core. Where it helps, they then wait in squads.
+    /// Says how many ranks there are to a core. Where it helps, they then wait in poll groups.
     pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
         self.node.set_crowding(crowding, directory);
         if crowding > 1 {
@@ -137,13 +137,13 @@ impl RealFabric {
         }
     }
 
-    /// Whether this process is in a squad, and so may nap.
+    /// Whether this process is in a poll group, and so may take short sleeps.
     #[inline]
     pub fn has_poll_group(&self) -> bool {
         self.node.has_poll_group()
     }
 
-    /// The means to recall this process's loans.
+    /// A handle that withdraws the buffers that this process has exposed for single copy.
     pub(crate) fn withdrawal(&self) -> Withdrawal {
         self.node.withdrawal()
     }
@@ -154,17 +154,18 @@ impl RealFabric {
         self.network.idles_over(bytes)
     }
 
-    /// Gives back their pages.
+    /// Gives back the pages of the idle receive buffers.
     pub fn tidy_receive_buffers(&mut self) {
         self.network.tidy_receive_buffers();
     }
 
-    /// The futex on which this process naps.
+    /// The futex on which this process takes its short sleeps.
     pub fn futex(&self) -> Futex {
         self.node.futex()
     }
 
-    /// Whether this process polls for its squad, and so must not nap. If `relieve`, it takes the post from whoever has it.
+    /// Whether this process polls for its poll group, and so must not sleep. If `relieve`, it replaces the
+    /// current poller.
     pub fn stand_guard(&mut self, relieve: bool) -> bool {
         self.node.stand_guard(relieve)
     }

@@ -1,7 +1,8 @@
-//! The instants at which all processes of a machine do their chores.
+//! The instants at which all processes of a machine do their housekeeping.
 //!
-//! A chore is a system call or two, and neighbours in a halo exchange or a collective wait for each other. If each
-//! chose its own moments, all would pay for the pauses of every one. On a common beat they pay once.
+//! Housekeeping is a system call or two, and neighbours in a halo exchange or a collective wait for each
+//! other. If each chose its own moments, all would pay for the pauses of every one. On a common beat they pay
+//! once.
 
 use std::time::{Duration, Instant};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// Fruitless passes over shared memory before a waiter with a core to itself starts to yield.
 pub const SPIN_PASSES: u32 = 256;
 
-/// How many of those one pass over the sockets counts for.
+/// How many of those passes one pass over the sockets counts for.
 pub const NETWORK_PASS_WEIGHT: u32 = 8;
 
 /// Yields between two checks of whether the core is shared.
@@ -15,25 +15,28 @@ pub const SAMPLE_YIELDS: u32 = 32;
 /// How long a waiter yields before it sleeps.
 pub const YIELD_TIME: Duration = Duration::from_millis(10);
 
-/// How long it does so when too few yields fit in that time to judge by. Each then waits for hundreds of others.
+/// How long a waiter yields when too few yields fit in that time to judge by. Each yield then waits for
+/// hundreds of others.
 pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 
-/// How long it naps instead, where its squad has a sentry.
+/// How long a waiter sleeps instead of yielding, where its poll group has a poller.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
 /// A hop that dwarfs a wake-up. Beyond it, polling gains nothing, and may starve whatever carries the packets.
 pub const LONG_HOP: Duration = Duration::from_micros(300);
 
-/// How long a waiter then yields before it naps. It covers a meeting inside the node.
+/// How long a waiter then yields before a short sleep. It covers a barrier inside the node.
 pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 
-/// How long a small call may hold up the bulk work beside it at first. It covers a meeting inside the node.
+/// How long a small call may hold up the bulk work beside it at first. It covers a barrier inside the node.
 pub const SHIFT_DELAY: Duration = Duration::from_micros(10);
 
-/// For how long it then takes up more bulk work. With the last slab, that is about a hop.
+/// For how long the small call's waiter then takes up more bulk work. With the last slab, that is about a
+/// hop.
 pub const SHIFT_TIME: Duration = Duration::from_micros(30);
 
-/// How long it then waits for the other ranks to finish their shifts. A call that takes longer has some other cause.
+/// How long the waiter then waits for the other ranks to finish their shifts. A call that takes longer has
+/// some other cause.
 pub const SHIFT_PAUSE: Duration = Duration::from_micros(200);
 
 /// After so many calls that ended before their shifts, a rank does some bulk work at once.
@@ -64,18 +67,21 @@ pub const LAST_LOOK_TIME: Duration = Duration::from_millis(40);
 /// How long the service thread stays awake for more after it has moved something.
 pub const LINGER_TIME: Duration = Duration::from_millis(1);
 
-/// How long it lodges on its caller's core instead, once it has found no other free. Finding out costs a clock tick.
+/// How long the service thread stays pinned to its caller's core instead, once it has found no other free.
+/// Finding out costs a clock tick.
 pub const AFFINITY_TIME: Duration = Duration::from_millis(500);
 
-/// The priority that a lodger asks for. It takes only the time that its caller's own requests need.
+/// The priority that a pinned service thread asks for. It takes only the time that its caller's own requests
+/// need.
 pub const PINNED_NICE: i32 = -20;
 
-/// If it is refused, it pauses after each burst of work for a little longer than that took, up to a limit.
+/// If that priority is refused, the thread pauses after each burst of work for a little longer than that
+/// took, up to a limit.
 pub const PAUSE_PERCENT: u32 = 125;
 pub const LONGEST_PAUSE: Duration = Duration::from_millis(2);
 
-/// A lodger lets streams use their wide window once the caller has been away so long. The caller's next small call
-/// may then wait for that to drain, which should cost less than the computing did.
+/// A pinned service thread lets streams use their wide window once the caller has been away so long. The
+/// caller's next small call may then wait for that to drain, which should cost less than the computing did.
 pub const LONG_ABSENCE: Duration = Duration::from_millis(10);
 
 /// Passes that the service thread makes between two ticks.
@@ -84,7 +90,8 @@ pub const SERVICE_PASSES: usize = 64;
 /// The service thread's first pause when it finds the engine in use. Each further one is twice as long.
 pub const FIRST_SHORT_SLEEP: Duration = Duration::from_micros(500);
 
-/// Its longest pause. A holder that is so slow is waiting for a core, and looking more often would only take that.
+/// The service thread's longest pause. A holder that is so slow is waiting for a core, and looking more often
+/// would only take that.
 pub const LONGEST_SHORT_SLEEP: Duration = Duration::from_millis(256);
 
 /// The service thread's time slice: shorter than a computing caller's, so that it need not wait for the end of that,
@@ -94,11 +101,13 @@ pub const SERVICE_SLICE: Duration = Duration::from_millis(2);
 /// The service thread's stack. It may run a reduction, which takes 2 KiB for each level of the tree.
 pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 
-/// What it can allocate while the caller has the address space locked: all early messages, and their bookkeeping.
+/// What the service thread can allocate while the caller has the address space locked: all unexpected
+/// messages, and their bookkeeping.
 pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::UNEXPECTED_BYTES;
 
-/// The most that is kept for reuse when a call returns: buffers for early data, receive buffers, and the scratch of large collectives.
-/// The buffers for resending may be another 1 MiB, and gaps in the heap as much again. That leaves over 1 MiB of a rank's 4.
+/// The most that is kept for reuse when a call returns: buffers for unexpected data, receive buffers, and the
+/// scratch of large collectives. The buffers for resending may be another 1 MiB, and gaps in the heap as much
+/// again. That leaves over 1 MiB of a rank's 4.
 pub const IDLE_BYTES: usize = 768 << 10;
 
 /// Each buffer that is given back shares a page with its neighbours. After more than this many all buffers go and the heap is trimmed, which is slow.
@@ -111,20 +120,22 @@ pub const MEMBERSHIP_TERM: Duration = Duration::from_millis(250);
 pub const CONFIRM_BEFORE_CALL_TIME: Duration = Duration::from_millis(300);
 pub const DOUBT_TERM: Duration = Duration::from_secs(2);
 
-/// The most that it then waits to hear the members of its group. As a rule one that is not heard turns silent before.
+/// The most that a collective then waits to hear the members of its communicator. As a rule one that is not
+/// heard turns silent before.
 pub const CONFIRM_MEMBERS_TIME: Duration = Duration::from_secs(8);
 
 /// How long an abort waits for its membership to be confirmed: long enough for a crowded node to answer.
 pub const CONFIRM_BEFORE_ABORT_TIME: Duration = Duration::from_secs(5);
 
-/// How long it waits once a silence has used up most of the 10 s in which a job must end. An exit waits as long.
+/// How long an abort waits once a silence has used up most of the 10 s in which a job must end. An exit waits
+/// as long.
 pub const CONFIRM_IN_HASTE_TIME: Duration = Duration::from_millis(500);
 
 /// How long a process that is ending waits for peers that do not read to acknowledge its frames.
 pub const GOODBYE_TIME: Duration = Duration::from_secs(2);
 
-/// How long it waits for any frame once it has gathered a report. Nobody needs them by then, and gathering may have
-/// used up most of the 10 s in which a fault must end a call.
+/// How long an ending process waits for any frame once it has gathered a report. Nobody needs them by then,
+/// and gathering may have used up most of the 10 s in which a fault must end a call.
 pub const GOODBYE_AFTER_REPORT_TIME: Duration = Duration::from_secs(1);
 
 /// How much is copied of the buffers of pending requests when the program exits, depending on the memory that is free.
@@ -159,7 +170,8 @@ pub const SPREAD_TIME: Duration = Duration::from_millis(500);
 /// How long a process that is ending waits for the agent to take its last report. It spans a change of holder.
 pub const RECEIPT_TIME: Duration = shoal_engine::limits::LEASE.saturating_mul(2);
 
-/// The pause between two looks for that is a quarter of the time waited so far, within these bounds.
+/// The pause between two looks for the agent's receipt is a quarter of the time waited so far, within these
+/// bounds.
 pub const RECEIPT_PAUSES: RangeInclusive<Duration> = Duration::from_micros(50)..=Duration::from_millis(20);
 
 /// The most warnings that wait for a standard error that nobody reads, and the stack of the thread that writes them.

@@ -10,12 +10,13 @@ use shoal_os::{BiasedGuard, BiasedMutex, exit};
 use super::limits::{HANDLER_TIMEOUT, LAST_WORDS_INTERVAL, WAY_TIME};
 use super::service::give_up;
 
-/// The two flags are hints that the holder reads once a pass. They publish nothing, but are set before a nudge.
+/// The engine's lock. Its two flags are hints that the holder reads once a pass. They publish nothing, but
+/// are set before a nudge.
 pub struct Lock<T> {
     mutex: BiasedMutex<T>,
     contenders: AtomicUsize,
     is_summoned: AtomicBool,
-    /// Gets the attention of a holder that naps.
+    /// Gets the attention of a holder that is in a short sleep.
     nudge: Box<dyn Fn() + Send + Sync>,
 }
 
@@ -67,10 +68,10 @@ impl<T> Lock<T> {
     }
 
     /// For a thread that may hold the lock itself.
-    pub fn enter_within(&self, backoff: Duration) -> Option<BiasedGuard<'_, T>> {
+    pub fn enter_within(&self, timeout: Duration) -> Option<BiasedGuard<'_, T>> {
         let (start, mut guard) = (Instant::now(), self.try_enter());
         self.contenders.fetch_add(1, SeqCst);
-        while guard.is_none() && start.elapsed() < backoff {
+        while guard.is_none() && start.elapsed() < timeout {
             (self.nudge)();
             thread::sleep(LAST_WORDS_INTERVAL);
             guard = self.try_enter();
@@ -79,24 +80,25 @@ impl<T> Lock<T> {
         guard
     }
 
-    /// Waits for another thread however long that takes. One that has only just got in is not known yet, hence the `patience`.
-    fn enter_unless_held_here(&self, backoff: Duration) -> Option<BiasedGuard<'_, T>> {
+    /// Waits for another thread however long that takes. One that has only just got in is not known yet,
+    /// hence the `timeout`.
+    fn enter_unless_held_here(&self, timeout: Duration) -> Option<BiasedGuard<'_, T>> {
         loop {
-            let guard = self.enter_within(backoff);
+            let guard = self.enter_within(timeout);
             if guard.is_some() || self.mutex.is_last_holder() {
                 return guard;
             }
         }
     }
 
-    /// Whether this thread holds the lock, or somebody goes on asking for it for all of `patience`.
-    pub fn is_jammed(&self, backoff: Duration) -> bool {
+    /// Whether this thread holds the lock, or somebody goes on asking for it for all of `timeout`.
+    pub fn is_jammed(&self, timeout: Duration) -> bool {
         let mut first_entry = None;
-        while self.enter_unless_held_here(backoff).is_some() {
+        while self.enter_unless_held_here(timeout).is_some() {
             if !self.is_wanted() {
                 return false;
             }
-            if first_entry.get_or_insert_with(Instant::now).elapsed() >= backoff {
+            if first_entry.get_or_insert_with(Instant::now).elapsed() >= timeout {
                 break;
             }
             thread::sleep(LAST_WORDS_INTERVAL);
@@ -197,15 +199,15 @@ mod tests {
 
     #[test]
     fn a_lock_is_jammed_by_this_thread_and_not_by_another_that_is_slow() {
-        let (lock, backoff) = (Lock::new((), || {}), Duration::from_millis(10));
+        let (lock, timeout) = (Lock::new((), || {}), Duration::from_millis(10));
         let guard = lock.enter();
-        assert!(lock.is_jammed(backoff));
+        assert!(lock.is_jammed(timeout));
         thread::scope(|scope| {
-            let asker = scope.spawn(|| lock.is_jammed(backoff));
+            let asker = scope.spawn(|| lock.is_jammed(timeout));
             while !lock.is_wanted() && !asker.is_finished() {
                 thread::yield_now();
             }
-            thread::sleep(20 * backoff);
+            thread::sleep(20 * timeout);
             drop(guard);
             assert!(!asker.join().unwrap());
         });

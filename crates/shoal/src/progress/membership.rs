@@ -27,8 +27,9 @@ pub(super) struct Standing {
 }
 
 impl EngineGuard<'_> {
-    /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses its calls.
-    /// If it cannot tell, it waits to hear the members of `group`, which is closed if one of them is silent.
+    /// Finds out whether this process has been left out, unless it has looked lately. The engine then refuses
+    /// its calls. If it cannot tell, it waits to hear the members of `comm`, which is closed if one of them
+    /// is silent.
     #[inline(always)]
     pub(crate) fn check_membership(&mut self, comm: CommId) -> Result<(), Error> {
         if coarse_now() >= self.state.next_membership_check {
@@ -45,15 +46,16 @@ impl State {
         // Read first, so that a pause in the middle of this uses the term up.
         let start = coarse_now();
         let may_wait = start >= self.next_doubtful_wait;
-        let backoff = if may_wait { CONFIRM_BEFORE_CALL_TIME } else { Duration::ZERO };
-        if self.await_membership(backoff) != Membership::InDoubt {
+        let timeout = if may_wait { CONFIRM_BEFORE_CALL_TIME } else { Duration::ZERO };
+        if self.await_membership(timeout) != Membership::InDoubt {
             self.next_membership_check = start + timespec(MEMBERSHIP_TERM);
             return Ok(());
         }
         if may_wait {
             self.next_doubtful_wait = start + timespec(DOUBT_TERM);
         }
-        // One that is still cut off goes on with the groups on its own side, since nobody may have been left out.
+        // A process that is still cut off goes on with the communicators on its own side, since nobody may
+        // have been left out.
         if comm == CommId::JOB {
             return Ok(());
         }
@@ -78,12 +80,12 @@ impl State {
         }
     }
 
-    pub(super) fn await_standing(&mut self, backoff: Duration) -> Standing {
-        Standing { membership: self.await_membership(backoff), is_evicted: self.engine.is_evicted() }
+    pub(super) fn await_standing(&mut self, timeout: Duration) -> Standing {
+        Standing { membership: self.await_membership(timeout), is_evicted: self.engine.is_evicted() }
     }
 
-    /// Drives the engine until it is sure, for at most `patience`.
-    fn await_membership(&mut self, backoff: Duration) -> Membership {
+    /// Drives the engine until this process is sure of its membership, for at most `timeout`.
+    fn await_membership(&mut self, timeout: Duration) -> Membership {
         self.end_standstill_for_good();
         let start = Instant::now();
         loop {
@@ -95,7 +97,7 @@ impl State {
             }
             self.tick(Instant::now());
             match self.engine.membership() {
-                Membership::InDoubt if start.elapsed() < backoff => thread::sleep(LOOK_INTERVAL),
+                Membership::InDoubt if start.elapsed() < timeout => thread::sleep(LOOK_INTERVAL),
                 membership => return membership,
             }
         }
@@ -110,9 +112,9 @@ impl Runtime {
     }
 
     pub(super) fn abort_with(&self, state: &mut State, code: i32) -> ! {
-        let backoff =
+        let timeout =
             if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
-        match state.await_membership(backoff) {
+        match state.await_membership(timeout) {
             Membership::Member => {
                 state.engine.abort(code, false);
                 state.await_receipt();

@@ -56,7 +56,7 @@ pub type RealEngine = Engine<RealFabric>;
 /// A process's engine, for any number of threads. The closures run under the lock, and must not block.
 pub struct Runtime {
     lock: Arc<Lock<State>>,
-    /// Until the runtime stops.
+    /// The service thread, until the runtime stops.
     service: Mutex<Option<JoinHandle<()>>>,
     launcher: Mutex<Option<Box<dyn Bootstrap>>>,
     /// Set at the end of start-up, if a report or a trace is wanted.
@@ -64,7 +64,7 @@ pub struct Runtime {
 }
 
 impl Runtime {
-    /// Starts the engine, the service thread and the pulse thread.
+    /// Starts the engine, the service thread and the heartbeat thread.
     pub(crate) fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
         let job = job(&joined, settings);
         let Joined {
@@ -204,7 +204,7 @@ impl Runtime {
         Some(talk(self.launcher.lock().ok()?.as_deref_mut()?))
     }
 
-    /// The group that this process works in. A spare sleeps here until it is recruited, or dismissed.
+    /// The communicator that this process works in. A spare sleeps here until it is recruited, or dismissed.
     pub fn wait_for_world(&self) -> Option<CommId> {
         let mut state = self.lock.enter();
         if let Some(world) = state.engine.world() {
@@ -317,7 +317,7 @@ impl Runtime {
             state.is_stopped = true;
             state.alarm.ring();
             drop(state);
-            // It has not panicked, or the process would be gone.
+            // The thread has not panicked, or the process would be gone.
             let _ = service.join();
         }
     }

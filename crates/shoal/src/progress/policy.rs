@@ -1,10 +1,11 @@
 //! How the service thread behaves beside a caller that computes.
 //!
-//! With a core to spare it *lingers*: in a stream the next piece is never far off, and sleeping for each halves the
-//! rate. Without one it is a *lodger* on its caller's core. Linux lets a thread that wakes take a core at once only
-//! if it has had less than its share lately, and otherwise makes it wait for a clock tick, while the link drains. So
-//! a lodger never waits awake, and either gets a higher priority or stays away after each burst of work for longer
-//! than that took. A stream's narrow window runs dry in such pauses, so if the caller is away for long it is widened.
+//! With a core to spare it *lingers*: in a stream the next fragment is never far off, and sleeping for each
+//! halves the rate. Without one it is *pinned* to its caller's core. Linux lets a thread that wakes take a
+//! core at once only if it has had less than its share lately, and otherwise makes it wait for a clock tick,
+//! while the link drains. So a pinned thread never waits awake, and either gets a higher priority or stays
+//! away after each burst of work for longer than that took. A stream's narrow window runs dry in such pauses,
+//! so if the caller is away for long it is widened.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -59,11 +60,13 @@ impl ProgressPolicy {
     }
 }
 
-/// The thread's stay on one core. On another rank's it would be weighed against that rank's whole session.
+/// The service thread's pinning to its caller's core. On another rank's core it would be weighed against that
+/// rank's whole session.
 struct Affinity {
     core: usize,
     former_cores: CpuSet,
-    /// If the thread has been allowed a higher priority, with which its share is never used up.
+    /// The nice value to restore, if the thread has been allowed a higher priority, with which its share is
+    /// never used up.
     former_nice: Option<i32>,
     /// Its processor time at the last pause.
     used: Duration,

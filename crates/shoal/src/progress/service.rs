@@ -1,7 +1,7 @@
 //! The service thread, which stands in for a caller that is computing or asleep.
 //!
-//! It sleeps until a letter, a connection, a new view or the alarm. Only while it drives the engine do data frames and
-//! the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
+//! It sleeps until a control message, a connection, a new view or the alarm. Only while it drives the engine
+//! do data frames and the doorbell wake it too. It is the one thread that sleeps on descriptors for long.
 
 use std::io;
 use std::os::fd::AsFd;

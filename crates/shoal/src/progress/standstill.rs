@@ -1,8 +1,8 @@
 //! Keeping off the program's buffers once it has begun to exit with requests pending, since its handlers may free them.
 //!
-//! The engine comes to a *standstill*: its loans are recalled, the service thread leaves it alone, and the requests move
-//! onto copies of their buffers. Whatever a handler does to those buffers then reaches no other process. A request's result is
-//! copied back when the program collects it.
+//! The engine comes to a *standstill*: its exposed buffers are withdrawn, the service thread leaves it alone,
+//! and the requests move onto copies of their buffers. Whatever a handler does to those buffers then reaches
+//! no other process. A request's result is copied back when the program collects it.
 //!
 //! If the status is 0, all have copies and none is in doubt, they go on at once. A rank that stands still answers no
 //! handshake, so a bad link to it could not be found.
@@ -14,9 +14,9 @@
 //! |---|---|
 //! | one has no copy, and the call neither waits for it nor tests it | fail, since a handler may yet free its buffer |
 //! | the exit's status is 0, or the call waits or tests | go on, since the program seems to be looking after them |
-//! | one is a collective that seals do not show to be intact | fail, since its buffer may have been freed before the copy |
+//! | one is a collective that buffer guards do not show to be intact | fail, since its buffer may have been freed before the copy |
 //! | the call finalizes, and one is a collective or a blocking send of the main thread | fail, since nobody will see it through |
-//! | otherwise | go on, since a send's receiver will notice from its seal if its buffer was freed |
+//! | otherwise | go on, since a send's receiver will notice from its buffer guard if its buffer was freed |
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 
@@ -65,14 +65,14 @@ impl Standstill {
     }
 }
 
-/// All that an exit has made, by their identities, so that none is copied again.
+/// The copies of buffers that an exit has made, by their identities, so that none is copied again.
 #[derive(Default)]
 pub(super) struct Copies {
     all: HashMap<[usize; 2], Region, FixedHasher>,
     bytes: usize,
 }
 
-/// The usual one keeps its keys in a thread-local variable.
+/// The default hasher keeps its keys in a thread-local variable.
 type FixedHasher = std::hash::BuildHasherDefault<std::hash::DefaultHasher>;
 
 impl Copies {
@@ -180,7 +180,7 @@ fn on_exit(status: u8) {
     let Some((runtime, withdrawal)) = RUNTIME.get() else { return };
     let Some(runtime) = runtime.upgrade() else { return };
     // The lock may be this very thread's, if a signal handler has called `exit`. Then nobody will drive the engine again.
-    let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_TIME) else { return withdrawal.withdrawal() };
+    let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_TIME) else { return withdrawal.withdraw() };
     let state = &mut *state;
     // The next call that leaves a request pending then renews the warning.
     state.alarm.go_stale();

@@ -1,4 +1,4 @@
-//! The engine and its chores, which whoever holds the lock attends to.
+//! The engine and its housekeeping, which whoever holds the lock attends to.
 
 use std::hint;
 use std::io::{self, Write};
@@ -29,7 +29,7 @@ pub struct State {
     pub engine: RealEngine,
     pub alarm: Alarm,
     pub backoff: Backoff,
-    /// For the owner's questions.
+    /// The control queues that bring the questions of `shoal status`.
     pub queues: ControlQueues,
     /// Callers asleep until something moves. The service thread drives the engine for them.
     pub parked: Vec<Thread>,
@@ -40,13 +40,14 @@ pub struct State {
     /// Set while the program is exiting with requests pending.
     pub(super) standstill: Option<Standstill>,
     pub(super) copies: Copies,
-    /// On the coarse monotonic clock.
+    /// When membership must next be checked, on the coarse monotonic clock.
     pub next_membership_check: Timespec,
     /// When a collective may next wait for a doubt to pass.
     pub next_doubtful_wait: Timespec,
     /// No tick is due soon enough for a timer that a caller starts.
     is_dozing: bool,
-    /// Counted across calls, so that a stream of short ones does the chores too.
+    /// Passes of progress. They are counted across calls, so that a stream of short calls does the
+    /// housekeeping too.
     passes: u32,
     next_round: Instant,
     /// The first hand-over since any thread last made a pass.
@@ -80,7 +81,7 @@ impl State {
     }
 
     /// A caller's pass over the sources that matter now, with a rest if it finds nothing. One that blocks
-    /// passes the lock that it holds, and may nap. Returns whether the caller should yield.
+    /// passes the lock that it holds, and may take a short sleep. Returns whether the caller should yield.
     #[inline]
     pub fn pass(&mut self, blocking: Option<&Lock<Self>>) -> bool {
         let mut should_yield = false;
@@ -122,7 +123,7 @@ impl State {
         (self.backoff.is_drowsy() || self.has_poller()) && self.parked.is_empty()
     }
 
-    /// Whether another process will poll for this one. If its squad has no sentry, this one becomes it.
+    /// Whether another process will poll for this one. If its poll group has no poller, this one becomes it.
     #[inline]
     fn has_poller(&mut self) -> bool {
         self.engine.fabric().has_poll_group()
@@ -130,7 +131,7 @@ impl State {
             && !self.engine.fabric().stand_guard(false)
     }
 
-    /// Sleeps for a moment, with the lock.
+    /// Sleeps for a moment, holding the lock.
     fn short_sleep(&mut self, lock: &Lock<Self>) {
         self.engine.fabric().stand_down();
         if self.engine.expects_network() {
@@ -139,7 +140,7 @@ impl State {
             self.sleep_on_futex(lock);
         }
         self.engine.fabric().withdraw_sleep();
-        // A napper makes too few passes to put the alarm off by counting them.
+        // A caller that takes short sleeps makes too few passes to put the alarm off by counting them.
         if self.alarm.is_near(Instant::now()) {
             self.round_if_due();
         }

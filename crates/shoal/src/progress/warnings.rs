@@ -11,7 +11,7 @@ use std::time::Instant;
 use super::limits::{LAST_WORDS_INTERVAL, LAST_WORDS_TIME, QUEUED_WARNINGS, WARNING_STACK_BYTES};
 use super::report;
 
-/// The first is being written. A writer runs whenever there are any.
+/// The warnings that wait. The first is being written. A writer runs whenever there are any.
 static QUEUE: Mutex<VecDeque<String>> = Mutex::new(VecDeque::new());
 
 /// Has `text` written soon. It is dropped if too much is waiting already.

@@ -32,7 +32,7 @@ pub enum Action {
     /// A neighbourhood collective: these sends and these receives, which nothing else can match. A message of
     /// another length than its receive, or from another kind of call, closes the communicator.
     Exchange(Trade, Box<[Vec<Transfer>; 2]>),
-    /// A collective between the sides of an intercommunicator, with its input and output.
+    /// A collective between the two groups of an intercommunicator, with its input and output.
     Cross(Box<(IntercommColl, [Region; 2], Option<Operator>)>),
     /// Makes a communicator with the same members.
     Duplicate,
@@ -223,7 +223,7 @@ fn start_intercomm_coll(
 }
 
 impl Request {
-    /// One that was done as soon as it started, with no more to say. Its result need not be taken.
+    /// A request that was done as soon as it started, with no more to say. Its result need not be taken.
     pub const DONE: Self = Self(None);
 
     #[inline]

@@ -12,7 +12,7 @@ use crate::progress::RealEngine;
 
 /// An allowance for copies of messages that have not left. The copies are on the heap, so it never fragments.
 pub struct SendBuffer {
-    /// The engine keeps the errors of its sends under this.
+    /// The buffer's number, under which the engine keeps the errors of its sends.
     number: u32,
     capacity_bytes: usize,
     overhead_bytes: usize,
@@ -24,7 +24,7 @@ struct Backlog {
     /// Detached sends that may not have ended, and what each is charged.
     sends: Vec<(Request, usize)>,
     used_bytes: usize,
-    /// How many were left by the last sweep.
+    /// How many sends were left when the finished ones were last removed.
     swept: usize,
 }
 

@@ -13,14 +13,15 @@ use super::{Act, Action, Request, Result};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, Runtime};
 
-/// One of the engine's groups. Dropping it frees the group, which waits for nobody.
+/// A handle on one of the engine's communicators. Dropping it frees the communicator, which waits for nobody.
 ///
-/// An intercommunicator's group has two sides. Its [`rank`](Self::rank) and [`size`](Self::size) are those of this
-/// process's side, but actions and outcomes count through both: see [`peers`](Self::peers).
+/// An intercommunicator has two *sides*: its local and its remote group. Its [`rank`](Self::rank) and
+/// [`size`](Self::size) are those of the local group, but actions and outcomes count through both: see
+/// [`peers`](Self::peers).
 pub struct Comm {
     pub(super) runtime: Arc<Runtime>,
     pub(super) comm: CommId,
-    // Copies of the engine's, so that checking an argument takes no lock.
+    // Copied from the engine, so that checking an argument takes no lock.
     group: Arc<Group>,
     rank: Rank,
     side: Range<Rank>,
@@ -46,23 +47,23 @@ impl Comm {
         self.side.end - self.side.start
     }
 
-    /// Whether it has two sides.
+    /// Whether it is an intercommunicator.
     #[inline]
     pub fn is_inter(&self) -> bool {
         self.side.start != self.peers.start
     }
 
-    /// The members on both sides.
+    /// All members: for an intercommunicator, those of both groups.
     pub fn group(&self) -> &Arc<Group> {
         &self.group
     }
 
-    /// Those of them on this process's side.
+    /// The members of the local group.
     pub fn side(&self) -> Range<Rank> {
         self.side.clone()
     }
 
-    /// Those of them that this process has messages with: the other side, or all if there is none.
+    /// The members that this process has messages with: the remote group, or all if there is none.
     #[inline]
     pub fn peers(&self) -> Range<Rank> {
         self.peers.clone()
@@ -239,7 +240,8 @@ impl Comm {
         result
     }
 
-    /// The same, but it also fails once any other member is known to have failed.
+    /// Like [`check_own_membership`](Self::check_own_membership), but it also fails once any other member is
+    /// known to have failed.
     pub fn check_members(&self, call: &str) -> Result<()> {
         self.check_own_membership(call)?;
         self.runtime.with(|engine| engine.check_members(self.comm, call))
@@ -255,7 +257,8 @@ impl Comm {
         self.runtime.with(|engine| engine.failed(self.comm))
     }
 
-    /// Acknowledges the first `count` of them, and returns how many are acknowledged in all.
+    /// Acknowledges the first `count` [`failed`](Self::failed) ranks, and returns how many are acknowledged
+    /// in all.
     pub fn acknowledge(&self, count: usize) -> usize {
         self.runtime.with(|engine| engine.acknowledge(self.comm, count))
     }

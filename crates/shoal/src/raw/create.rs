@@ -23,7 +23,7 @@ struct Choice {
     wish: u64,
 }
 
-/// That of a rank that joins no part.
+/// The colour of a rank that joins no part.
 const NO_COLOUR: u64 = u64::MAX;
 
 impl Choice {
@@ -74,20 +74,20 @@ impl Comm {
         Ok(self.adopt(self.run_as(signature, |engine| engine.duplicate_as(self.comm, signature))?))
     }
 
-    /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an intercommunicator have
-    /// two sides as well, so a colour that only one side gives makes none.
+    /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an
+    /// intercommunicator have two groups as well, so a colour that only one group gives makes none.
     pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
         self.split_as(Purpose::Split.signature(), colour, key)
     }
 
-    /// The same for the call with this signature.
+    /// Like [`split`](Self::split), for the call with this signature.
     pub fn split_as(&self, signature: Signature, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
         let mine = Choice::new(colour, key);
         self.rearrange(signature, mine, |choices| Ok(self.part(choices, mine.colour)))
     }
 
-    /// Makes a communicator of `members`, who are of this process's side and must all give the same. Other ranks of an
-    /// intracommunicator may give other members.
+    /// Makes a communicator of `group`, whose members are in the local group and must all give the same.
+    /// Other ranks of an intracommunicator may give other groups.
     pub fn select(&self, group: &Group) -> Result<Option<Self>> {
         let rank = group.rank_of(self.group().process(self.side().start + self.rank()));
         let colour = rank.map(|_| if self.is_inter() { 0 } else { group.process(0) as u32 });
@@ -99,7 +99,8 @@ impl Comm {
         })
     }
 
-    /// Makes one communicator of an intercommunicator's two sides. A side that alone says `is_last` comes last.
+    /// Makes one communicator of an intercommunicator's two groups. A group that alone says `is_last` comes
+    /// last.
     pub fn merge(&self, is_last: bool) -> Result<Self> {
         let boundary = self.group().boundary();
         let merged =
@@ -117,15 +118,16 @@ impl Comm {
         Ok(merged.expect("every rank is in it"))
     }
 
-    /// Makes a communicator of `members`, who alone call this, and who must all be ranks of this one. Calls that
-    /// threads make together differ in `tag`.
+    /// Makes a communicator of `group`, whose members alone call this, and must all be ranks of this one.
+    /// Calls that threads make together differ in `tag`.
     pub fn create_from_group(&self, group: Arc<Group>, tag: Tag) -> Result<Self> {
         create(&self.runtime, |engine| engine.create_from_group(self.comm, group, tag))
     }
 
-    /// Makes an intercommunicator with another communicator that does likewise. The leader gives a bridge: a
-    /// communicator that it shares with the other leader, that one's place in it, and a tag as for a muster. Another rank
-    /// may give the same, which keeps a failure of this call from others who wait for the leader.
+    /// Makes an intercommunicator with another communicator that does likewise. The leader gives `peer_comm`:
+    /// a communicator that it shares with the other leader, that leader's rank in it, and a tag as for
+    /// [`create_from_group`](Self::create_from_group). Another rank may give the same, which keeps a failure
+    /// of this call from others who wait for the leader.
     pub fn connect(&self, leader: Rank, peer_comm: Option<(&Self, Rank, Tag)>) -> Result<Self> {
         let peer_comm = peer_comm.map(|(comm, peer, tag)| PeerComm { comm: comm.comm, peer, tag });
         create(&self.runtime, |engine| engine.connect(self.comm, leader, peer_comm))
@@ -203,12 +205,14 @@ impl Job {
         self.runtime.with(|engine| engine.config().nodes.at(engine.config().me))
     }
 
-    /// Stands in for a [muster](Self::create_from_group) whose arguments were invalid on this rank. It is given those that were valid.
+    /// Stands in for a [`create_from_group`](Self::create_from_group) whose arguments were invalid on this
+    /// rank. It is given those that were valid.
     pub fn reject_create_from_group(&self, group: Option<&Group>, tag: Option<Tag>) {
         self.runtime.with(|engine| engine.reject_create_from_group(group, tag));
     }
 
-    /// The same for a [connection](Comm::connect) that this rank leads, or might have been meant to.
+    /// Stands in for an invalid [connection](Comm::connect) that this rank leads, or might have been meant
+    /// to.
     pub fn reject_connection(&self, peer_comm: Option<&Comm>, peer: Option<Rank>, tag: Option<Tag>) {
         let peer_comm = PartialPeerComm { comm: peer_comm.map(|comm| comm.comm), peer, tag };
         self.runtime.with(|engine| engine.reject_connection(peer_comm));
@@ -229,7 +233,7 @@ fn create(
     start: impl FnOnce(&mut RealEngine) -> shoal_engine::Request,
 ) -> Result<Comm> {
     let comm = adopt(runtime, runtime.lock_engine().carry_out(CallKind::Found, start)?);
-    // Only now is there a group whose members can be checked.
+    // Only now is there a communicator whose members can be checked.
     let mut locked = runtime.lock_engine();
     let confirmation = locked.check_membership(comm.comm);
     locked.end();

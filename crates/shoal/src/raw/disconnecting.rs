@@ -30,7 +30,7 @@ impl Comm {
         }
     }
 
-    /// Over the members of both sides.
+    /// Sums the counts over all members, of both groups if there are two.
     fn add_up(&self, mut counts: [u64; 3]) -> Result<[u64; 3]> {
         let sum = shoal_os::Operator::new(Operation::Sum, Element::U64).expect("integers have a sum");
         let operator = Operator::Predefined(sum);

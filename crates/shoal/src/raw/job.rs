@@ -35,7 +35,7 @@ impl Job {
         Self::join()
     }
 
-    /// The same for the typed API, whose borrows rule out races.
+    /// Like [`join_unchecked`](Self::join_unchecked), for the typed API, whose borrows rule out races.
     pub(crate) fn join() -> crate::Result<(Self, Comm, Comm)> {
         shoal_os::descriptor::fill_standard();
         let settings =
@@ -156,7 +156,7 @@ impl Job {
             let (mut have_all_ended, mut has_failed) = (true, false);
             for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
                 if request.0.is_none_or(|request| engine.is_complete(request)) {
-                    // One that is listed twice has no result the second time.
+                    // A request that is listed twice has no result the second time.
                     *result = request.take(engine);
                     let ended = result.get_or_insert(Ok(Outcome::Done));
                     has_failed |= matches!(ended, Err(_) | Ok(Outcome::Truncated(_)));
@@ -233,7 +233,7 @@ impl Job {
         self.runtime.with(|engine| request.cancel(engine));
     }
 
-    /// The same for a send, which ends one way or the other whatever the receiver's program does.
+    /// Tries to cancel a send, which ends one way or the other whatever the receiver's program does.
     pub fn retract(&self, request: Request) {
         request.0.inspect(|&request| self.runtime.with(|engine| engine.retract(request)));
     }
@@ -245,14 +245,14 @@ impl Job {
         }
     }
 
-    /// Opens a request that stands for the caller's own work.
+    /// Starts a generalized request, which stands for the caller's own work.
     pub fn start_grequest(&self) -> Request {
         Request(Some(self.runtime.with(|engine| engine.start_grequest())))
     }
 
-    /// Ends a [pledge](Self::start_grequest), which may be done once.
-    pub fn fulfil(&self, start_grequest: Request) {
-        start_grequest.0.inspect(|&start_grequest| self.runtime.with(|engine| engine.fulfil(start_grequest)));
+    /// Completes a [generalized request](Self::start_grequest), which may be done once.
+    pub fn fulfil(&self, grequest: Request) {
+        grequest.0.inspect(|&grequest| self.runtime.with(|engine| engine.fulfil(grequest)));
     }
 
     /// Says that any thread may call at any time. While the program has several, a receive from any rank then outlasts
@@ -293,7 +293,7 @@ impl Job {
         crash_report::hold(&self.runtime, complaint, false);
     }
 
-    /// The same for a process that is about to end alone.
+    /// Like [`complain`](Self::complain), for a process that is about to end alone.
     pub fn complain_as_outcast(&self, complaint: &Complaint) {
         crash_report::hold(&self.runtime, complaint, true);
     }

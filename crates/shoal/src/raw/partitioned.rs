@@ -19,8 +19,8 @@ pub struct PartitionedSend {
 struct Round {
     is_awaited: Vec<bool>,
     awaited: usize,
-    /// Fulfilled when none is.
-    start_grequest: Request,
+    /// The generalized request that completes once no partition is awaited.
+    grequest: Request,
 }
 
 impl Comm {
@@ -38,7 +38,7 @@ impl PartitionedSend {
         let route = message.map(|(to, tag, data)| {
             (comm.runtime.with(|engine| engine.find_channel(comm.comm, to, tag)), data)
         });
-        let round = Round { is_awaited: vec![false; partitions], awaited: 0, start_grequest: Request(None) };
+        let round = Round { is_awaited: vec![false; partitions], awaited: 0, grequest: Request(None) };
         Self { route, round: round.into() }
     }
 
@@ -48,13 +48,13 @@ impl PartitionedSend {
         round.is_awaited.fill(true);
         round.awaited = round.is_awaited.len();
         Request(Some(comm.runtime.with(|engine| {
-            let start_grequest = engine.start_grequest();
-            round.start_grequest = Request(Some(start_grequest));
+            let grequest = engine.start_grequest();
+            round.grequest = Request(Some(grequest));
             if round.awaited == 0 {
-                engine.fulfil(start_grequest);
+                engine.fulfil(grequest);
             }
-            self.route.clone().map_or(start_grequest, |(channel, data)| {
-                engine.send_partitioned(comm.comm, channel, whole(data), start_grequest)
+            self.route.clone().map_or(grequest, |(channel, data)| {
+                engine.send_partitioned(comm.comm, channel, whole(data), grequest)
             })
         })))
     }
@@ -65,7 +65,7 @@ impl PartitionedSend {
         let was_awaited = round.is_awaited.get_mut(partition).is_some_and(std::mem::take);
         round.awaited -= usize::from(was_awaited);
         if was_awaited && round.awaited == 0 {
-            job.fulfil(round.start_grequest);
+            job.fulfil(round.grequest);
         }
         was_awaited
     }

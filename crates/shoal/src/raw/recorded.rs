@@ -24,7 +24,7 @@ impl EngineGuard<'_> {
         }
     }
 
-    /// The same for one that blocks, and is then [finished](Self::finish).
+    /// Records the start of a call that blocks. It must then be [finished](Self::finish).
     #[inline(always)]
     pub(super) fn enter(&mut self, comm: CommId, call_kind: CallKind) -> Visit {
         self.admit(comm, call_kind);
@@ -42,7 +42,7 @@ impl EngineGuard<'_> {
             call_kind,
             CallKind::Collective(_) | CallKind::Exchange | CallKind::Cross | CallKind::Found
         ) {
-            // The group is closed then, and so refuses the call under its own name.
+            // The communicator is closed then, and so refuses the call under its own name.
             drop(self.check_membership(comm));
         }
     }

@@ -15,18 +15,19 @@ use super::node_memory::{Field, Local, NodeMemory};
 /// How many processes share a futex. More would contend for the kernel's lock on it.
 const BUNK: usize = 8;
 
-/// The futexes of [`Field::ShortSleep`]: whether the owner is lying down, and for the first of a bunk, a count of wake-ups.
+/// The futexes of [`Field::ShortSleep`]: whether the owner is asleep, and for the first of each [`BUNK`]
+/// processes, a count of wake-ups.
 const IS_DOWN: usize = 0;
 const WAKE_UPS: usize = 1;
 
-/// Where one process naps.
+/// The futex on which one process takes its short sleeps.
 #[derive(Clone)]
 pub struct Futex {
     node_memory: NodeMemory,
     owner: Local,
 }
 
-/// Proof that a nudge will now end the nap, or prevent it.
+/// Proof that a nudge will now end the sleep, or prevent it.
 pub struct FutexWait {
     wake_ups: u32,
 }
@@ -40,14 +41,14 @@ impl Futex {
         Self { node_memory, owner }
     }
 
-    /// The caller must then look for work once more before it naps.
+    /// Announces a short sleep. The caller must then look for work once more before it sleeps.
     pub fn lie_down(&self) -> FutexWait {
         let wake_ups = wake_ups(&self.node_memory, self.owner).load(SeqCst);
         self.node_memory.futex(self.owner, Field::ShortSleep, IS_DOWN).store(1, SeqCst);
         FutexWait { wake_ups }
     }
 
-    /// Returns false if nobody ended the nap in time.
+    /// Returns false if nobody ended the sleep in time.
     pub fn short_sleep(&self, since: FutexWait, longest: Duration) -> bool {
         let end = Timespec::try_from(longest).ok().map(|longest| clock_gettime(ClockId::Monotonic) + longest);
         let bit = NonZeroU32::new(1 << (self.owner % BUNK)).expect("it has a bit");
@@ -60,18 +61,18 @@ impl Futex {
         ) != Err(Errno::TIMEDOUT)
     }
 
-    /// Saves others the trouble of nudging.
+    /// Withdraws the announcement, which saves others a needless wake-up.
     pub fn get_up(&self) {
         self.node_memory.futex(self.owner, Field::ShortSleep, IS_DOWN).store(0, Relaxed);
     }
 
-    /// Wakes the owner, if it is lying down.
+    /// Wakes the owner, if it has announced a short sleep.
     pub fn nudge(&self) {
         nudge(&self.node_memory, [self.owner], |_| {});
     }
 }
 
-/// Wakes those of `sleepers`, which ascend, that are lying down. The rest go to `otherwise`.
+/// Wakes each of `sleepers`, which ascend, that has announced a short sleep. The rest go to `otherwise`.
 pub fn nudge(node_memory: &NodeMemory, sleepers: impl IntoIterator<Item = Local>, otherwise: impl Fn(Local)) {
     let (mut sleepers, mut bits) = (sleepers.into_iter().peekable(), 0);
     while let Some(sleeper) = sleepers.next() {

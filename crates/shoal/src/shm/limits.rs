@@ -1,9 +1,10 @@
 //! The bounds of a node's shared memory.
 
-/// The size of the node's file. It is sparse, and rooms are never reused, so it is simply vast.
+/// The size of the node's file. It is sparse, and segments are never reused, so it is simply vast.
 pub const FILE_BYTES: u64 = 1 << 62;
 
-/// The size of what takes its place under a limit on files: an eighth of the address space, and rooms for 65,000 groups.
+/// The size of the System V memory that replaces the file under a limit on file sizes: an eighth of the
+/// address space, and segments for 65,000 communicators.
 pub const SYSTEM_V_BYTES: usize = 1 << 44;
 
 /// The largest shared-memory window. It keeps an absurd request from using up the file.
@@ -43,5 +44,5 @@ pub const BURST_FRAMES: usize = 32;
 /// The most receivers whose frames share one fence.
 pub const UNFENCED_ADDRESSEES: usize = 16;
 
-/// With fewer ranks than this to a core, even a yield that does not hand the core on beats a nap.
+/// With fewer ranks than this to a core, even a yield that does not hand the core on beats a short sleep.
 pub const SMALLEST_POLL_GROUP: usize = 4;

@@ -23,7 +23,8 @@ use super::single_copy::{SingleCopy, Withdrawal};
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
-/// Rings, rooms, counters and loans. It takes no lock, so a stopped process holds up nobody else.
+/// A process's rings, shared segments, counters and single copies. It takes no lock, so a stopped process
+/// holds up nobody else.
 pub struct Node {
     node_memory: NodeMemory,
     doorbell: Arc<Doorbell>,
@@ -31,11 +32,11 @@ pub struct Node {
     single_copy: SingleCopy,
     residents: Vec<Process>,
     me: Local,
-    /// By [`ring_index`] of the receiver. Each is made when first used.
+    /// The outgoing rings, by [`ring_index`] of the receiver. Each is made when first used.
     outboxes: Vec<Option<Box<Outbox>>>,
     /// The outboxes with a queue.
     congested: Vec<usize>,
-    /// Those that were sent frames since the last pass, and seemed to be awake.
+    /// The processes that were sent frames since the last pass, and seemed to be awake.
     addressees: Vec<Local>,
     /// One for each ring to this process that has ever been written.
     inboxes: Vec<Inbox>,
@@ -146,7 +147,7 @@ impl Node {
     }
 
     pub fn withdraw_exposed(&self) {
-        self.single_copy.withdrawal(&self.node_memory);
+        self.single_copy.withdraw(&self.node_memory);
     }
 
     pub fn fetch(
@@ -289,7 +290,7 @@ impl Node {
         rouse(&self.node_memory, &self.doorbell, wake::sleepers(&self.node_memory, index, bits));
     }
 
-    /// Forms squads, where they help.
+    /// Forms poll groups, where they help.
     pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
         let neighbour = self.residents[(self.me + 1) % self.residents.len()];
         if poll_group::is_scheduled_apart(directory.pid(neighbour)) {
@@ -310,7 +311,7 @@ impl Node {
         Futex::new(self.node_memory.clone(), self.me)
     }
 
-    /// Whether this process polls for its squad. If `relieve`, it does even if another has the post.
+    /// Whether this process polls for its poll group. If `relieve`, it does even if another is the poller.
     pub fn stand_guard(&mut self, relieve: bool) -> bool {
         if relieve {
             self.poll_group.take_over(&self.node_memory);

@@ -1,8 +1,8 @@
 //! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | a few words | a slot for each process | a desk for each | a ring for each pair and lane | room | room | ...
-//! |                 head                  |                      body                       |
+//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | segment | ...
+//! |                 head                  |                           body                           |
 //! ```
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
 
@@ -25,7 +25,7 @@ use crate::diagnose::recorder::limits::SLOT_BYTES;
 /// A process's number among those of its node.
 pub type Local = usize;
 
-/// The parts of a desk. Each has cache lines of its own.
+/// The parts of a process's control block. Each has cache lines of its own.
 #[derive(Clone, Copy)]
 pub enum Field {
     /// A word: whether the owner wants its doorbell rung.
@@ -36,9 +36,9 @@ pub enum Field {
     Senders,
     /// Words by which others read the owner's memory.
     SingleCopy,
-    /// Futexes for naps.
+    /// Futexes for short sleeps.
     ShortSleep,
-    /// Words that belong to the squad which starts with the owner.
+    /// Words that belong to the poll group which starts with the owner.
     PollGroup,
 }
 
@@ -51,7 +51,7 @@ const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 #[derive(Clone)]
 pub struct NodeMemory {
     store: Arc<Store>,
-    /// The store's, one step nearer.
+    /// The store's body, cached here to save a pointer chase.
     body: Region,
     locals: usize,
     field_bytes: usize,
@@ -85,13 +85,13 @@ impl NodeMemory {
         slot(&self.store.head, owner)
     }
 
-    /// One word of a drawer in `owner`'s desk.
+    /// One word of a field in `owner`'s control block.
     #[inline]
     pub fn word(&self, owner: Local, field: Field, index: usize) -> &AtomicU64 {
         self.body.word(self.field_offset(owner, field) + index * size_of::<u64>())
     }
 
-    /// One futex of a drawer.
+    /// One futex of a field in `owner`'s control block.
     pub fn futex(&self, owner: Local, field: Field, index: usize) -> &AtomicU32 {
         self.body.futex(self.field_offset(owner, field) + index * size_of::<u32>())
     }

@@ -1,10 +1,11 @@
-//! Reading another process's buffer directly, which saves one of two copies.
+//! Single copy (CMA): reading another process's buffer directly, which saves one of two copies.
 //!
-//! A loan is a region's name and the lender's epoch. A lender that fails a call raises its epoch before it hands
-//! the buffer back, and the reader checks the epoch *after* reading, so it never accepts reused memory.
+//! An *exposed buffer* is a region's name and its owner's epoch. An owner that fails a call raises its epoch
+//! before it hands the buffer back, and the reader checks the epoch *after* reading, so it never accepts
+//! reused memory.
 //!
-//! A lender that dies or calls `exec` raises nothing, and its pid may come to mean other memory. So every read also
-//! looks for the lender's [`Token`].
+//! An owner that dies or calls `exec` raises nothing, and its pid may come to mean other memory. So every
+//! read also looks for the owner's [`Token`].
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
@@ -19,7 +20,7 @@ const EPOCH: usize = 0;
 const TOKEN: usize = 1;
 const TOKEN_ADDRESS: usize = 2;
 
-/// Recalls a process's loans without the engine.
+/// Withdraws a process's exposed buffers without needing the engine.
 pub struct Withdrawal {
     pub(super) node_memory: NodeMemory,
     pub(super) exposer: Local,
@@ -27,7 +28,7 @@ pub struct Withdrawal {
 
 impl Withdrawal {
     /// No read that ends after this is accepted.
-    pub fn withdrawal(&self) {
+    pub fn withdraw(&self) {
         raise_epoch(&self.node_memory, self.exposer);
     }
 }
@@ -46,11 +47,11 @@ pub struct SingleCopy {
 }
 
 impl SingleCopy {
-    /// It asks only whether the system call works here. Asking a neighbour would make the answer depend on
-    /// that neighbour's life, and a reader finds out for itself whether it has the permission.
+    /// Asks only whether the system call works here. Asking a neighbour would make the answer depend on that
+    /// neighbour's life, and a reader finds out for itself whether it has the permission.
     pub fn new(node_memory: &NodeMemory, me: Local, pids: Vec<u32>, enabled: bool) -> std::io::Result<Self> {
         let token = Token::new()?;
-        // Whatever carries a loan to its reader orders these before the read.
+        // Whatever carries an exposed buffer to its reader orders these stores before the read.
         node_memory.word(me, Field::SingleCopy, TOKEN).store(token.value, Relaxed);
         node_memory.word(me, Field::SingleCopy, TOKEN_ADDRESS).store(token.address, Relaxed);
         Ok(Self { me, is_enabled: enabled && Peer { pid: pids[me], token }.is_readable(), pids })
@@ -61,7 +62,7 @@ impl SingleCopy {
         self.is_enabled.then(|| [memory.name(offset), epoch])
     }
 
-    pub fn withdrawal(&self, node_memory: &NodeMemory) {
+    pub fn withdraw(&self, node_memory: &NodeMemory) {
         raise_epoch(node_memory, self.me);
     }
 

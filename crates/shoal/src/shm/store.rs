@@ -1,8 +1,9 @@
-//! What a node's shared memory is made of, and how rooms are handed out of it.
+//! What a node's shared memory is made of, and how shared segments are allocated from it.
 //!
-//! The *head* is always in the node's file, where tools can read it. The *body* and the rooms follow it there, if the file
-//! may be vast. Rooms then need never be reused. Under a hard limit on the size of files they lie in a System V segment,
-//! which is no file. That must be mapped whole, so it is smaller, and rooms that everybody has left are used again.
+//! The *head* is always in the node's file, where tools can read it. The *body* and the segments follow it
+//! there, if the file may be vast. Segments then need never be reused. Under a hard limit on the size of
+//! files they lie in System V memory, which is no file. That must be mapped whole, so it is smaller, and
+//! segments that everybody has detached from are used again.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -17,19 +18,20 @@ use shoal_os::descriptor::Checked;
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, SYSTEM_V_BYTES};
 
-// The words of the ledger, which ends the head.
+// The words of the allocator's state, which ends the head.
 
-/// How many bytes of rooms have been handed out for the first time.
+/// How many bytes of segments have been handed out for the first time.
 const RESERVED: usize = 0;
-/// Zero until the first process has chosen. Then [`IN_FILE`], or a segment's identifier plus one.
+/// Zero until the first process has chosen. Then [`IN_FILE`], or a System V identifier plus one.
 const CHOICE: usize = 1;
-/// For each power of two, the top of a stack of vacant rooms: a count of its changes, and below it a page number.
+/// For each power of two, the top of a stack of vacant segments: a count of its changes, and below it a page
+/// number.
 const VACANCIES: usize = 2;
 const ALLOCATIONS_BYTES: usize = (VACANCIES + usize::BITS as usize) * size_of::<u64>();
 
 const IN_FILE: u64 = u64::MAX;
 
-// The words of the page that precedes a room.
+// The words of the page that precedes a segment.
 
 const LEAVERS: usize = 0;
 const NEXT_VACANCY: usize = size_of::<u64>();
@@ -42,7 +44,7 @@ pub struct Store {
     file: Checked,
 }
 
-/// Offsets are the same in both.
+/// Where the body and the segments lie. Offsets are the same in both cases.
 enum Backing {
     File { bytes: u64 },
     SystemV(Region),
@@ -65,20 +67,21 @@ impl Store {
         Ok(Self { head, body, allocations, backing, file })
     }
 
-    /// Sets a room aside. Its key is its offset.
+    /// Sets a segment aside. Its key is its offset.
     pub fn reserve_segment(&self, bytes: usize) -> u64 {
         let bytes = self.footprint_bytes(bytes);
         let fresh = || entry(&self.allocations, RESERVED).fetch_add(bytes as u64, Relaxed);
         self.take_vacancy(bytes).unwrap_or_else(|| (self.head.len() + self.body.len()) as u64 + fresh())
     }
 
-    /// An empty region, whose last handle ends this occupant's stay. It takes no address space.
+    /// Attaches this process to a segment. Returns an empty region, whose last handle detaches it. It takes
+    /// no address space.
     pub fn attach_segment(self: &Arc<Self>, key: u64, bytes: usize, sharers: usize) -> Region {
         let footprint_bytes = self.footprint_bytes(bytes);
         Region::default().guarded(Attachment { store: self.clone(), key, footprint_bytes, sharers })
     }
 
-    /// Whole pages of a room that has been entered. `offset` is a multiple of [`PAGE_BYTES`].
+    /// Whole pages of a segment that is attached. `offset` is a multiple of [`PAGE_BYTES`].
     pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
         self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
     }
@@ -101,7 +104,7 @@ impl Store {
         key(self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, pop).ok()?).map(|key| key as u64)
     }
 
-    /// Nobody has the room any more, or ever will, so no stale write can reach its next occupants.
+    /// Nobody has the segment any more, or ever will, so no stale write can reach its next users.
     fn vacate(&self, key: u64, footprint_bytes: usize) -> io::Result<()> {
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
@@ -183,7 +186,7 @@ pub fn file_size_limit() -> io::Error {
     )
 }
 
-/// One occupant's time in a room. The last to leave gives the pages back.
+/// One process's reference to a shared segment. The last to detach gives the pages back.
 struct Attachment {
     store: Arc<Store>,
     key: u64,
@@ -195,7 +198,7 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         // If either step fails, the pages go when the job ends.
         let Ok(page) = self.store.backing.map(&self.store.file, self.key, PAGE_BYTES) else { return };
-        // Each occupant releases its accesses, and the last acquires them all.
+        // Each sharer releases its accesses, and the last acquires them all.
         if page.word(LEAVERS).fetch_add(1, AcqRel) + 1 == self.sharers as u64 {
             let _ = self.store.vacate(self.key, self.footprint_bytes);
         }

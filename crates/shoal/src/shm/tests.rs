@@ -25,7 +25,7 @@ fn node<const N: usize>(locals: usize) -> ([Node; N], OwnedFd) {
     (std::array::from_fn(join), file)
 }
 
-/// A whole room for two.
+/// A whole segment for two.
 fn enter(node: &Node, key: u64) -> Region {
     let stay = node.node_memory().attach_segment(key, SEGMENT_BYTES, 2);
     node.node_memory().map_segment(key, 0, SEGMENT_BYTES).unwrap().guarded(stay)
@@ -162,7 +162,7 @@ fn a_recalled_loan_cannot_be_read() {
     let ([mut exposer, mut borrower], _) = node(2);
     let (buffer, copy) = (Region::zeroed(8), Region::zeroed(4));
     buffer.write(0, b"low tide");
-    // Some sandboxes forbid the system call, and then nothing is lent.
+    // Some sandboxes forbid the system call, and then nothing is exposed.
     let Some(exposed_buffer) = exposer.expose(At(&buffer, 0)) else { return };
     assert!(borrower.fetch(0, exposed_buffer, 4, At(&copy, 0), 4));
     assert_eq!(copy.to_vec(0, 4), b"tide");

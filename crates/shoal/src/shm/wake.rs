@@ -18,7 +18,8 @@ use super::node_memory::{Field, Local, NodeMemory};
 /// Asks to be woken by any frame, and by whatever `awaited` do next. The caller must then look for work once
 /// more before it sleeps.
 pub fn announce_sleep(node_memory: &NodeMemory, me: Local, awaited: impl Iterator<Item = Local>) {
-    // Release: pairs with the acquire in `claim`, so whoever takes the flag sees whether this sleep is a nap.
+    // Release: pairs with the acquire in `claim`, so whoever takes the flag sees whether this sleep is a
+    // short one.
     node_memory.word(me, Field::Asleep, 0).store(1, Release);
     let (word, bit) = bitmap::locate(me);
     for other in awaited {
@@ -28,7 +29,7 @@ pub fn announce_sleep(node_memory: &NodeMemory, me: Local, awaited: impl Iterato
     fence(SeqCst);
 }
 
-/// Saves others the trouble of ringing. Bits left at their desks do no harm without the flag.
+/// Saves others the trouble of ringing. Bits left in their control blocks do no harm without the flag.
 pub fn withdraw_sleep(node_memory: &NodeMemory, me: Local) {
     node_memory.word(me, Field::Asleep, 0).store(0, Relaxed);
 }
@@ -53,7 +54,7 @@ pub fn watchers(node_memory: &NodeMemory, me: Local, wake: impl Fn(usize, u64)) 
     }
 }
 
-/// Those of one word's processes that still sleep, and that the caller must now wake.
+/// The processes in one word of a bitmap that still sleep, and that the caller must now wake.
 pub fn sleepers(node_memory: &NodeMemory, index: usize, bits: u64) -> impl Iterator<Item = Local> {
     ones(index, bits).filter(|&sleeper| claim(node_memory, sleeper))
 }

@@ -1,7 +1,8 @@
-//! An agent's part: getting the floor for its node's speaker, hearing every node, and answering other agents.
+//! An agent's part in a crash report. It asks the arbiter for the floor (the right to report), collects every
+//! node's rank states, and answers other agents.
 //!
-//! It has no timers. The speaker repeats its plea each round, and whatever is unanswered is then sent again. So an agent
-//! that has just been taken over simply begins again.
+//! The collector has no timers. The reporter repeats its request each round, and whatever is unanswered is
+//! then sent again. So an agent that has just been taken over simply begins again.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use crate::diagnose::messages::{Delivery, encode};
 use crate::diagnose::recorder::Slot;
 use crate::directory::Directory;
 
-/// From one agent to another. Each is safe to act on twice.
+/// A message from one agent to another. Each is safe to act on twice.
 #[derive(Serialize, Deserialize)]
 enum Note {
     AskForFloor { term: Duration },
@@ -38,13 +39,13 @@ pub struct Collector {
     pub case: Option<Case>,
 }
 
-/// The inquest for one speaker.
+/// The progress of the crash report for one reporter.
 pub struct Case {
-    /// Its local number.
+    /// The reporter's index on its node.
     reporter: usize,
     plea: Plea,
     stage: Stage,
-    /// When that stage began.
+    /// When the current stage began.
     since: Instant,
 }
 
@@ -56,7 +57,7 @@ enum Stage {
 }
 
 impl Collector {
-    /// Takes a speaker's case one round further.
+    /// Takes a reporter's case one round further.
     pub fn pursue(&mut self, holder: &mut Driver, reporter: usize, plea: Plea) {
         let first_arbiter = self.arbiter(holder, plea, 0);
         let mut case = self.case.take().filter(|case| case.reporter == reporter).unwrap_or_else(|| Case {

@@ -11,13 +11,15 @@ use crate::diagnose::recorder::now;
 
 #[derive(Clone, Copy)]
 pub enum Right {
-    /// To ask for the floor on this node's behalf.
+    /// The right to ask for the floor on this node's behalf.
     Reporter,
-    /// To report for the job, as far as this node is its clerk. It is held by a node, not a process.
+    /// The right to report for the job, as far as this node is its arbiter. It is held by a node, not a
+    /// process.
     Floor,
     /// Held by whoever has reported. The job's size stands for any process of another node.
     Said,
-    /// To report for those that the job has left out. It goes on, and may yet need a report of its own.
+    /// The right to report for evicted processes. It is separate because the job goes on, and may yet need a
+    /// report of its own.
     Outcast,
 }
 

@@ -1,9 +1,10 @@
 //! One report for a job that ends in an error, however many of its ranks have one.
 //!
-//! The failing ranks of a node choose a *speaker* in shared memory, which turns to the node's agent. Agents ask the lowest
-//! node that they hear from, the *clerk*, for the floor, which goes to the first. That one asks every node's agent what
-//! its ranks were doing, and its speaker prints and ends the job. So each node sends two packets, and gets four.
-//! Every right is a [lease](lease) and every wait has an end, so deaths and partitions can add a report but not lose one.
+//! The failing ranks of a node choose a *reporter* in shared memory, which turns to the node's agent. Agents
+//! ask the lowest node that they hear from, the *arbiter*, for the *floor*: the right to report. The first to
+//! ask gets it, and then asks every node's agent what its ranks were doing, and its reporter prints and ends
+//! the job. So each node sends two packets, and gets four. Every right is a [lease](lease) and every wait has
+//! an end, so deaths and partitions can add a report but not lose one.
 
 mod collector;
 mod lease;
@@ -28,7 +29,7 @@ pub struct Complaint<'a> {
     pub failure: Option<&'a Failure>,
 }
 
-/// What a speaker tells its agent.
+/// A reporter's request to its agent, with what it knows of the failure.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Plea {
     culprit: Option<Process>,

@@ -9,14 +9,14 @@ use crate::diagnose::recorder::{CallKind, History, Slot};
 #[derive(Serialize, Deserialize)]
 pub struct RankState {
     pub sightings: Vec<(Process, Whereabouts)>,
-    /// If it lives on this node.
+    /// The culprit's recent calls, if it lives on this node.
     pub culprit: Option<History>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Whereabouts {
     In(CallKind),
-    /// It is ending the job because this call has failed.
+    /// The process is ending the job because this call has failed.
     Failed(CallKind),
     After(CallKind),
     BeforeAnyCall,

@@ -1,4 +1,5 @@
-//! A failing process's part: having its agent find out whether the report falls to it, and printing it if so.
+//! A failing process's part in a crash report: it asks its agent whether it is the one to report, and prints
+//! if so.
 
 use std::sync::Mutex;
 use std::thread;
@@ -25,12 +26,12 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
     if std::mem::replace(&mut *has_been_held, true) {
         return;
     }
-    // One that has been left out must not take the floor, which would silence the others' next report.
-    let mut turn = runtime.lock_engine();
-    drop(turn.check_membership(CommId::JOB));
-    let (mut reporter, is_ousted) = (Reporter::new(&mut turn, complaint), turn.is_excluded());
-    turn.end();
-    if !is_outcast && !is_ousted {
+    // An evicted process must not take the floor, which would silence the others' next report.
+    let mut locked = runtime.lock_engine();
+    drop(locked.check_membership(CommId::JOB));
+    let (mut reporter, was_evicted) = (Reporter::new(&mut locked, complaint), locked.is_excluded());
+    locked.end();
+    if !is_outcast && !was_evicted {
         reporter.speak(complaint.headline);
     } else if reporter.leases.take(Right::Outcast, reporter.me, TERM) {
         print(complaint.headline);
@@ -64,7 +65,7 @@ impl Reporter {
         if self.leases.take(Right::Said, self.me, SAID_TIME) {
             print(&format!("{headline}{findings}"));
             let accept = |delivery| matches!(delivery, Delivery::Announced).then_some(());
-            // It waits, since this process may be the agent, and is about to exit.
+            // Wait for the reply, since this process may be the agent, and is about to exit.
             ask(&mut self.queues, &Request::Announce, self.plea.leisure * ROUND_TIME, accept);
         }
     }
@@ -72,11 +73,12 @@ impl Reporter {
     fn await_findings(&mut self) -> Option<String> {
         let start = Instant::now();
         let accept = |delivery| if let Delivery::Findings(text) = delivery { Some(text) } else { None };
-        while start.elapsed() < self.patience(CRASH_REPORT_TIME) {
-            // Even once it has been said, this process stays: the job should end with the reporter's status.
+        while start.elapsed() < self.scaled(CRASH_REPORT_TIME) {
+            // Even once the report is printed, this process stays: the job should end with the reporter's
+            // status.
             let is_said = self.leases.is_held(Right::Said, SAID_TIME);
-            if is_said || !self.leases.take(Right::Reporter, self.me, self.patience(TERM)) {
-                thread::sleep(self.patience(ROUND_TIME));
+            if is_said || !self.leases.take(Right::Reporter, self.me, self.scaled(TERM)) {
+                thread::sleep(self.scaled(ROUND_TIME));
             } else if let Some(text) =
                 ask(&mut self.queues, &Request::CrashReport(self.plea), ROUND_TIME, accept)
             {
@@ -86,7 +88,7 @@ impl Reporter {
         None
     }
 
-    fn patience(&self, limit: Duration) -> Duration {
+    fn scaled(&self, limit: Duration) -> Duration {
         self.plea.leisure * limit
     }
 }

@@ -1,4 +1,4 @@
-//! Merging the processes' summaries up a binomial tree, by messages on the group of the whole job.
+//! Merging the processes' summaries up a binomial tree, by messages on the communicator of the whole job.
 //!
 //! A collective would fail for all if one had died, and could not merge. Here a process that says nothing costs only its
 //! own subtree. Every wait has a deadline, since a process that was not told to profile takes no part.
@@ -24,7 +24,7 @@ pub struct Tree<'a> {
     runtime: &'a Runtime,
     height: u32,
     parent: Option<Neighbour>,
-    /// The index of each is its level.
+    /// The index of each child is its level in the tree.
     children: Vec<Neighbour>,
 }
 
@@ -67,9 +67,9 @@ impl<'a> Tree<'a> {
 struct Neighbour {
     process: Process,
     greeted_at: Instant,
-    /// The receive of its greeting.
+    /// The receive of the neighbour's greeting.
     greeting: Request,
-    /// A receive that ends only if it cannot be reached.
+    /// A receive that ends only if the neighbour cannot be reached.
     watch: Request,
 }
 

@@ -33,7 +33,7 @@ pub struct Profiler {
 }
 
 impl Profiler {
-    /// Starts one, if the settings ask for it.
+    /// Starts a profiler, if the settings ask for it.
     pub fn start(engine: &mut RealEngine, settings: &Settings) -> Option<Self> {
         // The program may change its directory.
         let anchored = |path: &PathBuf| std::path::absolute(path).unwrap_or_else(|_| path.clone());
@@ -56,7 +56,7 @@ impl Profiler {
         Box::new(self.profile().enter(engine, comm, call_kind, false))
     }
 
-    /// It is about to return.
+    /// A call that blocks is about to return.
     #[cold]
     pub fn leave(&self, engine: &mut RealEngine, entry: Entry) {
         self.profile().leave(engine, entry);

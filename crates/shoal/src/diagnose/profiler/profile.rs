@@ -15,7 +15,7 @@ use crate::progress::RealEngine;
 pub struct Entry {
     call_kind: CallKind,
     comm: CommId,
-    /// The size of the group, if the call is one that may have a series.
+    /// The size of the communicator, if the call is one that may have a series.
     ranks: Option<usize>,
     /// The serial number of its request.
     request: u64,
@@ -23,17 +23,17 @@ pub struct Entry {
     is_background: bool,
 }
 
-/// A group, and a collective's name and size.
+/// A communicator, and a collective's name and size.
 type Topic = (CommId, &'static str, usize);
 
 pub struct Profile {
-    /// Until the end, its bytes are those that start-up had moved.
+    /// This rank's totals. Until the end, their byte counts are those that start-up had moved.
     totals: RankTotals,
     /// When profiling began, on the fabric's clock.
     origin_ns: u64,
-    /// When the last call that blocks began or ended, since then.
+    /// When the last call that blocks began or ended, counted from `origin_ns`.
     last_call_ns: u64,
-    /// Also by the size of the group, and by whether the calls are nonblocking.
+    /// Timings by topic, by the communicator's size, and by whether the calls are nonblocking.
     series: FxHashMap<(Topic, usize, bool), Series>,
     choices: FxHashMap<Topic, Choice>,
     /// The collectives that have not succeeded, by their requests.
@@ -102,7 +102,7 @@ impl Profile {
         }
     }
 
-    /// Gives up all that it has. A spare that was never needed has nothing.
+    /// Takes all the figures out of the profile. A spare that was never needed has nothing.
     pub fn summarize(&mut self, engine: &RealEngine) -> Summary {
         if engine.world().is_none() {
             return Summary::default();
@@ -138,7 +138,7 @@ impl Profile {
         }
     }
 
-    /// False if the call has none.
+    /// Returns false if the call has no series.
     fn add_to_series(&mut self, entry: Entry, time_ns: u64) -> bool {
         let (CallKind::Collective(call), Some(ranks)) = (entry.call_kind, entry.ranks) else { return false };
         let key = ((entry.comm, call.name(), call.bytes()), ranks, entry.is_background);

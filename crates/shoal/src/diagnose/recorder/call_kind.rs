@@ -1,4 +1,4 @@
-//! What a call does, in three words.
+//! What a recorded call does, encoded in three 64-bit words.
 
 use std::fmt;
 
@@ -8,11 +8,11 @@ use shoal_plan::Rank;
 
 use crate::raw::describe_operator;
 
-/// What a call does, whichever language it was made in. Ranks are those of the call's group.
+/// What a call does, whichever language it was made in. Ranks are those of the call's communicator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum CallKind {
-    /// A collective, with its number in its group and all that its members must agree on.
+    /// A collective, with its number in its communicator and all that its members must agree on.
     Collective(Signature),
     /// A send.
     Send { to: Rank, tag: Tag, bytes: usize },
@@ -26,9 +26,9 @@ pub enum CallKind {
     Nothing,
     /// A neighbourhood collective.
     Exchange,
-    /// A collective between the sides of an intercommunicator.
+    /// A collective between the two groups of an intercommunicator.
     Cross,
-    /// The making of a communicator.
+    /// The creation of a communicator.
     Found,
     /// An agreement on flags.
     Agree,

@@ -22,7 +22,7 @@ use super::limits::{RECORDS, SLOT_BYTES};
 /// The words that concern the whole process.
 #[derive(Clone, Copy)]
 pub(super) enum Total {
-    /// Its number plus one, written last. Until then the slot is empty.
+    /// The process's number plus one, written last. Until then the slot is empty.
     Process,
     Pid,
     CountsCycles,
@@ -48,7 +48,7 @@ pub(super) enum Field {
     EnteredTicks,
     /// 0 while the call lasts.
     LeftTicks,
-    /// And the next two.
+    /// The first of the three words that encode the call's kind.
     CallKind,
 }
 
@@ -83,9 +83,10 @@ pub struct History {
 pub struct Totals {
     /// The calls that had a record.
     pub calls: u64,
-    /// Those of them that were collectives.
+    /// The recorded calls that were collectives.
     pub collectives: u64,
-    /// The time in those that block and have returned, and in the chores after any call, summed over threads.
+    /// The time in calls that block and have returned, and in housekeeping after any call, summed over
+    /// threads.
     pub inside: Duration,
     /// The calls that only polled.
     pub polls: u64,
@@ -102,7 +103,7 @@ pub struct Record {
     pub serial: u64,
     /// What it does.
     pub call_kind: CallKind,
-    /// Its group. A wait has [`CommId::JOB`].
+    /// Its communicator. A wait has [`CommId::JOB`].
     pub comm: CommId,
     /// The serial number of the first request that it made.
     pub first_request: u64,

@@ -79,7 +79,7 @@ impl Recorder {
         ticket
     }
 
-    /// Notes that it has to wait.
+    /// Notes that the call has to wait.
     #[inline(always)]
     pub(crate) fn wait(&mut self, ticket: &mut Ticket) {
         if RECORDS_CALLS && ticket.entered_ticks == 0 {
@@ -88,7 +88,7 @@ impl Recorder {
         }
     }
 
-    /// Records its return.
+    /// Records the call's return.
     #[inline(always)]
     pub(crate) fn leave(&mut self, ticket: Ticket) {
         if !RECORDS_CALLS {
@@ -113,7 +113,7 @@ impl Recorder {
         if RECORDS_CALLS { self.watch.read() } else { 0 }
     }
 
-    /// Counts it as time inside calls.
+    /// Counts the housekeeping as time inside calls.
     #[inline]
     pub(crate) fn end_housekeeping(&mut self, began_ticks: u64) {
         if RECORDS_CALLS {

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The most processes that one answer describes.
 pub const PAGE_PROCESSES: usize = 64;
 
-/// The most groups that one answer lists.
+/// The most communicators that one answer lists.
 pub const LISTED_COMMS: usize = 16;
 
 /// A process that has entered or left a call this recently is running, and the kernel need not be asked.

@@ -26,7 +26,7 @@ pub use crate::init::{JobOverview, MODEX_NAME};
 pub struct ControlMessage {
     /// Comes back with the answer.
     pub serial: u64,
-    /// Under the seal, so that a replay cannot aim an answer at anybody else.
+    /// Where the answer goes. The MAC covers it, so that a replay cannot aim an answer at anybody else.
     pub reply_to: SocketAddr,
     /// What is asked.
     pub question: Question,
@@ -54,22 +54,23 @@ pub enum Query {
         /// How many the process had started when it was sighted. If that has changed, it lists none.
         collectives: u64,
     },
-    /// How far have you come in these groups? No more than [`limits::LISTED_COMMS`] are answered for.
+    /// How far have you come in these communicators? No more than [`limits::LISTED_COMMS`] are answered for.
     Standings(Vec<CommId>),
-    /// Who is in this group?
+    /// Who is in this communicator?
     Group(CommId),
 }
 
-/// What it says.
+/// The answer to a [`Question`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
-    /// In ascending order.
+    /// One page of the node's processes, in ascending order.
     Sightings(Vec<Sighting>),
-    /// Without the groups that the process does not have.
+    /// How far the process has come in each communicator that was asked for. Any that it does not have is
+    /// left out.
     Standings(Vec<Standing>),
     /// A bit for each process of the job.
     Group(Vec<u8>),
-    /// Those that it has timed lately.
+    /// The paths that the node has timed lately.
     Paths(Vec<Path>),
 }
 
@@ -80,25 +81,25 @@ pub struct Sighting {
     pub health: Health,
     /// The call that it is in, or else the last that it made.
     pub call_kind: Option<CallKind>,
-    /// Whether that call was a wait for the deed.
+    /// Whether the process was waiting for that call's request, rather than making the call itself.
     pub is_wait: bool,
     /// Whether it is in that call.
     pub is_inside: bool,
     /// Whether it has just polled, as `MPI_Test` does.
     pub is_polling: bool,
-    /// Since it entered or left that call.
+    /// The time since it entered or left that call.
     pub for_ns: u64,
     /// The last collective that it started, if that is still on record.
     pub latest: Option<Mark>,
-    /// How many collectives it has started, in all groups.
+    /// How many collectives it has started, in all communicators.
     pub collectives: u64,
     /// Its time between calls, up to the start of the last.
     pub computed_ns: u64,
-    /// Since it joined the job.
+    /// The time since it joined the job.
     pub age_ns: u64,
-    /// To other nodes.
+    /// Payload sent to other nodes.
     pub sent_bytes: u64,
-    /// From other nodes.
+    /// Payload received from other nodes.
     pub received_bytes: u64,
     /// How often it has polled.
     pub polls: u64,
@@ -107,7 +108,7 @@ pub struct Sighting {
 /// Whether a process can run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Health {
-    /// It can.
+    /// The process can run.
     #[default]
     Running,
     /// A signal or a debugger has stopped it.
@@ -119,11 +120,11 @@ pub enum Health {
 /// A collective that a process has started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    /// Its group.
+    /// Its communicator.
     pub comm: CommId,
     /// Its number there, and what it is.
     pub signature: Signature,
-    /// Since it was started.
+    /// The time since it was started.
     pub age_ns: u64,
 }
 

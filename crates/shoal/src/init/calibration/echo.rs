@@ -13,14 +13,15 @@ use crate::progress::Runtime;
 
 const CALL: Tag = 0;
 const DISMISSAL: Tag = 1;
-/// Has the echo make a trip of its own before it answers. It holds two words: to whom, and with how many bytes.
+/// The tag of a message that has the echo make a trip of its own before it answers. It holds two words: to
+/// whom, and with how many bytes.
 const ERRAND: Tag = 2;
 
 /// One end of the conversation.
 pub struct Echo<'a> {
     runtime: &'a Runtime,
     peer: Process,
-    /// Its pages cost nothing until a message reaches them.
+    /// The message buffer. Its pages cost nothing until a message reaches them.
     memory: Region,
 }
 

@@ -1,4 +1,4 @@
-//! How much the gauge measures, and for how long.
+//! How much calibration measures, and for how long.
 
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ pub fn load_time(bytes: usize) -> Duration {
     Duration::from_micros(if bytes < 1 << 20 { 40_000 } else { 2_500 })
 }
 
-/// It must also take this many round trips.
+/// To load the link, a message must also take as long as this many round trips.
 pub const LOAD_ROUND_TRIPS: usize = 6;
 
 /// The most pairs of processes that load the link at once. At 2 GB/s each they fill 250 Gbit/s.
@@ -38,7 +38,7 @@ pub const PACKET_BYTES: usize = 1500;
 /// A message that a socket or a ring takes without a handshake.
 pub const EAGER_BYTES: usize = 32 << 10;
 
-/// A message that is lent, and is long enough to hide the handshake.
+/// A message that goes by single copy, and is long enough to hide the handshake.
 pub const EXPOSED_BYTES: usize = 256 << 10;
 
 /// A signal that seems slower was between two processes on one core, and says nothing of the hardware.

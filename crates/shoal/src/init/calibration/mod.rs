@@ -47,7 +47,7 @@ pub(crate) enum CalibrationError {
 
 /// The processes that help process 0 to measure.
 struct Echoes {
-    /// On its own node, the next, and the one after.
+    /// The echoes on process 0's own node, on the next, and on the one after.
     near: Option<Process>,
     far: Option<Process>,
     farther: Option<Process>,
@@ -86,7 +86,8 @@ pub(crate) fn calibrate(
     crowding: usize,
     settings: &Settings,
 ) -> Result<(), CalibrationError> {
-    // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the census found.
+    // All must pick the same echoes, and only rank 0's `given` counts, so this is the crowding that the modex
+    // found.
     let echoes = Echoes::new(directory, crowding);
     if echoes.far.is_some() {
         // Processes that are still starting would disturb the measurement.
@@ -215,7 +216,7 @@ fn copy_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
     Ok(slope(2 * EAGER_BYTES, time_ns(EAGER_BYTES)?, time_ns(0)?))
 }
 
-/// A long message is lent, and the receiver reads it where it lies.
+/// A long message goes by single copy: the receiver reads it where it lies.
 fn fetch_bytes_per_ms(echo: &Echo) -> Result<usize, Failure> {
     let time_ns = |bytes| {
         echo.freshen(bytes);

@@ -21,7 +21,7 @@ pub fn balanced_factors(product: usize, count: usize) -> Vec<usize> {
 
 struct Search<'a> {
     divisors: &'a [usize],
-    /// These two leave out factors of 1.
+    /// `chosen` and `best` leave out factors of 1.
     chosen: Vec<usize>,
     best: Vec<usize>,
     best_spread: usize,

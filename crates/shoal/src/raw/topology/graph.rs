@@ -16,7 +16,7 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// One may be named more than once.
+    /// A rank's neighbours. One may be named more than once.
     pub fn neighbours(&self, rank: Rank) -> &[Rank] {
         &self.edges[self.ends[..rank].last().map_or(0, |&start| start)..self.ends[rank]]
     }

@@ -30,7 +30,7 @@ impl Grid {
         (cells <= ranks).then_some(Self(axes))
     }
 
-    /// The slowest first.
+    /// The axes, the slowest first.
     pub fn axes(&self) -> &[Axis] {
         &self.0
     }

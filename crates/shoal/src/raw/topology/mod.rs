@@ -30,9 +30,9 @@ pub struct Neighbour {
 
 /// A rank's neighbours, in the order of their blocks. Beyond the rim of a grid there are none.
 pub struct Neighbourhood {
-    /// Those that it sends to.
+    /// The neighbours that the rank sends to.
     pub destinations: Vec<Option<Neighbour>>,
-    /// Those that it receives from.
+    /// The neighbours that the rank receives from.
     pub sources: Vec<Option<Neighbour>>,
 }
 

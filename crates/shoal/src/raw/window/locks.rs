@@ -36,7 +36,7 @@ const READERS: usize = 2;
 pub enum Access {
     /// By any number of ranks.
     Shared,
-    /// By one.
+    /// By one rank.
     Exclusive,
 }
 

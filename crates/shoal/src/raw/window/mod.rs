@@ -1,4 +1,5 @@
-//! Memory that the ranks of one node share with each other: a room of the node's file, which has no name to leak.
+//! Memory that the ranks of one node share with each other: a segment of the node's file, which has no name
+//! to leak.
 //!
 //! ```text
 //! | a lock for each rank | rank 0's part | rank 1's part | ...
@@ -39,7 +40,7 @@ impl Share {
 
 /// One rank's part of a window.
 pub struct Part {
-    /// It starts as zeroes.
+    /// The part's memory, which starts as zeroes.
     pub memory: Region,
     /// The size of its elements, as its owner gave it.
     pub unit_bytes: usize,
@@ -59,16 +60,17 @@ pub enum WindowError {
     Failure(#[from] Failure),
 }
 
-/// Dropping it waits for nobody. The others keep the memory, and the last of them gives it back.
+/// A shared-memory window. Dropping it waits for nobody. The others keep the memory, and the last of them
+/// gives it back.
 pub struct Window {
-    /// Its own, so that fences match only each other.
+    /// The window's own communicator, so that fences match only each other.
     comm: Comm,
     locks: Locks,
     parts: Vec<Part>,
 }
 
 impl Window {
-    /// A collective on `parent`.
+    /// Makes a window. It is a collective on `parent`.
     pub fn new(parent: &Comm, own: Share) -> std::result::Result<Self, WindowError> {
         if let nodes @ 2.. = parent.group().layout().nodes() {
             return Err(WindowError::SeveralNodes(nodes));
@@ -98,12 +100,12 @@ impl Window {
         Ok(Self { locks: Locks::new(segment.slice(0, locks_bytes), comm.rank(), size), comm, parts })
     }
 
-    /// Its ranks.
+    /// The window's communicator.
     pub fn comm(&self) -> &Comm {
         &self.comm
     }
 
-    /// By rank.
+    /// Every rank's part, in rank order.
     pub fn parts(&self) -> &[Part] {
         &self.parts
     }
@@ -129,7 +131,7 @@ impl Window {
         loop {
             self.comm.runtime.with(|engine| engine.check_members(self.comm.comm, "locking a window"))?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
-            self.comm.await_call_kind(obstacle.rank, || bid.is_clear_of(obstacle))?;
+            self.comm.await_rank(obstacle.rank, || bid.is_clear_of(obstacle))?;
         }
     }
 
@@ -153,7 +155,7 @@ fn lay_out(mut end: usize, shares: &[Share]) -> Option<(Vec<usize>, usize)> {
 impl Comm {
     /// Waits for something that `doer` does in shared memory. A receive from it stands meanwhile, for a message that
     /// is never sent, so the engine watches it as it does anybody who is waited for.
-    fn await_call_kind(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
+    fn await_rank(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
         let watch = self.start(Action::Receive { from: Some(doer), tag: None, space: Region::default() });
         self.runtime.poll_until(|engine| {
             // First, or a rank that has done it and left would seem to have left without.
