@@ -44,7 +44,8 @@ pub fn call(entry: &Entry, owner: Owner, work: impl FnOnce() -> Result) -> c_int
     call_or_reject(entry, owner, work, || {})
 }
 
-/// The same for a call that reaches beyond its communicator. If an argument is invalid, `reject` tells the ranks there.
+/// Like [`call`], for a call that reaches beyond its communicator. If an argument is invalid, `reject` tells
+/// the ranks there.
 #[inline(always)]
 pub fn call_or_reject(
     entry: &Entry,
@@ -61,8 +62,9 @@ pub fn unsupported() -> Result {
     Err(Error::of_unsupported_call())
 }
 
-/// The same for a call that the members of `comm` make together. They meet first, so that the call keeps its place among
-/// the collectives. Ranks that all try it can go on without it, and one in another call closes `comm`.
+/// Refuses an unsupported call that the members of `comm` make together. They meet first, so that the call
+/// keeps its place among the collectives. Ranks that all try it can go on without it, and one in another call
+/// closes `comm`.
 pub fn unsupported_on(comm: Comm) -> Result {
     init::get()?;
     check_communicator(comm)?;
@@ -81,8 +83,8 @@ pub fn check_communicator(comm: Comm) -> Result {
     finished.map(drop)
 }
 
-/// The same for a call on a window, a file or a session. Unless that `exists`, the program has overlooked the error of
-/// the call that was to make it, and would overlook this one too.
+/// Refuses an unsupported call on a window, a file or a session. Unless that `exists`, the program has
+/// overlooked the error of the call that was to make it, and would overlook this one too.
 pub fn unsupported_for_object(exists: bool) -> Result {
     let error = Error::of_unsupported_call();
     Err(if exists { error } else { error.made_fatal("the program uses a handle that no call has given it") })

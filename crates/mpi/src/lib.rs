@@ -5,14 +5,19 @@
 //! table names for it.
 //!
 //! # Where things are
-//! - Around every call: `guard`, `argument`, `address`, `handle`, `error`, `errhandler`.
-//! - The beginning and the end: `job`, and `ending` for an abort or a fatal error.
-//! - Messages: `message`, `matched`, `buffered`, `partitioned`, `status`.
-//! - Collectives: `collective`, `partial`, `uneven`, `neighbour` and `inter`, with `block` for their buffers.
-//! - Ways to run either: `request`, `persistent`, `generalized`, `completion`.
-//! - Communicators: `comm`, `group`, `founding`, `recovery`, and `topology` with `cartesian` and `graph`.
-//! - Files: `io`, above [`shoal_io`].
-//! - Other objects: `datatype`, `op`, `info`, `window` with `epoch`, and `annotation` with `attribute`.
+//! Each chapter of the standard has a folder, and a file of the same name in `table/`:
+//! - `p2p`: sends, receives, probes and statuses.
+//! - `coll`: collectives, including those on neighbourhoods and intercommunicators.
+//! - `request`: nonblocking, persistent and generalized requests, and their completion.
+//! - `comm`, `topo`: communicators and groups, and their topologies.
+//! - `datatype`: datatypes and packing.
+//! - `env`: `MPI_Init`, `MPI_Finalize`, `MPI_Abort` and info objects.
+//! - `error`, `ft`: error codes and handlers, and recovery from failures.
+//! - `rma`: shared-memory windows.
+//! - `io`: files, above [`shoal_io`].
+//!
+//! Every call passes through `guard`, and converts its arguments with `argument`, `address` and `handle`.
+//! `op` has the reduction operations, `annotation` the names of objects, and `attribute` their attributes.
 //!
 //! # The caller's contract
 //! What can be checked is checked: handles, counts, ranks, tags and null pointers. The rest is what MPI asks

@@ -35,12 +35,12 @@ pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 /// `MPI_Abort` would wait for ever for the call that it has interrupted.
 pub const ENDING_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// How long it lets the job's report take. That has shorter limits of its own.
+/// How long an ending process lets the job's report take. That has shorter limits of its own.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// For how long `MPI_Waitall` waits for its other requests once one has failed, and a test of all keeps that to itself.
 pub const WAIT_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-/// The same after a silence or a broken link. Finding those can take 9.8 of the 10 s that are promised, and the other
-/// requests have had that time too.
+/// Replaces [`WAIT_AFTER_FAILURE`] after a silence or a broken link. Finding those can take 9.8 of the 10 s
+/// that are promised, and the other requests have had that time too.
 pub const WAIT_AFTER_SLOW_FAILURE: Duration = Duration::from_millis(200);

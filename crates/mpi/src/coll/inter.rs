@@ -212,7 +212,7 @@ pub fn reduce(
     let (buffers, operator) = match role {
         Role::Bystander => Default::default(),
         Role::Root => {
-            // The other side does all the reducing.
+            // The remote group does all the reducing.
             let (operator, datatype) = op::resolve(op, datatype, 0, comm)?;
             ([Region::default(), datatype.output(output, count)?], Some(operator))
         }
@@ -312,7 +312,7 @@ fn collect(
     cross(comm, IntercommColl::Gather(role, form, counts), [input, output], None, mode)
 }
 
-/// A scatter, likewise.
+/// A scatter, given how to describe the root's buffer for so many peers.
 fn deal(
     comm: Comm,
     root: c_int,

@@ -1,4 +1,5 @@
-//! The collectives whose counts only the two ends of each pair know.
+//! The vector collectives (alltoallv, gatherv and scatterv), whose counts only the two ends of each pair
+//! know.
 
 use std::ffi::c_int;
 

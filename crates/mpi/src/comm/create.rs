@@ -83,7 +83,7 @@ pub fn intercomm_create(
         let leader = local.member(local_leader, ERR_RANK)?;
         let peer_comm = comm::get(peer_comm)
             .and_then(|it| Ok((&***it, it.peer(remote_leader, ERR_RANK)?, checked_tag(tag)?)));
-        // Only the leader's need be valid.
+        // Only the leader's `peer_comm` need be valid.
         let peer_comm = if leader == local.rank() { Some(peer_comm?) } else { peer_comm.ok() };
         Ok(Some(local.connect(leader, peer_comm)?))
     })
@@ -167,7 +167,7 @@ pub fn reject_intercomm_create_from_groups(
     }
 }
 
-/// The members of an intercommunicator, or none if a side is empty.
+/// The members of an intercommunicator, or none if either group is empty.
 fn both_sides(local: Group, remote: Group) -> Result<Option<raw::Group>> {
     let mut sides = [group::get(local)?, group::get(remote)?];
     if sides.iter().any(|side| side.size() == 0) {

@@ -31,10 +31,10 @@ use crate::{attribute, env};
 pub struct Communicator {
     /// Empty while a nonblocking call is still making it, and [`get`] refuses it until then.
     raw: OnceLock<raw::Comm>,
-    /// That call's request. Locked while `raw` is set.
+    /// The request of the nonblocking call that is making it. Locked while `raw` is set.
     making: Mutex<Option<raw::Request>>,
     pub shape: Option<Arc<Shape>>,
-    /// For buffered sends.
+    /// The buffer that is attached for buffered sends.
     pub berth: Berth,
     handle: OnceLock<Comm>,
     pub errhandler: Slot,
@@ -136,7 +136,7 @@ impl Communicator {
         Self::new(raw, self.errhandler.get())
     }
 
-    /// Gives it a handle.
+    /// Gives the communicator a handle.
     pub fn register(self) -> Result<Comm> {
         COMMS.insert_named(|handle| Arc::new(Self { handle: handle.into(), ..self }))
     }

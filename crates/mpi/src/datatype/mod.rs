@@ -29,7 +29,7 @@ struct Derived {
     definition: Arc<Definition>,
     is_committed: AtomicBool,
     annotations: Annotations,
-    /// How many are [`Held`], and one more until the program frees it.
+    /// The number of [`Held`] references, and one more until the program frees it.
     holders: AtomicUsize,
 }
 

@@ -90,7 +90,7 @@ pub fn get(datatype: Datatype) -> Option<Named> {
     })
 }
 
-/// That of a handle which [`get`] knows.
+/// The definition of a handle which [`get`] knows.
 pub(super) fn definition(datatype: Datatype) -> &'static Arc<Definition> {
     static DEFINITIONS: [OnceLock<Arc<Definition>>; HANDLES] = [const { OnceLock::new() }; _];
     let scalar = |datatype| match get(datatype) {
@@ -107,7 +107,7 @@ pub(super) fn definition(datatype: Datatype) -> &'static Arc<Definition> {
     })
 }
 
-/// Those of a handle which [`get`] knows.
+/// The name and attributes of a handle which [`get`] knows.
 pub(super) fn annotations(datatype: Datatype) -> &'static Annotations {
     static ANNOTATIONS: [OnceLock<Annotations>; HANDLES] = [const { OnceLock::new() }; _];
     ANNOTATIONS[datatype.bits() - DATATYPE_NULL.bits()].get_or_init(Annotations::default)

@@ -87,9 +87,9 @@ fn is_first_error() -> bool {
     }
 }
 
-fn succeeds(patience: Duration, step: &dyn Fn()) -> bool {
+fn succeeds(timeout: Duration, step: &dyn Fn()) -> bool {
     // SAFETY: `end` has abandoned its output, never returns, and uses the engine no more once a step has failed.
-    unsafe { exit::haltable_attempt(patience, step) == Outcome::Done }
+    unsafe { exit::haltable_attempt(timeout, step) == Outcome::Done }
 }
 
 /// Stands in for the C library's, so that pending requests are off the program's buffers before any destructor frees them.

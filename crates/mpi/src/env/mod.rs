@@ -21,7 +21,7 @@ use crate::{argument, comm};
 /// Buffers may be in any of the host's memory, and in no device's.
 pub const MEMORY_KINDS: (&str, &str) = ("mpi_memory_alloc_kinds", "mpi,system");
 
-/// Those of `MPI_INFO_ENV`.
+/// The keys and values of `MPI_INFO_ENV`.
 pub fn entries() -> Entries {
     entries_for(env::args_os().map(OsStringExt::into_vec).collect())
 }

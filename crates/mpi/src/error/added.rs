@@ -12,7 +12,7 @@ use crate::guard::lock;
 
 #[derive(Clone)]
 pub struct Added {
-    /// A class is its own.
+    /// The code's error class. For a class, that is itself.
     pub class: c_int,
     pub text: Option<String>,
 }

@@ -27,7 +27,8 @@ struct Custom {
     holders: Mutex<Holders>,
 }
 
-/// Counted apart, so that a program that frees too often cannot take a handler from an object.
+/// The program's and the objects' references to a handler. They are counted apart, so that a program that
+/// frees too often cannot take a handler from an object.
 #[derive(PartialEq)]
 struct Holders {
     program: usize,

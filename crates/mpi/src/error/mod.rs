@@ -39,9 +39,9 @@ struct Details {
     text: String,
     /// What the call must return, if that is not a code for the class and the text.
     exact_code: Option<c_int>,
-    /// Whose handler applies, if the call's arguments do not say.
+    /// The communicator whose handler applies, if the call's arguments do not say.
     comm: Option<Arc<Communicator>>,
-    /// The same for a file, whose handler comes first.
+    /// The file whose handler applies. It comes before the communicator's.
     file: Option<Arc<OpenFile>>,
     failure: Option<shoal::Failure>,
     /// The communicators of the persistent collectives that the call has failed to start.
@@ -114,7 +114,7 @@ impl Error {
         self
     }
 
-    /// Has it end the job under any error handler. The text gains the `reason`.
+    /// Makes the error end the job under any error handler. The text gains the `reason`.
     pub fn made_fatal(mut self, reason: &str) -> Self {
         self.0.text = avoiding_heap(|| {
             format!("{}; this ends the job under any error handler, since {reason}", self.0.text)

@@ -39,7 +39,7 @@ impl Status {
         Self { source: source as c_int, tag: tag as c_int, bytes: bytes as u64, ..Self::EMPTY }
     }
 
-    /// That of a read or write of a file.
+    /// The status of a read or write of a file.
     pub fn of_bytes(bytes: usize) -> Self {
         Self { bytes: bytes as u64, ..Self::EMPTY }
     }

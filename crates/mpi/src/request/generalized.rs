@@ -15,13 +15,13 @@ use crate::error::{Error, Result, fail};
 use crate::p2p::status::StatusOut;
 use crate::request::{self, Continuation, Kind, Pending};
 
-/// Its callbacks run on the calling thread, with no lock held.
+/// A generalized request. Its callbacks run on the calling thread, with no lock held.
 pub struct Generalized {
     query: Grequest_query_function,
     free: Grequest_free_function,
     cancel: Grequest_cancel_function,
     state: State,
-    start_grequest: raw::Request,
+    grequest: raw::Request,
     is_complete: AtomicBool,
     /// Of `MPI_Grequest_complete` and `MPI_Request_free`, how many have been called. The second frees it.
     farewells: AtomicU8,
@@ -83,12 +83,11 @@ pub fn grequest_start(
     state: Address,
     request: &Cell<Request>,
 ) -> Result {
-    let (state, start_grequest) = (State(state), init::get()?.start_grequest());
+    let (state, grequest) = (State(state), init::get()?.start_grequest());
     let (is_complete, farewells) = Default::default();
-    let generalized =
-        Arc::new(Generalized { query, free, cancel, state, start_grequest, is_complete, farewells });
+    let generalized = Arc::new(Generalized { query, free, cancel, state, grequest, is_complete, farewells });
     let kind = Kind::Generalized(generalized);
-    request.set(request::register(comm::get(COMM_SELF)?, Some(start_grequest), Continuation::Nothing, kind)?);
+    request.set(request::register(comm::get(COMM_SELF)?, Some(grequest), Continuation::Nothing, kind)?);
     Ok(())
 }
 
@@ -99,6 +98,6 @@ pub fn grequest_complete(request: Request) -> Result {
     if generalized.is_complete.swap(true, Ordering::SeqCst) {
         fail!(ERR_REQUEST, "the request is complete already");
     }
-    init::get()?.fulfil(generalized.start_grequest);
+    init::get()?.fulfil(generalized.grequest);
     generalized.abandon(request)
 }

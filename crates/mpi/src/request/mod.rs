@@ -60,7 +60,7 @@ impl Mode for StatusOut<'_> {
         continuation.follow(comm, &comm.run(action)?, self)
     }
 
-    /// Halos are exchanged like this at every step, so it is spared the making of a compound request.
+    /// Halos are exchanged like this at every step, so it is spared the making of an engine task.
     #[inline(always)]
     fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
         Continuation::Receive.follow(comm, &comm.exchange(send, receive)?, self)
@@ -96,8 +96,8 @@ pub enum Continuation {
     Nothing,
     /// A receive that did nothing was from `MPI_PROC_NULL`.
     Receive,
-    /// The same for a partitioned receive, whose message does not bear this tag of the caller's.
-    /// It is a word, like the others' fields, so that a sequel travels in two registers.
+    /// Like `Receive`, for a partitioned receive, whose message does not bear this tag of the caller's. It is
+    /// a word, like the others' fields, so that a continuation travels in two registers.
     Partitioned(isize),
     /// The handle that waits for the new communicator.
     Create(Comm),

@@ -13,7 +13,7 @@ use crate::request::{self, Continuation, Kind, Mode, Recipe};
 /// What a persistent request does at every start.
 pub enum Standing {
     Message(Box<dyn Recipe>),
-    /// It runs in an annex of its communicator, so that ranks may start theirs in any order.
+    /// A collective. It runs on a shadow communicator, so that ranks may start theirs in any order.
     Collective(Box<dyn Recipe>, raw::Comm),
     PartitionedSend(Arc<PartitionedSend>),
     PartitionedReceive {

@@ -27,7 +27,7 @@ pub struct Window {
     pub raw: window::Window,
     pub epochs: Epochs,
     is_apart: bool,
-    /// These two are here for the attributes that point at them.
+    /// The size and the displacement unit are kept here for the attributes that point at them.
     bytes: Aint,
     unit_bytes: c_int,
     annotations: Annotations,
