@@ -40,9 +40,9 @@ pub enum Op {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Case {
     pub collective: Kind,
-    /// Only reductions have one.
+    /// Only reductions have an operation.
     pub op: Option<Op>,
-    /// One block's where each rank has one, and otherwise the whole buffer's.
+    /// The size of one block where each rank has one, and otherwise of the whole buffer.
     pub bytes: usize,
     #[serde(skip)]
     pub root: Rank,
@@ -69,7 +69,7 @@ impl Case {
         if self.op == Some(Op::Sum) { Operation::Sum } else { Operation::Min }
     }
 
-    /// In a group of `size` ranks.
+    /// The call on a communicator of `size` ranks.
     pub fn call(&self, size: usize) -> Call {
         let reduction = Reduction { element_bytes: ELEMENT_BYTES, ordered: self.op == Some(Op::Sum) };
         let collective = match self.collective {

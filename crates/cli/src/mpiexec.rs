@@ -40,7 +40,7 @@ struct Options {
 /// A command line, taken apart.
 #[derive(Default)]
 struct Translation {
-    /// Those that are left for [`Options`].
+    /// The words that are left for [`Options`].
     options: Vec<OsString>,
     /// A sole program may lack its words, as it does after `--help`.
     programs: Vec<Program>,

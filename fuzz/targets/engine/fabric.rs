@@ -45,7 +45,7 @@ pub struct Packet {
 pub struct World {
     pub now: Duration,
     pub wire: VecDeque<Packet>,
-    rooms: u64,
+    reserved_segments: u64,
     counters: HashMap<(Option<u64>, usize), Counter>,
 }
 
@@ -113,8 +113,8 @@ impl shoal_engine::Memory for Port {
 impl SharedMemory for Port {
     fn reserve_segment(&mut self, _: usize, _: usize) -> u64 {
         let mut world = self.world.borrow_mut();
-        world.rooms += 1;
-        world.rooms
+        world.reserved_segments += 1;
+        world.reserved_segments
     }
 
     fn attach_segment(&mut self, key: u64, bytes: usize, _: usize) -> io::Result<Memory> {

@@ -66,7 +66,7 @@ fn transposes_alone(world: &Communicator, transpose: Case, count: usize) -> Resu
 
 struct Model<'a> {
     world: &'a Communicator<'a>,
-    /// The same on every rank.
+    /// Random numbers that are the same on every rank.
     draws: fastrand::Rng,
     wrong_steps: usize,
 }

@@ -51,8 +51,9 @@ pub fn memory(ranks: usize) -> Finding {
         .warning_if(free_mib < ample_mib, remedy)
 }
 
-/// A node's shared memory is a vast sparse file, of which every group has a part that it hardly touches. Under a hard
-/// limit on files, nearly all of it is a System V segment instead, which must be mapped whole.
+/// A node's shared memory is a vast sparse file, of which every communicator has a part that it hardly
+/// touches. Under a hard limit on files, nearly all of it is a System V segment instead, which must be mapped
+/// whole.
 pub fn mappings() -> Finding {
     let (file_bytes, mapped_bytes) = (getrlimit(Resource::Fsize).maximum, getrlimit(Resource::As).current);
     let [file, mapped] =

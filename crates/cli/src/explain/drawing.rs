@@ -92,13 +92,13 @@ impl Diagram<'_> {
         }
         for (index, (work, ranks)) in hop.work.iter().enumerate() {
             let title = if index == 0 { "  in nodes" } else { "" };
-            let deed = match work {
+            let verb = match work {
                 Work::Share => "copy into shared memory",
                 Work::Fetch => "read another rank's buffer",
                 Work::Combine => "combine",
                 Work::Collect => "copy out of shared memory",
             };
-            lines.push(format!("{title:MARGIN_COLUMNS$}{deed}: {}", self.name(ranks)));
+            lines.push(format!("{title:MARGIN_COLUMNS$}{verb}: {}", self.name(ranks)));
         }
         if lines.len() == 1 { Vec::new() } else { lines }
     }

@@ -1,4 +1,4 @@
-//! Whether a job fits this machine, and how it is divided among keepers.
+//! Whether a job fits this machine, and how it is divided among proxies.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,9 +16,9 @@ use super::limits::{
 pub struct ThreadLimit {
     pub name: &'static str,
     pub most: usize,
-    /// What is left of that.
+    /// What is left of the limit.
     pub room: usize,
-    /// Raises it, once a number is appended.
+    /// The command that raises the limit, once a number is appended.
     pub command: String,
 }
 
@@ -41,12 +41,12 @@ pub fn check_threads(ranks: usize) -> Result<()> {
     Ok(())
 }
 
-/// All keepers but the last are over half full.
+/// All proxies but the last are over half full.
 pub fn threads_needed(ranks: usize) -> usize {
     ranks * RANK_THREADS + ranks.div_ceil(PROXY_RANKS / 2) * PROXY_THREADS + SUPERVISOR_THREADS
 }
 
-/// Those that bind this process.
+/// The thread limits that bind this process.
 pub fn thread_limits() -> Vec<ThreadLimit> {
     let in_use = threads_in_use().unwrap_or(0);
     let kernel = |name, key| {
@@ -78,7 +78,7 @@ pub fn divide(site: &Site) -> Result<Vec<Vec<Node>>> {
     Ok(shares)
 }
 
-/// Gives each keeper a run of whole nodes. Also returns the most files that one process then has open.
+/// Gives each proxy a run of whole nodes. Also returns the most files that one process then has open.
 pub fn shares(site: &Site) -> (Vec<Vec<Node>>, usize) {
     let room = allowed_files().saturating_sub(RESERVED_FILES);
     let files = |ranks: usize, nodes: usize| ranks * RANK_FILES + (nodes - 1) * NODE_FILES;

@@ -1,7 +1,7 @@
 //! The job's standard streams.
 //!
-//! One thread writes all output, in the order in which it was queued, so a reader that stalls holds up nothing else.
-//! The queue is bounded because each keeper waits for receipts.
+//! One thread writes all output, in the order in which it was queued, so a reader that stalls holds up
+//! nothing else. The queue is bounded because each proxy waits for receipts.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, PipeWriter};
@@ -26,7 +26,7 @@ static QUEUE: OnceLock<Sender<Item>> = OnceLock::new();
 static WRITES: AtomicUsize = AtomicUsize::new(0);
 
 enum Item {
-    /// By a rank, or else by the launcher.
+    /// Output from a rank, or else from the launcher.
     Text(Option<Rank>, Stream, Vec<u8>),
     Event(Event),
 }

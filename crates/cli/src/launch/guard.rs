@@ -1,4 +1,4 @@
-//! A keeper's guard: its parent, which inherits and kills what the keeper had started if the keeper is killed.
+//! A proxy's guard: its parent, which inherits and kills what the proxy had started if the proxy is killed.
 
 use std::env;
 use std::os::unix::process::CommandExt;
@@ -10,7 +10,7 @@ use signal_hook::consts::SIGCHLD;
 
 use super::family;
 
-/// Runs a keeper, which gets this process's streams and its blocked signals.
+/// Runs a proxy, which gets this process's streams and its blocked signals.
 pub fn guard() -> Result<()> {
     // No child can be waited for while this signal is ignored, as it may be by inheritance.
     signal_hook::flag::register(SIGCHLD, Arc::default())?;

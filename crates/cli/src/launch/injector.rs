@@ -19,7 +19,7 @@ pub struct Injector<'job> {
     emulated_network: Option<EmulatedNetwork>,
     /// Faults whose clocks have not started.
     dormant: Vec<&'job Fault>,
-    /// The rest of those to come, earliest first. Equal times keep the order of the command line.
+    /// The other faults still to come, earliest first. Equal times keep the order of the command line.
     schedule: Vec<(Instant, &'job Fault)>,
     /// Restarts that have been ordered and not yet reported.
     restarts_due: usize,

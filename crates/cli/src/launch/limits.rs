@@ -3,35 +3,36 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-/// The most ranks under one keeper, unless a single node has more. With more than a few nodes, it may take fewer
-/// to fit the limit on open files.
+/// The most ranks under one proxy, unless a single node has more. With more than a few nodes, it may take
+/// fewer to fit the limit on open files.
 pub const PROXY_RANKS: usize = 256;
 
-/// What a keeper holds for each rank: its PMI socket, its output and its errors.
+/// What a proxy holds for each rank: its PMI socket, its output and its errors.
 pub const RANK_FILES: usize = 3;
 
-/// What it holds for each node, to run that node's agent.
+/// What a proxy holds for each node, to run that node's agent.
 pub const NODE_FILES: usize = shoal::control::ControlFiles::COUNT;
 
-/// Descriptors set aside for a keeper's or the supervisor's own use. They cover a keeper's first node.
+/// Descriptors set aside for a proxy's or the supervisor's own use. They cover a proxy's first node.
 pub const RESERVED_FILES: usize = 32;
 
-/// The caller's thread, the service thread and the pulse thread.
+/// The caller's thread, the service thread and the heartbeat thread.
 pub const RANK_THREADS: usize = 3;
 
-/// A keeper's own thread, the one that stands by for its nodes' agents, its guard, its sentinel, and the supervisor's that listens to it.
+/// A proxy's own thread, the one that stands by for its nodes' agents, its guard, its sentinel, and the
+/// supervisor's that listens to it.
 pub const PROXY_THREADS: usize = 5;
 
 /// The supervisor's own thread, and those for signals and for output.
 pub const SUPERVISOR_THREADS: usize = 3;
 
-/// How often a keeper looks whether all processes of a node have ended without its being told.
+/// How often a proxy looks whether all processes of a node have ended without its being told.
 pub const STANDBY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The stack of one of the launcher's threads, as Rust has it by default.
 pub const STACK_BYTES: usize = 2 << 20;
 
-/// The stack of a keeper's thread that runs a node's agent.
+/// The stack of a proxy's thread that runs a node's agent.
 pub const STANDBY_STACK_BYTES: usize = 256 << 10;
 
 /// A line longer than this is forwarded in pieces.
@@ -43,20 +44,20 @@ pub const READ_BYTES: usize = 64 << 10;
 /// How many reads empty the pipe of a rank that has ended. Its children may keep writing for ever.
 pub const LAST_READS: usize = 16;
 
-/// The most events that a keeper handles in one pass.
+/// The most events that a proxy handles in one pass.
 pub const PASS_EVENTS: usize = 256;
 
-/// The most pipes that it reads in one pass.
+/// The most pipes that a proxy reads in one pass.
 pub const PASS_PIPES: usize = 16;
 
-/// A keeper asks for a receipt after so much output, and reads no more while two receipts are owed.
+/// A proxy asks for a receipt after so much output, and reads no more while two receipts are owed.
 pub const RECEIPT_BYTES: usize = 1 << 20;
 
 /// How often the launcher looks at what gives no sign of a change. A step of its clocks is at most two of these, so
 /// they do not count the time for which it is itself suspended.
 pub const TICK: Duration = Duration::from_millis(100);
 
-/// How often a keeper looks whether a program that runs under a wrapper has been stopped.
+/// How often a proxy looks whether a program that runs under a wrapper has been stopped.
 pub const WRAPPED_POLL: Duration = Duration::from_secs(2);
 
 /// An injected pause of up to this is well short of the silence for which a rank is left out.
@@ -75,7 +76,7 @@ pub const SAVING_GRACE: Duration = Duration::from_secs(5);
 /// job is suspended, or its output is not read, does not count.
 pub const LINGER: Duration = Duration::from_secs(15);
 
-/// The same in a job that is being ended by force.
+/// Replaces [`LINGER`] in a job that is being ended by force.
 pub const HASTY_LINGER: Duration = Duration::from_secs(2);
 
 /// How long after a signal that asks the ranks to end the launcher says that it is still waiting for them.
@@ -84,7 +85,7 @@ pub const SIGNAL_NOTICE: Duration = Duration::from_secs(5);
 /// How long a signal is held back, since a sender that goes through all processes may come to the launcher first.
 pub const BROADCAST_LAG: Duration = Duration::from_millis(250);
 
-/// How much longer it is then held, for the sentinel to report a signal that it had overlooked.
+/// How much longer the signal is then held, for the sentinel to report a signal that it had overlooked.
 pub const SENTINEL_ANSWER_TIME: Duration = Duration::from_millis(50);
 
 /// After a signal that the sentinel has not had, it is woken whenever the time since has grown by one part in this many.
@@ -133,7 +134,7 @@ pub const RECONNECT: Duration = Duration::from_millis(500);
 /// How long a machine waits for each step of a call. A first packet can take seconds.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// How long it waits for each step of a first, plain call, before it makes a signed one.
+/// How long a machine waits for each step of a first, plain call, before it makes a signed one.
 pub const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a refusal must last to be final, of a caller or of the rendezvous's port. The job before may just be ending.

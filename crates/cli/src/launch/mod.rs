@@ -1,19 +1,19 @@
 //! The launcher.
 //!
 //! ```text
-//!                    +-- guard -- keeper --+-- node0: rank, rank, rank
+//!                    +-- guard -- proxy ---+-- node0: rank, rank, rank
 //!     supervisor ----+                     +-- node1: rank, rank, rank
-//!                    +-- guard -- keeper ----- ...
+//!                    +-- guard -- proxy ------ ...
 //! ```
 //!
-//! A rank costs its parent three descriptors, so no one process can be the parent of a large job. A
-//! [keeper] starts the ranks of some whole nodes, answers their PMI requests from its own copy of the store,
-//! and cuts their output into lines. The [supervisor] joins the keepers' barriers, injects faults and
-//! decides when the job is over. The two exchange [messages](wire) on a stream, and share nothing else.
+//! A rank costs its parent three descriptors, so no one process can be the parent of a large job. A [proxy]
+//! starts the ranks of some whole nodes, answers their PMI requests from its own copy of the store, and cuts
+//! their output into lines. The [supervisor] joins the proxies' barriers, injects faults and decides when the
+//! job is over. The two exchange [messages](wire) on a stream, and share nothing else.
 //!
-//! Each level cleans up after the other. A keeper kills all its descendants when its stream ends, which it
-//! also does if the supervisor is killed. If a keeper is killed, its [guard](mod@guard) kills them. The supervisor
-//! kills nothing itself, since not all its children need be the job's.
+//! Each level cleans up after the other. A proxy kills all its descendants when its stream ends, which it
+//! also does if the supervisor is killed. If a proxy is killed, its [guard](mod@guard) kills them. The
+//! supervisor kills nothing itself, since not all its children need be the job's.
 //!
 //! A job on several [machines] has one supervisor on each.
 

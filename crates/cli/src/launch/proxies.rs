@@ -1,4 +1,4 @@
-//! The supervisor's hold on its keepers.
+//! The supervisor's connections to its proxies.
 
 use std::env;
 use std::io::{self, BufReader};
@@ -22,17 +22,17 @@ use super::supervisor::Event;
 use super::wire::{self, Assignment, Order, Pairs, Report};
 use super::{Job, console};
 
-/// The keepers of a job. Orders to one that has gone are dropped: its [`Event::Left`] is on the way.
+/// The proxies of a job. Orders to one that has gone are dropped: its [`Event::Left`] is on the way.
 pub struct Proxies(Vec<Proxy>);
 
 struct Proxy {
-    /// In ascending order.
+    /// The proxy's nodes, in ascending order.
     nodes: Vec<Node>,
     stream: Arc<UnixStream>,
 }
 
 impl Proxies {
-    /// Starts a keeper for each share of the nodes, and with it their ranks.
+    /// Starts a proxy for each share of the nodes, and with it their ranks.
     pub fn hire(
         job: &Job,
         shares: Vec<Vec<Node>>,
@@ -69,7 +69,7 @@ impl Proxies {
         self.0.len()
     }
 
-    /// Gives an order to the keeper of `node`, unless that is on another machine.
+    /// Gives an order to the proxy of `node`, unless that is on another machine.
     pub fn order(&self, node: Node, order: &Order) {
         if let Some(proxy) = self.0.iter().find(|proxy| proxy.nodes.binary_search(&node).is_ok()) {
             let _ = wire::send(&*proxy.stream, order);
@@ -89,14 +89,14 @@ fn first_store(job: &Job) -> (String, Pairs) {
     (job.site.store.clone(), mapping.into_iter().collect())
 }
 
-/// A keeper's environment is that of its ranks, less what differs among them.
+/// A proxy's environment is that of its ranks, less what differs among them.
 fn proxy_command(
     job: &Job,
     listening: Option<&Listening>,
     emulated_network: Option<&EmulatedNetwork>,
 ) -> io::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
-    // In a group of its own, a keeper outlives a signal to the supervisor's.
+    // In a group of its own, a proxy outlives a signal to the supervisor's.
     command.arg0("shoal").arg("guard").process_group(0);
     command.env(
         "SHOAL_ADDRESS",
@@ -116,7 +116,8 @@ fn proxy_command(
     Ok(command)
 }
 
-/// Passes on the reports of the keeper that has `node`. It waits for nothing else, so a keeper can always report.
+/// Passes on the reports of the proxy that has `node`. It waits for nothing else, so a proxy can always
+/// report.
 fn listen(node: Node, mut guard: Child, stream: &UnixStream, events: &Sender<Event>) {
     let (mut stream, mut is_orderly) = (BufReader::new(stream), false);
     while let Ok(report) = wire::receive(&mut stream) {

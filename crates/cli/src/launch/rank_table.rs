@@ -27,12 +27,12 @@ pub struct RankTable {
     timeouts: bool,
     /// How many ranks have ended while they ran as members of the job.
     departures: usize,
-    /// It stands still while the job is suspended.
+    /// The job's clock, which stands still while the job is suspended.
     clock: Duration,
     has_bystander_ended: bool,
-    /// Each bystander that has failed, in order.
+    /// Each rank that has failed and is no [victim](Self::is_victim), in order.
     failures: Vec<(Rank, Ending)>,
-    /// The same for victims.
+    /// Each victim that has failed, in order.
     victims_failures: Vec<(Rank, Ending)>,
     /// Whether a rank has ended that was not killed and had not withdrawn.
     has_member_exited: bool,
@@ -56,7 +56,7 @@ struct Entry {
 
 #[derive(Clone, Copy, Default)]
 struct Stop {
-    /// The roster's own two, at the time.
+    /// The table's `clock` and `departures` when the rank stopped.
     clock: Duration,
     departures: usize,
     /// Nobody waits for such a rank, so the end of the others says nothing about it. It may be writing the result.
@@ -94,7 +94,7 @@ impl RankTable {
         self.counts[state as usize]
     }
 
-    /// Whether all of this machine's have.
+    /// Whether all of this machine's ranks have ended.
     pub fn have_all_ended(&self) -> bool {
         self.count(State::Running) + self.count(State::Stopped) == 0
     }
@@ -169,7 +169,8 @@ impl RankTable {
         entry.is_hit |= entry.paused_since.take().is_some_and(|since| since.elapsed() > HARMLESS_PAUSE);
     }
 
-    /// How a victim ends is not the job's concern, and its success is not the job's either.
+    /// A victim is a rank that an injected fault has hit or paused, or that has withdrawn. How a victim ends
+    /// is not the job's concern, and its success is not the job's either.
     pub fn is_victim(&self, rank: Rank) -> bool {
         let entry = &self.entries[rank];
         entry.is_hit || entry.paused_since.is_some() || entry.has_withdrawn
@@ -199,8 +200,8 @@ impl RankTable {
         self.count(State::Running) == 0 && !self.have_all_ended() && self.are_all_outlived(has_started, STALL)
     }
 
-    /// Whether each stopped rank has been so for `patience`, and has missed the end of another that ran on.
-    fn are_all_outlived(&self, has_started: bool, patience: Duration) -> bool {
+    /// Whether each stopped rank has been so for `timeout`, and has missed the end of another that ran on.
+    fn are_all_outlived(&self, has_started: bool, timeout: Duration) -> bool {
         self.entries.iter().filter(|entry| entry.state == State::Stopped).all(|entry| {
             if entry.paused_since.is_some() {
                 // Only a planned `resume` would wake it. But other machines may still be rehearsing its silence.
@@ -211,7 +212,7 @@ impl RankTable {
             self.timeouts
                 && self.departures > departures_before
                 && (entry.has_withdrawn || !entry.stop.has_finalized)
-                && self.clock >= entry.stop.clock + patience
+                && self.clock >= entry.stop.clock + timeout
         })
     }
 

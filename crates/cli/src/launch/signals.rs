@@ -1,7 +1,7 @@
 //! The signals that the supervisor passes on.
 //!
-//! A batch system sends its signals to every process of a job. So the supervisor catches all that a user can mean for the
-//! ranks, and guards and keepers have them blocked from birth.
+//! A batch system sends its signals to every process of a job. So the supervisor catches all that a user can
+//! mean for the ranks, and guards and proxies have them blocked from birth.
 
 use std::io;
 use std::sync::atomic::AtomicBool;

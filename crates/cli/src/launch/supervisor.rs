@@ -28,11 +28,11 @@ use super::{Job, signals};
 
 pub enum Event {
     Report(Report),
-    /// A keeper's stream has ended, after all that it had to say or not.
+    /// A proxy's stream has ended, after all that it had to say or not.
     Left {
         is_orderly: bool,
     },
-    /// The keeper of this node is owed a receipt for its output.
+    /// The proxy of this node is owed a receipt for its output.
     ReceiptDue(Node),
     /// The last output has been written.
     Flushed,
@@ -67,7 +67,7 @@ pub struct Supervisor<'job> {
     request_to_end: Option<(i32, Instant)>,
     /// When to say that ranks have outlived that signal.
     reminder: Option<Instant>,
-    /// How the keepers have been told to finish.
+    /// How the proxies have been told to finish.
     pace: Option<Pace>,
     /// When whatever still runs is to be killed.
     curfew: Option<Instant>,
@@ -87,7 +87,7 @@ pub struct Supervisor<'job> {
 struct Barrier {
     /// Whether a rank of this machine waits at it.
     is_entered: bool,
-    /// Of keepers and children.
+    /// How many proxies and child machines have arrived.
     arrivals: usize,
     news: Pairs,
 }
@@ -126,8 +126,8 @@ impl<'job> Supervisor<'job> {
     pub fn supervise(mut self, inbox: &Receiver<Event>) -> u8 {
         self.injector.start_clock(Origin::Launch);
         while self.proxies_present > 0 {
-            let patience = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
-            let event = inbox.recv_timeout(patience);
+            let timeout = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
+            let event = inbox.recv_timeout(timeout);
             self.count_time();
             if let Ok(event) = event {
                 self.handle(event);
@@ -455,7 +455,7 @@ impl<'job> Supervisor<'job> {
         if ending.status() != 0 && !self.has_started && has_company && !is_ending {
             self.fail(&format!("{text}; ending the job"), ending.status());
         } else if is_news && !matches!(ending, Ending::Exited(_)) {
-            // One that has finalized has had the chance to explain itself.
+            // A rank that has finalized has had the chance to explain itself.
             say(text);
             self.culprit = Some(rank);
             self.note_cause(ending.status());

@@ -1,4 +1,4 @@
-//! What the supervisor and a keeper tell each other.
+//! What the supervisor and a proxy tell each other.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -14,7 +14,7 @@ use super::Program;
 /// Keys and values of the PMI store.
 pub type Pairs = Vec<(String, String)>;
 
-/// The first message to a keeper.
+/// The first message to a proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub programs: Vec<Program>,
@@ -30,13 +30,13 @@ pub struct Assignment {
     pub names: BTreeMap<Node, String>,
 }
 
-/// Any later message to a keeper. The end of the stream orders it to kill everything at once.
+/// Any later message to a proxy. The end of the stream orders it to kill everything at once.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Every rank is at the barrier, and these were put since the last.
     Release(Pairs),
     SignalRank(Rank, i32),
-    /// Signals every process of those of these nodes that it has.
+    /// Signals every process of these nodes that the proxy has.
     SignalNodes(Vec<Node>, i32),
     /// Signals every process that descends from it, unless the signal's sender has done so.
     SignalAll(i32),
@@ -57,14 +57,14 @@ pub enum Pace {
     Hasty,
 }
 
-/// A message from a keeper.
+/// A message from a proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
     Output(Rank, Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     WantsReceipt,
     /// The first of its ranks is at the barrier.
     Waiting,
-    /// All its ranks are, and have put these.
+    /// All its ranks are at the barrier, and have put these.
     Arrived(Pairs),
     Stopped {
         rank: Rank,
@@ -82,7 +82,7 @@ pub enum Report {
     Abort(Rank, i32),
     /// The job cannot go on, for this reason and with this exit status.
     Trouble(String, u8),
-    /// It is about to kill the process of this name, which a rank has left running, and any others.
+    /// The proxy is about to kill the process of this name, which a rank has left running, and any others.
     Leftover(String),
     /// Its last message.
     Farewell,

@@ -60,8 +60,8 @@ pub fn of(sample: &Sample, ranks: impl Iterator<Item = Rank>) -> Vec<Activity> {
 }
 
 /// What calls must share to be folded together. Peers differ from rank to rank, so they do not count.
-pub fn likeness(deed: CallKind) -> impl Copy + Eq + std::hash::Hash {
-    (discriminant(&deed), matches!(deed, CallKind::Collective(_)).then_some(deed))
+pub fn likeness(kind: CallKind) -> impl Copy + Eq + std::hash::Hash {
+    (discriminant(&kind), matches!(kind, CallKind::Collective(_)).then_some(kind))
 }
 
 fn activity(sample: &Sample, state: State, ranks: Vec<Rank>) -> Activity {
@@ -70,7 +70,7 @@ fn activity(sample: &Sample, state: State, ranks: Vec<Rank>) -> Activity {
         let such_as =
             if seen.iter().all(|it| it.call_kind == first.call_kind) { "" } else { "calls such as " };
         let wait = if first.is_wait { "a wait for " } else { "" };
-        first.call_kind.map_or("start-up".into(), |deed| format!("{such_as}{wait}{deed}"))
+        first.call_kind.map_or("start-up".into(), |kind| format!("{such_as}{wait}{kind}"))
     });
     let for_s = seconds(seen.iter().map(|it| it.for_ns).max().unwrap_or(0));
     Activity { ranks: Ranks(ranks), state, call: call.unwrap_or_default(), for_s }

@@ -18,7 +18,7 @@ use super::limits::{ANSWER_QUEUE_BYTES, OPEN_QUESTIONS, QUESTION_PERIOD, RETRY_P
 pub type Inquiry = (Node, Question);
 
 pub struct Asker<'a> {
-    survey: &'a JobOverview,
+    overview: &'a JobOverview,
     keys: Keys,
     socket: UdpSocket,
     reply_to: SocketAddr,
@@ -36,17 +36,17 @@ struct Attempt {
 }
 
 impl<'a> Asker<'a> {
-    pub fn new(survey: &'a JobOverview) -> Result<Self> {
-        // The process that gave the survey may be in a container, with a network of its own.
-        let nodes = survey.directory.nodes();
+    pub fn new(overview: &'a JobOverview) -> Result<Self> {
+        // The process that gave the overview may be in a container, with a network of its own.
+        let nodes = overview.directory.nodes();
         let addresses: Vec<_> =
-            nodes[survey.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip(), 0)).collect();
+            nodes[overview.node..].iter().chain(nodes).map(|node| SocketAddr::new(node.ip(), 0)).collect();
         let socket = UdpSocket::bind(&addresses[..]).context("cannot reach the job's network from here")?;
         rustix::net::sockopt::set_socket_recv_buffer_size(&socket, ANSWER_QUEUE_BYTES)?;
         socket.set_read_timeout(Some(RETRY_PAUSE / 4))?;
         Ok(Self {
-            survey,
-            keys: Keys::of_owner(&survey.key),
+            overview,
+            keys: Keys::of_owner(&overview.key),
             reply_to: socket.local_addr()?,
             socket,
             asked: 0,
@@ -62,9 +62,9 @@ impl<'a> Asker<'a> {
         self.rested_at = Instant::now();
     }
 
-    /// The same as [`ask`](Self::ask), of ranks.
+    /// Like [`ask`](Self::ask), for questions to single ranks.
     pub fn query(&mut self, queries: impl IntoIterator<Item = (Rank, Query)>) -> Vec<Option<Answer>> {
-        let inquiry = |(rank, query)| (self.survey.directory.node_of(rank), Question::For(rank, query));
+        let inquiry = |(rank, query)| (self.overview.directory.node_of(rank), Question::For(rank, query));
         self.ask(&queries.into_iter().map(inquiry).collect::<Vec<_>>())
     }
 
@@ -76,7 +76,8 @@ impl<'a> Asker<'a> {
         while let now = Instant::now()
             && now < deadline
         {
-            // One that is being tried again gives up its place, so that the silent do not hold up the rest.
+            // A question that is being tried again gives up its place, so that the silent do not hold up the
+            // rest.
             let fresh = open.values().filter(|attempt: &&Attempt| attempt.tries == 1).count();
             let next = unasked.by_ref().take(OPEN_QUESTIONS - fresh);
             open.extend(next.map(|index| (index, Attempt { tries: 0, retry_at: now })));
@@ -104,10 +105,10 @@ impl<'a> Asker<'a> {
         if attempt.tries == TRIES {
             return false;
         }
-        let letter = ControlMessage { serial: self.asked + index as u64, reply_to: self.reply_to, question };
-        let packed = sign_question(&self.keys, node, &letter);
-        // One that cannot be sent is as good as lost.
-        let _ = self.socket.send_to(&packed, self.survey.directory.agent_address(node));
+        let message = ControlMessage { serial: self.asked + index as u64, reply_to: self.reply_to, question };
+        let packed = sign_question(&self.keys, node, &message);
+        // A datagram that cannot be sent is as good as lost.
+        let _ = self.socket.send_to(&packed, self.overview.directory.agent_address(node));
         *attempt = Attempt { tries: attempt.tries + 1, retry_at: Instant::now() + RETRY_PAUSE };
         true
     }

@@ -9,9 +9,9 @@ use shoal::diagnose::status::{JobOverview, MODEX_NAME};
 
 /// A job with processes on this machine.
 pub struct Job {
-    pub survey: JobOverview,
+    pub overview: JobOverview,
     pub program: String,
-    /// The first of them that was found on each node.
+    /// The job's first process that was found on each node.
     pub pids: Vec<u32>,
 }
 
@@ -22,7 +22,7 @@ pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
     let Some(pid) = pid else { return Ok(jobs_of(everybody()?)) };
     let Some(is_own) = is_own(pid) else { bail!("there is no process {pid}") };
     ensure!(is_own, "process {pid} is another user's, and only a job's owner may ask about it");
-    let jobs = jobs_of(if survey(pid).is_some() { vec![pid] } else { descendants(pid) });
+    let jobs = jobs_of(if overview(pid).is_some() { vec![pid] } else { descendants(pid) });
     if !jobs.is_empty() {
         return Ok(jobs);
     }
@@ -32,7 +32,7 @@ pub fn jobs(pid: Option<u32>) -> Result<Vec<Job>> {
 
 /// Whether the job still has a process here.
 pub fn is_running(job: &Job) -> Result<bool> {
-    let is_same = |other: &Job| other.survey.key.expose() == job.survey.key.expose();
+    let is_same = |other: &Job| other.overview.key.expose() == job.overview.key.expose();
     Ok(jobs_of(job.pids.clone()).iter().any(is_same) || jobs_of(everybody()?).iter().any(is_same))
 }
 
@@ -46,13 +46,15 @@ fn jobs_of(pids: impl IntoIterator<Item = u32>) -> Vec<Job> {
         if placed.contains(&pid) || is_own(pid) != Some(true) {
             continue;
         }
-        let Some(survey) = survey(pid) else { continue };
-        placed.extend(survey.directory.residents(survey.node).map(|process| survey.directory.pid(process)));
-        match jobs.iter_mut().find(|job| job.survey.key.expose() == survey.key.expose()) {
+        let Some(overview) = overview(pid) else { continue };
+        placed.extend(
+            overview.directory.residents(overview.node).map(|process| overview.directory.pid(process)),
+        );
+        match jobs.iter_mut().find(|job| job.overview.key.expose() == overview.key.expose()) {
             Some(job) => job.pids.push(pid),
             None => {
                 let program = fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
-                jobs.push(Job { survey, program: program.trim_end().into(), pids: vec![pid] });
+                jobs.push(Job { overview, program: program.trim_end().into(), pids: vec![pid] });
             }
         }
     }
@@ -65,7 +67,7 @@ fn is_own(pid: u32) -> Option<bool> {
 }
 
 /// `None` unless the process is a rank. The kernel shows its descriptors to no other user.
-fn survey(pid: u32) -> Option<JobOverview> {
+fn overview(pid: u32) -> Option<JobOverview> {
     let modex = format!("/memfd:{MODEX_NAME} (deleted)");
     let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().map(|entry| entry.path());
     let path = descriptors.find(|path| fs::read_link(path).is_ok_and(|file| file.as_os_str() == &*modex))?;

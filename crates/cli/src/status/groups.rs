@@ -1,7 +1,8 @@
-//! The collective that each group is in, and who has not arrived there.
+//! The collective that each communicator is in, and who has not arrived there.
 //!
-//! A sample shows only the last collective that each rank started. Where that is old, one of those ranks is asked what
-//! it still waits for and who is in the group, and members that may be missing are asked for themselves.
+//! A sample shows only the last collective that each rank started. Where that is old, one of those ranks is
+//! asked what it still waits for and who is in the communicator, and members that may be missing are asked
+//! for themselves.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -43,7 +44,7 @@ struct Doubt {
     number: u64,
 }
 
-/// Those that have stalled come first, the one whose absentees are most to blame at their head.
+/// The communicators in a sample. Stalled ones come first, led by the one whose absentees are most to blame.
 pub fn of(sample: &Sample, asker: &mut Asker) -> Vec<Group> {
     let stalls = stalls(sample, asker);
     let members = members(&stalls, asker);
@@ -139,7 +140,7 @@ fn absentees(
     absent
 }
 
-/// The groups that have not stalled, the largest first.
+/// The communicators that have not stalled, the largest first.
 fn others(sample: &Sample, stalls: &BTreeMap<CommId, Stall>) -> Vec<Group> {
     let mut seen = BTreeMap::<_, (Vec<Rank>, &Mark)>::new();
     for (rank, mark) in sample.seen().filter_map(|(rank, it)| Some((rank, it.latest.as_ref()?))) {

@@ -33,8 +33,8 @@ pub const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 /// A collective or any other call has stalled once somebody has waited in it for this long.
 pub const STALL: Duration = Duration::from_secs(1);
 
-/// A straggler computes for longer than its group's median by at least this time for each collective, and this share
-/// of that median.
+/// A straggler computes for longer than its communicator's median by at least this time for each collective,
+/// and this share of that median.
 pub const LATE_NS: f64 = 50e3;
 pub const LATE_SHARE_OF_COMPUTING: f64 = 0.1;
 
@@ -47,7 +47,8 @@ pub const OUTLIER_FACTOR: f64 = 3.0;
 /// No more than one rank in so many is an outlier.
 pub const RANKS_PER_OUTLIER: usize = 16;
 
-/// A rank that polls this many times more often than its group's median, plus one, is waiting and not late.
+/// A rank that polls this many times more often than its communicator's median, plus one, is waiting and not
+/// late.
 pub const POLLING_FACTOR: f64 = 2.0;
 
 /// Where a look sees too few collectives, a habit takes this many since the job began.

@@ -83,8 +83,8 @@ pub fn status(options: &Options) -> Result<()> {
 }
 
 fn list(jobs: &[Job], options: &Options) -> Result<()> {
-    let row = |Job { survey, program, pids }: &Job| {
-        let (ranks, nodes) = (survey.directory.size(), survey.directory.nodes().len());
+    let row = |Job { overview, program, pids }: &Job| {
+        let (ranks, nodes) = (overview.directory.size(), overview.directory.nodes().len());
         json!({ "pid": pids[0], "program": program, "ranks": ranks, "nodes": nodes })
     };
     let rows: Vec<_> = jobs.iter().map(row).collect();
@@ -98,8 +98,8 @@ fn list(jobs: &[Job], options: &Options) -> Result<()> {
 }
 
 fn watch(job: &Job, options: &Options) -> Result<()> {
-    let directory = &job.survey.directory;
-    let (mut asker, mut sampler) = (Asker::new(&job.survey)?, Sampler::new(directory));
+    let directory = &job.overview.directory;
+    let (mut asker, mut sampler) = (Asker::new(&job.overview)?, Sampler::new(directory));
     loop {
         let status = look(job, &mut asker, &mut sampler);
         if status.findings.nodes.iter().any(|node| node.is_silent) && !find::is_running(job)? {
@@ -116,8 +116,8 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
 
 fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     let samples = samples(asker, sampler);
-    let links = Links::new(job.survey.directory.nodes().len(), &sampler.paths(asker, None));
-    let (directory, last) = (&job.survey.directory, &samples[samples.len() - 1]);
+    let links = Links::new(job.overview.directory.nodes().len(), &sampler.paths(asker, None));
+    let (directory, last) = (&job.overview.directory, &samples[samples.len() - 1]);
     let findings = Findings {
         groups: groups::of(last, asker),
         ranks: activity::of(last, 0..directory.size()),

@@ -16,10 +16,10 @@ pub struct Node {
     pub name: String,
     pub ranks: Ranks,
     pub is_silent: bool,
-    /// Since the job began.
+    /// Traffic since the job began.
     pub sent_bytes: u64,
     pub received_bytes: u64,
-    /// During this look.
+    /// Traffic during this look.
     pub sent_bytes_per_s: f64,
     pub received_bytes_per_s: f64,
     /// If any ping came back.
@@ -66,7 +66,7 @@ pub fn of(directory: &Directory, [first, last]: [&Sample; 2], links: &Links) -> 
 }
 
 impl Node {
-    /// The busier way.
+    /// The rate in the busier direction.
     pub fn bytes_per_s(&self) -> f64 {
         self.sent_bytes_per_s.max(self.received_bytes_per_s)
     }

@@ -85,8 +85,8 @@ mod tests {
         let listing = |rank: u32| Listing { pid: rank, node: (rank % 512) as u16, port: 0 };
         let directory = Directory::new((0..512).map(node).collect(), (0..32_768).map(listing).collect());
         let sighting = |rank: u64| {
-            let deed = Some(CallKind::Collective(Signature::duplication(rank % 100)));
-            Some(Sighting { call_kind: deed, for_ns: 5_000_000_000, ..Sighting::default() })
+            let call_kind = Some(CallKind::Collective(Signature::duplication(rank % 100)));
+            Some(Sighting { call_kind, for_ns: 5_000_000_000, ..Sighting::default() })
         };
         let sample = Sample { taken_at: Instant::now(), sightings: (0..32_768).map(sighting).collect() };
         let group = |first| Group {

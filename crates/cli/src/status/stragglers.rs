@@ -1,8 +1,8 @@
 //! The ranks that others keep waiting for.
 //!
-//! Nodes share no clock, so nobody can say who arrived last. But a rank that is always late spends longer between its
-//! calls than the rest of its group, and each rank measures that on its own clock. Waiting for a slow link or a late
-//! neighbour is time inside a call, and so is never held against a rank.
+//! Nodes share no clock, so nobody can say who arrived last. But a rank that is always late spends longer
+//! between its calls than the rest of its communicator, and each rank measures that on its own clock. Waiting
+//! for a slow link or a late neighbour is time inside a call, and so is never held against a rank.
 
 use std::collections::HashMap;
 
@@ -20,7 +20,7 @@ use super::sample::Sample;
 #[derive(Debug, Serialize)]
 pub struct Straggler {
     pub rank: Rank,
-    /// How much longer than its group's median it computes, for each collective.
+    /// How much longer than its communicator's median it computes, for each collective.
     pub late_s: f64,
 }
 
@@ -32,7 +32,7 @@ struct Pace {
     polls: f64,
 }
 
-/// The latest first.
+/// The stragglers, the latest first.
 pub fn of(samples: &[Sample]) -> Vec<Straggler> {
     let mut groups = HashMap::<_, Vec<_>>::new();
     for (rank, sighting) in samples.last().into_iter().flat_map(Sample::seen) {

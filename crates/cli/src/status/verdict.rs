@@ -67,14 +67,15 @@ fn absence(findings: &Findings, directory: &Directory) -> Option<String> {
     let say = |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
     let (culprit, more) = match frozen {
         Some(silent) if absent.state == State::Silent => (say(&whole_nodes(absent, silent, directory)), None),
-        // They are not in this group, but its absentees may be waiting for them.
+        // They are not in this communicator, but its absentees may be waiting for them.
         Some(frozen) if absent.state > State::Stopped => (say(absent), Some(format!("; {}", say(frozen)))),
         _ => (say(absent), None),
     };
     Some(format!("HELD UP: {culprit}; the others wait in {}{}", group.collective, more.unwrap_or_default()))
 }
 
-/// All the `silent` ranks on the nodes of those that are `absent` from a group, which may have only some of them.
+/// All the `silent` ranks on the nodes of those that are `absent` from a communicator, which may have only
+/// some of them.
 fn whole_nodes(absent: &Activity, silent: &Activity, directory: &Directory) -> Activity {
     let nodes: HashSet<_> = absent.ranks.0.iter().map(|&rank| directory.node_of(rank)).collect();
     let ranks = silent.ranks.0.iter().copied().filter(|&rank| nodes.contains(&directory.node_of(rank)));

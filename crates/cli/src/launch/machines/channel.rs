@@ -61,9 +61,10 @@ pub fn read_secret(path: &Path) -> Result<Secret> {
 }
 
 impl Channel {
-    /// Fails with `PermissionDenied` if the other end has another secret. It waits for each step for `patience`.
-    pub fn call(stream: TcpStream, secret: &Secret, patience: Duration) -> io::Result<Self> {
-        prepare(&stream, patience)?;
+    /// Fails with `PermissionDenied` if the other end has another secret. It waits for each step for
+    /// `timeout`.
+    pub fn call(stream: TcpStream, secret: &Secret, timeout: Duration) -> io::Result<Self> {
+        prepare(&stream, timeout)?;
         let ours = *Secret::random()?.expose();
         (&stream).write_all(&ours)?;
         let challenges = [ours, read_array(&stream)?].concat();
@@ -144,9 +145,9 @@ pub fn encode(message: &impl Serialize) -> Vec<u8> {
 }
 
 /// Bounds every wait, and has the kernel find out about a machine that vanishes.
-fn prepare(stream: &TcpStream, patience: Duration) -> io::Result<()> {
+fn prepare(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(patience))?;
+    stream.set_read_timeout(Some(timeout))?;
     // If each lost beat doubled the wait for the next try, a lossy link would look like a frozen machine.
     let _ = sockopt::set_tcp_thin_linear_timeouts(stream, true);
     sockopt::set_socket_keepalive(stream, true)?;

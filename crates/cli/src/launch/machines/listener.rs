@@ -1,4 +1,4 @@
-//! Where a supervisor takes calls. Strangers get no further than this.
+//! Where a supervisor accepts connections. A caller without the secret gets no further than this.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,9 +20,9 @@ use crate::launch::limits::{RECONNECT, STACK_BYTES, STRANGERS};
 /// What a caller says first.
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// To machine 0, which gives an [`Answer`] within `patience`.
-    Enrol { machine: usize, terms: Terms, entry: Entry, patience: Duration },
-    /// To a parent, which answers with the roll.
+    /// To machine 0, which gives an [`Answer`] within `timeout`.
+    Enrol { machine: usize, terms: Terms, entry: Entry, timeout: Duration },
+    /// To a parent, which answers with the roll (the list of machines).
     Attach { machine: usize, job: u64 },
     /// To a machine 0 that may have been restarted: the job of this name still runs on this machine.
     Running { machine: usize, name: u64 },
@@ -40,8 +40,8 @@ pub enum Answer {
     Cancelled(String),
 }
 
-/// A port that no other user shares. Its first listener is for anybody, and its second for signed dials, which a
-/// stranger's flood does not hold up.
+/// A port that no other user shares. Its first listener is for anybody, and its second for signed connects,
+/// which a stranger's flood does not hold up.
 pub struct Entrance([TcpListener; 2]);
 
 impl Entrance {
@@ -60,15 +60,15 @@ impl Entrance {
 pub struct Listener(Receiver<(Call, Channel)>);
 
 impl Listener {
-    /// Opens a door at which up to `expected` machines may call at once.
+    /// Starts a listener that up to `expected` machines may call at once.
     pub fn open(entrance: Entrance, expected: usize, secret: Secret) -> io::Result<Self> {
-        let (calls, door) = mpsc::channel();
+        let (calls, accepted) = mpsc::channel();
         for listener in entrance.0 {
             let (secret, calls) = (secret.clone(), calls.clone());
             thread_with_stack(STACK_BYTES)
                 .spawn(move || admit(&listener, expected + STRANGERS, &secret, &calls))?;
         }
-        Ok(Self(door))
+        Ok(Self(accepted))
     }
 
     pub fn next_call(&self, deadline: Instant) -> Option<(Call, Channel)> {

@@ -1,9 +1,9 @@
 //! A job on several machines, each with a supervisor of its own.
 //!
-//! The machines [meet](rendezvous) at machine 0, which draws up the [roll] and tells each where its parent
-//! is. From then on they talk only along a [tree], so none has more than a few dozen neighbours, and nothing
-//! crosses the network once for each rank. Every connection is a [channel] that only holders of the secret
-//! can open or read.
+//! The machines [meet](rendezvous) at machine 0, which draws up the [roll] (the list of machines) and tells
+//! each where its parent is. From then on they talk only along a [tree], so none has more than a few dozen
+//! neighbours, and nothing crosses the network once for each rank. Every connection is a [channel] that only
+//! holders of the secret can open or read.
 
 mod channel;
 mod listener;

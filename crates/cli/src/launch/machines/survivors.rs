@@ -9,41 +9,41 @@ use crate::launch::limits::{PING_INTERVAL, STALL};
 
 pub struct Survivors {
     /// For each link, how much longer it may stay silent. Zero if no word can come by it.
-    patience: Vec<Duration>,
+    time_left: Vec<Duration>,
     ping_at: Instant,
 }
 
 impl Survivors {
     pub fn new(tree: &Tree) -> Self {
-        Self { patience: vec![STALL; tree.links()], ping_at: Instant::now() }
+        Self { time_left: vec![STALL; tree.links()], ping_at: Instant::now() }
     }
 
     pub fn hear(&mut self, link: usize) {
-        if !self.patience[link].is_zero() {
-            self.patience[link] = STALL;
+        if !self.time_left[link].is_zero() {
+            self.time_left[link] = STALL;
         }
     }
 
     pub fn give_up(&mut self, link: usize) {
-        self.patience[link] = Duration::ZERO;
+        self.time_left[link] = Duration::ZERO;
     }
 
     /// How many links may have running ranks beyond them.
     pub fn sides(&self) -> usize {
-        self.patience.iter().filter(|patience| !patience.is_zero()).count()
+        self.time_left.iter().filter(|time_left| !time_left.is_zero()).count()
     }
 
     /// Counts time for which this supervisor has been waiting, and sends the pings that are due.
     pub fn advance(&mut self, step: Duration, tree: &Tree) {
-        for patience in &mut self.patience {
-            *patience = patience.saturating_sub(step);
+        for time_left in &mut self.time_left {
+            *time_left = time_left.saturating_sub(step);
         }
         if self.ping_at <= Instant::now() {
             self.ping_at = Instant::now() + PING_INTERVAL;
-            for (link, patience) in self.patience.iter().enumerate() {
+            for (link, time_left) in self.time_left.iter().enumerate() {
                 tree.send_on(
                     link,
-                    &Note::Ping { has_ranks: self.sides() > usize::from(!patience.is_zero()) },
+                    &Note::Ping { has_ranks: self.sides() > usize::from(!time_left.is_zero()) },
                 );
             }
         }

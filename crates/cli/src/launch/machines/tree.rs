@@ -24,7 +24,7 @@ use crate::launch::wire::Pairs;
 pub enum Note {
     /// Up: every rank below is at the barrier, and they have put these.
     Arrived(Pairs),
-    /// Down: every rank of the job is.
+    /// Down: every rank of the job is at the barrier.
     Release(Pairs),
     /// Both ways, until start-up is over: the sender runs, and whether ranks on its side of the link wait at the barrier.
     Beat { has_waiters: bool },
@@ -38,7 +38,7 @@ pub enum Note {
     Excused(Vec<Range<Rank>>),
     /// Both ways, from a machine that has lost all its ranks: whether any may still run on its side of the link.
     Ping { has_ranks: bool },
-    /// The answer to that.
+    /// The answer to a ping.
     Pong,
     /// Flooded: the job is over, with this status, and this reason unless a program has given its own.
     End(u8, Option<String>),
@@ -57,7 +57,7 @@ pub(super) struct Neighbour {
 
 #[derive(Default)]
 pub struct Tree {
-    /// The children's, and then the parent's.
+    /// The links to the children, and then to the parent.
     links: Vec<Link>,
     children: usize,
     client: Option<Client>,

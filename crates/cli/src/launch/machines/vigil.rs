@@ -15,29 +15,29 @@ pub struct Vigil {
 
 #[derive(Clone)]
 struct Neighbour {
-    /// How much longer it may stay silent.
-    patience: Duration,
+    /// How much longer the neighbour may stay silent.
+    time_left: Duration,
     has_waiters: bool,
-    /// What it was last told.
+    /// What the neighbour was last told: whether ranks on this side of the link wait.
     is_awaited: bool,
 }
 
 impl Vigil {
     pub fn new(tree: &Tree) -> Self {
         // A neighbour's first beat comes only once its own children have attached.
-        let neighbour = Neighbour { patience: LINK_TIMEOUT, has_waiters: false, is_awaited: false };
+        let neighbour = Neighbour { time_left: LINK_TIMEOUT, has_waiters: false, is_awaited: false };
         Self { neighbours: vec![neighbour; tree.links()], beat_at: Instant::now() }
     }
 
     /// Counts time for which this supervisor has been running.
     pub fn advance(&mut self, step: Duration) {
         for neighbour in &mut self.neighbours {
-            neighbour.patience = neighbour.patience.saturating_sub(step);
+            neighbour.time_left = neighbour.time_left.saturating_sub(step);
         }
     }
 
     pub fn hear(&mut self, link: usize, has_waiters: bool) {
-        self.neighbours[link] = Neighbour { patience: STALL, has_waiters, ..self.neighbours[link] };
+        self.neighbours[link] = Neighbour { time_left: STALL, has_waiters, ..self.neighbours[link] };
     }
 
     /// Sends the beats that are due, or have news. `is_waiting` speaks of this machine's own ranks.
@@ -58,11 +58,11 @@ impl Vigil {
 
     /// Whether ranks of other machines wait at the barrier.
     pub fn has_waiters(&self) -> bool {
-        self.neighbours.iter().any(|neighbour| neighbour.has_waiters && !neighbour.patience.is_zero())
+        self.neighbours.iter().any(|neighbour| neighbour.has_waiters && !neighbour.time_left.is_zero())
     }
 
     /// The link to a neighbour that has been silent for too long.
     pub fn silent_link(&self) -> Option<usize> {
-        self.neighbours.iter().position(|neighbour| neighbour.patience.is_zero())
+        self.neighbours.iter().position(|neighbour| neighbour.time_left.is_zero())
     }
 }

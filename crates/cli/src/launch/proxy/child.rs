@@ -1,7 +1,7 @@
-//! A ward: one rank, as its keeper holds it.
+//! One rank, as the proxy that started it sees it.
 //!
-//! The process that the keeper starts may be a wrapper, such as a script or `timeout`. The rank is then also the process
-//! that calls `MPI_Init`. It is stopped if either is, and has ended once both have.
+//! The process that the proxy starts may be a wrapper, such as a script or `timeout`. The rank is then also
+//! the process that calls `MPI_Init`. It is stopped if either is, and has ended once both have.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
@@ -30,7 +30,7 @@ pub struct ChildRank {
     pub group: Pid,
     /// The process that has called `MPI_Init`, if that is another and has not ended.
     pub wrapped: Option<Process>,
-    /// How the keeper's own child has ended, until that is reported.
+    /// How the proxy's own child has ended, until that is reported.
     pub ending: Option<Ending>,
     pub is_child_stopped: bool,
     is_reported_stopped: bool,
@@ -83,7 +83,7 @@ impl ChildRank {
         })
     }
 
-    /// What its keeper must watch, if it knows the ward by `index`.
+    /// What its proxy must watch, if it knows the child rank by `index`.
     pub fn sources(&self, index: usize) -> impl Iterator<Item = (BorrowedFd<'_>, Source)> {
         let lines = |stream| (self.lines[stream as usize].file(), Source::Lines(index, stream));
         let all = [(self.session.file(), Source::Pmi(index)), lines(Stream::Output), lines(Stream::Errors)];

@@ -1,4 +1,4 @@
-//! A keeper: the parent of some nodes' ranks, with one event loop.
+//! A proxy, as in Hydra: the parent of some nodes' ranks, with one event loop.
 
 mod child;
 mod lines;
@@ -35,7 +35,7 @@ use super::limits::{
 };
 use super::wire::{self, Assignment, Ending, Order, Pace, Report, Stream};
 
-/// What has become readable. Wards are named by their index.
+/// What has become readable. Child ranks are named by their index.
 #[derive(Clone, Copy)]
 enum Source {
     Supervisor,
@@ -52,7 +52,7 @@ struct Proxy {
     /// Gets a byte with each SIGCHLD.
     children: UnixStream,
     epoll: OwnedFd,
-    /// A second, for the ranks' output, which is left unread while the supervisor is behind with it.
+    /// A second epoll, for the ranks' output, which is left unread while the supervisor is behind with it.
     pipes: OwnedFd,
     /// Output that has been sent since the last request for a receipt.
     unreceipted_bytes: usize,
@@ -63,12 +63,12 @@ struct Proxy {
     server: Server,
     standby: Standby,
     sentinel: Sentinel,
-    /// The wards that are at the barrier.
+    /// The child ranks that are at the barrier.
     waiting: Vec<usize>,
     chunk: Vec<u8>,
     /// When to look at what gives no sign of a change.
     next_poll: Option<Instant>,
-    /// By Ctrl-Z.
+    /// Whether Ctrl-Z has suspended the job.
     is_suspended: bool,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
@@ -298,8 +298,8 @@ impl Proxy {
         }
     }
 
-    /// Whether the keeper has been told to finish, and need not or may not wait any longer for what its ranks have left
-    /// running. That includes daemons, since one may be archiving the result.
+    /// Whether the proxy has been told to finish, and need not or may not wait any longer for what its ranks
+    /// have left running. That includes daemons, since one may be archiving the result.
     fn is_done_lingering(&mut self) -> bool {
         let is_held_up = self.is_supervisor_behind() || self.is_suspended;
         let Some(Lingering { pace, clock, waited }) = &mut self.lingering else { return false };
@@ -348,7 +348,7 @@ impl Proxy {
         (0..self.child_ranks.len()).for_each(|child| self.await_end(child));
     }
 
-    /// For a ward that has been sent SIGKILL.
+    /// For a child rank that has been sent SIGKILL.
     fn await_end(&mut self, child: usize) {
         self.child_ranks[child].wrapped = None;
         match self.child_ranks[child]
@@ -466,7 +466,7 @@ impl Proxy {
         }
     }
 
-    /// For a ward that will not be heard again, even if it has not finished its line.
+    /// For a child rank that will not be heard again, even if it has not finished its line.
     fn forward_rest(&mut self, child: usize) {
         self.forward_pending(child);
         for stream in [Stream::Output, Stream::Errors] {

@@ -1,8 +1,9 @@
 //! Tells a signal that was sent to every process of a job from one that only the launcher has had.
 //!
-//! The first kind has reached the ranks already, and must not be passed on. The launcher's own processes are no evidence, since
-//! `killall shoal` reaches them all and no rank. So each keeper has one more child beside its ranks, the *sentinel*: an idle shell,
-//! which has a name of its own, and which reports each signal that it gets. Without one, every signal is passed on.
+//! The first kind has reached the ranks already, and must not be passed on. The launcher's own processes are
+//! no evidence, since `killall shoal` reaches them all and no rank. So each proxy has one more child beside
+//! its ranks, the *sentinel*: an idle shell, which has a name of its own, and which reports each signal that
+//! it gets. Without one, every signal is passed on.
 
 use std::collections::{HashMap, VecDeque};
 use std::io::{self, Read, Write};
@@ -22,7 +23,7 @@ use crate::launch::signals;
 
 #[derive(Default)]
 pub struct Sentinel {
-    /// With its standard input and output.
+    /// The sentinel's process, with its standard input and output.
     post: Option<(Pid, UnixStream)>,
     /// The signals that it has had lately, each with the time until which the launcher may yet get the same.
     sightings: Vec<(i32, Instant)>,
@@ -47,7 +48,7 @@ impl Sentinel {
         self.post.as_ref().map(|&(pid, _)| pid)
     }
 
-    /// For a keeper that has started all its ranks, so that whoever finds the sentinel finds them too.
+    /// For a proxy that has started all its ranks, so that whoever finds the sentinel finds them too.
     pub fn start(&mut self) {
         self.post = spawn().ok();
     }

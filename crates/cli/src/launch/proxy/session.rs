@@ -1,4 +1,4 @@
-//! A keeper's PMI conversation with one rank.
+//! A proxy's PMI conversation with one rank.
 
 use std::io::{self, IoSliceMut, Write};
 use std::mem::MaybeUninit;

@@ -1,7 +1,8 @@
-//! The launcher's word: when a process has ended and no other of its node runs, its keeper runs the node's agent for a
-//! moment, to tell the other nodes so. Without that they would hear only silence, which proves no death.
+//! Announcing deaths for a node. When a process has ended and no other of its node runs, its proxy runs the
+//! node's agent for a moment, to tell the other nodes so. Without that they would hear only silence, which
+//! proves no death.
 //!
-//! It has a thread of its own, since the keeper's may be busy starting ranks or looking for processes.
+//! It has a thread of its own, since the proxy's may be busy starting ranks or looking for processes.
 
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -26,7 +27,7 @@ pub struct Standby {
 
 #[derive(Default)]
 struct Nodes {
-    /// Each with the number of its ends that this keeper has announced.
+    /// The nodes, each with the number of its ends that this proxy has announced.
     living: Vec<(Arc<NodeControl>, usize)>,
     announcements: Vec<JoinHandle<()>>,
 }
@@ -44,7 +45,7 @@ impl Standby {
         let shared = nodes.clone();
         spawn(move || {
             loop {
-                // A rank that is a script's child ends unseen by the keeper.
+                // A rank that is a script's child ends unseen by the proxy.
                 let _ = poll(
                     &mut [PollFd::new(&ours, PollFlags::IN)],
                     Timespec::try_from(STANDBY_INTERVAL).ok().as_ref(),

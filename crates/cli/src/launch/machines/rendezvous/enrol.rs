@@ -26,7 +26,7 @@ impl Client {
                         Instant::now() < self.deadline,
                         "machine 0 at {} was still at another job after {}; see --job and --rendezvous-deadline",
                         self.rendezvous,
-                        humantime::format_duration(self.patience)
+                        humantime::format_duration(self.timeout)
                     );
                     pause();
                     continue;
@@ -39,7 +39,7 @@ impl Client {
                         Instant::now() < self.deadline,
                         "machine 0 did not answer at {} in {} ({error}); see --rendezvous-deadline",
                         self.rendezvous,
-                        humantime::format_duration(self.patience)
+                        humantime::format_duration(self.timeout)
                     );
                     pause();
                     continue;
@@ -83,9 +83,9 @@ impl Client {
             listener: listener.as_ref().map(Entrance::local_addr).transpose()?,
             ..self.entry.clone()
         };
-        let patience = self.deadline.saturating_duration_since(Instant::now());
-        channel.stream().set_read_timeout(Some(patience + CALL_TIMEOUT))?;
-        let call = Call::Enrol { machine: self.me, terms: self.terms, entry, patience };
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        channel.stream().set_read_timeout(Some(timeout + CALL_TIMEOUT))?;
+        let call = Call::Enrol { machine: self.me, terms: self.terms, entry, timeout };
         Ok(channel.sending.send(&call).and_then(|()| channel.receiving.receive()))
     }
 

@@ -50,7 +50,7 @@ pub(super) struct Client {
     /// Empty unless they were given.
     interfaces: Vec<Interface>,
     ports: Option<RangeInclusive<u16>>,
-    patience: Duration,
+    timeout: Duration,
     deadline: Instant,
 }
 
@@ -122,7 +122,7 @@ impl Client {
             rendezvous: options.rendezvous,
             interfaces,
             ports,
-            patience: options.rendezvous_deadline,
+            timeout: options.rendezvous_deadline,
             deadline: Instant::now() + options.rendezvous_deadline,
         })
     }
@@ -183,15 +183,15 @@ impl Client {
         }
     }
 
-    fn call_once(&self, address: &str, is_signed: bool, patience: Duration) -> io::Result<Channel> {
+    fn call_once(&self, address: &str, is_signed: bool, timeout: Duration) -> io::Result<Channel> {
         let mut stream = Err(ErrorKind::NotFound.into());
         for address in address.to_socket_addrs()? {
             stream = stream.or_else(|_: io::Error| match is_signed {
-                true => listeners::connect_signed(address, &self.secret, patience),
-                false => TcpStream::connect_timeout(&address, patience),
+                true => listeners::connect_signed(address, &self.secret, timeout),
+                false => TcpStream::connect_timeout(&address, timeout),
             });
         }
-        Channel::call(stream?, &self.secret, patience)
+        Channel::call(stream?, &self.secret, timeout)
     }
 
     fn ip_or(&self, default: IpAddr) -> IpAddr {
@@ -199,12 +199,12 @@ impl Client {
     }
 }
 
-/// The same on every machine, whatever built its launcher.
+/// A hash that is the same on every machine, whatever built its launcher.
 fn fingerprint(value: impl Serialize) -> u64 {
     u64::from_le_bytes(Sha256::digest(channel::encode(&value)).as_chunks().0[0])
 }
 
-/// Of random length, so that machines which started together do not keep calling together.
+/// Pauses for a random time, so that machines which started together do not keep calling together.
 fn pause() {
     thread::sleep(RECONNECT.mul_f64(0.5 + fastrand::f64()));
 }

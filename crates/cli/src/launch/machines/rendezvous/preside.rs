@@ -40,7 +40,7 @@ impl Client {
         let roll = Roll { job: fastrand::u64(..), entries: entries.cloned().collect() };
         for (machine, mut seat) in (1..).zip(seats) {
             let parent = roll.entries[tree::parent(machine)].listener;
-            // One that has just gone will be missed by its parent.
+            // A machine that has just gone will be missed by its parent.
             let _ = seat.channel.sending.send(&Answer::Proceed { job: roll.job, parent });
         }
         Ok(Enrolled { roll, ip: self.ip_or(reached_at.ip()), listener: Some(entrance), parent: None })
@@ -69,7 +69,7 @@ impl Client {
         Ok(address)
     }
 
-    /// Takes calls until every seat but the first is taken, or any machine's patience ends.
+    /// Takes calls until every seat but the first is taken, or any machine's deadline passes.
     fn fill(&self, seats: &mut [Option<Seat>], listener: &Listener) -> Result<()> {
         let mut running_since = None;
         loop {
@@ -93,12 +93,11 @@ impl Client {
                 }
                 // This is the next job, and the caller will come to it when it has finished the last.
                 Some((Call::Running { name, .. }, _)) if name != self.terms.name => {}
-                Some((Call::Enrol { machine, terms, entry, patience }, mut channel)) => {
+                Some((Call::Enrol { machine, terms, entry, timeout }, mut channel)) => {
                     match self.objection(seats, machine, terms) {
                         Some(why) => drop(channel.sending.send(&Answer::Refused(why))),
                         None => {
-                            seats[machine] =
-                                Some(Seat { entry, channel, deadline: Instant::now() + patience })
+                            seats[machine] = Some(Seat { entry, channel, deadline: Instant::now() + timeout })
                         }
                     }
                 }
