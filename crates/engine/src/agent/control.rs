@@ -1,7 +1,7 @@
 //! What ranks and their node's [agent](crate::agent) tell each other.
 //!
-//! They share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one [`View`] for the
-//! whole node. So nothing is lost or repeated when another process takes the agent over.
+//! The two sides share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one
+//! [`View`] for the whole node. So nothing is lost or repeated when another process takes the agent over.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -35,18 +35,19 @@ pub(crate) struct Report {
     /// Raised when the rank needs to know that the agent has read this far. The view echoes it.
     pub receipt: u32,
     pub abort: Option<Abort>,
-    /// It began as a spare, and has been given a rank.
+    /// The process began as a spare, and has been given a rank.
     pub is_recruited: bool,
-    /// What the view's [`FailureLog::recovered`] does not show yet.
+    /// The recovered processes that the view's [`FailureLog::recovered`] does not show yet.
     pub recovered: RangeSet,
-    /// The errors that it has found and the view does not show yet.
+    /// The errors that the rank has found and the view does not show yet.
     pub errors: Vec<ErrorBroadcast>,
-    /// The agreements that it has entered.
+    /// The agreements that the rank has entered.
     pub entries: Vec<Entry>,
-    /// The agreements that it has been asked about, and will not enter.
+    /// The agreements that the rank has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
-    /// While it waits or is waited for: the nodes to which its frames are stuck, and for how long they have been.
+    /// While the rank waits or is waited for: the nodes to which its frames are stuck, and for how long they
+    /// have been.
     pub stuck_links: Vec<(Node, Duration)>,
 }
 
@@ -56,7 +57,7 @@ pub(crate) enum Phase {
     ActiveComms,
     /// An idle spare, or a rank in `MPI_Finalize`: the job may end as far as it is concerned.
     Done,
-    /// It has come through the last barrier, so every process is done.
+    /// The rank has come through the last barrier, so every process is done.
     Finished,
 }
 
@@ -66,16 +67,16 @@ pub(crate) struct Waits {
     pub stall_queries: Vec<StallQuery>,
     /// The nodes of the communicators in which a collective is open.
     pub collective_nodes: RangeSet,
-    /// Those of them that its part in the collectives is known to need.
+    /// Those of `collective_nodes` that the rank's part in the collectives is known to need.
     pub partner_nodes: RangeSet,
     /// The process [sounds](crate::fault::Soundings) more than one link.
     pub sounds_many: bool,
-    /// The nodes of the peers that it is waiting for just now.
+    /// The nodes of the peers that the rank is waiting for just now.
     pub awaited_nodes: RangeSet,
 }
 
-/// Something that some members of a communicator keep telling others while it holds: as a rule, that they are being
-/// waited for. Those that will never come answer it.
+/// A question or statement that some members of a communicator (`askers`) repeat to others (`about`) while it
+/// holds. As a rule it says "we are waiting for you". A member that will never come answers it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StallQuery {
     pub comm: CommKey,
@@ -105,9 +106,11 @@ pub(crate) enum Topic {
     },
     /// To spares: a rebuild has given you ranks.
     Welcome(MemberList),
-    /// The asker has sent [inquiries](crate::fault::Overflow) by the channels, which a computing process would not read.
+    /// The asker has sent [stall queries](crate::fault::Overflow) by the channels, which a computing process
+    /// would not read.
     Overflow,
-    /// The asker waits in a muster. Has any of its members left, or rejected it?
+    /// The asker waits in `MPI_Comm_create_group` or a `_from_group` call. Has any member left, or rejected
+    /// the call?
     RollCall(RollCall),
     /// There has been a fault since the asker got the communicator. Has the call that made it failed for you?
     Made,
@@ -141,26 +144,27 @@ pub(crate) enum Age {
 /// Why a communicator refuses collectives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CommError {
-    /// The first that this member learnt of.
+    /// The first failure that this member learnt of.
     pub failure: Failure,
     /// Point to point is refused too.
     pub revoked: bool,
 }
 
-/// A verdict on its way to all of a communicator's members.
+/// A communicator's error on its way to all members.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ErrorBroadcast {
     pub comm: CommKey,
-    /// Set if it is about a broken link, of which both ends must hear even if the communicator is closed already.
+    /// Set if the error is about a broken link, of which both ends must hear even if the communicator is
+    /// closed already.
     pub link: Option<[Node; 2]>,
     pub comm_error: CommError,
     pub author: SortedIndex,
-    /// The nodes that pass it on: the communicator's, or all if it must go round a broken link.
+    /// The nodes that pass the error on: the communicator's, or all if it must go round a broken link.
     pub nodes: RangeSet,
 }
 
 impl ErrorBroadcast {
-    /// Notices with the same subject have the same effect, so the first stands for all.
+    /// Broadcasts with the same subject have the same effect, so the first stands for all.
     pub fn subject(&self) -> Subject {
         (self.comm, self.link, self.comm_error.revoked)
     }
@@ -180,7 +184,7 @@ pub(crate) enum Purpose {
     Agree,
     Shrink,
     Rebuild,
-    /// The rank has not called it by the deadline. This matches no call, so the agreement fails.
+    /// The rank has not entered the agreement by the deadline. This matches no call, so the agreement fails.
     Overdue,
 }
 
@@ -190,9 +194,10 @@ pub(crate) struct Entry {
     pub key: AgreementKey,
     pub participants: Participants,
     pub purpose: Purpose,
-    /// For each side of an intercommunicator. The side that the rank is not on has all ones.
+    /// The flags to AND, for each side of an intercommunicator. The side that the rank is not on has all
+    /// ones.
     pub flags: [u32; 2],
-    /// How many failures it has acknowledged.
+    /// How many failures the rank has acknowledged.
     pub acknowledged: usize,
 }
 
@@ -208,13 +213,13 @@ pub(crate) struct Participants {
 pub(crate) enum Excuse {
     /// The rank has freed the communicator or finalized.
     Departed,
-    /// It has already had the decision, whose digest this is.
+    /// The rank has already had the decision, whose digest this is.
     Decided(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Decision {
-    /// The AND of those of each side. If there are no sides, the first counts.
+    /// The AND of the flags of each side of an intercommunicator. An intracommunicator uses the first.
     pub flags: [u32; 2],
     pub failed: RangeSet,
     pub departed: RangeSet,
@@ -247,7 +252,8 @@ pub(crate) struct View {
     pub has_heard_all_nodes: bool,
     /// Only a few of the node's processes sound many links, and its last ping has met no queue.
     pub link_has_room: bool,
-    /// How often the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is stalled.
+    /// How many times the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is
+    /// stalled.
     pub link_strain: u32,
     /// The nodes whose links have lately had deep queues. It is empty while no wait is stalled.
     pub swamped_nodes: RangeSet,
@@ -257,7 +263,7 @@ pub(crate) struct View {
     pub unheard: RangeSet,
     /// No process is still at work, except silent ones.
     pub may_finalize: bool,
-    /// The same, with more patience for the silent.
+    /// Like `may_finalize`, but silent processes are waited for longer.
     pub may_dismiss_spares: bool,
     /// While `may_finalize`: the processes that failed or fell silent at work, and are not [recovered](FailureLog::recovered).
     pub lost: RangeSet,
@@ -265,18 +271,20 @@ pub(crate) struct View {
 
 /// The facts about the job that are never taken back.
 ///
-/// It always travels whole, which makes its news causal: whoever hears of a death also hears of every eviction and
-/// every vote that the dead process's node knew of. So a minority that finds all the others dead also finds out whether
-/// they first went on without it.
+/// The log always travels whole, which makes its news causal: whoever hears of a death also hears of every
+/// eviction and every vote that the dead process's node knew of. So a minority that finds all the others dead
+/// also finds out whether they first went on without it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FailureLog {
-    /// Confirmed by their own nodes.
+    /// The processes whose own nodes have confirmed their deaths.
     pub dead: RangeSet,
-    /// Those that their own nodes have taken out, since an agreement of theirs could get no decision.
+    /// The processes that their own nodes have taken out, since an agreement of theirs could get no decision.
     pub withdrawn: RangeSet,
-    /// Those that their own nodes know to have failed before `MPI_Finalize`. To save room it leaves out the `recovered`.
+    /// The processes that their own nodes know to have failed before `MPI_Finalize`. To save room it leaves
+    /// out the `recovered`.
     pub unfinished: RangeSet,
-    /// Those that the program has done without: a shrink or a rebuild left them out, or a rank acknowledged their failure.
+    /// The processes that the program has done without: a shrink or a rebuild left them out, or a rank
+    /// acknowledged their failure.
     pub recovered: RangeSet,
     pub recruited: RangeSet,
     pub eviction_state: EvictionState,
@@ -285,7 +293,7 @@ pub(crate) struct FailureLog {
     pub is_finished: bool,
 }
 
-/// A call to end the job. The least stands for all.
+/// A call to end the job. Of several, the one that sorts first stands for all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Abort {
     /// Others may have gone on without its author. It then ends only the nodes that hear it and are in doubt too.
@@ -297,14 +305,14 @@ pub(crate) struct Abort {
 /// What the job's votes have decided, and how the next one stands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EvictionState {
-    /// How many motions have been carried. The two sets follow from that.
+    /// How many proposals have been carried. `evicted` and `enrolled` follow from that.
     pub term: u32,
     pub evicted: RangeSet,
     /// The spares that have a vote, as every other process has from the start.
     pub enrolled: RangeSet,
-    /// The highest of this term. A node that holds it votes in no lower one.
+    /// The highest ballot of this term. A node that holds it votes in no lower one.
     pub ballot: Ballot,
-    /// The motion of this term that has the highest ballot.
+    /// The proposal of this term that has the highest ballot.
     pub eviction_proposal: Option<(Ballot, EvictionProposal)>,
 }
 
@@ -321,12 +329,12 @@ pub struct Ballot {
     pub proposer: Node,
 }
 
-/// How far the job's votes have got in one ledger.
+/// How far the job's votes have got in one failure log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stage {
     pub term: u32,
     pub ballot: Ballot,
-    /// That ballot has its motion, and so is in its second phase.
+    /// The ballot has its proposal, and so is in its second phase.
     pub is_moved: bool,
 }
 
@@ -339,7 +347,7 @@ impl FailureLog {
         self.eviction_state.evicted.union(&self.dead).union(&self.withdrawn)
     }
 
-    /// Takes in another's facts, but no abort by a process that is evicted here.
+    /// Takes in another log's facts, but no abort by a process that is evicted here.
     pub fn merge(&mut self, other: &Self) {
         let abort = other.abort.filter(|abort| !self.eviction_state.evicted.contains(abort.author));
         self.abort = self.abort.into_iter().chain(abort).min();
@@ -359,7 +367,7 @@ impl EvictionState {
         Stage { term: self.term, ballot: self.ballot, is_moved }
     }
 
-    /// The next term, in which the motion holds.
+    /// The next term, in which the proposal holds.
     pub fn carried(self) -> Self {
         let (_, eviction_proposal) = self.eviction_proposal.unwrap_or_default();
         Self {
@@ -427,7 +435,7 @@ pub(crate) fn ring_neighbours(own: usize, count: usize) -> Vec<usize> {
 mod tests {
     use super::*;
 
-    /// The first motion has been carried.
+    /// A log in which the first proposal has been carried.
     fn eviction(evicted: SortedIndex) -> FailureLog {
         let eviction_state = eviction_proposal(0, 1, evicted).eviction_state.carried();
         FailureLog { eviction_state, ..FailureLog::default() }

@@ -1,14 +1,16 @@
 //! The errors that a node holds, and whom it has yet to tell of each.
 //!
-//! A notice goes only among its communicator's nodes: each tells its neighbours on a ring of those. So what a node is sent
-//! depends on its own communicators, and not on the job's. If one of them cannot be reached, the notice is *widened* to the
-//! whole job, which takes it round the broken link. It then crosses any link that heartbeats do.
+//! An error broadcast goes only among its communicator's nodes: each tells its neighbours on a ring of those.
+//! So what a node is sent depends on its own communicators, and not on the job's. If one of them cannot be
+//! reached, the broadcast is *widened* to the whole job, which takes it round the broken link. It then
+//! crosses any link that heartbeats do.
 //!
 //! A broken link leaves its news the least time, and on full links each hop takes long. So among many nodes its finder also tells
 //! nodes all round the ring, and those tell the ones between. That is two hops, where the neighbours alone need up to six.
 //!
-//! A revocation accuses nobody, so it also crosses a cut that goes one way. No answer can show that it has. So each node repeats it to
-//! those of its neighbours among all the notice's nodes that it does not hear, for as long as it holds the notice.
+//! A revocation accuses nobody, so it also crosses a cut that goes one way. No answer can show that it has.
+//! So each node repeats it to those of its neighbours among all the broadcast's nodes that it does not hear,
+//! for as long as it holds the broadcast.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -25,10 +27,10 @@ use super::packet::{Body, Budget, Pace, fill};
 use crate::agent::control::{CommKey, ErrorBroadcast, Report, Subject, ring_neighbours};
 use crate::range_set::RangeSet;
 
-/// A notice as it travels.
+/// An error broadcast as it travels.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Offer {
-    /// Its number at the sender, which the answer lists.
+    /// The broadcast's number at the sender, which the answer lists.
     pub number: usize,
     error_broadcast: ErrorBroadcast,
     life_ms: u32,
@@ -42,18 +44,19 @@ impl Offer {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ErrorBroadcasts {
-    /// Numbered in the order in which they came.
+    /// The broadcasts, numbered in the order in which they came.
     held: BTreeMap<usize, Held>,
     numbers: BTreeMap<Subject, usize>,
     last_number: usize,
-    /// Those before this one have made way in the view. They are still passed on.
+    /// Broadcasts with lower numbers have made way in the view. They are still passed on.
     first_shown: usize,
-    /// They also take further turns, for ranks that were paused. The present one begins at this number, and ends at this time.
+    /// Broadcasts that have made way take further turns in the view, for ranks that were paused. The present
+    /// turn begins at this number, and ends at this time.
     first_replayed: usize,
     replay_ends: Duration,
-    /// The numbers of those that each node is still to be told of. None is empty.
+    /// The numbers of the broadcasts that each node is still to be told of. No set is empty.
     owed: BTreeMap<Node, RangeSet>,
-    /// The nodes that were heard when that was worked out.
+    /// The nodes that were heard when `owed` was worked out.
     ring: RangeSet,
     /// The revocations that go to a node unanswered while it is a suspect.
     rounds: BTreeMap<Node, Round>,
@@ -64,7 +67,7 @@ pub struct ErrorBroadcasts {
 struct Round {
     /// Never empty.
     numbers: RangeSet,
-    /// Those from this number on are yet to be sent in this round.
+    /// The revocations from this number on are yet to be sent in this round.
     next: usize,
     sent_at: Duration,
     /// Every other round goes by a third node, in case the link is broken too.
@@ -76,17 +79,19 @@ struct Held {
     error_broadcast: ErrorBroadcast,
     shown_at: Option<Duration>,
     expiry: Duration,
-    /// The nodes that are known to have it.
+    /// The nodes that are known to have the broadcast.
     holders: RangeSet,
-    /// It is about a broken link, and came while few others were held.
+    /// The broadcast is about a broken link, and came while few others were held.
     is_hurried: bool,
-    /// A rank has reported it again since it made way. So it is announced anew when it lapses.
+    /// A rank has reported the error again since it made way in the view. So it is announced anew when it
+    /// lapses.
     is_still_needed: bool,
 }
 
 impl ErrorBroadcasts {
-    /// Those whose first turn it is, and some that have had it. Ahead of their turn come those about the communicators in which
-    /// ranks are stalled, and those that a rank has reported again.
+    /// The broadcasts for the view: those whose first turn it is, and some that have had it. Ahead of their
+    /// turn come those about the communicators in which ranks are stalled, and those that a rank has reported
+    /// again.
     pub fn shown(&self, reports: &[Report]) -> Vec<ErrorBroadcast> {
         let mut in_turn = self.held.range(self.first_shown..).map(|(&number, _)| number);
         let mut shown: Vec<_> = in_turn.by_ref().take(ERROR_BROADCASTS).collect();
@@ -109,7 +114,7 @@ impl ErrorBroadcasts {
         shown.iter().map(|number| self.held[number].error_broadcast.clone()).collect()
     }
 
-    /// Those that have made way, from the first that is now shown again.
+    /// The numbers of the broadcasts that have made way in the view, from the first that is now shown again.
     fn replays(&self) -> impl Iterator<Item = usize> {
         self.held.range(self.first_replayed..self.first_shown).map(|(&number, _)| number)
     }
@@ -119,7 +124,7 @@ impl ErrorBroadcasts {
         later.take_while(move |(subject, _)| subject.0 == comm).map(|(_, &number)| number)
     }
 
-    /// The nodes that are still to be told of any.
+    /// The nodes that are still to be told of any error.
     pub fn creditors(&self) -> impl Iterator<Item = Node> {
         self.owed.keys().copied()
     }
@@ -167,7 +172,7 @@ impl ErrorBroadcasts {
         self.last_number > known
     }
 
-    /// Returns the numbers of those that need not be offered again.
+    /// Takes in offered errors. Returns the numbers of those that need not be offered again.
     pub fn take_offers(&mut self, context: &Context, from: Node, offers: &[Offer]) -> RangeSet {
         let is_taken = |offer: &&Offer| {
             let life = ERROR_BROADCAST_LIFE.min(Duration::from_millis(offer.life_ms.into()));
@@ -176,7 +181,7 @@ impl ErrorBroadcasts {
         offers.iter().filter(is_taken).map(|offer| offer.number.min(u32::MAX as usize)).collect()
     }
 
-    /// Returns false if it must be offered again, for want of room.
+    /// Holds a broadcast. Returns false if it must be offered again, for want of room.
     fn add(
         &mut self,
         context: &Context,
@@ -190,7 +195,8 @@ impl ErrorBroadcasts {
         if let Some(&number) = self.numbers.get(&subject) {
             let held = self.held.get_mut(&number).expect("it is held");
             if from == context.job.node {
-                // A rank cannot tell one that has made way from one that has lapsed. To pass it on anew would push out another.
+                // A rank cannot tell a broadcast that has made way from one that has lapsed. To pass it on
+                // anew would push out another.
                 held.is_still_needed |= number < self.first_shown;
             } else if expiry >= held.expiry + ERROR_BROADCAST_LIFE / 2 {
                 self.remove(number);
@@ -219,7 +225,7 @@ impl ErrorBroadcasts {
         true
     }
 
-    /// Returns its number.
+    /// Holds a new broadcast, notes who is owed it, and returns its number.
     fn insert(&mut self, context: &Context, held: Held) -> usize {
         self.last_number += 1;
         self.numbers.insert(held.error_broadcast.subject(), self.last_number);
@@ -247,7 +253,7 @@ impl ErrorBroadcasts {
         held
     }
 
-    /// Notes that a node has those with these numbers. Returns whether it was owed any.
+    /// Notes that a node has the broadcasts with these numbers. Returns whether it was owed any.
     pub fn note_holder(&mut self, node: Node, numbers: &RangeSet) -> bool {
         for range in numbers.ranges() {
             for (_, held) in self.held.range_mut(range) {
@@ -265,7 +271,8 @@ impl ErrorBroadcasts {
         was_owed
     }
 
-    /// Owes those that the whole job carries to a node that is no neighbour. Its link may be the last to either's side.
+    /// Owes a node that is no neighbour the broadcasts that the whole job carries. Its link may be the last
+    /// between the two sides of a cut.
     pub fn include(&mut self, context: &Context, node: Node) {
         let is_due = |held: &Held| {
             held.error_broadcast.nodes.len() >= context.job.nodes() && !held.holders.contains(node)
@@ -277,7 +284,7 @@ impl ErrorBroadcasts {
         }
     }
 
-    /// Has the whole job carry those that a node is owed, since it does not answer this one.
+    /// Has the whole job carry the broadcasts that a node is owed, since it does not answer this one.
     pub fn widen(&mut self, context: &Context, node: Node) {
         let all = RangeSet::from(0..context.job.nodes());
         for number in self.owed.get(&node).cloned().unwrap_or_default().below(usize::MAX) {
@@ -287,7 +294,8 @@ impl ErrorBroadcasts {
         }
     }
 
-    /// Returns its new number. An answer to an offer of the old says nothing of this.
+    /// Adds `nodes` to a broadcast, and returns its new number. An answer to an offer of the old one says
+    /// nothing of the wider one.
     fn widen_one(&mut self, context: &Context, number: usize, nodes: &RangeSet) -> usize {
         let mut held = self.remove(number);
         held.error_broadcast.nodes.add(nodes);
@@ -348,7 +356,7 @@ impl Held {
         Offer { number, error_broadcast: self.error_broadcast.clone(), life_ms }
     }
 
-    /// If it is a revocation, this node's neighbours among all those of the notice, unless they have it.
+    /// For a revocation: this node's neighbours among all the broadcast's nodes, unless they have it.
     fn receivers_if_unheard(&self, Context { job, .. }: &Context) -> Vec<Node> {
         if !self.error_broadcast.comm_error.revoked {
             return Vec::new();
@@ -359,7 +367,7 @@ impl Held {
         neighbours.into_iter().map(|index| nodes[index]).filter(|&it| !self.holders.contains(it)).collect()
     }
 
-    /// This node's neighbours among those of the notice that are heard, unless they have it.
+    /// This node's neighbours among the broadcast's nodes that are heard, unless they have it.
     fn receivers(&self, context: &Context) -> Vec<Node> {
         let Context { job, detector, .. } = context;
         let heard = self.error_broadcast.nodes.intersection(detector.ring()).union(&RangeSet::of(job.node));

@@ -27,16 +27,16 @@ use crate::range_set::RangeSet;
 pub struct FailureDetector {
     failure_log: FailureLog,
     derived: Derived,
-    /// When the ledger last gained a failure.
+    /// When the failure log last gained a failure.
     failed_at: Duration,
     /// The nodes that are neither silent nor have failed, and this one's neighbours among them.
     ring: RangeSet,
     neighbours: Vec<Node>,
-    /// By node.
+    /// The latest heartbeat of each node.
     heard: Vec<Heard>,
-    /// This node's own, even while it is empty.
+    /// This node's own status, even while it is empty.
     status: Status,
-    /// The latest of each of this node's processes.
+    /// The latest beat of each of this node's processes.
     beats: Vec<Beat>,
     /// The time for which the node has run. Unlike the clock, it leaves out all of every pause.
     awake: Duration,
@@ -45,18 +45,19 @@ pub struct FailureDetector {
     /// The clock at the end of the latest pause, and of the latest that was long enough to be a suspension.
     resumed_at: Option<Duration>,
     woke_at: Option<Duration>,
-    /// What the clock has left out of that suspension, and of all.
+    /// What the clock has left out of that suspension, and of all suspensions.
     slept: Duration,
     suspended: Duration,
-    /// What of that is yet to be made up for.
+    /// The suspended time that has yet to be counted against unheard nodes.
     arrears: Duration,
     /// The clock at the end of a suspension that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
-    /// Whether that was long before the last answer came. Such a node neither lists failing links nor counts on from another's
-    /// list: its queue explains them, and a pause makes the heartbeats that cross it seem as old as it is deep.
+    /// Whether `answered_ping_at` was long before the last answer came. Such a node neither lists failing
+    /// links nor counts on from another's list: its queue explains them, and a pause makes the heartbeats
+    /// that cross it seem as old as it is deep.
     pub is_behind_queue: bool,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
@@ -64,14 +65,14 @@ pub struct FailureDetector {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Beat {
-    /// On the clock of the vitals.
+    /// When the process beat, on the clock of the vitals.
     made_at: Duration,
-    /// The clock when it was first seen, and for how long the node had run by then.
+    /// The clock when the beat was first seen, and for how long the node had run by then.
     seen_at: Duration,
     awake: Duration,
 }
 
-/// What follows from the ledger.
+/// What follows from the failure log.
 #[derive(Serialize, Deserialize)]
 struct Derived {
     digest: u32,
@@ -86,20 +87,22 @@ struct Heard {
     counter: u32,
     /// When the heartbeat was made, on this node's clock.
     at_ms: u64,
-    /// What that leaves out of its true age, since the clock stands still during a suspension. Other nodes are told.
+    /// What `at_ms` leaves out of the heartbeat's true age, since the clock stands still during a suspension.
+    /// Other nodes are told.
     uncounted_ms: u64,
-    /// What was left out too, and counts now that the node has had time to be heard.
+    /// Age that was left out at first, and counts now that the node has had time to be heard.
     made_up_ms: u64,
-    /// It was asked for before a suspension of this node and read after it, and no later answer has borne out its age.
+    /// The heartbeat was asked for before a suspension of this node and read after it, and no later answer
+    /// has borne out its age.
     is_backdated: bool,
-    /// It arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
+    /// The heartbeat arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
     work: Work,
     /// The node has said that its link is [swamped](super::load).
     is_swamped: bool,
     /// The version of the status that the heartbeat names, or zero if that is empty.
     version: u32,
-    /// The latest to have arrived, which may be older than that.
+    /// The latest status to have arrived, which may be older than `version`.
     status: Option<Box<Status>>,
     /// The counter of the last heartbeat for which the silences in `status` are known to hold.
     confirmed: u32,
@@ -112,7 +115,7 @@ enum Work {
     GoesOn,
     /// Whoever is not done has been silent for [`SILENCE`].
     Stopped,
-    /// The same for [`SPARE_TIMEOUT`].
+    /// Whoever is not done has been silent for [`SPARE_TIMEOUT`].
     LongStopped,
     Done,
 }
@@ -325,7 +328,7 @@ impl FailureDetector {
         Some(clock - self.beats[local].seen_at).filter(|&pause| pause >= QUIET).unwrap_or_default()
     }
 
-    /// Takes the time since the last turn, of which the clock has counted at most [`LONGEST_GAP`].
+    /// Takes the time since the agent's last run, of which the clock has counted at most [`LONGEST_GAP`].
     pub fn note_gap(&mut self, clock: Duration, length: Duration) {
         if length >= SHORTEST_PAUSE {
             self.resumed_at = Some(clock);
@@ -340,7 +343,8 @@ impl FailureDetector {
         }
         (self.woke_at, self.slept) = (Some(clock), length - LONGEST_GAP);
         self.suspended += self.slept;
-        // After a longer one no error could be in time, and the rest of a suspended job gets all the patience.
+        // After a longer suspension no error could be in time, and the rest of a suspended job gets the full
+        // timeout.
         self.arrears = if length < SILENCE { self.arrears + self.slept } else { Duration::ZERO };
         self.heard.iter_mut().for_each(|heard| heard.uncounted_ms += millis(self.slept));
     }
@@ -434,8 +438,8 @@ impl FailureDetector {
         }
     }
 
-    /// `heartbeat` without any news that `node` has stopped working. Only its sender's ledger can tell whether the node's
-    /// processes finished or failed.
+    /// `heartbeat` without any news that `node` has stopped working. Only its sender's failure log can tell
+    /// whether the node's processes finished or failed.
     pub fn still_at_work(&self, node: Node, heartbeat: Heartbeat) -> Heartbeat {
         let work = heartbeat.work().min(self.heard[node].work);
         Heartbeat { mark: heartbeat.mark & !3 | work as u64, ..heartbeat }
@@ -453,7 +457,7 @@ impl FailureDetector {
         let (heard, age_ms) = (&mut self.heard[node], u64::from(heartbeat.age) * AGE_UNIT_MS);
         let woke_at = self.woke_at.filter(|&woke_at| asked_at < woke_at);
         if counter == heard.counter {
-            // It may first have come ahead of its ledger, and been taken as still at work.
+            // The heartbeat may first have come ahead of its failure log, and been taken as still at work.
             heard.work = heard.work.max(heartbeat.work());
         }
         if counter == heard.counter && woke_at.is_none() {
@@ -530,7 +534,7 @@ impl FailureDetector {
         !self.derived.living.contains(node) || job.timeouts && self.silence(node, clock) >= limit
     }
 
-    /// Those that are not [absent](Self::is_absent) by the usual limit.
+    /// The nodes that are not [absent](Self::is_absent) by the usual limit.
     pub fn present_nodes(&self, job: &JobMap, clock: Duration) -> RangeSet {
         let silent = if job.timeouts { self.silent_nodes(clock, SILENCE) } else { RangeSet::EMPTY };
         self.derived.living.without(&silent)
@@ -579,9 +583,12 @@ impl FailureDetector {
         RangeSet::from_ranges(ranges).without(&self.derived.failed)
     }
 
-    /// An early heartbeat may list a process that had yet to wake. If this node has paused since its date, so may the other
-    /// have, before it could take that back. It gets time to wake, which puts off a real error by as much. If the process
-    /// was watched, what the clock has left out of short pauses is part of that time.
+    /// The time that a node's quiet processes get to wake.
+    ///
+    /// An [early](Heard::is_early) heartbeat may list a process that had yet to wake. If this node has paused
+    /// since that heartbeat, the other node may have too, before it could take the listing back. The grace
+    /// puts off a real error by as much. If the process was watched, what the clock has left out of short
+    /// pauses is part of the grace.
     fn grace_ms(&self, heard: &Heard, clock: Duration) -> u64 {
         let is_rising = |then| heard.at_ms < millis(then) && clock < then + RISING;
         let Some(status) = heard.status.as_ref().filter(|it| heard.is_early && !it.was_listed_when_due())
@@ -658,8 +665,8 @@ impl FailureDetector {
         lost.without(recovered)
     }
 
-    /// The silent, and those on whose account a heartbeat says that work has stopped. That can be a tick ahead of the
-    /// silences in the node's status, or come without the status.
+    /// The silent processes, and those on whose account a heartbeat says that work has stopped. That can be a
+    /// tick ahead of the silences in the node's status, or come without the status.
     fn stopped(&self, job: &JobMap, clock: Duration) -> RangeSet {
         let (mut stopped, quiet) = (self.silent(job, clock, SILENCE), self.silent(job, clock, QUIET));
         let has_stopped = |node: &Node| matches!(self.heard[*node].work, Work::Stopped | Work::LongStopped);
@@ -677,8 +684,8 @@ impl FailureDetector {
         counted >= self.failure_log.recruited.within(job.on(node)).len()
     }
 
-    /// Whether every process is done, has failed or has been silent for `patience`, which is one of those that [`Work`]
-    /// tells apart, or endless.
+    /// Whether every process is done, has failed or has been silent for `timeout`, which is one of those that
+    /// [`Work`] tells apart, or endless.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
         let enough = if patience > SPARE_TIMEOUT { Work::Done } else { Work::after(patience) };
         // A node's other processes may leave before its next heartbeat has spread, but its status tells as much.
@@ -736,7 +743,7 @@ impl Heard {
 impl Work {
     const ALL: [Self; 4] = [Self::GoesOn, Self::Stopped, Self::LongStopped, Self::Done];
 
-    /// That of a process which is not done, and has been silent for so long.
+    /// The value for a process that is not done, and has been silent for `silence`.
     fn after(silence: Duration) -> Self {
         if silence >= SPARE_TIMEOUT {
             Self::LongStopped
@@ -752,7 +759,8 @@ impl Derived {
     fn new(job: &JobMap, failure_log: &FailureLog) -> Self {
         let failed = failure_log.failed();
         let living: RangeSet = (0..job.nodes()).filter(|&node| !failed.covers_range(job.on(node))).collect();
-        // Every node starts with the empty ledger, and takes a neighbour that has said nothing to have that.
+        // Every node starts with the empty failure log, and takes a neighbour that has said nothing to have
+        // that.
         let digest = digest(failure_log) ^ digest(&FailureLog::default());
         Self { digest, failed, living }
     }

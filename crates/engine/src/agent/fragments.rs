@@ -1,8 +1,9 @@
-//! Packets that are too long for one datagram. IP would cut them into fragments, which must all arrive at once, and which
-//! some networks drop.
+//! Packets that are too long for one datagram. IP would fragment them, but its fragments must all arrive at
+//! once, and some networks drop them.
 //!
-//! The ledger and the body are each cut into *pieces*, and a last datagram lists their hashes. The receiver keeps pieces by
-//! hash. So a repeat needs only those that were lost before, and a ledger's pieces serve all packets that carry it.
+//! The failure log and the body are each cut into *fragments*, and a last datagram lists their hashes. The
+//! receiver keeps fragments by hash. So a repeat needs only those that were lost before, and a failure log's
+//! fragments serve all packets that carry it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use super::packet::{Body, Packet, Route};
 use crate::agent::control::{decode, encode};
 use crate::wire::signature::hash;
 
-/// A long packet's ledger and body: these pieces, and then the rest.
+/// A long packet's failure log and body: these fragments, and then the rest.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Outline {
     fragments: Vec<u64>,
@@ -47,10 +48,11 @@ pub fn cut(packet: &Packet) -> Vec<Vec<u8>> {
     fragments.into_iter().map(|fragment| datagram(Body::Fragment(fragment.to_vec()))).chain([last]).collect()
 }
 
-/// What has come of long packets. A successor starts without it, as if those datagrams had been lost.
+/// The parts of long packets that have arrived. A successor starts without them, as if those datagrams had
+/// been lost.
 #[derive(Default)]
 pub struct Assembly {
-    /// By hash. The last to have come is last.
+    /// Each fragment with its hash, in order of arrival.
     fragments: VecDeque<(u64, Vec<u8>)>,
     /// Each with its sender, its route and when it came.
     outlines: VecDeque<(Node, Route, Outline, Duration)>,

@@ -1,4 +1,4 @@
-//! How heartbeats, the ledger and errors reach every node.
+//! How heartbeats, the failure log and errors reach every node.
 //!
 //! At each tick a node pings the next of its neighbours, which are 1, 2, 4, ... places away on the ring of nodes, and
 //! gets that one's whole table of heartbeats in return. Heartbeats travel only in answers, so they cross only links that
@@ -43,7 +43,7 @@ pub struct Ping {
     wants_heartbeats: bool,
     /// The nodes whose latest statuses the sender lacks.
     wants_statuses: RangeSet,
-    /// The sender's pings are being answered promptly, so it has room for more of those.
+    /// The sender's pings are being answered promptly, so it has room for more statuses.
     has_room: bool,
     /// The receiver is the sender's gateway. Heartbeats travel only in answers, so it must ask for the sender's.
     wants_ping: bool,
@@ -52,15 +52,15 @@ pub struct Ping {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Pong {
     asked_at: Duration,
-    /// The ping's, and the numbers of its notices that were taken in.
+    /// The ping's `knowledge`, and the numbers of its error broadcasts that were taken in.
     knowledge: Knowledge,
     taken: RangeSet,
-    /// The sender has just woken from a suspension, so its ledger proves nothing.
+    /// The sender has just woken from a suspension, so its failure log proves nothing.
     is_waking: bool,
-    /// The asker needs the ledger, and that is in an earlier packet of this answer, which may be lost.
+    /// The asker needs the failure log, and that is in an earlier packet of this answer, which may be lost.
     is_ahead_of_failure_log: bool,
     counter: u32,
-    /// Those of consecutive nodes from `first_node` on.
+    /// `heartbeats` are those of consecutive nodes from `first_node` on.
     first_node: Node,
     heartbeats: Vec<Heartbeat>,
     statuses: Vec<Listing>,
@@ -99,12 +99,12 @@ struct Knowledge {
 #[derive(Default, Serialize, Deserialize)]
 struct Peer {
     knowledge: Knowledge,
-    /// The pings with news since it last took any, and when the next may go.
+    /// The pings with news since the peer last took any, and when the next may go.
     tries: u32,
     retry_at: Duration,
-    /// Those of them since it last answered.
+    /// The pings with news since the peer last answered.
     unanswered: u32,
-    /// It has been pinged in its turn as a neighbour, and has not answered since.
+    /// The peer has been pinged in its turn as a neighbour, and has not answered since.
     is_overdue: bool,
 }
 
@@ -112,7 +112,7 @@ struct Peer {
 pub struct Gossip {
     peers: FxHashMap<Node, Peer>,
     error_broadcasts: ErrorBroadcasts,
-    /// The digest of the ledger that was last pushed.
+    /// The digest of the failure log that was last pushed.
     pushed_digest: u32,
     last_suspect: Node,
     /// The last node to answer, or the last suspect to ping.
@@ -140,7 +140,7 @@ impl Gossip {
         }
     }
 
-    /// Returns the numbers of those that need not be offered again.
+    /// Takes in offered errors. Returns the numbers of those that need not be offered again.
     pub fn take_offers(&mut self, context: &Context, from: Node, mut offers: Vec<Offer>) -> RangeSet {
         let is_trusted = context.detector.silence(from, context.clock) < DISTRUST;
         offers.retain(|offer| is_trusted || offer.is_revocation());
@@ -186,7 +186,8 @@ impl Gossip {
         self.search(context);
     }
 
-    /// Pings the next of the other nodes, if none has answered for a while. Those to suspects would find a last link too late.
+    /// Pings the next of the other nodes, if none has answered for a while. The pings to suspects would find
+    /// a last link too late.
     fn search(&mut self, context: &mut Context) {
         let Context { job, detector, .. } = context;
         if !detector.has_heard_all_nodes()
@@ -275,7 +276,7 @@ impl Gossip {
         })
     }
 
-    /// The neighbours that lack the ledger, and then the other nodes that are owed notices.
+    /// The neighbours that lack the failure log, and then the other nodes that are owed error broadcasts.
     fn behind(&self, detector: &FailureDetector) -> impl Iterator<Item = Node> {
         let neighbours = detector.neighbours();
         let lacks_failure_log =
@@ -296,7 +297,8 @@ impl Gossip {
 
     fn ping(&self, context: &mut Context, node: Node, purpose: PingPurpose) {
         let Context { job, clock, detector, .. } = context;
-        // Many make a packet that some links do not pass. That must hold up neither a heartbeat nor the first of them.
+        // Many errors make a packet that some links do not pass. That must hold up neither a heartbeat nor
+        // the first of them.
         let is_cautious =
             purpose != PingPurpose::News || self.peers.get(&node).is_some_and(|it| it.unanswered > 2);
         let error_broadcasts = fill(&mut self.error_broadcasts.offers(node, *clock).take(if is_cautious {
@@ -412,7 +414,7 @@ impl Gossip {
         let start = ((u64::from(tick) * job.nodes() as u64) >> 32) as usize;
         let all = (start..job.nodes()).chain(0..start).filter(|&node| node != job.node && node != asker);
         let mut asked: Vec<_> = wanted.below(job.nodes()).filter(|&node| node != job.node).collect();
-        // The asker may well have one that is out of date here too.
+        // The asker may well have a status that is out of date here too.
         asked.sort_by_key(|&node| (detector.lacks_status(node), node < start));
         let needed = [job.node].into_iter().chain(asked).filter_map(|node| detector.listing(node));
         let offered = all.filter_map(|node| detector.listing(node).filter(|_| !wanted.contains(node)));
@@ -440,7 +442,7 @@ impl Gossip {
         detector.answered_ping_at = detector.answered_ping_at.max(pong.asked_at.min(*clock));
         detector.is_behind_queue = *clock >= detector.answered_ping_at + LATE_ANSWER;
         self.load.note_answer(clock.saturating_sub(pong.asked_at));
-        // Only the packet with the ledger can say that this node is still a member.
+        // Only the packet with the failure log can say that this node is still a member.
         if !pong.is_waking && !pong.is_ahead_of_failure_log {
             detector.reassure(pong.asked_at);
         }

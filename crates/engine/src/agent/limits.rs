@@ -1,29 +1,30 @@
 //! The agent's timers, and how it shares out its budget of 200 packets a second each way.
 //!
-//! | Packets a second, at most | Sent | Received |
-//! |---|---|---|
+//! | Packets a second, at most | Sent | Received | |---|---|---|
 //! | Pings to neighbours, and their answers of one to three packets | 40 | 40 |
-//! | Inquiries of stalled ranks, and those that it relays | 30 | 30 |
+//! | Stall queries of stalled ranks, and those that it relays | 30 | 30 |
 //! | Link probes, and its answers to others' | 100 | 100 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
-//! While hundreds of nodes have new statuses, those add up to 200 packets a second.
-//! An error or an agreement adds a few packets for each node of the job. Among more than 100 nodes, a stalled call
-//! adds the probes and inquiries that its error needs to be on time, up to 875 packets a second for each
-//! interface while those are answered.
+//! While hundreds of nodes have new statuses, those add up to 200 packets a second. An error or an agreement
+//! adds a few packets for each node of the job. Among more than 100 nodes, a stalled call adds the probes and
+//! stall queries that its error needs to be on time, up to 875 packets a second for each interface while
+//! those are answered.
 
 use std::time::Duration;
 
 use crate::limits::table;
 
-// Membership.
+// Failure detection.
 
 /// The time between two heartbeats of a node, and between two of its pings.
 pub const TICK: Duration = Duration::from_millis(100);
-/// The same until every node has been heard, which `MPI_Init` waits for, and for how many ticks at most.
+/// The length of a tick until every node has been heard, which `MPI_Init` waits for, and for how many ticks
+/// at most that holds.
 pub const START_TICK: Duration = Duration::from_millis(10);
 pub const START_TICKS: u64 = 50;
-/// The most that the time between two turns counts for. It spans a takeover; a longer gap is a suspension of the node.
+/// The most that the time between two runs of the agent counts for. It spans a takeover; a longer gap is a
+/// suspension of the node.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// A gap of this length is a pause. The clock counts it, but the node has not been listening.
 pub const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
@@ -31,7 +32,8 @@ pub const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 pub const SHORT_PAUSE: Duration = Duration::from_millis(2250);
 /// A process is known to have stopped by itself, and not with its node, once the node has run for so long without its beat.
 pub const WATCH: Duration = Duration::from_millis(500);
-/// The most that any number of short pauses then take off its silence: what the clock leaves out of one of two seconds.
+/// The most that any number of short pauses take off the silence of a process that has been [watched](WATCH):
+/// what the clock leaves out of one of two seconds.
 pub const WATCHED_ALLOWANCE: Duration = Duration::from_millis(500);
 /// After this long without a beat, a process is listed in its node's heartbeat. Other nodes count on from there, so
 /// the error comes on time even if the node then fails too, and their own agent has to be taken over.
@@ -40,13 +42,16 @@ pub const QUIET: Duration = Duration::from_millis(1200);
 pub const RISING: Duration = Duration::from_secs(2);
 /// The most links that a status lists as failing.
 pub const LISTED_LINKS: usize = table(8, 2);
-/// Such a link counts as broken for other nodes once it has been failing for the first of these times, if the node that
-/// lists it has been silent for the second. That node would otherwise have said so by then, or taken it back.
+/// A link that is listed as failing counts as broken for other nodes once it has been failing for the first
+/// of these times, if the node that lists it has been silent for the second. That node would otherwise have
+/// said so by then, or taken it back.
 pub const FAILING_LINK_TIMEOUT: Duration = Duration::from_millis(7800);
 pub const FAILING_LINK_SILENCE: Duration = Duration::from_millis(1500);
-/// Neither is done by a node whose pings all take this long to be answered.
+/// A node whose pings all take this long to be answered neither lists failing links nor counts another's as
+/// broken.
 pub const LATE_ANSWER: Duration = Duration::from_millis(1200);
-/// By how much such a link's time may be out before the status is made anew. Channels count in steps of two ticks.
+/// By how much a failing link's listed time may be out before the status is made anew. Channels count in
+/// steps of two ticks.
 pub const LINK_SLACK_TICKS: u8 = 4;
 /// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.
 pub const LISTED_SILENCES: usize = table(512, 2);
@@ -77,19 +82,22 @@ pub const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
 pub const PACKET_BYTES: usize = 1100;
 /// Pings and their answers are padded to this. So heartbeats cross no link that an error or a vote is too long for.
 pub const SHORTEST_GOSSIP_BYTES: usize = 160;
-/// A longer packet than this is cut into pieces. With its seal and headers, this passes an MTU of 1,280.
+/// A packet longer than this is cut into fragments. With its MAC and headers, a datagram of this size passes
+/// an MTU of 1,280.
 pub const DATAGRAM_BYTES: usize = 1200;
-/// How many pieces are kept: those of a dozen of the longest ledgers.
+/// How many fragments are kept: those of a dozen of the longest failure logs.
 pub const KEPT_FRAGMENTS: usize = table(256, 4);
-/// How long a packet waits for pieces that it has overtaken. Its heartbeats then count as that much too young.
+/// How long a packet waits for fragments that it has overtaken. Its heartbeats then count as that much too
+/// young.
 pub const ASSEMBLY_TIME: Duration = Duration::from_millis(200);
 /// The most packets that statuses add to an answer. Five hold those of 100 nodes that each have 32 quiet processes.
 pub const STATUS_PACKETS: usize = table(5, 1);
-/// The same for a node whose pings are answered within this time, so that no queue is growing on its way. Twenty keep up with
-/// 1,000 nodes on which most of 64 processes keep stopping and waking.
+/// [`STATUS_PACKETS`] for a node whose pings are answered within this time, so that no queue is growing on
+/// its way. Twenty keep up with 1,000 nodes on which most of 64 processes keep stopping and waking.
 pub const PROMPT_STATUS_PACKETS: usize = table(20, 2);
 pub const PROMPT_ANSWER: Duration = Duration::from_millis(400);
-/// The most pings that one turn answers, neighbours' first. Among 1,000 nodes each has about 20 neighbours.
+/// The most pings that one run of the agent answers, neighbours' first. Among 1,000 nodes each has about 20
+/// neighbours.
 pub const ANSWERS_PER_TICK: usize = table(64, 4);
 /// The unit in which heartbeats give their age. One byte then holds three seconds.
 pub const AGE_UNIT_MS: u64 = 25;
@@ -100,72 +108,83 @@ pub const GATEWAY_TICKS: usize = 5;
 /// A node that nobody has answered for the first of these times pings all others, within the second.
 pub const SEARCH_AFTER_TICKS: usize = 15;
 pub const SEARCH_ROUND_TICKS: usize = 20;
-/// It makes a second round, as far as so many pings allow, in case one was lost.
+/// A searching node makes a second round, within this many pings in all, in case a ping was lost.
 pub const SEARCH_PINGS: usize = 900;
 /// How soon news that a neighbour has not acknowledged is sent again. Each further wait is twice as long.
 pub const NEWS_RETRY: Duration = Duration::from_millis(50);
-/// How often that is done. After that the regular pings carry the news.
+/// How many times news is sent again. After that the regular pings carry the news.
 pub const NEWS_RETRIES: u32 = 4;
 /// Pings that carry news out of turn: so many a second, and so many at once.
 pub const NEWS_RATE: Rate = Rate { per_second: 30, burst: 120 };
-/// Beyond that, a node that has taken all errors so far is sent the next, while fewer than so many answers are awaited.
+/// Beyond [`NEWS_RATE`], a node that has taken all errors so far is sent the next, while fewer than so many
+/// answers are awaited.
 pub const NEWS_WINDOW: usize = table(32, 2);
-/// The finder of a broken link tells up to so many nodes beside its neighbours, which together fit that burst. It does so
-/// only for the first few errors, so that many communicators make no storm.
+/// The finder of a broken link tells up to so many nodes beside its neighbours, which together fit the burst
+/// of [`NEWS_RATE`]. It does so only for the first few errors, so that many communicators make no storm.
 pub const FAR_RECEIVERS: usize = 96;
 pub const HURRIED_ERROR_BROADCASTS: usize = 4;
-/// Packets of revocations for nodes that are not heard. They take the place of inquiries, of which those nodes get none.
+/// Packets of revocations for nodes that are not heard. They take the place of stall queries, of which those
+/// nodes get none.
 pub const UNANSWERED_RATE: Rate = Rate { per_second: 10, burst: 20 };
 /// How long an error is passed on. A member that missed it is told again when it next waits.
 pub const ERROR_BROADCAST_LIFE: Duration = Duration::from_secs(30);
-/// The most errors that have their first turn in the view, and how soon one may make way for the next. As many have a later turn.
+/// The most errors that the view shows for the first time, and how soon one may make way for the next. As
+/// many more are shown again.
 pub const ERROR_BROADCASTS: usize = table(4096, 4);
 pub const SHORTEST_ERROR_BROADCAST_LIFE: Duration = Duration::from_millis(table(2000, 100) as u64);
-/// How many more it shows ahead of their turn, because ranks are stalled in their communicators.
+/// How many more errors the view shows ahead of their turn, because ranks are stalled in their communicators.
 pub const AWAITED_ERROR_BROADCASTS: usize = table(256, 2);
-/// The most that are held, shown or not. The rest wait with whoever has them, until some have been shown and passed on.
+/// The most errors that are held, shown or not. The rest wait with whoever has them, until some have been
+/// shown and passed on.
 pub const KEPT_ERROR_BROADCASTS: usize = 1 << 16;
 
 // Stalls.
 
-/// Packets of inquiries, and link probes. Each rate grows if a round of all that are due would take over two seconds.
+/// Packets of stall queries, and link probes. Each rate grows if a round of all that are due would take over
+/// two seconds.
 pub const STALL_QUERY_RATE: Rate = Rate { per_second: 20, burst: 20 };
 pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
-/// The least time between two inquiries to a node, or two probes of a link that passes.
+/// The least time between two stall queries to a node, or two probes of a link that passes.
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
-/// What each node of the job adds to that for messages, since all nodes may be waiting for the same one.
+/// What each node of the job adds to [`STALL_PERIOD`] in a wait for messages, since all nodes may be waiting
+/// for the same one.
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
-/// The same for a process that is finalizing, whose answer ends the wait.
+/// What each node adds in a wait for a process that is finalizing, whose answer ends the wait.
 pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
-/// The same for each link that a node probes for a collective.
+/// What each link adds to the period of probes, among those that a node probes for a collective.
 pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
-/// No period of inquiries is longer, so that an error is on time even if one is lost.
+/// No period of stall queries is longer, so that an error is on time even if one is lost.
 pub const LONGEST_STALL_QUERY_PERIOD: Duration = Duration::from_secs(4);
-/// The first inquiry comes so many times sooner than its turn, since the soundings of a link wait for it.
+/// The first stall query comes so many times sooner than its node's turn, since the soundings of a link wait
+/// for it.
 pub const FIRST_STALL_QUERY_HURRY: u32 = 5;
 /// The most packets in which a node asks another at a time. They hold all that its ranks report about messages.
 pub const STALL_QUERY_PACKETS: usize = 4;
-/// A longer period of probes would find a broken link too late. It is cut to this, but no interface gets over ten times as many.
+/// A longer period of probes would find a broken link too late. The period is cut to this, but no interface
+/// gets over `MOST_HURRY` times as many probes.
 pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
 pub const MOST_HURRY: u32 = 10;
-/// The same for a collective. Its error must then cross the job, which takes over a second on full links.
+/// [`TIMELY_PROBE_PERIOD`] for a collective. Its error must then cross the job, which takes over a second on
+/// full links.
 pub const COLLECTIVE_PROBE_PERIOD: Duration = Duration::from_millis(1500);
-/// A job of up to so many nodes has this period instead, which keeps it within the budget of packets. A larger one would
-/// pass the budget anyway.
+/// A job of up to so many nodes has this period instead of [`COLLECTIVE_PROBE_PERIOD`], which keeps it within
+/// the budget of packets. A larger one would pass the budget anyway.
 pub const FRUGAL_NODES: usize = 208;
 pub const FRUGAL_PROBE_PERIOD: Duration = Duration::from_millis(1700);
 /// In a job of up to so many nodes, no relay brings a node a question that it asks itself. A larger job would pass the budget anyway.
 pub const THRIFTY_NODES: usize = 256;
-/// Where the period was cut, hundreds may be probing one node. They make so many tries slowly, until it would be a
-/// suspect if it had failed, and the rest at this rate.
+/// Where the period of probes was cut, hundreds of nodes may be probing one. They make so many tries slowly,
+/// until it would be a suspect if it had failed, and the rest at this rate.
 pub const SLOW_TRIES: u32 = 3;
 pub const HURRIED_RETRIES_PER_SECOND: u32 = 4;
-/// A collective's link that used to answer within a tick gets the tries that have it listed at this shorter pace, unless the
-/// node has more than `LISTED_LINKS` unanswered. Other nodes then know of it before a second fault can hold up the news for long.
+/// The time between the first tries of a collective's link, until it is listed as failing. This holds if the
+/// link used to answer within a tick, and the node has at most `LISTED_LINKS` unanswered. Other nodes then
+/// know of the link before a second fault can hold up the news for long.
 pub const QUICK_RETRY: Duration = Duration::from_millis(150);
 /// The pace of soundings is halved at each tick once so many pings in a row have met a queue or been lost.
 pub const STRAINING_TICKS: u32 = 3;
-/// How often it is halved at most. A node of 64 then makes 6 soundings a second, and its first process still one.
+/// How many times the pace of soundings is halved at most. A node of 64 then makes 6 soundings a second, and
+/// its first process still one.
 pub const MOST_STRAIN: u32 = 3;
 /// Each halving is taken back after so many ticks.
 pub const EASING_TICKS: u32 = 20;
@@ -178,13 +197,14 @@ pub const SWAMPED_TICKS: u32 = (crate::limits::LINK_TIMEOUT.as_millis() / TICK.a
 pub const FEW_SOUNDERS: usize = 4;
 /// Among so few nodes, each link is probed from both ends.
 pub const FEW_NODES: usize = 32;
-/// How long an inquiry stays in the view after it was last made, beside two of its periods.
+/// How long a stall query stays in the view after it was last made, beside two of its periods.
 pub const STALL_QUERY_GRACE: Duration = Duration::from_secs(1);
-/// The most that the view holds. Those about collectives have as much room again.
+/// The most stall queries that the view holds. Those about collectives have as much room again.
 pub const STALL_QUERIES: usize = table(1024, 4);
-/// If there are more, they take turns of this length.
+/// If there are more stall queries than the view holds, they take turns of this length.
 pub const SHOWING_TURN: Duration = Duration::from_millis(500);
-/// The most that wait for their turn: more than the packets that a node is sent in an inquiry's life can hold.
+/// The most stall queries that wait for their turn: more than the packets that a node is sent in a query's
+/// life can hold.
 pub const KEPT_STALL_QUERIES: usize = 16 * STALL_QUERIES;
 /// The time between probes of a link that has not answered.
 pub const PROBE_RETRY: Duration = Duration::from_millis(400);
@@ -199,46 +219,53 @@ pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 
 // Agreement.
 
-/// A process is evicted only if it has been silent for this much longer than any node that votes. A chair that is
-/// losing touch with all of them would otherwise evict the first to cross the line.
+/// A process is evicted only if it has been silent for this much longer than any node that votes. A
+/// coordinator that is losing touch with all of them would otherwise evict the first to cross the line.
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
-/// How long the chair keeps a petition, and how long its sender waits before it takes the chair itself. That is longer than
-/// the margin, and too short for a process to come back and fall silent again.
+/// How long the coordinator keeps an eviction request, and how long its sender waits before it coordinates a
+/// vote itself. That is longer than the margin, and too short for a process to come back and fall silent
+/// again.
 pub const EVICTION_REQUEST_LIFE: Duration = Duration::from_secs(7);
-/// How long such a node lets another's ballot run before it opens its own. The last node gives twice as long.
+/// How long a node that stands in for the coordinator lets another's ballot run before it opens its own. The
+/// last node gives twice as long.
 pub const RIVAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an agreement waits for a vote of the job, though a majority is heard, before it counts as having no quorum.
 pub const VOTE_DEADLINE: Duration = Duration::from_secs(15);
 /// How long an agreement goes without any possible quorum before this node's ranks give up.
 pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for an agreement that was open when the silence began, so that it fails within 10 s like any collective.
+/// [`QUORUM_TIMEOUT`] for an agreement that was open when the silence began, so that it fails within 10 s
+/// like any collective.
 pub const LEAST_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;
-/// The same for a node that answers in other agreements. Among many, a repeat can wait that long for the budget.
+/// [`ANSWER_TRIES`] for a node that answers in other agreements. Among many agreements, a repeat can wait
+/// that long for the budget.
 pub const TALKING_NODE_TRIES: u32 = 18;
 /// How soon a message is repeated, and what each node adds whose packets may be queued with it. Each further wait is twice
 /// as long, up to so many doublings.
 pub const RETRY: Duration = Duration::from_millis(40);
 pub const RETRY_PER_NODE: Duration = Duration::from_millis(1);
 pub const RETRY_DOUBLINGS: u32 = 3;
-/// No wait is longer, so that twenty tries fit within the deadline. With a tenth of all packets lost, they all fail by
-/// chance once in a trillion times.
+/// No wait for a repeat is longer, so that twenty tries fit within the deadline. With a tenth of all packets
+/// lost, they all fail by chance once in a trillion times.
 pub const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// So many tries of a message go at the first rate. Later ones, and polls of nodes that are not ready, at the second.
 pub const PROMPT_TRIES: u32 = 5;
 pub const PROMPT_RATE: Rate = Rate { per_second: 2000, burst: 128 };
 pub const POLL_RATE: Rate = Rate { per_second: 15, burst: 15 };
-/// A packet takes the messages of further agreements until it has so many bytes. That leaves room for the usual ledger.
+/// A packet takes the messages of further agreements until it has so many bytes. That leaves room for the
+/// usual failure log.
 pub const BUNDLE_BYTES: usize = table(1000, 40);
-/// The most packets of agreements that may have left since the latest ping that has been answered. Beyond that the second
-/// rate holds, so a heartbeat is never behind many more in any queue of this node's.
+/// The most packets of agreements that may have left since the latest ping that has been answered. Beyond
+/// that [`POLL_RATE`] holds, so a heartbeat is never behind many more in any queue of this node's.
 pub const WINDOW_PACKETS: usize = table(256, 16);
-/// From so many on, a message is repeated only once a later ping has been answered, or so long has passed.
+/// With this many packets in flight, a message is repeated only once a later ping has been answered, or so
+/// long has passed.
 pub const CROWDING_PACKETS: usize = table(16, 4);
 pub const LONGEST_HOLD: Duration = Duration::from_secs(2);
-/// Polls leave the rest of that burst to repeats. Those of any agreement then go first, since their deadlines are running.
+/// Polls use this much of [`POLL_RATE`]'s burst, and leave the rest to repeats. The repeats of any agreement
+/// then go first, since their deadlines are running.
 pub const POLL_BURST: u32 = 8;
 /// The least time between two polls of a node whose members have not all entered.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);

@@ -14,13 +14,13 @@ use crate::limits::PROMPT_ECHO;
 pub struct Load {
     /// The shortest round trip so far, which is taken to have met no queue.
     shortest: Option<Duration>,
-    /// The ticks since an answer was nearly as quick.
+    /// The ticks since an answer was nearly as quick as `shortest`.
     slow_ticks: u32,
-    /// It falls by one at each tick, and is [`EASING_TICKS`] for each halving.
+    /// [`EASING_TICKS`] for each halving of the pace of soundings. It falls by one at each tick.
     strain: u32,
     /// An answer has met a deep queue since the last tick.
     is_deep: bool,
-    /// In how many ticks one has, since an answer met none.
+    /// In how many ticks an answer has met a deep queue, since an answer last met no queue.
     deep_ticks: u32,
     /// For how many more ticks the link counts as swamped.
     swamped_ticks: u32,
@@ -51,17 +51,18 @@ impl Load {
         };
     }
 
-    /// Whether its queue has lately been deep.
+    /// Whether the link's queue has lately been deep.
     pub fn is_swamped(&self) -> bool {
         self.swamped_ticks > 0
     }
 
-    /// Whether the last tick's ping, or a later one, has met no queue, and nor have several in a row for a while.
+    /// Whether the last tick's ping, or a later one, has met no queue, and the pace of soundings is not
+    /// halved.
     pub fn has_room(&self) -> bool {
         self.slow_ticks <= 1 && self.strain == 0
     }
 
-    /// How often the pace of soundings is to be halved.
+    /// How many times the pace of soundings is to be halved.
     pub fn halvings(&self) -> u32 {
         self.strain.div_ceil(EASING_TICKS)
     }

@@ -1,17 +1,19 @@
 //! A node's agent: the one part of a node that sends control traffic, and that judges who has failed.
 //!
-//! It has no I/O, thread or clock. Its driver hands it packets, the ranks' [reports](crate::agent::control) and their vital
-//! signs, and takes packets and a view from each [turn](Agent::tick). All that it must remember can be
-//! [saved](Agent::save), so any process of the node can take it over. docs/design/failures.md describes the protocols.
+//! The agent has no I/O, thread or clock. Its driver hands it packets, the ranks'
+//! [reports](crate::agent::control) and their vital signs, and takes packets and a view from each *run*,
+//! which is one call of [`Agent::tick`]. A run is due at each *tick*, ten times a second, and between ticks
+//! when there is news or a retry. All that the agent must remember can be [saved](Agent::save), so any
+//! process of the node can take it over. docs/design/failures.md describes the protocols.
 //!
 //! | Module | Answers |
 //! |---|---|
 //! | [`failure_detector`] | Who has failed, and for how long has each process been silent? |
 //! | [`status`] | Which of a node's processes are quiet or finalizing? |
-//! | [`gossip`] | How do heartbeats, the ledger and errors reach every node? |
+//! | [`gossip`] | How do heartbeats, the failure log and errors reach every node? |
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
-//! | [`probes`] | Does TCP reach it? |
+//! | [`probes`] | Does TCP reach the nodes that a rank waits for? |
 //! | [`load`] | Has the node's link room for soundings? |
 //! | [`agreement`] | Who is in the next communicator? |
 
@@ -55,7 +57,7 @@ use crate::range_set::RangeSet;
 /// What an agent is told of its job.
 #[derive(Clone, Debug)]
 pub struct AgentConfig {
-    /// Its own node.
+    /// The agent's own node.
     pub node: Node,
     /// The node of each process. Nodes are numbered in the order of their lowest processes.
     pub nodes: RankMap,
@@ -70,9 +72,9 @@ pub struct AgentConfig {
 /// What a node knows of one of its processes without asking it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Vitals {
-    /// It has exited, been killed or called exec.
+    /// The process has exited, been killed or called exec.
     Ended,
-    /// When it last showed that it runs, on the node's monotonic clock. Zero if it never has.
+    /// When the process last showed that it runs, on the node's monotonic clock. Zero if it never has.
     BeatAt(Duration),
 }
 
@@ -85,7 +87,7 @@ impl Vitals {
     }
 }
 
-/// What the driver must do after a turn, once it has committed the [saved](Agent::save) state.
+/// What the driver must do after a run of the agent, once it has committed the [saved](Agent::save) state.
 #[derive(Debug)]
 pub struct Actions {
     /// Datagrams for other nodes' agents.
@@ -94,7 +96,7 @@ pub struct Actions {
     pub probes: Vec<Probe>,
     /// The view to publish to the node's ranks, if it has changed.
     pub view: Option<Vec<u8>>,
-    /// When the next turn is due if nothing arrives before.
+    /// When the next run is due if nothing arrives before.
     pub next_tick: Duration,
 }
 
@@ -104,7 +106,7 @@ pub struct Agent {
     state: State,
     reports: Vec<Report>,
     attendance: Attendance,
-    /// Whether any report is new since the last turn.
+    /// Whether any report is new since the last run.
     has_new_reports: bool,
     datagrams: Vec<(Node, Packet)>,
     assembly: Assembly,
@@ -113,7 +115,7 @@ pub struct Agent {
 
 #[derive(Serialize, Deserialize)]
 struct State {
-    /// The time of the last turn, on the node's monotonic clock.
+    /// The time of the last run, on the node's monotonic clock.
     turned_at: Option<Duration>,
     /// The time for which the node is known to have been running. All timers use it, so that waking from a suspension
     /// blames nobody.
@@ -126,17 +128,17 @@ struct State {
     agreements: Agreements,
 }
 
-/// Which positions are on which node.
+/// Which processes, by sorted index, are on which node.
 struct JobMap {
     node: Node,
-    /// The first position of each node, and then the size of the job.
+    /// The first sorted index of each node, and then the size of the job.
     starts: Vec<SortedIndex>,
     rails: usize,
     spares: RangeSet,
     timeouts: bool,
 }
 
-/// What every protocol sees during a turn.
+/// What every protocol sees during a run of the agent.
 struct Context<'a> {
     job: &'a JobMap,
     clock: Duration,
@@ -179,12 +181,13 @@ impl Agent {
         }
     }
 
-    /// Takes over from the agent that was saved. It must then be given every report again.
+    /// Takes over from the agent that was saved. The new agent must then be given every report again.
     pub fn resume(config: &AgentConfig, saved: &[u8]) -> Option<Self> {
         Some(Self { state: decode(saved)?, ..Self::new(config) })
     }
 
-    /// All that a successor needs. It holds Paxos promises, so it must be committed before a turn's actions are taken.
+    /// All that a successor needs. It holds Paxos promises, so it must be committed before a run's actions
+    /// are taken.
     pub fn save(&self) -> Vec<u8> {
         encode(&self.state)
     }
@@ -197,8 +200,8 @@ impl Agent {
         }
     }
 
-    /// Queues a packet that the agent of `from` is known to have sent. Returns whether it needs a turn before the next is due.
-    /// Among hundreds of nodes a turn is dear, since it saves what is known of each.
+    /// Queues a packet that the agent of `from` is known to have sent. Returns whether the agent should run
+    /// at once. Among hundreds of nodes a run is costly, since it saves what is known of each.
     pub fn receive(&mut self, from: Node, bytes: &[u8]) -> bool {
         let Some(packet) = decode::<Packet>(bytes).filter(|_| from < self.job.nodes()) else { return false };
         let needs_tick = !packet.can_wait(&self.job);
@@ -216,7 +219,7 @@ impl Agent {
         self.state.gossip.has_told_neighbours(&self.state.detector)
     }
 
-    /// Whether they have also been told of every process that has ended by these `vitals`.
+    /// Whether the neighbours have also been told of every process that has ended by these `vitals`.
     pub fn has_told_of_ends(&self, vitals: &[Vitals]) -> bool {
         let dead = &self.state.detector.failure_log().dead;
         let is_known =
@@ -260,7 +263,8 @@ impl Agent {
             context.detector.beat(job, (now, *clock), vitals, reports, &failing_links);
         }
         let mut pings = Vec::new();
-        // The agent's own votes reach it like any others, so a turn lasts until it has nothing more to tell itself.
+        // The agent's own votes reach it like any others, so a run lasts until the agent has nothing more to
+        // tell itself.
         loop {
             while let Some((from, packet)) = inbox.pop_front() {
                 match context.unwrap(from, packet) {
@@ -381,7 +385,7 @@ impl<'a> Context<'a> {
             .filter(|&(sorted_index, _)| !self.detector.failed().contains(sorted_index))
     }
 
-    /// Whether a node is another that is likely to answer. Suspects are left to membership.
+    /// Whether a node is another that is likely to answer. Suspects are left to the failure detector.
     fn is_worth_asking(&self, node: Node) -> bool {
         node != self.job.node
             && self.detector.living_nodes().contains(node)
@@ -392,7 +396,7 @@ impl<'a> Context<'a> {
         self.detector.record(self.job, self.clock, news);
     }
 
-    /// Returns whether there are new ones.
+    /// Records the node's processes that have ended. Returns whether any of them is new.
     fn record_deaths(&mut self, vitals: &[Vitals]) -> bool {
         let ended = self.job.own().zip(vitals).filter(|(_, vitals)| **vitals == Vitals::Ended);
         let dead = ended.map(|(sorted_index, _)| sorted_index).collect();
@@ -403,7 +407,8 @@ impl<'a> Context<'a> {
         is_news
     }
 
-    /// The dead count too: what a process reported before it ended explains its end.
+    /// Records what the reports add to the failure log. The dead count too: what a process reported before it
+    /// ended explains its end.
     fn record_reports(&mut self) {
         let mut news = FailureLog::default();
         for (sorted_index, report) in self.job.own().zip(self.reports) {
@@ -418,7 +423,8 @@ impl<'a> Context<'a> {
         self.record_unfinished();
     }
 
-    /// Must come before any packet tells of a death here, or carries a heartbeat that no longer counts a failed process.
+    /// Records the node's processes that failed before `MPI_Finalize`. This must come before any packet tells
+    /// of a death here, or carries a heartbeat that no longer counts a failed process.
     fn record_unfinished(&mut self) {
         let failed = self.detector.failed().within(self.job.own());
         let was_working = |sorted_index: &SortedIndex| {
@@ -431,7 +437,8 @@ impl<'a> Context<'a> {
         }
     }
 
-    /// Relays a packet, or takes in its ledger and gives the rest.
+    /// Relays a packet that is for another node. Otherwise merges its failure log, and returns its author and
+    /// body.
     fn unwrap(&mut self, from: Node, packet: Packet) -> Option<(Author, Body)> {
         let (node, relay) = match packet.route {
             Route::Direct => (from, None),

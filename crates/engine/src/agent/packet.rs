@@ -26,8 +26,8 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// Whether a turn would do nothing with it that the next tick cannot. Inquiries are shown only then, and the start of a
-    /// table is followed by its end.
+    /// Whether the packet can wait for the next tick, at no loss. Stall queries are shown only then, and the
+    /// start of a table of heartbeats is followed by its end.
     pub fn can_wait(&self, job: &JobMap) -> bool {
         let is_idle = match &self.body {
             Body::StallQueries(_) => true,
@@ -44,7 +44,7 @@ pub enum Route {
     Direct,
     /// On its way to the relay, for this node.
     To(Node),
-    /// On its way from the relay, by this node.
+    /// On its way from the relay, written by this node.
     From(Node),
 }
 
@@ -63,13 +63,13 @@ pub enum Body {
     Revocations(Vec<Offer>),
 }
 
-/// What one turn sends, and when it wants the next.
+/// What one run of the agent sends, and when it wants the next.
 #[derive(Default)]
 pub struct Outbox {
     packets: Vec<(Node, Packet)>,
-    /// By relay and receiver, those that may yet take more.
+    /// By relay and receiver, the bundles that may yet take more messages.
     bundles: BTreeMap<(Option<Node>, Node), Bundle>,
-    /// By receiver, the relay that this turn's repeats try. They can then share packets.
+    /// By receiver, the relay that this run's repeats try. They can then share packets.
     pub trial_relays: BTreeMap<Node, Option<Node>>,
     pub due: Option<Duration>,
 }
@@ -181,26 +181,26 @@ impl Budget {
 /// How often something is sent to one node while ranks are stalled.
 #[derive(Clone, Copy)]
 pub struct Pace {
-    /// Before the first time.
+    /// The wait before the first is sent.
     pub delay: Duration,
     pub period: Duration,
 }
 
 impl Pace {
-    /// Where each node hears from only a few.
+    /// The pace where each node hears from only a few.
     pub const AMONG_NEIGHBOURS: Self = Self { delay: Duration::ZERO, period: STALL_PERIOD };
 
-    /// Where all the job's nodes may begin to wait for the same one at once, and so take turns.
+    /// The pace where all the job's nodes may begin to wait for the same one at once, and so take turns.
     pub fn towards_one_node(job: &JobMap) -> Self {
         Self::in_turns(job, MESSAGE_PERIOD_PER_NODE).at_most(LONGEST_STALL_QUERY_PERIOD)
     }
 
-    /// The same for probes, of which each node sends one on every rail.
+    /// Like [`Self::towards_one_node`], for probes, of which each node sends one on every rail.
     pub fn towards_one_node_on_all_rails(job: &JobMap) -> Self {
         Self::in_turns(job, MESSAGE_PERIOD_PER_NODE * job.rails as u32)
     }
 
-    /// The same, where each will need to ask only once.
+    /// Like [`Self::towards_one_node`], where each node will need to ask only once.
     pub fn for_a_last_answer(job: &JobMap) -> Self {
         Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)
     }
@@ -222,7 +222,7 @@ impl Pace {
         Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
     }
 
-    /// Where every node probes about so many others.
+    /// The pace where every node probes about so many others.
     pub fn over_links(links: usize) -> Self {
         Self { delay: Duration::ZERO, period: STALL_PERIOD.max(PROBE_PERIOD_PER_LINK * links as u32) }
     }

@@ -34,7 +34,7 @@ pub struct Probe {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Probes {
     links: BTreeMap<Probe, Link>,
-    /// As the view has them.
+    /// For each rail, the nodes that TCP does not reach, as the view shows them.
     broken_links: Vec<RangeSet>,
     budget: Budget,
     /// Whether a link has answered since the last tick after many tries in vain, and until when that slows repeats down.
@@ -63,9 +63,9 @@ struct Unanswered {
 #[derive(Default)]
 struct Wanted {
     awaited: RangeSet,
-    /// Those that the plans of open collectives are known to need.
+    /// The nodes that the plans of open collectives are known to need.
     partners: RangeSet,
-    /// All others of those collectives.
+    /// All other nodes of those collectives.
     in_collectives: RangeSet,
 }
 
@@ -116,7 +116,7 @@ impl Probes {
         }
     }
 
-    /// Returns the probes to send. `inquiries` are those about this node's processes.
+    /// Returns the probes to send. `stall_queries` are those about this node's processes.
     pub fn tick(&mut self, context: &Context, stall_queries: &[StallQuery]) -> Vec<Probe> {
         let (wanted, clock, rails) = (Wanted::of(context, stall_queries), context.clock, context.job.rails);
         let all = wanted.awaited.union(&wanted.partners).union(&wanted.in_collectives);
@@ -166,7 +166,7 @@ impl Probes {
         }
         let repeats =
             if clock < self.wary_until { 0 } else { unanswered as u32 * HURRIED_RETRIES_PER_SECOND };
-        // That is two seconds for the links of messages, and 1.33 for those of collectives.
+        // A round takes two seconds for the links of messages, and 1.33 for those of collectives.
         let round = (2 * all.len() + for_collectives.len()) * rails / 4;
         let per_second = PROBE_RATE.per_second.max(round as u32) + repeats;
         let rate = Rate { per_second, burst: PROBE_RATE.burst * per_second / PROBE_RATE.per_second };
@@ -203,7 +203,8 @@ impl Unanswered {
         } else if tries < SLOW_TRIES {
             first_at + SUSPICION * tries / (SLOW_TRIES - 1)
         } else if latest_at < first_at + SUSPICION {
-            // Quick tries have had it listed. If it has healed, that must be taken back before this node can pause.
+            // Quick tries have had the link listed as failing. If it has healed, that must be taken back
+            // before this node can pause.
             latest_at + PROBE_RETRY
         } else {
             latest_at + Duration::from_secs(1) / HURRIED_RETRIES_PER_SECOND

@@ -1,7 +1,8 @@
-//! Carrying the [inquiries](StallQuery) of stalled ranks to the nodes that they are about.
+//! Carrying the [queries](StallQuery) of stalled ranks to the nodes that they are about.
 //!
-//! All that this node asks of another shares a few packets, about once a second, so a thousand stalled communicators cost no
-//! more than a hundred. Nothing is acknowledged: an inquiry is repeated for as long as it holds, and forgotten soon after.
+//! All that this node asks of another shares a few packets, about once a second, so a thousand stalled
+//! communicators cost no more than a hundred. Nothing is acknowledged: a stall query is repeated for as long
+//! as it holds, and forgotten soon after.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,12 +26,13 @@ pub struct StallQueries {
     outgoing: Option<BTreeMap<Node, Vec<StallQuery>>>,
     /// The nodes that are being asked.
     asked: BTreeMap<Node, Asked>,
-    /// The inquiries about this node's processes, each with the time of its expiry. If the view cannot hold all, they
-    /// queue for it in this order.
+    /// The stall queries about this node's processes, each with the time of its expiry. If the view cannot
+    /// hold all, they queue for it in this order.
     received: Vec<(StallQuery, Duration)>,
-    /// When those that are shown go to the back of that queue.
+    /// When the queries that are shown go to the back of that queue.
     turn_ends: Duration,
-    /// What the view shows of them. It changes only at ticks, since every change wakes all the node's ranks.
+    /// What the view shows of `received`. It changes only at ticks, since every change wakes all the node's
+    /// ranks.
     shown: Vec<StallQuery>,
     budget: Budget,
 }
@@ -38,14 +40,15 @@ pub struct StallQueries {
 #[derive(Serialize, Deserialize)]
 struct Asked {
     due: Duration,
-    /// When it will be due the second time, if this is the first.
+    /// When the node is due to be asked the second time, if this is the first.
     second_due: Option<Duration>,
-    /// Where the next packet starts among the urgent inquiries, and among the rest, if one cannot hold all.
-    /// Nodes that ask the same start at different places.
+    /// Where the next packet starts among the urgent stall queries, and among the rest, if one cannot hold
+    /// all. Nodes that ask the same start at different places.
     next: [usize; 2],
     /// Every other packet goes by a relay, in case the link is broken.
     uses_relay: bool,
-    /// It has itself asked all the same since the last such packet was due, so the next is left out.
+    /// The node has itself asked all the same questions since the last relayed packet was due, so the next is
+    /// left out.
     knows_all: bool,
 }
 
@@ -97,14 +100,15 @@ impl StallQueries {
             } else if self.received.len() < STALL_QUERIES {
                 self.received.push((stall_query.clone(), expiry));
             } else {
-                // Most are answered the first time that they are shown, or never. So a new one goes first.
+                // Most queries are answered the first time that they are shown, or never. So a new one goes
+                // first.
                 self.received.truncate(KEPT_STALL_QUERIES - 1);
                 self.received.insert(0, (stall_query.clone(), expiry));
             }
         }
     }
 
-    /// `agreements` are the inquiries that the agent makes itself.
+    /// `agreements` are the queries that the agent makes itself.
     pub fn tick(&mut self, context: &mut Context, agreements: Vec<StallQuery>) {
         let outgoing = self.outgoing.take().unwrap_or_else(|| sort_by_node(context));
         self.received.retain(|&(_, expiry)| context.clock < expiry);
@@ -140,7 +144,7 @@ impl StallQueries {
             {
                 Pace::for_a_last_answer(job)
             } else if stall_queries.iter().any(says_forgotten) {
-                // The asker's next questions wait for it.
+                // The asker's next questions wait for this answer.
                 Pace { delay: Duration::ZERO, ..Pace::towards_one_node(job) }
             } else {
                 Pace::towards_one_node(job)
@@ -159,7 +163,7 @@ impl StallQueries {
             }
         }
         due.iter_mut().for_each(|kind| kind.sort_unstable());
-        // The urgent get every other packet, so that no number of idle receives puts an error off.
+        // Urgent queries get every other packet, so that no number of idle receives puts an error off.
         let in_turns =
             (0..outgoing.len()).flat_map(|place| due.iter().filter_map(move |kind| kind.get(place)));
         let per_second = STALL_QUERY_RATE.per_second.max(outgoing.len() as u32 / 2);
@@ -185,8 +189,9 @@ impl StallQueries {
 }
 
 impl Asked {
-    /// The urgent get every other place in the first packet, so that no number of idle receives puts an error off.
-    /// Any more packets are for the rest alone, since ranks spread the urgent by the channels where there are many.
+    /// Urgent queries get every other place in the first packet, so that no number of idle receives puts an
+    /// error off. Any more packets are for the rest alone, since ranks spread the urgent by the channels
+    /// where there are many.
     fn next_packets(&mut self, stall_queries: &[StallQuery]) -> Vec<Vec<StallQuery>> {
         let kinds: [Vec<_>; 2] =
             [true, false].map(|kind| stall_queries.iter().filter(|it| is_urgent(it) == kind).collect());
@@ -202,18 +207,20 @@ impl Asked {
     }
 }
 
-/// Whether a collective's error may depend on it. No node gets many of these: they go to neighbours, or to who asked.
+/// Whether a collective's error may depend on this query. No node gets many of these: they go to neighbours,
+/// or to who asked.
 fn is_urgent(stall_query: &StallQuery) -> bool {
     matches!(stall_query.topic, Topic::Collective(_) | Topic::NoSuchComm { .. } | Topic::Stuck { .. })
         && !says_forgotten(stall_query)
 }
 
-/// Whether it only says that a group has been forgotten, to a member that asks whether that was made. Every node may say so to one.
+/// Whether the query only tells a member, which asked whether a communicator was made, that it has been
+/// forgotten. Every node may say so to one.
 fn says_forgotten(stall_query: &StallQuery) -> bool {
     matches!(&stall_query.topic, Topic::NoSuchComm { expecting: true, failed_creates } if failed_creates.is_empty())
 }
 
-/// The ranks' inquiries, cut up by the nodes that they are about, with each question put once.
+/// The ranks' stall queries, cut up by the nodes that they are about, with each question put once.
 fn sort_by_node(context: &Context) -> BTreeMap<Node, Vec<StallQuery>> {
     let merge_into = |all: &mut Vec<StallQuery>, stall_query: &StallQuery| match all
         .iter_mut()

@@ -10,26 +10,29 @@ use shoal_plan::Node;
 use super::limits::{LINK_SLACK_TICKS, LISTED_SILENCES, QUIET, TICK, VERSIONS_PER_SERIES};
 use crate::range_set::RangeSet;
 
-/// Processes are given by their index on the node, so that a set takes at most a bit for each.
+/// One node's status. Processes are given by their index on the node, so that a set takes at most a bit for
+/// each.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
-    /// It rises with every change, and starts a new *series* when a silence is taken back.
+    /// The version rises with every change, and starts a new *series* when a silence is taken back.
     pub version: u32,
-    /// The counter of the heartbeat that it was made for.
+    /// The counter of the heartbeat that the status was made for.
     pub made: u32,
     /// The processes that have stopped beating.
     quiet: RangeSet,
-    /// Their silences then, in ticks. Beyond [`LISTED_SILENCES`], consecutive ones share the shortest.
+    /// The silences of `quiet` at that heartbeat, in ticks. Beyond [`LISTED_SILENCES`], consecutive ones
+    /// share the shortest.
     silences: Vec<u8>,
     /// The node has run for a while during each of those silences, and has had only short pauses.
     pub is_watched: bool,
     /// The processes in `MPI_Finalize`, unless all are done.
     pub finalizing: RangeSet,
-    /// How many of the node's spares had been recruited. Another makes the heartbeat's word on work out of date.
+    /// How many of the node's spares had been recruited. One more recruit makes the heartbeat's word on work
+    /// out of date.
     pub recruits: usize,
     /// The nodes whose links fail the probes or the data of stalled waits, each with the ticks for which they have.
     failing_links: Vec<(Node, u8)>,
-    /// See [`Membership::gateway`](super::failure_detector::FailureDetector::gateway).
+    /// See [`FailureDetector::gateway`](super::failure_detector::FailureDetector::gateway).
     pub gateway: Option<Node>,
 }
 
@@ -65,7 +68,7 @@ impl Status {
             while actual.next_if(|&(other, _)| other < local).is_some() {}
             let ticks = actual.next_if(|&(other, _)| other == local).map_or(0, |(_, ticks)| ticks);
             is_overstated |= ticks < claimed;
-            // One tick of slack keeps a turn that comes a little late from making a new version.
+            // One tick of slack keeps a run that comes a little late from making a new version.
             is_understated |= ticks > claimed.saturating_add(1);
         }
         drop(actual);
@@ -97,7 +100,7 @@ impl Status {
         self.silences.iter().all(|&ticks| TICK * ticks.into() <= QUIET + TICK)
     }
 
-    /// Whether all its silences still go on at a heartbeat that names this version.
+    /// Whether all the status's silences still go on at a heartbeat that names this version.
     pub fn holds_for(&self, version: u32) -> bool {
         self.version / VERSIONS_PER_SERIES == version / VERSIONS_PER_SERIES
     }

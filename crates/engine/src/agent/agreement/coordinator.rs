@@ -1,11 +1,13 @@
 //! Only the job evicts: one vote at a time, each by more than half of its electors.
 //!
-//! An agreement that must do without a process sends a [`EvictionRequest`] to the *chair*, which is the first node that is heard.
-//! The chair puts all that it has been asked for into one motion. Each vote is a run of Paxos whose acceptors keep nothing
-//! but their ledgers, where the [`EvictionState`] holds the highest ballot and the latest motion. So whoever hears that an
-//! elector has died also hears how it voted, and the dead need not be counted.
+//! An agreement that must do without a process sends an [`EvictionRequest`] to the *coordinator*, which is
+//! the first node that is heard. The coordinator puts all that it has been asked for into one proposal. Each
+//! vote is a run of Paxos whose acceptors keep nothing but their failure logs, where the [`EvictionState`]
+//! holds the highest ballot and the latest proposal. So whoever hears that an elector has died also hears how
+//! it voted, and the dead need not be counted.
 //!
-//! Any node may take the chair, and one does if its petition leads to nothing. That costs time, and never safety.
+//! Any node may act as coordinator, and one does if its request leads to nothing. That costs time, and never
+//! safety.
 
 use std::time::Duration;
 
@@ -41,7 +43,7 @@ pub struct EvictionRequest {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Coordinator {
     own: Option<OwnEvictionRequest>,
-    /// Those of other nodes, each with the time of its expiry.
+    /// The requests of other nodes, each with the time of its expiry.
     received: Vec<(Node, EvictionRequest, Duration)>,
     ballot_phase: Option<BallotPhase>,
     /// The latest stage of a vote that has been seen here, and when it was first seen.
@@ -51,10 +53,11 @@ pub struct Coordinator {
 #[derive(Serialize, Deserialize)]
 struct OwnEvictionRequest {
     coordinator: Node,
-    /// Since when chairs have been waited for, with no vote carried by one that had the petition.
+    /// Since when coordinators have been waited for, with no vote carried by one that had the eviction
+    /// request.
     since: Duration,
     term: u32,
-    /// What was last sent. It is repeated until the chair has noted it.
+    /// What was last sent. It is repeated until the coordinator has noted it.
     sent: EvictionRequest,
     retry: Option<Retry>,
 }
@@ -63,7 +66,7 @@ struct OwnEvictionRequest {
 #[derive(Serialize, Deserialize)]
 struct BallotPhase {
     stage: Stage,
-    /// The nodes whose ledgers have been at that stage.
+    /// The nodes whose failure logs have been at that stage.
     ayes: RangeSet,
     /// By node.
     retries: Vec<Retry>,
@@ -86,7 +89,7 @@ impl EvictionRequest {
             && self.spares.covers(&other.spares)
     }
 
-    /// What is left to grant of it, if processes count as silent after `limit`.
+    /// What is left to grant of the request, if processes count as silent after `limit`.
     fn eviction_proposal(&self, context: &Context, limit: Duration) -> Option<EvictionProposal> {
         let Context { job, clock, detector, .. } = context;
         let silent = self.silent.intersection(&detector.silent(job, *clock, limit));
@@ -97,7 +100,7 @@ impl EvictionRequest {
 }
 
 impl Coordinator {
-    /// Returns the answer.
+    /// Takes a message about the job's votes, and returns the answer.
     pub fn hear(&mut self, context: &Context, from: Node, message: Message) -> Option<Message> {
         match message {
             Message::EvictionRequest(eviction_request) => {
@@ -156,7 +159,7 @@ impl Coordinator {
         let is_coordinator = coordinator == context.job.node;
         let is_impatient = self.eviction_request(context, transmitter, coordinator, &wanted);
         self.received.iter().for_each(|(_, eviction_request, _)| wanted.add(eviction_request));
-        // A motion that is under way is seen through, or it would evict somebody long after the fault.
+        // A proposal that is under way is seen through, or it would evict somebody long after the fault.
         if !(is_coordinator || is_impatient)
             || !has_eviction_proposal && wanted.eviction_proposal(context, SILENCE).is_none()
         {
@@ -172,7 +175,7 @@ impl Coordinator {
         self.count(context, transmitter, &wanted)
     }
 
-    /// Sends the chair what this node needs. Returns whether it has waited for too long.
+    /// Sends the coordinator what this node needs. Returns whether it has waited for too long.
     fn eviction_request(
         &mut self,
         context: &mut Context,
@@ -194,7 +197,7 @@ impl Coordinator {
         };
         let own = self.own.get_or_insert_with(fresh);
         if (own.term, own.coordinator) != (term, coordinator) {
-            // Only a chair that has noted the petition and carried a vote earns more time.
+            // Only a coordinator that has noted the eviction request and carried a vote earns more time.
             if own.term != term && own.retry.is_none() {
                 own.since = clock;
             }
@@ -210,7 +213,7 @@ impl Coordinator {
         clock >= own.since + EVICTION_REQUEST_LIFE + stagger(context)
     }
 
-    /// Another's ballot is given time to end. The chair gives the least.
+    /// Another node's ballot is given time to end. The coordinator gives the least.
     fn may_open_ballot(&self, context: &mut Context, is_coordinator: bool) -> bool {
         let (stage, seen_at) = self.seen;
         let patience = match is_coordinator {
@@ -233,14 +236,14 @@ impl Coordinator {
         self.forget_if_overtaken(context);
     }
 
-    /// A ballot ends when the ledger has a higher one, or the next term.
+    /// A ballot ends when the failure log has a higher one, or the next term.
     fn forget_if_overtaken(&mut self, context: &Context) {
         self.ballot_phase.take_if(|ballot_phase| {
             ballot_phase.stage != context.detector.failure_log().eviction_state.stage()
         });
     }
 
-    /// Takes this node's ballot as far as its ayes allow. Returns whether the motion has been carried.
+    /// Takes this node's ballot as far as its ayes allow. Returns whether the proposal has been carried.
     fn count(
         &mut self,
         context: &mut Context,
@@ -249,7 +252,8 @@ impl Coordinator {
     ) -> bool {
         let Some(ballot_phase) = &mut self.ballot_phase else { return false };
         let Context { job, clock, detector, .. } = context;
-        // The ayes of nodes that have since fallen silent do not count: the chair may be the one that is cut off.
+        // The ayes of nodes that have since fallen silent do not count: the coordinator may be the one that
+        // is cut off.
         let present = detector.present_nodes(job, *clock);
         let ayes = ballot_phase.ayes.intersection(&present);
         if !detector.is_majority(job, &ayes) {
@@ -271,7 +275,7 @@ impl Coordinator {
         }
         let stalest = ayes.below(job.nodes()).map(|node| detector.silence(node, *clock)).max();
         let limit = SILENCE.max(stalest.unwrap_or_default() + EVICTION_MARGIN);
-        // An earlier ballot's motion may have been carried, so it must be moved again.
+        // An earlier ballot's proposal may have been carried, so it must be moved again.
         let earlier =
             eviction_state.eviction_proposal.clone().map(|(_, eviction_proposal)| eviction_proposal);
         let Some(mut eviction_proposal) =
@@ -280,7 +284,7 @@ impl Coordinator {
             return false;
         };
         if earlier.is_none() {
-            // These got their ranks where no majority could be asked.
+            // These spares got their ranks where no majority could be asked.
             eviction_proposal
                 .enrolled
                 .add(&context.detector.failure_log().recruited.without(&eviction_state.enrolled));
@@ -296,7 +300,7 @@ impl Coordinator {
     }
 }
 
-/// What this node adds to a wait, so that the nodes do not all take the chair at once.
+/// What this node adds to a wait, so that the nodes do not all become coordinator at once.
 fn stagger(context: &Context) -> Duration {
     RIVAL_TIMEOUT * context.job.node as u32 / context.job.nodes() as u32
 }

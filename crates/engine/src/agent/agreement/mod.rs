@@ -1,8 +1,8 @@
 //! Agreement among agents: one run of Paxos for each agree, shrink or rebuild.
 //!
-//! The acceptors are the nodes that have a member which has not failed, and both phases need all of them. The [proposer] is the
-//! first that is not silent, from a place that depends on the communicator. Its first phase doubles as a roll call: a node's
-//! promise comes with a tally of its members' entries.
+//! The acceptors are the nodes that have a member which has not failed, and both phases need all of them. The
+//! [proposer] is the first that is not silent, from a place that depends on the communicator. Its first phase
+//! doubles as a roll call: a node's promise comes with its members' [`Votes`].
 //!
 //! So an agreement evicts nobody. To do without a member that is silent, it asks the job's [coordinator] for a vote, and waits
 //! until the [`FailureLog`] shows that member as failed. docs/design/failures.md proves that only one side can then go on.
@@ -37,20 +37,21 @@ use crate::range_set::RangeSet;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the agreement, or may
-    /// have missed that the node `is_ready`, with its tally complete.
+    /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the
+    /// agreement, or may have missed that the node `is_ready`, with all its members' votes.
     CreateQuery {
         participants: Participants,
         is_ready: bool,
     },
-    /// The answer, while the proposer waits for other nodes.
+    /// The answer to a reminder, while the proposer waits for other nodes.
     Patience,
     /// `members`: those on the receiving node.
     Prepare {
         ballot: Ballot,
         members: RangeSet,
     },
-    /// Also the answer to a ballot that is too low, and sent unasked when the tally is complete.
+    /// The answer to `Prepare`, and to a ballot that is too low. It is also sent unasked when the node's
+    /// votes are complete.
     Promise {
         promised: Ballot,
         accepted: Option<(Ballot, Decision)>,
@@ -73,20 +74,20 @@ pub enum Message {
         /// When the request that it answers was sent.
         asked_at: Duration,
     },
-    /// To the chair, which answers with its digest.
+    /// To the coordinator, which answers with the request's digest.
     EvictionRequest(EvictionRequest),
     Noted(u32),
-    /// From the chair, whose ledger holds its ballot and its motion.
+    /// From the coordinator, whose failure log holds its ballot and its proposal.
     BallotPhase,
-    /// The answer: where the node's ledger stands now that it has the chair's.
+    /// The answer: where the node's failure log stands now that it has the coordinator's.
     Vote(Stage),
     /// Asks a node of spares only whether it answers. It does so as if none were wanted.
     Hail,
 }
 
 impl Message {
-    /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so they must bring
-    /// the decision's failures with them. And who proposes follows from the ledger.
+    /// A node forgets a decision once its ranks have it. Its votes on that agreement then count again, so
+    /// they must bring the decision's failures with them. And who proposes follows from the failure log.
     fn needs_failure_log(&self) -> bool {
         !matches!(
             self,
@@ -102,7 +103,7 @@ pub struct Votes {
     departed: RangeSet,
     flags: [u32; 2],
     acknowledged: usize,
-    /// The first to have entered with each purpose.
+    /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
 }
 
@@ -153,9 +154,9 @@ struct Instance {
     /// The digest of the decision, once that is known to have been chosen.
     decided: Option<u32>,
     opened_at: Duration,
-    /// When a message last came for it, or a rank of this node was last in it.
+    /// When a message last came for the agreement, or a rank of this node was last in it.
     used_at: Duration,
-    /// From the latest `Prepare`: the members here that it waits for.
+    /// From the latest `Prepare`: the members here that the proposer waits for.
     awaited: RangeSet,
     /// Known from an entry or a reminder.
     participants: Option<Participants>,
@@ -225,7 +226,7 @@ impl Agreements {
                 instance.decided.get_or_insert(*digest);
             }
         }
-        // A vote that is carried here lets the agreements go on in the same turn.
+        // A vote that is carried here lets the agreements go on in the same run.
         loop {
             let mut wanted = EvictionRequest::default();
             for (&key, instance) in &mut self.instances {
@@ -280,7 +281,7 @@ impl Instance {
         self.accepted.as_ref().map(|(_, decision)| decision).filter(|decision| digest(decision) == decided)
     }
 
-    /// Returns the answer.
+    /// Takes a message about this agreement, and returns the answer.
     fn hear(
         &mut self,
         context: &mut Context,
@@ -324,7 +325,7 @@ impl Instance {
         }
     }
 
-    /// The tally takes the members in it off the list of the awaited.
+    /// Makes this node's promise. The members whose votes it carries are no longer awaited.
     fn promise(&mut self, context: &Context, key: AgreementKey) -> Message {
         let votes = Votes::of(context, key);
         self.awaited = votes.missing_from(context, &self.awaited);
@@ -356,7 +357,7 @@ impl Instance {
             (self.proposer, self.participants) = (None, None);
         }
         if !entrants.is_empty() && self.is_hopeless(context) {
-            // A decision may yet count them, so they must not get an error and stay.
+            // A decision may yet count these ranks, so they must not get an error and stay.
             context.record(&FailureLog { withdrawn: entrants, ..FailureLog::default() });
         }
     }
@@ -448,7 +449,7 @@ impl Votes {
         purposes: Vec::new(),
     };
 
-    /// That of this node.
+    /// The votes of this node's members.
     fn of(context: &Context, key: AgreementKey) -> Self {
         let mut votes = Self::EMPTY;
         for (sorted_index, entry) in context.attendance.of(key) {
@@ -479,7 +480,7 @@ impl Votes {
         }
     }
 
-    /// Those of `members` that have not failed, and are not in the tally.
+    /// Those of `members` that have not failed, and have neither entered nor departed.
     fn missing_from(&self, context: &Context, members: &RangeSet) -> RangeSet {
         members.without(&self.entered).without(&self.departed).without(context.detector.failed())
     }

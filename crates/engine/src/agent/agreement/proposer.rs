@@ -1,4 +1,5 @@
-//! The node that calls the roll, proposes and announces. Its own vote reaches it like any other.
+//! An agreement's proposer: the node that calls the roll, proposes and announces. Its own vote reaches it
+//! like any other.
 
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub struct Proposer {
     /// The digest of that decision.
     recalled: Option<u32>,
     recruiter: Recruiter,
-    /// What it needs of the job, and since when it has needed anything.
+    /// What the proposer needs of the job, and since when it has needed anything.
     pub eviction_request: EvictionRequest,
     eviction_requests_since: Option<Duration>,
     /// Too few nodes answer, in the communicator or in the job.
@@ -47,7 +48,7 @@ enum Phase {
 struct Voter {
     node: Node,
     members: RangeSet,
-    /// Whether it has promised, accepted or learned, as the phase requires.
+    /// Whether the node has promised, accepted or learned, as the phase requires.
     has_answered: bool,
     votes: Votes,
     retry: Retry,
@@ -118,7 +119,7 @@ impl Proposer {
         voter.retry.note_answer(context.clock, false);
     }
 
-    /// If this node is still waited for, it need not wait for its turn among the polls.
+    /// If `node` is still waited for, it need not wait for its turn among the polls.
     pub fn hurry(&mut self, node: Node) {
         if let Ok(index) = self.voters.binary_search_by_key(&node, |voter| voter.node) {
             self.voters[index].retry.is_polling = false;
@@ -133,7 +134,8 @@ impl Proposer {
         key: AgreementKey,
         decided: &mut Option<u32>,
     ) -> bool {
-        // Spares stay in it while their reservations are renewed, or the wait for the chair would start afresh each time.
+        // Standbys stay in the request while their reservations are renewed, or the wait for the coordinator
+        // would start afresh each time.
         let spares =
             self.eviction_request.spares.without(&context.detector.failure_log().eviction_state.enrolled);
         self.eviction_request = EvictionRequest { spares, ..EvictionRequest::default() };
@@ -221,7 +223,7 @@ impl Proposer {
         let (mut absent, mut mute, mut awaited) = (Vec::new(), Vec::new(), Vec::new());
         for (index, voter) in self.voters.iter_mut().enumerate() {
             if detector.is_absent(job, voter.node, *clock, SILENCE) {
-                // It is not being asked, so its deadline starts afresh if it comes back.
+                // The node is not being asked, so its deadline starts afresh if it comes back.
                 voter.retry.suspend();
                 absent.extend(voter.members.ranges());
                 continue;
@@ -238,7 +240,7 @@ impl Proposer {
                 voter.retry.suspend();
                 continue;
             }
-            // One that is past its deadline is still asked, since it may answer before it is evicted.
+            // A node that is past its deadline is still asked, since it may answer before it is evicted.
             awaited.push(index);
             if voter.retry.is_past_deadline(context) {
                 mute.extend(voter.members.ranges());
@@ -250,7 +252,8 @@ impl Proposer {
         Count { obstacles: EvictionRequest { silent, mute, ..EvictionRequest::default() }, awaited }
     }
 
-    /// Sends the phase's message to those that are due for it. The fewer are left, the sooner it is repeated.
+    /// Sends the phase's message to the voters that are due for it. The fewer are left, the sooner it is
+    /// repeated.
     fn ask(
         &mut self,
         context: &mut Context,
@@ -298,7 +301,8 @@ impl Proposer {
             }
             _ => RangeSet::default(),
         };
-        // They get their votes before their ranks, or a fault just after the rebuild could leave the new group no majority.
+        // They get their votes before their ranks, or a fault just after the rebuild could leave the new
+        // communicator no majority.
         let voteless = spares.without(&context.detector.failure_log().eviction_state.enrolled);
         let is_enough = spares.len() >= excluded.saturating_add(failed.len() + departed.len());
         if is_enough

@@ -1,7 +1,8 @@
 //! Getting an agreement's messages through: repeats with back-off, and relays round a broken link.
 //!
-//! What a turn has for one node shares packets, and the budgets count packets. A ping waits in the same queues as they do,
-//! so its answer shows that all before it have left those. That keeps the queues short on a link of any speed.
+//! What one run of the agent has for one node shares packets, and the budgets count packets. A ping waits in
+//! the same queues as they do, so its answer shows that all before it have left those. That keeps the queues
+//! short on a link of any speed.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -31,7 +32,7 @@ pub struct Retry {
     longest_pause: Duration,
     /// The tries since the last answer, and the time of the first.
     unanswered: Option<(u32, Duration)>,
-    /// Since the first of those, the node has sent something about another agreement.
+    /// Since the first of those tries, the node has sent something about another agreement.
     is_node_talking: bool,
     /// An answer has come, but not the one that is waited for.
     pub is_polling: bool,
@@ -53,7 +54,8 @@ impl Retry {
         }
     }
 
-    /// For one that goes only when the other end has been quiet, and less often each time that it asks for patience.
+    /// For a message that goes only when the other end has been quiet, and less often each time that it asks
+    /// for patience.
     pub fn when_quiet(clock: Duration, nodes: usize, longest_pause: Duration) -> Self {
         let retry = Self::now(clock, nodes);
         let pause = 2 * retry.first_wait;
@@ -65,7 +67,8 @@ impl Retry {
         self.first_wait = first_wait(nodes);
     }
 
-    /// The least goes first. A repeat must not wait behind a round of polls, since its deadline is running.
+    /// A sort key: the least goes first. A repeat must not wait behind a round of polls, since its deadline
+    /// is running.
     pub fn precedence(&self) -> impl Ord + use<> {
         (self.unanswered.is_none(), self.due)
     }
@@ -117,7 +120,8 @@ impl Transmitter {
         self.heard.retain(|_, (_, at)| clock < *at + ANSWER_DEADLINE);
     }
 
-    /// Returns whether the node's last packet was about the same agreement, and came in the same turn.
+    /// Rerun of the agents whether the node's last packet was about the same agreement, and came in the same
+    /// run of the agent.
     pub fn note_packet(
         &mut self,
         from: Node,

@@ -20,22 +20,23 @@ use crate::range_set::RangeSet;
 /// Nothing acknowledges the release of a reservation, which would otherwise hold up other rebuilds until it lapses.
 const RELEASE_COPIES: usize = 3;
 
-/// This node's reserved spares. One that has been released stays for a while, with none.
+/// This node's reserved spares. A reservation that has been released stays for a while, with no spares.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Reservations(BTreeMap<AgreementKey, Reservation>);
 
 #[derive(Serialize, Deserialize)]
 struct Reservation {
     spares: RangeSet,
-    /// Nobody may be left to release it.
+    /// When the reservation lapses, since nobody may be left to release it.
     expiry: Duration,
-    /// Who last asked for it, and when by that node's clock.
+    /// Who last asked for the spares, and when by that node's clock.
     request: (Node, Duration),
     is_released: bool,
 }
 
 impl Reservations {
-    /// Reserves as many as are wanted, or all that are left. `None` if it is too early to say how many are left.
+    /// Reserves as many spares as are wanted, or all that are left. `None` if it is too early to say how many
+    /// are left.
     pub fn reserve(
         &mut self,
         context: &Context,
@@ -56,7 +57,7 @@ impl Reservations {
         if free.len() < wanted && free != idle {
             return None;
         }
-        // Those that it had come first, since a proposal may already name them.
+        // The spares that this agreement had come first, since a proposal may already name them.
         let kept = self.0.remove(&key).map_or_else(RangeSet::default, |it| it.spares.intersection(&free));
         let fresh = free.without(&kept);
         let spares: RangeSet = kept.below(job.size()).chain(fresh.below(job.size())).take(wanted).collect();
@@ -111,7 +112,7 @@ impl Recruiter {
         }
     }
 
-    /// So many reserved spares, or all that are left if those are fewer. `None` while that is not settled.
+    /// `count` reserved spares, or all that are left if those are fewer. `None` while that is not settled.
     pub fn secure(
         &mut self,
         context: &mut Context,
@@ -126,7 +127,7 @@ impl Recruiter {
         for node in job.nodes_of(&idle) {
             let wanted = count.saturating_sub(secured.len() + expected).min(idle.within(job.on(node)).len());
             if context.detector.is_absent(job, node, clock, SILENCE) {
-                // It is not being asked, so its deadline starts afresh if it comes back.
+                // The node is not being asked, so its deadline starts afresh if it comes back.
                 self.0.remove(&node);
                 continue;
             }
@@ -138,7 +139,7 @@ impl Recruiter {
             let request = self.0.entry(node).or_insert_with(fresh);
             let is_spoilt = request.granted.as_ref().is_some_and(|(spares, _)| !idle.covers(spares));
             if request.wanted != wanted && !request.retry.is_polling {
-                // It has yet to answer, so its deadline runs on.
+                // The node has yet to answer, so its deadline runs on.
                 (request.wanted, request.changed_at, request.granted) = (wanted, clock, None);
             } else if request.wanted != wanted || is_spoilt {
                 *request = fresh();
@@ -159,7 +160,8 @@ impl Recruiter {
             givers.push(node);
         }
         if let Some(since) = waits_since {
-            // Neither may what it holds lapse meanwhile, nor the waits for several nodes add up.
+            // The reservations already held must not lapse meanwhile, and the waits for several nodes must
+            // not add up.
             self.confirm(context, transmitter, key, &givers);
             if clock >= since + LONGEST_RETRY {
                 self.hail(context, transmitter, key, job.nodes_of(&idle));
