@@ -54,7 +54,7 @@ pub(crate) struct Report {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
     #[default]
-    ActiveComms,
+    Working,
     /// An idle spare, or a rank in `MPI_Finalize`: the job may end as far as it is concerned.
     Done,
     /// The rank has come through the last barrier, so every process is done.
@@ -313,7 +313,7 @@ pub(crate) struct EvictionState {
     /// The highest ballot of this term. A node that holds it votes in no lower one.
     pub ballot: Ballot,
     /// The proposal of this term that has the highest ballot.
-    pub eviction_proposal: Option<(Ballot, EvictionProposal)>,
+    pub proposal: Option<(Ballot, EvictionProposal)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -363,29 +363,29 @@ impl FailureLog {
 
 impl EvictionState {
     pub fn stage(&self) -> Stage {
-        let is_moved = self.eviction_proposal.as_ref().is_some_and(|(ballot, _)| *ballot == self.ballot);
+        let is_moved = self.proposal.as_ref().is_some_and(|(ballot, _)| *ballot == self.ballot);
         Stage { term: self.term, ballot: self.ballot, is_moved }
     }
 
     /// The next term, in which the proposal holds.
     pub fn carried(self) -> Self {
-        let (_, eviction_proposal) = self.eviction_proposal.unwrap_or_default();
+        let (_, proposal) = self.proposal.unwrap_or_default();
         Self {
             term: self.term.saturating_add(1),
-            evicted: self.evicted.union(&eviction_proposal.evicted),
-            enrolled: self.enrolled.union(&eviction_proposal.enrolled),
+            evicted: self.evicted.union(&proposal.evicted),
+            enrolled: self.enrolled.union(&proposal.enrolled),
             ..Self::default()
         }
     }
 
     fn merge(&mut self, other: &Self) {
-        let moved_in = |it: &Self| it.eviction_proposal.as_ref().map(|&(ballot, _)| ballot);
+        let moved_in = |it: &Self| it.proposal.as_ref().map(|&(ballot, _)| ballot);
         if other.term > self.term {
             self.clone_from(other);
         } else if other.term == self.term {
             self.ballot = self.ballot.max(other.ballot);
             if moved_in(other) > moved_in(self) {
-                self.eviction_proposal.clone_from(&other.eviction_proposal);
+                self.proposal.clone_from(&other.proposal);
             }
         }
     }
@@ -437,15 +437,15 @@ mod tests {
 
     /// A log in which the first proposal has been carried.
     fn eviction(evicted: SortedIndex) -> FailureLog {
-        let eviction_state = eviction_proposal(0, 1, evicted).eviction_state.carried();
+        let eviction_state = proposal(0, 1, evicted).eviction_state.carried();
         FailureLog { eviction_state, ..FailureLog::default() }
     }
 
-    fn eviction_proposal(term: u32, round: u32, evicted: SortedIndex) -> FailureLog {
+    fn proposal(term: u32, round: u32, evicted: SortedIndex) -> FailureLog {
         let (ballot, evicted) = (Ballot { round, proposer: 0 }, RangeSet::of(evicted));
-        let eviction_proposal = Some((ballot, EvictionProposal { evicted, ..EvictionProposal::default() }));
+        let proposal = Some((ballot, EvictionProposal { evicted, ..EvictionProposal::default() }));
         FailureLog {
-            eviction_state: EvictionState { term, ballot, eviction_proposal, ..EvictionState::default() },
+            eviction_state: EvictionState { term, ballot, proposal, ..EvictionState::default() },
             ..FailureLog::default()
         }
     }
@@ -466,7 +466,7 @@ mod tests {
 
     #[test]
     fn an_evicted_process_can_neither_evict_nor_abort_but_can_die() {
-        let (majority, outcast) = (eviction(4), merged([&eviction_proposal(0, 9, 1), &abort(4), &death(4)]));
+        let (majority, outcast) = (eviction(4), merged([&proposal(0, 9, 1), &abort(4), &death(4)]));
         assert_eq!(merged([&majority, &outcast]), merged([&majority, &death(4)]));
     }
 
@@ -496,20 +496,12 @@ mod tests {
             ..FailureLog::default()
         };
         let moved = |round, evicted| {
-            let mut failure_log = eviction_proposal(1, round, evicted);
+            let mut failure_log = proposal(1, round, evicted);
             failure_log.eviction_state.evicted = RangeSet::of(5);
             failure_log
         };
-        let mut facts = [
-            eviction(5),
-            moved(1, 6),
-            moved(2, 7),
-            eviction_proposal(0, 3, 4),
-            death(3),
-            abort(1),
-            abort(2),
-            rest,
-        ];
+        let mut facts =
+            [eviction(5), moved(1, 6), moved(2, 7), proposal(0, 3, 4), death(3), abort(1), abort(2), rest];
         let all = merged(&facts);
         assert_eq!(all.failed(), [3, 5, 8].into_iter().collect());
         assert_eq!((&all.unfinished, &all.recovered), (&RangeSet::of(8), &RangeSet::of(3)));

@@ -32,13 +32,13 @@ use crate::range_set::RangeSet;
 pub struct Offer {
     /// The broadcast's number at the sender, which the answer lists.
     pub number: usize,
-    error_broadcast: ErrorBroadcast,
+    broadcast: ErrorBroadcast,
     life_ms: u32,
 }
 
 impl Offer {
     pub fn is_revocation(&self) -> bool {
-        self.error_broadcast.comm_error.revoked
+        self.broadcast.comm_error.revoked
     }
 }
 
@@ -76,7 +76,7 @@ struct Round {
 
 #[derive(Serialize, Deserialize)]
 struct Held {
-    error_broadcast: ErrorBroadcast,
+    broadcast: ErrorBroadcast,
     shown_at: Option<Duration>,
     expiry: Duration,
     /// The nodes that are known to have the broadcast.
@@ -104,14 +104,13 @@ impl ErrorBroadcasts {
             let unseen = awaited().filter(|&number| number >= first_waiting);
             shown.extend(unseen.chain(awaited().filter(has_made_way)).take(AWAITED_ERROR_BROADCASTS));
             let reported = reports.iter().flat_map(|report| &report.errors);
-            let reported =
-                reported.filter_map(|error_broadcast| self.numbers.get(&error_broadcast.subject()).copied());
+            let reported = reported.filter_map(|broadcast| self.numbers.get(&broadcast.subject()).copied());
             shown.extend(reported.filter(has_made_way).take(AWAITED_ERROR_BROADCASTS));
             shown.extend(self.replays().take(ERROR_BROADCASTS));
             shown.sort_unstable();
             shown.dedup();
         }
-        shown.iter().map(|number| self.held[number].error_broadcast.clone()).collect()
+        shown.iter().map(|number| self.held[number].broadcast.clone()).collect()
     }
 
     /// The numbers of the broadcasts that have made way in the view, from the first that is now shown again.
@@ -166,8 +165,8 @@ impl ErrorBroadcasts {
     /// Takes the errors that the node's own ranks have found. Returns whether any is new.
     pub fn take_reported(&mut self, context: &Context) -> bool {
         let known = self.last_number;
-        for error_broadcast in context.reports.iter().flat_map(|report| &report.errors) {
-            self.add(context, context.job.node, (error_broadcast, ERROR_BROADCAST_LIFE));
+        for broadcast in context.reports.iter().flat_map(|report| &report.errors) {
+            self.add(context, context.job.node, (broadcast, ERROR_BROADCAST_LIFE));
         }
         self.last_number > known
     }
@@ -176,20 +175,15 @@ impl ErrorBroadcasts {
     pub fn take_offers(&mut self, context: &Context, from: Node, offers: &[Offer]) -> RangeSet {
         let is_taken = |offer: &&Offer| {
             let life = ERROR_BROADCAST_LIFE.min(Duration::from_millis(offer.life_ms.into()));
-            self.add(context, from, (&offer.error_broadcast, life))
+            self.add(context, from, (&offer.broadcast, life))
         };
         offers.iter().filter(is_taken).map(|offer| offer.number.min(u32::MAX as usize)).collect()
     }
 
     /// Holds a broadcast. Returns false if it must be offered again, for want of room.
-    fn add(
-        &mut self,
-        context: &Context,
-        from: Node,
-        (error_broadcast, life): (&ErrorBroadcast, Duration),
-    ) -> bool {
-        let (subject, expiry) = (error_broadcast.subject(), context.clock + life);
-        if context.detector.failure_log().eviction_state.evicted.contains(error_broadcast.author) {
+    fn add(&mut self, context: &Context, from: Node, (broadcast, life): (&ErrorBroadcast, Duration)) -> bool {
+        let (subject, expiry) = (broadcast.subject(), context.clock + life);
+        if context.detector.failure_log().eviction_state.evicted.contains(broadcast.author) {
             return true;
         }
         if let Some(&number) = self.numbers.get(&subject) {
@@ -203,11 +197,9 @@ impl ErrorBroadcasts {
             }
         }
         if let Some(&number) = self.numbers.get(&subject) {
-            let nodes = &self.held[&number].error_broadcast.nodes;
-            let (is_as_wide, is_wider) =
-                (error_broadcast.nodes.covers(nodes), !nodes.covers(&error_broadcast.nodes));
-            let number =
-                if is_wider { self.widen_one(context, number, &error_broadcast.nodes) } else { number };
+            let nodes = &self.held[&number].broadcast.nodes;
+            let (is_as_wide, is_wider) = (broadcast.nodes.covers(nodes), !nodes.covers(&broadcast.nodes));
+            let number = if is_wider { self.widen_one(context, number, &broadcast.nodes) } else { number };
             if is_as_wide {
                 self.note_holder(from, &RangeSet::of(number));
             }
@@ -216,11 +208,11 @@ impl ErrorBroadcasts {
         if self.held.len() == KEPT_ERROR_BROADCASTS {
             return false;
         }
-        let (error_broadcast, holders) = (error_broadcast.clone(), RangeSet::of(from));
-        let is_hurried = error_broadcast.link.is_some() && self.held.len() < HURRIED_ERROR_BROADCASTS;
+        let (broadcast, holders) = (broadcast.clone(), RangeSet::of(from));
+        let is_hurried = broadcast.link.is_some() && self.held.len() < HURRIED_ERROR_BROADCASTS;
         self.insert(
             context,
-            Held { error_broadcast, shown_at: None, expiry, holders, is_hurried, is_still_needed: false },
+            Held { broadcast, shown_at: None, expiry, holders, is_hurried, is_still_needed: false },
         );
         true
     }
@@ -228,7 +220,7 @@ impl ErrorBroadcasts {
     /// Holds a new broadcast, notes who is owed it, and returns its number.
     fn insert(&mut self, context: &Context, held: Held) -> usize {
         self.last_number += 1;
-        self.numbers.insert(held.error_broadcast.subject(), self.last_number);
+        self.numbers.insert(held.broadcast.subject(), self.last_number);
         for node in held.receivers(context) {
             self.owed.entry(node).or_default().add(&RangeSet::of(self.last_number));
         }
@@ -249,7 +241,7 @@ impl ErrorBroadcasts {
         self.owed.retain(|_, owed| keeps_any(owed));
         self.rounds.retain(|_, round| keeps_any(&mut round.numbers));
         let held = self.held.remove(&number).expect("it is held");
-        self.numbers.remove(&held.error_broadcast.subject());
+        self.numbers.remove(&held.broadcast.subject());
         held
     }
 
@@ -274,9 +266,8 @@ impl ErrorBroadcasts {
     /// Owes a node that is no neighbour the broadcasts that the whole job carries. Its link may be the last
     /// between the two sides of a cut.
     pub fn include(&mut self, context: &Context, node: Node) {
-        let is_due = |held: &Held| {
-            held.error_broadcast.nodes.len() >= context.job.nodes() && !held.holders.contains(node)
-        };
+        let is_due =
+            |held: &Held| held.broadcast.nodes.len() >= context.job.nodes() && !held.holders.contains(node);
         let due: RangeSet =
             self.held.iter().filter(|(_, held)| is_due(held)).map(|(&number, _)| number).collect();
         if !due.is_empty() {
@@ -288,7 +279,7 @@ impl ErrorBroadcasts {
     pub fn widen(&mut self, context: &Context, node: Node) {
         let all = RangeSet::from(0..context.job.nodes());
         for number in self.owed.get(&node).cloned().unwrap_or_default().below(usize::MAX) {
-            if !self.held[&number].error_broadcast.nodes.covers(&all) {
+            if !self.held[&number].broadcast.nodes.covers(&all) {
                 self.widen_one(context, number, &all);
             }
         }
@@ -298,7 +289,7 @@ impl ErrorBroadcasts {
     /// nothing of the wider one.
     fn widen_one(&mut self, context: &Context, number: usize, nodes: &RangeSet) -> usize {
         let mut held = self.remove(number);
-        held.error_broadcast.nodes.add(nodes);
+        held.broadcast.nodes.add(nodes);
         self.insert(context, Held { holders: RangeSet::EMPTY, shown_at: None, ..held })
     }
 
@@ -321,9 +312,9 @@ impl ErrorBroadcasts {
         let was_full = self.held.len() == KEPT_ERROR_BROADCASTS;
         let expired = self.held.iter().filter(|(_, held)| context.clock >= held.expiry);
         for number in expired.map(|(&number, _)| number).collect::<Vec<_>>() {
-            let Held { error_broadcast, is_still_needed, .. } = self.remove(number);
+            let Held { broadcast, is_still_needed, .. } = self.remove(number);
             if is_still_needed {
-                self.add(context, context.job.node, (&error_broadcast, ERROR_BROADCAST_LIFE));
+                self.add(context, context.job.node, (&broadcast, ERROR_BROADCAST_LIFE));
             }
         }
         let excess = self.held.range(self.first_shown..).count().saturating_sub(ERROR_BROADCASTS);
@@ -353,16 +344,15 @@ impl ErrorBroadcasts {
 impl Held {
     fn offer(&self, number: usize, clock: Duration) -> Offer {
         let life_ms = self.expiry.saturating_sub(clock).as_millis() as u32;
-        Offer { number, error_broadcast: self.error_broadcast.clone(), life_ms }
+        Offer { number, broadcast: self.broadcast.clone(), life_ms }
     }
 
     /// For a revocation: this node's neighbours among all the broadcast's nodes, unless they have it.
     fn receivers_if_unheard(&self, Context { job, .. }: &Context) -> Vec<Node> {
-        if !self.error_broadcast.comm_error.revoked {
+        if !self.broadcast.comm_error.revoked {
             return Vec::new();
         }
-        let nodes: Vec<_> =
-            self.error_broadcast.nodes.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
+        let nodes: Vec<_> = self.broadcast.nodes.union(&RangeSet::of(job.node)).below(job.nodes()).collect();
         let neighbours = ring_neighbours(nodes.partition_point(|&node| node < job.node), nodes.len());
         neighbours.into_iter().map(|index| nodes[index]).filter(|&it| !self.holders.contains(it)).collect()
     }
@@ -370,15 +360,14 @@ impl Held {
     /// This node's neighbours among the broadcast's nodes that are heard, unless they have it.
     fn receivers(&self, context: &Context) -> Vec<Node> {
         let Context { job, detector, .. } = context;
-        let heard = self.error_broadcast.nodes.intersection(detector.ring()).union(&RangeSet::of(job.node));
+        let heard = self.broadcast.nodes.intersection(detector.ring()).union(&RangeSet::of(job.node));
         let nodes: Vec<_> = heard.below(job.nodes()).collect();
         let (own, count) = (nodes.partition_point(|&node| node < job.node), nodes.len());
         let mut neighbours = ring_neighbours(own, count);
         if self.is_hurried && count > FAR_RECEIVERS {
             let stride = count.div_ceil(FAR_RECEIVERS);
             let near = (1..=stride / 2).flat_map(|step| [step, count - step]);
-            let far =
-                (stride..count).step_by(stride).filter(|_| job.own().contains(&self.error_broadcast.author));
+            let far = (stride..count).step_by(stride).filter(|_| job.own().contains(&self.broadcast.author));
             neighbours.extend(near.chain(far).map(|step| (own + step) % count));
             neighbours.sort_unstable();
             neighbours.dedup();

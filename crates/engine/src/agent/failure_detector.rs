@@ -213,8 +213,8 @@ impl FailureDetector {
         let usable: Vec<_> = self.ring.below(job.nodes()).filter(is_usable).collect();
         self.relays_tried += 1;
         // Steps of the golden ratio leave no node out for long, and do not stay in one rack.
-        let tick = (self.relays_tried as u32).wrapping_mul(0x9e37_79b9);
-        usable.get(((u64::from(tick) * usable.len() as u64) >> 32) as usize).copied()
+        let fraction = (self.relays_tried as u32).wrapping_mul(0x9e37_79b9);
+        usable.get(((u64::from(fraction) * usable.len() as u64) >> 32) as usize).copied()
     }
 
     pub fn record(&mut self, job: &JobMap, clock: Duration, news: &FailureLog) {
@@ -256,8 +256,8 @@ impl FailureDetector {
     ) {
         self.make_up_for_suspensions(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
-        for (local, sorted_index) in job.own().enumerate() {
-            if self.derived.failed.contains(sorted_index) {
+        for (local, process) in job.own().enumerate() {
+            if self.derived.failed.contains(process) {
                 continue;
             }
             let silence = self.local_silence(local, vitals[local], (now, clock));
@@ -265,9 +265,9 @@ impl FailureDetector {
             if is_quiet {
                 quiet.push((local, silence));
             }
-            if reports[local].phase == Phase::ActiveComms {
+            if reports[local].phase == Phase::Working {
                 work = work.min(if is_quiet { Work::after(silence) } else { Work::GoesOn });
-            } else if !job.spares.contains(sorted_index) || reports[local].is_recruited {
+            } else if !job.spares.contains(process) || reports[local].is_recruited {
                 finalizing.push(local);
             }
         }
@@ -352,8 +352,8 @@ impl FailureDetector {
     /// A short suspension of this node must not put off the error for another. So it counts against those that are still
     /// unheard when they would be suspects anyway, and when their heartbeats have had time to cross a large job.
     fn make_up_for_suspensions(&mut self, job: &JobMap, clock: Duration) {
-        let patience = SUSPICION + time_to_cross(job);
-        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + patience) {
+        let timeout = SUSPICION + time_to_cross(job);
+        if self.arrears.is_zero() || self.woke_at.is_some_and(|then| clock < then + timeout) {
             return;
         }
         let (arrears_ms, woke_ms) =
@@ -686,8 +686,8 @@ impl FailureDetector {
 
     /// Whether every process is done, has failed or has been silent for `timeout`, which is one of those that
     /// [`Work`] tells apart, or endless.
-    pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, patience: Duration) -> bool {
-        let enough = if patience > SPARE_TIMEOUT { Work::Done } else { Work::after(patience) };
+    pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, timeout: Duration) -> bool {
+        let enough = if timeout > SPARE_TIMEOUT { Work::Done } else { Work::after(timeout) };
         // A node's other processes may leave before its next heartbeat has spread, but its status tells as much.
         let gone = LazyCell::new(|| self.silent(job, clock, SILENCE).union(self.failed()));
         let works_only_in_silence = |node| {
@@ -697,8 +697,8 @@ impl FailureDetector {
         let is_idle = |node: Node| {
             let Heard { work, status, .. } = &self.heard[node];
             let has_stopped =
-                *work >= enough || status.is_some() && patience == SILENCE && works_only_in_silence(node);
-            has_stopped && self.has_counted_recruits(job, node) || self.is_absent(job, node, clock, patience)
+                *work >= enough || status.is_some() && timeout == SILENCE && works_only_in_silence(node);
+            has_stopped && self.has_counted_recruits(job, node) || self.is_absent(job, node, clock, timeout)
         };
         self.failure_log.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
     }

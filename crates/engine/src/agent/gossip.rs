@@ -212,13 +212,13 @@ impl Gossip {
 
     /// Suspects are pinged directly too, since failures may have left no chain of neighbours to them. The nodes take
     /// turns, so that a suspect is not buried however many there are.
-    fn next_suspect(&mut self, context: &Context, tick: usize) -> Option<Node> {
+    fn next_suspect(&mut self, context: &Context, turn: usize) -> Option<Node> {
         let Context { job, clock, detector, .. } = context;
         let suspects: Vec<_> = detector.suspects(*clock).below(job.nodes()).collect();
         let ticks_per_second = (1000 / TICK.as_millis()) as usize;
         let period = ((job.nodes() - suspects.len()) * ticks_per_second / SUSPECT_PINGS).max(1);
         let (before, after) = suspects.split_at(suspects.partition_point(|&node| node <= self.last_suspect));
-        let is_due = |&&node: &&Node| (tick + job.node + node).is_multiple_of(period);
+        let is_due = |&&node: &&Node| (turn + job.node + node).is_multiple_of(period);
         self.last_suspect = *after.iter().chain(before).find(is_due)?;
         Some(self.last_suspect)
     }
@@ -410,8 +410,8 @@ impl Gossip {
         let mut bytes = parts.last().map_or(0, |last| size_of_encoded(&last.heartbeats));
         // Steps of the golden ratio leave no status out for long, and make neighbours pass on different ones.
         self.answers = self.answers.wrapping_add(1);
-        let tick = self.answers.wrapping_add(job.node as u32).wrapping_mul(0x9e37_79b9);
-        let start = ((u64::from(tick) * job.nodes() as u64) >> 32) as usize;
+        let fraction = self.answers.wrapping_add(job.node as u32).wrapping_mul(0x9e37_79b9);
+        let start = ((u64::from(fraction) * job.nodes() as u64) >> 32) as usize;
         let all = (start..job.nodes()).chain(0..start).filter(|&node| node != job.node && node != asker);
         let mut asked: Vec<_> = wanted.below(job.nodes()).filter(|&node| node != job.node).collect();
         // The asker may well have a status that is out of date here too.

@@ -270,7 +270,7 @@ pub const POLL_BURST: u32 = 8;
 /// The least time between two polls of a node whose members have not all entered.
 pub const POLL_PERIOD: Duration = Duration::from_millis(250);
 /// What each node of the communicator adds to the time between two reminders that a proposer has answered.
-pub const CREATE_QUERY_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
+pub const REMINDER_PERIOD_PER_NODE: Duration = Duration::from_millis(60);
 /// How long a decision is kept after the node's ranks have taken it. From then on they answer for it.
 pub const DECISION_LIFE: Duration = Duration::from_secs(1);
 /// How long a promise is kept when nobody uses it and nothing has been accepted.

@@ -116,7 +116,7 @@ pub struct Agent {
 #[derive(Serialize, Deserialize)]
 struct State {
     /// The time of the last run, on the node's monotonic clock.
-    turned_at: Option<Duration>,
+    ran_at: Option<Duration>,
     /// The time for which the node is known to have been running. All timers use it, so that waking from a suspension
     /// blames nobody.
     clock: Duration,
@@ -159,7 +159,7 @@ impl Agent {
     pub fn new(config: &AgentConfig) -> Self {
         let job = JobMap::new(config);
         let state = State {
-            turned_at: None,
+            ran_at: None,
             clock: Duration::ZERO,
             ticks: 0,
             detector: FailureDetector::new(&job),
@@ -222,8 +222,7 @@ impl Agent {
     /// Whether the neighbours have also been told of every process that has ended by these `vitals`.
     pub fn has_told_of_ends(&self, vitals: &[Vitals]) -> bool {
         let dead = &self.state.detector.failure_log().dead;
-        let is_known =
-            |(sorted_index, vitals): (_, &Vitals)| *vitals != Vitals::Ended || dead.contains(sorted_index);
+        let is_known = |(process, vitals): (_, &Vitals)| *vitals != Vitals::Ended || dead.contains(process);
         self.job.own().zip(vitals).all(is_known) && self.has_told_neighbours()
     }
 
@@ -320,7 +319,7 @@ impl Agent {
 
     /// Returns whether a tick is due.
     fn advance_clock(&mut self, now: Duration) -> bool {
-        let last = self.state.turned_at.replace(now);
+        let last = self.state.ran_at.replace(now);
         let is_tick = last.is_none_or(|last| now >= self.next_tick(last));
         let State { clock, ticks, detector, .. } = &mut self.state;
         let gap = last.map_or(Duration::ZERO, |last| now.saturating_sub(last));
@@ -379,10 +378,7 @@ impl Agent {
 impl<'a> Context<'a> {
     /// The reports of the node's processes that have not failed.
     fn live_reports(&self) -> impl Iterator<Item = (SortedIndex, &'a Report)> {
-        self.job
-            .own()
-            .zip(self.reports)
-            .filter(|&(sorted_index, _)| !self.detector.failed().contains(sorted_index))
+        self.job.own().zip(self.reports).filter(|&(process, _)| !self.detector.failed().contains(process))
     }
 
     /// Whether a node is another that is likely to answer. Suspects are left to the failure detector.
@@ -399,7 +395,7 @@ impl<'a> Context<'a> {
     /// Records the node's processes that have ended. Returns whether any of them is new.
     fn record_deaths(&mut self, vitals: &[Vitals]) -> bool {
         let ended = self.job.own().zip(vitals).filter(|(_, vitals)| **vitals == Vitals::Ended);
-        let dead = ended.map(|(sorted_index, _)| sorted_index).collect();
+        let dead = ended.map(|(process, _)| process).collect();
         let is_news = !self.detector.failure_log().dead.covers(&dead);
         if is_news {
             self.record(&FailureLog { dead, ..FailureLog::default() });
@@ -411,11 +407,11 @@ impl<'a> Context<'a> {
     /// ended explains its end.
     fn record_reports(&mut self) {
         let mut news = FailureLog::default();
-        for (sorted_index, report) in self.job.own().zip(self.reports) {
+        for (process, report) in self.job.own().zip(self.reports) {
             // An abort in doubt is for that doubt, and not for one that comes long after its author has gone.
-            let is_stale = |abort: &Abort| abort.is_in_doubt && self.detector.failed().contains(sorted_index);
+            let is_stale = |abort: &Abort| abort.is_in_doubt && self.detector.failed().contains(process);
             news.abort = news.abort.into_iter().chain(report.abort.filter(|abort| !is_stale(abort))).min();
-            news.recruited.add(&report.is_recruited.then_some(sorted_index).into_iter().collect());
+            news.recruited.add(&report.is_recruited.then_some(process).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
             news.recovered.add(&report.recovered);
         }
@@ -427,9 +423,8 @@ impl<'a> Context<'a> {
     /// of a death here, or carries a heartbeat that no longer counts a failed process.
     fn record_unfinished(&mut self) {
         let failed = self.detector.failed().within(self.job.own());
-        let was_working = |sorted_index: &SortedIndex| {
-            self.reports[sorted_index - self.job.own().start].phase == Phase::ActiveComms
-        };
+        let was_working =
+            |process: &SortedIndex| self.reports[process - self.job.own().start].phase == Phase::Working;
         let unfinished: RangeSet = failed.below(self.job.size()).filter(was_working).collect();
         let known = self.detector.failure_log();
         if !known.unfinished.covers(&unfinished.without(&known.recovered)) {
@@ -492,9 +487,8 @@ impl JobMap {
     /// The nodes that have any of these processes, in ascending order.
     fn nodes_of(&self, processes: &RangeSet) -> impl Iterator<Item = Node> {
         let node_from = |start: SortedIndex| {
-            let sorted_index =
-                processes.first_from(start).filter(|&sorted_index| sorted_index < self.size())?;
-            Some(self.starts.partition_point(|&start| start <= sorted_index) - 1)
+            let process = processes.first_from(start).filter(|&process| process < self.size())?;
+            Some(self.starts.partition_point(|&start| start <= process) - 1)
         };
         std::iter::successors(node_from(0), move |&node| node_from(self.on(node).end))
     }

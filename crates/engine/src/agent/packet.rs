@@ -217,8 +217,8 @@ impl Pace {
         Self { delay: self.delay.mul_f64(period.div_duration_f64(self.period)), period }
     }
 
-    fn in_turns(job: &JobMap, tick: Duration) -> Self {
-        let period = STALL_PERIOD.max(tick * job.nodes() as u32);
+    fn in_turns(job: &JobMap, turn: Duration) -> Self {
+        let period = STALL_PERIOD.max(turn * job.nodes() as u32);
         Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
     }
 

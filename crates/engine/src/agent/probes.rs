@@ -91,9 +91,7 @@ impl Probes {
         let pauses = (0..reports.len()).map(|local| detector.pause(local, *clock));
         let processes = job.own().zip(reports.iter().zip(pauses));
         let stuck = processes
-            .filter(|&(sorted_index, (_, pause))| {
-                pause < SILENCE && !detector.failed().contains(sorted_index)
-            })
+            .filter(|&(process, (_, pause))| pause < SILENCE && !detector.failed().contains(process))
             .flat_map(|(_, (report, pause))| {
                 report.stuck_links.iter().map(move |&(node, time)| (node, time, pause))
             })
@@ -223,11 +221,11 @@ impl Wanted {
         // The kernel may answer a probe by another interface than the one that it came by. So on several rails the node
         // that is waited for tests the way back itself.
         if job.rails > 1 && job.timeouts {
-            for stall_query in stall_queries
+            for query in stall_queries
                 .iter()
-                .filter(|stall_query| matches!(stall_query.topic, Topic::Messages { .. } | Topic::Overflow))
+                .filter(|query| matches!(query.topic, Topic::Messages { .. } | Topic::Overflow))
             {
-                wanted.awaited.add(&job.nodes_of(&stall_query.askers).collect());
+                wanted.awaited.add(&job.nodes_of(&query.askers).collect());
             }
         }
         // Among many nodes, a link is probed only by the end that has the other at most half the ring ahead of it.

@@ -82,28 +82,23 @@ impl StallQueries {
         }
     }
 
-    pub fn hear(&mut self, context: &Context, stall_queries: &[StallQuery]) {
-        for stall_query in stall_queries {
-            let pace = if is_urgent(stall_query) {
-                Pace::AMONG_NEIGHBOURS
-            } else {
-                Pace::towards_one_node(context.job)
-            };
+    pub fn hear(&mut self, context: &Context, queries: &[StallQuery]) {
+        for query in queries {
+            let pace =
+                if is_urgent(query) { Pace::AMONG_NEIGHBOURS } else { Pace::towards_one_node(context.job) };
             let expiry = context.clock + 2 * pace.period + STALL_QUERY_GRACE;
-            if let Some(known) =
-                self.received.iter_mut().find(|known| is_same_question(&known.0, stall_query))
-            {
-                absorb(&mut known.0, stall_query, context.detector.failed());
+            if let Some(known) = self.received.iter_mut().find(|known| is_same_question(&known.0, query)) {
+                absorb(&mut known.0, query, context.detector.failed());
                 // A process that lacks the communicator can only answer its askers, and any of them may be cut off.
-                known.0.askers.add(&stall_query.askers);
+                known.0.askers.add(&query.askers);
                 known.1 = expiry;
             } else if self.received.len() < STALL_QUERIES {
-                self.received.push((stall_query.clone(), expiry));
+                self.received.push((query.clone(), expiry));
             } else {
                 // Most queries are answered the first time that they are shown, or never. So a new one goes
                 // first.
                 self.received.truncate(KEPT_STALL_QUERIES - 1);
-                self.received.insert(0, (stall_query.clone(), expiry));
+                self.received.insert(0, (query.clone(), expiry));
             }
         }
     }
@@ -114,13 +109,8 @@ impl StallQueries {
         self.received.retain(|&(_, expiry)| context.clock < expiry);
         self.hear(context, outgoing.get(&context.job.node).map_or(&[], Vec::as_slice));
         let (first, rest) = self.received.split_at(self.received.len().min(STALL_QUERIES));
-        let urgent = rest.iter().filter(|(stall_query, _)| is_urgent(stall_query)).take(STALL_QUERIES);
-        self.shown = first
-            .iter()
-            .chain(urgent)
-            .map(|(stall_query, _)| stall_query.clone())
-            .chain(agreements)
-            .collect();
+        let urgent = rest.iter().filter(|(query, _)| is_urgent(query)).take(STALL_QUERIES);
+        self.shown = first.iter().chain(urgent).map(|(query, _)| query.clone()).chain(agreements).collect();
         if !rest.is_empty() && context.clock >= self.turn_ends {
             self.received.rotate_left(STALL_QUERIES);
             self.turn_ends = context.clock + SHOWING_TURN;
@@ -133,17 +123,14 @@ impl StallQueries {
         let (job, clock) = (context.job, context.clock);
         self.asked.retain(|node, asked| clock < asked.due || outgoing.contains_key(node));
         let mut due = [Vec::new(), Vec::new()];
-        for (&node, stall_queries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
+        for (&node, queries) in outgoing.iter().filter(|&(&node, _)| context.is_worth_asking(node)) {
             let finalizing = context.detector.finalizing(job, node);
-            let has_urgent = stall_queries.iter().any(is_urgent);
+            let has_urgent = queries.iter().any(is_urgent);
             let pace = if has_urgent {
                 Pace::AMONG_NEIGHBOURS
-            } else if stall_queries
-                .iter()
-                .any(|stall_query| !stall_query.about.intersection(&finalizing).is_empty())
-            {
+            } else if queries.iter().any(|query| !query.about.intersection(&finalizing).is_empty()) {
                 Pace::for_a_last_answer(job)
-            } else if stall_queries.iter().any(says_forgotten) {
+            } else if queries.iter().any(says_forgotten) {
                 // The asker's next questions wait for this answer.
                 Pace { delay: Duration::ZERO, ..Pace::towards_one_node(job) }
             } else {
@@ -169,7 +156,7 @@ impl StallQueries {
         let per_second = STALL_QUERY_RATE.per_second.max(outgoing.len() as u32 / 2);
         let rate = Rate { per_second, burst: per_second };
         for &(_, node, period) in in_turns.take_while(|_| self.budget.spend(clock, rate)) {
-            let (stall_queries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
+            let (queries, asked) = (&outgoing[&node], self.asked.get_mut(&node).expect("it is due"));
             let detector = &mut context.detector;
             let pick_relay =
                 || detector.known_relay(job, node).or_else(|| detector.next_relay(job, node, clock));
@@ -181,7 +168,7 @@ impl StallQueries {
             if is_needless {
                 continue;
             }
-            for packet in asked.next_packets(stall_queries) {
+            for packet in asked.next_packets(queries) {
                 context.outbox.send_by(relay, node, None, Body::StallQueries(packet));
             }
         }
@@ -192,10 +179,10 @@ impl Asked {
     /// Urgent queries get every other place in the first packet, so that no number of idle receives puts an
     /// error off. Any more packets are for the rest alone, since ranks spread the urgent by the channels
     /// where there are many.
-    fn next_packets(&mut self, stall_queries: &[StallQuery]) -> Vec<Vec<StallQuery>> {
+    fn next_packets(&mut self, queries: &[StallQuery]) -> Vec<Vec<StallQuery>> {
         let kinds: [Vec<_>; 2] =
-            [true, false].map(|kind| stall_queries.iter().filter(|it| is_urgent(it) == kind).collect());
-        let places = (0..stall_queries.len()).flat_map(|place| [(0, place), (1, place)]);
+            [true, false].map(|kind| queries.iter().filter(|it| is_urgent(it) == kind).collect());
+        let places = (0..queries.len()).flat_map(|place| [(0, place), (1, place)]);
         let mut places = places.filter(|&(kind, place)| place < kinds[kind].len()).map(|(kind, _)| kind);
         let packets = (0..STALL_QUERY_PACKETS).map(|packet| {
             fill(&mut places.by_ref().filter(|&kind| packet == 0 || kind == 1).map(|kind| {
@@ -209,29 +196,29 @@ impl Asked {
 
 /// Whether a collective's error may depend on this query. No node gets many of these: they go to neighbours,
 /// or to who asked.
-fn is_urgent(stall_query: &StallQuery) -> bool {
-    matches!(stall_query.topic, Topic::Collective(_) | Topic::NoSuchComm { .. } | Topic::Stuck { .. })
-        && !says_forgotten(stall_query)
+fn is_urgent(query: &StallQuery) -> bool {
+    matches!(query.topic, Topic::Collective(_) | Topic::NoSuchComm { .. } | Topic::Stuck { .. })
+        && !says_forgotten(query)
 }
 
 /// Whether the query only tells a member, which asked whether a communicator was made, that it has been
 /// forgotten. Every node may say so to one.
-fn says_forgotten(stall_query: &StallQuery) -> bool {
-    matches!(&stall_query.topic, Topic::NoSuchComm { expecting: true, failed_creates } if failed_creates.is_empty())
+fn says_forgotten(query: &StallQuery) -> bool {
+    matches!(&query.topic, Topic::NoSuchComm { expecting: true, failed_creates } if failed_creates.is_empty())
 }
 
 /// The ranks' stall queries, cut up by the nodes that they are about, with each question put once.
 fn sort_by_node(context: &Context) -> BTreeMap<Node, Vec<StallQuery>> {
-    let merge_into = |all: &mut Vec<StallQuery>, stall_query: &StallQuery| match all
+    let merge_into = |all: &mut Vec<StallQuery>, query: &StallQuery| match all
         .iter_mut()
-        .find(|known| is_same_question(known, stall_query))
+        .find(|known| is_same_question(known, query))
     {
-        Some(known) => absorb(known, stall_query, context.detector.failed()),
-        None => all.push(stall_query.clone()),
+        Some(known) => absorb(known, query, context.detector.failed()),
+        None => all.push(query.clone()),
     };
     let mut distinct = Vec::new();
-    for stall_query in context.live_reports().flat_map(|(_, report)| &report.waits.stall_queries) {
-        merge_into(&mut distinct, stall_query);
+    for query in context.live_reports().flat_map(|(_, report)| &report.waits.stall_queries) {
+        merge_into(&mut distinct, query);
     }
     let mut by_node = BTreeMap::new();
     for StallQuery { comm, topic, askers, about } in distinct {

@@ -1,11 +1,13 @@
 //! What a rank says when it is [asked](StallQuery) why it keeps others waiting.
 //!
-//! One that is only computing says nothing. One that will never come to a collective closes the group. The answers to
-//! a wait for messages go by the channel to the asker, so they arrive behind every message that was sent.
+//! A rank that is only computing says nothing. A rank that will never come to a collective closes the
+//! communicator. The answers to a wait for messages go by the channel to the asker, so they arrive behind
+//! every message that was sent.
 //!
-//! A process must also answer for a group that it has freed, however long ago. None of those answers needs a record: it
-//! is enough that the process neither has the group nor is making it. What it says by way of the agents may overtake its
-//! frames, so that ends no wait. It only has the asker [ask again](Answer::Question) by the channel.
+//! A process must also answer for a communicator that it has freed, however long ago. None of those answers
+//! needs a record: it is enough that the process neither has the communicator nor is making it. What it says
+//! by way of the agents may overtake its frames, so that ends no wait. It only has the asker [ask
+//! again](Answer::Question) by the channel.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,41 +31,46 @@ use crate::{At, CommId, Engine, Fabric, Lifetime, Process};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    /// It has left the group, and has nothing unfinished with the asker.
+    /// The sender has left the communicator, and has nothing unfinished with the asker.
     Departed,
-    /// It has stopped all traffic with the asker in this group.
+    /// The sender has stopped all traffic with the asker in this communicator.
     PeerFailed(Failure),
-    /// Whether it is in a call that is made of messages, and so may be late through no fault of its own.
+    /// Whether the sender is in a call that is made of messages, and so may be late through no fault of its
+    /// own.
     Waiting(bool),
-    /// Have you forgotten this group? If a collective waits, then also a [deserter](crate::fault::departure), and how
-    /// many collectives the asker has called.
+    /// Have you forgotten this communicator? If a collective waits, the question also names a [departed
+    /// member](crate::fault::departure), and how many collectives the asker has called.
     Question(Option<(Rank, u64)>),
-    /// It has forgotten the group, or never had it, so nothing of that will follow on this lane.
+    /// The sender has forgotten the communicator, or never had it, so none of its frames will follow on this
+    /// lane.
     Drained,
-    /// It has left the group with requests that the asker might match, and is [at rest](crate::fault::stalemate).
+    /// The sender has left the communicator with requests that the asker might match, and is [at
+    /// rest](crate::fault::stalemate).
     AtRest(FrameCounts),
-    /// It is finalizing and has sent the asker all that it will, but a receive of its own still waits.
+    /// The sender is finalizing and has sent the asker all that it will, but a receive of its own still
+    /// waits.
     OnlyListening,
-    /// It has long waited for a letter in a call that makes a group.
+    /// The sender has long waited for a control message in a call that creates a communicator.
     CreateQuery(CreateQuery),
-    /// To the leader that coined this name: the call is likely to end in this failure.
+    /// To the leader that chose this context id: the call is likely to end in this failure.
     Forecast(u64, Finding),
-    /// To a leader: the group's [connection](crate::comm::create::intercomm_failure) with this number has failed for the sender, whose
-    /// arguments may have named the other leader.
+    /// To a leader: the communicator's [connection](crate::comm::create::intercomm_failure) with this number
+    /// has failed for the sender, whose arguments may have named the other leader.
     NotJoined(u64, Option<Process>),
-    /// That connection is bound to end in this failure.
+    /// The connection with this number is bound to end in this failure.
     Doomed(u64, Finding),
-    /// It is about to say that it has left, and this is its last call to make a group that failed.
-    Miscarried(FailedCreate),
-    /// It has rejected this muster of the job.
+    /// The sender is about to say that it has left. This is its last failed call to create a communicator.
+    FailedCreate(FailedCreate),
+    /// The sender has rejected this `_from_group` call.
     Rejected(RollCall),
-    /// It is [stuck](super::deadlocks) waiting for the addressee. Is that stuck too?
+    /// The sender is [stuck](super::deadlocks) waiting for the receiver, and asks whether that is stuck too.
     Query(DeadlockProbeName),
-    /// It is, and so are all that it has had to ask.
+    /// The answer to `Query`: the sender is stuck, and so are all that it has had to ask.
     Stuck(DeadlockProbeName),
 }
 
-/// What is remembered for a while of a group that has been freed. It saves questions, and a second run of an agreement.
+/// What is remembered for a while of a communicator that has been freed. It saves questions, and a second run
+/// of an agreement.
 struct Tombstone {
     id: CommId,
     calls: u64,
@@ -73,13 +80,14 @@ struct Tombstone {
 
 #[derive(Default)]
 pub(crate) struct Answers {
-    /// The latest last.
+    /// Oldest first.
     tombstones: VecDeque<Tombstone>,
-    /// The checksum of each answer that has been given, for as long as its group is asked about.
+    /// The checksum of each answer that has been given, for as long as its communicator is asked about.
     given: FxHashSet<(CommId, Process, u32)>,
-    /// The same for rejections, but only while the asker's own question stands. A later call may come by the same name.
+    /// Like `given`, for rejections, but kept only while the asker's own question stands. A later call may
+    /// have the same name.
     invalid_creates: FxHashSet<(CommId, Process, u32)>,
-    /// Those that are not sent by a channel, because this process lacks the group.
+    /// The answers that go by way of the agents, because this process lacks the communicator.
     replies: Vec<StallQuery>,
     /// The peers that are to be told of [stuck frames](Topic::Stuck): whether those are damaged, and until when.
     stuck: BTreeMap<Process, (bool, Duration)>,
@@ -109,7 +117,8 @@ impl Answers {
         !self.stuck.is_empty()
     }
 
-    /// Adds what goes by way of the agents, and what those have no room for.
+    /// Adds the replies that go by way of the agents to `stall_queries`, or to `overflow` where there is no
+    /// room.
     pub(super) fn add_replies<F: Fabric>(
         &mut self,
         worker: &Worker<F>,
@@ -163,55 +172,56 @@ impl<F: Fabric> Worker<F> {
 impl<F: Fabric> Engine<F> {
     pub(crate) fn is_asked(&self) -> bool {
         let me = self.worker.sorted_index(self.worker.config.me);
-        self.worker.view.stall_queries.iter().any(|stall_query| stall_query.about.contains(me))
+        self.worker.view.stall_queries.iter().any(|query| query.about.contains(me))
     }
 
-    /// Goes through the inquiries about this process. Any of them may have a new answer since the last time.
+    /// Goes through the stall queries about this process. Any of them may have a new answer since the last
+    /// time.
     pub(super) fn answer_stall_queries(&mut self) {
         let me = self.worker.sorted_index(self.worker.config.me);
         let mut stall_queries = self.worker.view.stall_queries.clone();
-        stall_queries.retain(|stall_query| stall_query.about.contains(me));
+        stall_queries.retain(|query| query.about.contains(me));
         stall_queries.extend(self.overflow.standing().cloned());
-        let asked_about: FxHashSet<_> = stall_queries.iter().map(|stall_query| stall_query.comm.id).collect();
+        let asked_about: FxHashSet<_> = stall_queries.iter().map(|query| query.comm.id).collect();
         self.answers.given.retain(|(id, ..)| asked_about.contains(id));
         self.worker.report.excuses.clear();
         self.answers.replies.clear();
         let told = std::mem::take(&mut self.answers.invalid_creates);
-        for stall_query in stall_queries {
-            let answers = match stall_query.topic {
-                Topic::RollCall(roll_call) => self.answer_roll(&stall_query, roll_call),
-                _ if self.comms.contains_key(&stall_query.comm.id) => self.answer_as_member(&stall_query),
-                _ => self.answer_as_stranger(&stall_query),
+        for query in stall_queries {
+            let answers = match query.topic {
+                Topic::RollCall(roll_call) => self.answer_roll_call(&query, roll_call),
+                _ if self.comms.contains_key(&query.comm.id) => self.answer_as_member(&query),
+                _ => self.answer_as_stranger(&query),
             };
             for (asker, answer) in answers {
-                let key = (stall_query.comm.id, asker, digest(&answer));
+                let key = (query.comm.id, asker, digest(&answer));
                 let is_new = match answer {
                     Answer::Rejected(_) => self.answers.invalid_creates.insert(key) && !told.contains(&key),
                     _ => self.answers.given.insert(key),
                 };
                 if is_new {
-                    self.worker.send_answer(asker, stall_query.comm.id, &answer);
+                    self.worker.send_answer(asker, query.comm.id, &answer);
                 }
             }
         }
     }
 
-    fn answer_roll(&mut self, stall_query: &StallQuery, roll_call: RollCall) -> Vec<(Process, Answer)> {
-        let id = stall_query.comm.id;
+    fn answer_roll_call(&mut self, query: &StallQuery, roll_call: RollCall) -> Vec<(Process, Answer)> {
+        let id = query.comm.id;
         if self.roll_calls.is_left_over(id, roll_call, self.worker.clock) {
             return Vec::new();
         }
         if id == CommId::JOB {
-            let owed = self.worker.processes(&self.owed_an_invalid_create(roll_call, &stall_query.askers));
+            let owed = self.worker.processes(&self.owed_an_invalid_create(roll_call, &query.askers));
             if !owed.is_empty() {
                 return owed.into_iter().map(|asker| (asker, Answer::Rejected(roll_call))).collect();
             }
         }
-        let as_waiters = || StallQuery { topic: Topic::Messages { is_long: false }, ..stall_query.clone() };
+        let as_waiters = || StallQuery { topic: Topic::Messages { is_long: false }, ..query.clone() };
         match self.comms.get(&id).map(|comm| comm.has_left(&self.worker)) {
             Some(true) => {
                 let mut answers = self.answer_as_member(&as_waiters());
-                // A severed channel ends a wait for messages, but this asker may be waiting for another member's.
+                // `PeerFailed` ends a wait for messages, but this asker may be waiting for another member's.
                 let failed_peers = answers.iter().filter(|it| matches!(it.1, Answer::PeerFailed(_)));
                 answers.extend(failed_peers.map(|it| (it.0, Answer::Departed)).collect::<Vec<_>>());
                 answers
@@ -221,16 +231,16 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    fn answer_as_member(&mut self, stall_query: &StallQuery) -> Vec<(Process, Answer)> {
-        let (worker, id) = (&mut self.worker, stall_query.comm.id);
+    fn answer_as_member(&mut self, query: &StallQuery) -> Vec<(Process, Answer)> {
+        let (worker, id) = (&mut self.worker, query.comm.id);
         let comm = self.comms.get_mut(&id).expect("this process has the group");
-        match stall_query.topic {
+        match query.topic {
             Topic::Collective(call) => comm.examine(worker, call),
             Topic::Messages { is_long } => {
-                comm.note_askers(worker, stall_query);
-                let answers = comm.answer_waiters(worker, &stall_query.askers, is_long);
-                // Or one that still waits in that call would take this process for its cause.
-                let last = self.failed_creates.back().map(|&last| Answer::Miscarried(last));
+                comm.note_askers(worker, query);
+                let answers = comm.answer_waiters(worker, &query.askers, is_long);
+                // Without this, a rank that still waits in the failed creation would blame this process.
+                let last = self.failed_creates.back().map(|&last| Answer::FailedCreate(last));
                 let explain = |(asker, answer)| {
                     let has_left =
                         matches!(answer, Answer::Departed | Answer::OnlyListening | Answer::AtRest(_));
@@ -243,16 +253,16 @@ impl<F: Fabric> Engine<F> {
                 worker
                     .report
                     .excuses
-                    .extend(excuse.map(|it| (AgreementKey { comm: stall_query.comm, number }, it)));
+                    .extend(excuse.map(|it| (AgreementKey { comm: query.comm, number }, it)));
                 self.keep_agreement_waiting(id, number);
             }
             Topic::NoSuchComm { expecting, ref failed_creates } => {
-                let mut strangers = worker.processes(&stall_query.askers);
+                let mut strangers = worker.processes(&query.askers);
                 strangers.retain(|&process| self.hear_of_stranger(id, process, expecting, failed_creates));
                 return strangers.into_iter().map(|process| (process, Answer::Question(None))).collect();
             }
             Topic::Stuck { is_damaged } => {
-                for process in worker.processes(&stall_query.askers) {
+                for process in worker.processes(&query.askers) {
                     self.give_up_on_link(process, is_damaged, |comm, worker, rank| {
                         comm.has_long_awaited(worker, rank)
                     });
@@ -263,7 +273,8 @@ impl<F: Fabric> Engine<F> {
         Vec::new()
     }
 
-    /// Returns whether it is yet to be asked for its last word.
+    /// Takes the news that `process` lacks the communicator. Returns whether it must still be asked by the
+    /// channel.
     fn hear_of_stranger(
         &mut self,
         id: CommId,
@@ -282,33 +293,35 @@ impl<F: Fabric> Engine<F> {
             })
     }
 
-    /// Whether this process, which does not have the group, never will. See [`may_yet_make`](Self::may_yet_make).
+    /// Whether this process, which does not have the communicator, never will. See
+    /// [`may_yet_make`](Self::may_yet_make).
     pub(crate) fn is_stranger_for_good(&self, id: CommId, is_in_first_call: bool) -> bool {
         !self.may_yet_make(id, is_in_first_call) || self.answers.tombstone(id).is_some()
     }
 
-    fn answer_as_stranger(&mut self, stall_query: &StallQuery) -> Vec<(Process, Answer)> {
-        let (comm, me) = (stall_query.comm, self.worker.sorted_index(self.worker.config.me));
-        let is_in_first_call =
-            matches!(stall_query.topic, Topic::Collective(call) if !call.signature.is_beyond(1));
+    fn answer_as_stranger(&mut self, query: &StallQuery) -> Vec<(Process, Answer)> {
+        let (comm, me) = (query.comm, self.worker.sorted_index(self.worker.config.me));
+        let is_in_first_call = matches!(query.topic, Topic::Collective(call) if !call.signature.is_beyond(1));
         let expecting = !self.is_stranger_for_good(comm.id, is_in_first_call);
         let tombstone = self.answers.tombstone(comm.id);
-        let may_have_miscarried = tombstone.is_none() && !self.failed_creates.is_empty();
-        match stall_query.topic {
-            Topic::Messages { .. } if !expecting && !may_have_miscarried => {
-                let askers = self.worker.processes(&stall_query.askers);
+        let create_may_have_failed = tombstone.is_none() && !self.failed_creates.is_empty();
+        match query.topic {
+            Topic::Messages { .. } if !expecting && !create_may_have_failed => {
+                let askers = self.worker.processes(&query.askers);
                 return askers.into_iter().map(|asker| (asker, Answer::Departed)).collect();
             }
             Topic::Collective(call) if tombstone.is_some_and(|it| !call.signature.is_beyond(it.calls)) => {}
             Topic::Collective(_) | Topic::Messages { .. } | Topic::Made
-                if !expecting || may_have_miscarried =>
+                if !expecting || create_may_have_failed =>
             {
-                // One that waits for nothing is told of no departure, and of no miscarriage by a member that has had the group.
-                let is_idle = stall_query.topic == Topic::Made;
-                let failed_creates = self.failed_creates.iter().filter(|_| may_have_miscarried || !is_idle);
+                // An asker that waits for nothing is told of no departure, and of no failed creation by a
+                // member that has had the communicator.
+                let is_idle = query.topic == Topic::Made;
+                let failed_creates =
+                    self.failed_creates.iter().filter(|_| create_may_have_failed || !is_idle);
                 let (expecting, failed_creates) = (expecting || is_idle, failed_creates.copied().collect());
                 let topic = Topic::NoSuchComm { expecting, failed_creates };
-                let about = stall_query.askers.clone();
+                let about = query.askers.clone();
                 self.answers.replies.push(StallQuery { comm, topic, askers: RangeSet::of(me), about });
             }
             Topic::Agreement { number } if !expecting => {

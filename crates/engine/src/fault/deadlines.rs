@@ -1,13 +1,15 @@
 //! Waits for messages that only a deadline ends.
 //!
-//! A wait is an *orphan* if all its peers have finalized or freed the group. A caller that blocks on one gets an error at
-//! once. But one that only tests it may be about to cancel it, and another thread may yet send to a receive from any
-//! rank. Those fail once the process has done nothing else for as long as a collective may wait.
+//! A wait is an *orphan* if all its peers have finalized or freed the communicator. A caller that blocks on
+//! one gets an error at once. But one that only tests it may be about to cancel it, and another thread may
+//! yet send to a receive from any rank. Those fail once the process has done nothing else for as long as a
+//! collective may wait.
 //!
 //! If only some requests of a wait are orphans, one fails once the rest are known to be in a [deadlock](super::deadlocks).
 //!
-//! A request to a *deserter*, whose leaving has already closed some group, fails at once, however it is waited for and
-//! whatever is beside it. No correct program has a deserter, so there is no cancellation to allow for.
+//! A request to a *departed member*, whose leaving has already closed some communicator, fails at once,
+//! however it is waited for and whatever is beside it. No correct program has such a member, so there is no
+//! cancellation to allow for.
 //!
 //! A wait for a live rank has no deadline, unless the [job](crate::JobConfig::message_deadline) sets one.
 
@@ -29,14 +31,14 @@ pub(crate) struct MessageDeadlines {
     since: FxHashMap<(Subject, Manner), Duration>,
     /// The [history](crate::request::Requests::history) of requests as it was last seen.
     history: u64,
-    /// Whether there has been a send since then. A short one needs no request.
+    /// Whether there has been a send since `history` was seen. A short send needs no request.
     pub has_sent: bool,
     has_warned: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Subject {
-    /// The first, if the caller waits for several.
+    /// The first request, if the caller waits for several.
     Request(Request),
     Probe(CommId, Option<Rank>),
 }
@@ -46,10 +48,10 @@ enum Subject {
 enum Manner {
     /// A thread blocks on this alone.
     Sole,
-    /// It is tested, or is one of several.
+    /// The request or probe is tested, or is one of several.
     Casual,
     Orphan,
-    /// It has failed, and is tested with others that go on.
+    /// The request has failed, and is tested with others that go on.
     Failed,
 }
 
@@ -60,7 +62,7 @@ impl<F: Fabric> Worker<F> {
         self.anybody_spent || self.config.message_deadline.is_some() || self.deadlock_probes.is_any_open()
     }
 
-    /// Counts from the first call.
+    /// How long the caller has waited for `subject` in this manner, counted from the first call.
     fn waited(&mut self, subject: Subject, manner: Manner) -> Duration {
         let Self { message_deadlines, requests, clock, .. } = self;
         let has_sent = std::mem::take(&mut message_deadlines.has_sent);
@@ -120,7 +122,7 @@ impl<F: Fabric> Engine<F> {
         Some(self.worker.waited(Subject::Request(failed), Manner::Failed))
     }
 
-    /// Fails the first of `requests` that waits for a deserter. Returns whether there was one.
+    /// Fails the first of `requests` that waits for a departed member. Returns whether there was one.
     fn give_up_on_departed_member(&mut self, mut requests: impl Iterator<Item = Request>) -> bool {
         if !self.worker.departed_members.is_empty()
             && let Some((comm, request, failure)) =
@@ -146,7 +148,7 @@ impl<F: Fabric> Engine<F> {
         let (subject, is_one_of_several) = (Subject::Request(first), listed.next().is_some());
         if self.worker.is_overdue(subject, is_blocking && !is_one_of_several) {
             let parts: Vec<_> = requests.clone().flat_map(|request| self.proxies(request)).collect();
-            // The library's own messages, in the job's group, are not the program's to limit.
+            // The library's own messages, in the job's communicator, are not the program's to limit.
             for part in parts {
                 if let Some(comm) = self.worker.requests.pending_in(part).filter(|&id| id != CommId::JOB)
                     && self.with_comm(comm, |comm, worker| comm.expire(worker, part))
@@ -167,7 +169,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The same for a probe that has given `found`.
+    /// Like [`Self::keep_message_deadline`], for a probe that has given `found`.
     #[cold]
     pub(crate) fn keep_message_deadline_over_probe(
         &mut self,
@@ -198,7 +200,7 @@ impl<F: Fabric> Engine<F> {
         found
     }
 
-    /// Dismisses an idle spare at the deadline. Returns whether it has yet to come.
+    /// Dismisses an idle spare at the deadline. Returns whether the deadline has yet to come.
     pub(crate) fn is_spare_on_notice(&mut self) -> bool {
         let worker = &mut self.worker;
         let Some(limit) =

@@ -1,16 +1,18 @@
 //! Proving that a wait for any of several messages can end only with the failure of one whose peer has left.
 //!
-//! Such a request may yet be cancelled, once another of the wait has ended. So it fails only if the others never will,
-//! because all the live ranks that they need are blocked for good. The proof is a *survey*: the diffusing computation of
-//! Chandy, Misra and Haas (Distributed deadlock detection, 1983, section 4).
+//! Such a request may yet be cancelled, once another of the wait has ended. So it fails only if the others
+//! never will, because all the live ranks that they need are blocked for good. The proof is a *deadlock
+//! probe*: the diffusing computation of Chandy, Misra and Haas (Distributed deadlock detection, 1983, section
+//! 4).
 //!
-//! A process is *stuck* if its only caller blocks on unmatched messages or in a probe, and its engine has nothing to do unless a frame
-//! comes. The surveyor *queries* those that it waits for. One that is stuck passes its first query on in the same way, and
-//! *confirms* it once all of those have confirmed. Later queries of that survey it confirms at once. Any other process
-//! says nothing, and one that has since sent or taken a frame, or started or ended a request, drops the survey.
+//! A process is *stuck* if its only caller blocks on unmatched messages or in `MPI_Probe`, and its engine has
+//! nothing to do unless a frame comes. The probe's *initiator* *queries* the processes that it waits for. A
+//! process that is stuck passes its first query on in the same way, and *confirms* it once all of those have
+//! confirmed. Later queries of that probe it confirms at once. Any other process says nothing, and one that
+//! has since sent or taken a frame, or started or ended a request, drops the probe.
 //!
-//! A confirmation travels behind all that its author has sent. So whoever was the first to stir after joining a survey that
-//! succeeds would have been woken by one that had stirred earlier still. There is none.
+//! A confirmation travels behind all that its author has sent. So whoever was the first to stir after joining
+//! a deadlock probe that succeeds would have been woken by one that had stirred earlier still. There is none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,40 +29,42 @@ use crate::{CommId, Engine, Fabric, Process, Request};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct DeadlockProbeName {
-    surveyor: Process,
+    initiator: Process,
     number: u64,
 }
 
 /// The history of a process's requests, and its count of point-to-point frames. Neither changes while it is stuck.
 type Activity = (u64, u64);
 
-/// The group and the source of the probe in which the caller is blocked, if it is.
+/// The communicator and the source of the `MPI_Probe` in which the caller is blocked, if it is.
 type Probe = Option<(CommId, Option<Rank>)>;
 
-/// One process's part in a survey.
+/// One process's part in a deadlock probe.
 struct DeadlockProbe {
     number: u64,
     heard_at: Duration,
-    /// Whose queries it has yet to confirm, other than its parent's.
+    /// Whose queries this process has yet to confirm, other than its parent's.
     askers: Vec<Process>,
     joined: Option<Joined>,
 }
 
 struct Joined {
     activity: Activity,
-    /// Whose query it has passed on, until it has confirmed that. The surveyor is its own parent.
+    /// Whose query this process has passed on, until it has confirmed that. The initiator is its own parent.
     parent: Option<Process>,
     unconfirmed: BTreeSet<Process>,
-    /// Those that it queries once these have confirmed. So one that is not stuck spares most of the others their query.
+    /// The peers to query once `unconfirmed` is empty. So one peer that is not stuck saves most of the
+    /// queries.
     unasked: Vec<Process>,
 }
 
 #[derive(Default)]
 pub(crate) struct DeadlockProbes {
-    /// The latest of each surveyor. If there are too many, the lowest surveyors go on.
+    /// The latest probe of each initiator. If there are too many, those of the lowest initiators go on.
     open: BTreeMap<Process, DeadlockProbe>,
     begun: u64,
-    /// The history of requests at the last beat, since when it has been so, and when to begin a survey if it stays so.
+    /// The history of requests at the last beat, since when it has been so, and when to begin a deadlock
+    /// probe if it stays so.
     history: u64,
     idle_since: Duration,
     next_at: Duration,
@@ -81,11 +85,11 @@ impl DeadlockProbes {
     pub fn hear_query(
         &mut self,
         from: Process,
-        DeadlockProbeName { surveyor, number }: DeadlockProbeName,
+        DeadlockProbeName { initiator, number }: DeadlockProbeName,
         now: Duration,
     ) {
         let fresh = || DeadlockProbe { number, heard_at: now, askers: Vec::new(), joined: None };
-        let deadlock_probe = self.open.entry(surveyor).or_insert_with(fresh);
+        let deadlock_probe = self.open.entry(initiator).or_insert_with(fresh);
         if deadlock_probe.number < number {
             *deadlock_probe = fresh();
         }
@@ -100,10 +104,10 @@ impl DeadlockProbes {
     pub fn hear_confirmation(
         &mut self,
         from: Process,
-        DeadlockProbeName { surveyor, number }: DeadlockProbeName,
+        DeadlockProbeName { initiator, number }: DeadlockProbeName,
     ) {
         let deadlock_probe =
-            self.open.get_mut(&surveyor).filter(|deadlock_probe| deadlock_probe.number == number);
+            self.open.get_mut(&initiator).filter(|deadlock_probe| deadlock_probe.number == number);
         if let Some(joined) = deadlock_probe.and_then(|deadlock_probe| deadlock_probe.joined.as_mut()) {
             joined.unconfirmed.remove(&from);
         }
@@ -114,14 +118,15 @@ impl DeadlockProbes {
 #[derive(Default)]
 struct Impasse {
     live_peers: BTreeSet<Process>,
-    /// The first whose peer has left.
+    /// The first request whose peer has left.
     orphan: Option<Request>,
-    /// One could come from any of over [`SURVEYED_PEERS`]. The process then takes part in its own surveys only.
+    /// A message could come from any of over [`SURVEYED_PEERS`] ranks. The process then takes part only in
+    /// its own deadlock probes.
     is_wide: bool,
 }
 
 impl Impasse {
-    /// Lists at `most` so many of those that could match a request. Returns whether there are any.
+    /// Lists at most `most` of the peers that could match a request. Returns whether there are any.
     fn add<F: Fabric>(&mut self, comm: &Comm<F>, counterpart: Counterpart, most: usize) -> bool {
         let peers = comm.live_peers(counterpart, most);
         self.is_wide |= peers.len() > SURVEYED_PEERS;
@@ -136,7 +141,8 @@ impl<F: Fabric> Engine<F> {
         self.worker.deadlock_probes.open.clear();
     }
 
-    /// For a caller that is blocked on any of `requests`, or in a `probe`. It begins a survey each time that its idleness has doubled.
+    /// For a caller that is blocked on any of `requests`, or in a `probe`. It begins a deadlock probe each
+    /// time that its idleness has doubled.
     pub(super) fn look_for_deadlock(
         &mut self,
         requests: impl Iterator<Item = Request> + Clone,
@@ -155,7 +161,7 @@ impl<F: Fabric> Engine<F> {
                 deadlock_probes.begun += 1;
                 deadlock_probes.hear_query(
                     me,
-                    DeadlockProbeName { surveyor: me, number: deadlock_probes.begun },
+                    DeadlockProbeName { initiator: me, number: deadlock_probes.begun },
                     *clock,
                 );
             }
@@ -187,10 +193,10 @@ impl<F: Fabric> Engine<F> {
         let (worker, mut is_proven) = (&mut self.worker, false);
         let mut open = std::mem::take(&mut worker.deadlock_probes.open);
         let (activity, me) = ((worker.requests.history(), frames), worker.config.me);
-        open.retain(|&surveyor, deadlock_probe| {
-            let name = DeadlockProbeName { surveyor, number: deadlock_probe.number };
+        open.retain(|&initiator, deadlock_probe| {
+            let name = DeadlockProbeName { initiator, number: deadlock_probe.number };
             let joined = deadlock_probe.joined.get_or_insert_with(|| {
-                // Each begins with those after itself, or all would query the same ones.
+                // Each process begins with the peers after itself, or all would query the same ones.
                 let unasked = live_peers.range(me..).chain(live_peers.range(..me)).rev().copied().collect();
                 Joined {
                     activity,
@@ -199,7 +205,7 @@ impl<F: Fabric> Engine<F> {
                     unasked,
                 }
             });
-            if joined.activity != activity || is_wide && surveyor != me {
+            if joined.activity != activity || is_wide && initiator != me {
                 return false;
             }
             if joined.unconfirmed.is_empty() {
@@ -235,13 +241,13 @@ impl<F: Fabric> Engine<F> {
         let comms = self.comms.values().filter(|comm| comm.peer_table.id != CommId::JOB);
         let unmatched: FxHashMap<_, _> = comms.flat_map(|comm| comm.unmatched()).collect();
         let mut impasse = Impasse::default();
-        // Unless it is a surveyor, one more is enough to show that it is wide.
+        // Unless this process is an initiator, one more peer is enough to show that the wait is wide.
         let most = if worker.deadlock_probes.open.contains_key(&worker.config.me) {
             usize::MAX
         } else {
             SURVEYED_PEERS + 1
         };
-        // Very many requests may be for any rank of one group.
+        // Very many requests may be for any rank of one communicator.
         let mut has_hope = FxHashMap::default();
         for request in requests.filter(|&request| Some(request) != self.finalizing) {
             let (id, counterpart) = (worker.requests.pending_in(request)?, *unmatched.get(&request)?);

@@ -1,13 +1,13 @@
-//! Finding out whether a member that has forgotten the group took part in a stalled collective.
+//! Finding out whether a member that has forgotten the communicator took part in a stalled collective.
 //!
-//! Such a *deserter* no longer knows how many collectives it called, so the others work it out. The news of it is passed
-//! by the channels to whoever a stalled call waits for, and on from there. If the deserter never entered the call, that
-//! trail ends in one of two proofs:
+//! Such a *departed member* no longer knows how many collectives it called, so the others work it out. The
+//! news of it is passed by the channels to whoever a stalled call waits for, and on from there. If that
+//! member never entered the call, that trail ends in one of two proofs:
 //!
 //! - a member has yet to enter the call, so nobody can have finished it;
-//! - a member needs something from a deserter, of whose frames all have arrived.
+//! - a member needs something from a departed member, all of whose frames have arrived.
 //!
-//! If it did take part there is no such proof, and the call ends in its own time.
+//! If the departed member did take part, there is no such proof, and the call ends in its own time.
 
 use std::time::Duration;
 
@@ -22,15 +22,15 @@ use crate::limits::QUESTION_PERIOD;
 use crate::worker::Worker;
 
 pub(crate) struct Departure {
-    /// The first that this member heard of.
+    /// The first departed member that this one heard of.
     departed_member: Rank,
     ask_at: Duration,
-    /// For each that has answered, the lanes on which it has.
+    /// For each departed member that has answered, the lanes on which its answer has come.
     drained: FxHashMap<Rank, [bool; 2]>,
 }
 
 impl<F: Fabric> Comm<F> {
-    /// The news comes from a member that has entered so many collectives.
+    /// Takes the news of a departed member, from a member that has entered `calls` collectives.
     pub fn hear_of_departed_member(&mut self, worker: &mut Worker<F>, departed_member: Rank, calls: u64) {
         if self.is_late() || calls > self.collectives.calls {
             self.close(worker, self.peer_table.blame(departed_member, Cause::Departed));
@@ -46,7 +46,8 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// For each beat in which a collective is stalled.
+    /// Passes the news on to the peers that a stalled collective waits for, and closes the communicator if
+    /// one of them has departed and is drained. It runs at each beat of the stall.
     pub(crate) fn follow_up_departure(&mut self, worker: &mut Worker<F>) {
         let Some(departure) = &mut self.departure else { return };
         let mut sources = Vec::new();

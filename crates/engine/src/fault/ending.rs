@@ -13,11 +13,12 @@ use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
 
 impl<F: Fabric> Engine<F> {
-    /// Leaves every group, and completes once every live process has, and has seen its freed requests through. Until
-    /// then this one still delivers its messages and answers for itself.
+    /// Leaves every communicator, and completes once every live process has, and has seen its freed requests
+    /// through. Until then this one still delivers its messages and answers for itself.
     ///
-    /// It fails if this process is out of the job, if another died or fell silent at work, or if a message was lost after
-    /// its call had returned. The last two do not count once the program has recovered from them.
+    /// Finalizing fails if this process is out of the job, if another died or fell silent at work, or if a
+    /// message was lost after its call had returned. The last two do not count once the program has recovered
+    /// from them.
     pub fn finalize(&mut self) -> Request {
         for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
             comm.state = comm.state.max(CommState::Left);

@@ -1,4 +1,4 @@
-//! What a failure does to a group: which calls it ends, and which channels it breaks.
+//! What a failure does to a communicator: which calls it ends, and which channels it breaks.
 
 use shoal_plan::Rank;
 
@@ -11,16 +11,17 @@ use crate::losses::Unattended;
 use crate::worker::{Fate, Worker};
 use crate::{CommId, Fabric, Process};
 
-/// Whether a group is closed, and why. An error needs no consensus: whoever finds one announces it.
+/// Whether a communicator is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]
 pub(crate) struct ErrorState {
     pub comm_error: Option<CommError>,
-    /// Another group announces errors for this one, which is an annex or a side of one.
+    /// Another communicator announces errors for this one, which is a shadow communicator or a local group of
+    /// one.
     pub is_quiet: bool,
-    /// The number of the earliest call that has failed to make a duplicate here. They run in turn, so no later one can
-    /// have ended anywhere. But a later one may be the first to be seen to fail.
+    /// The number of the earliest call that has failed to make a duplicate here. Such calls run in turn, so
+    /// no later one can have ended anywhere. But a later one may be the first to be seen to fail.
     first_lost_duplicate: Option<u64>,
-    /// [`Worker::recoveries`] when the group was closed.
+    /// [`Worker::recoveries`] when the communicator was closed.
     recoveries: u64,
 }
 
@@ -34,14 +35,14 @@ impl<F: Fabric> Comm<F> {
         self.raise(worker, CommError { failure, revoked: false });
     }
 
-    /// Adopts a verdict that was reached here, and announces it if it is news.
+    /// Adopts an error that was reached here, and announces it if it is news.
     pub fn raise(&mut self, worker: &mut Worker<F>, comm_error: CommError) {
         if self.adopt(worker, comm_error) && !self.error_state.is_quiet {
             self.announce(worker);
         }
     }
 
-    /// Returns whether it was news.
+    /// Makes this the communicator's error, and ends what it forbids. Returns whether it was news.
     fn adopt(&mut self, worker: &mut Worker<F>, comm_error: CommError) -> bool {
         let known = self.error_state.comm_error;
         let is_news = known.is_none_or(|known| comm_error.revoked && !known.revoked);
@@ -62,15 +63,16 @@ impl<F: Fabric> Comm<F> {
             worker.outages.closed_comms += u64::from(comm_error.failure.cause.breaks_link());
             self.enforce(worker, comm_error.failure);
             if comm_error.revoked && !self.error_state.is_quiet && self.peer_table.size() > 1 {
-                let error_broadcast =
+                let broadcast =
                     self.error_broadcast(worker, self.error_state.comm_error.unwrap_or(comm_error));
-                worker.revocations.keep(error_broadcast, self.peer_table.group.clone(), worker.fabric.now());
+                worker.revocations.keep(broadcast, self.peer_table.group.clone(), worker.fabric.now());
             }
         }
         is_news
     }
 
-    /// Has the agent tell all members of the verdict, unless it is doing so already or they will find it in the ledger.
+    /// Has the agent tell all members of the error, unless it is doing so already or they will find it in the
+    /// failure log.
     pub(crate) fn announce(&self, worker: &mut Worker<F>) {
         if let Some(comm_error) = self
             .error_state
@@ -118,33 +120,31 @@ impl<F: Fabric> Comm<F> {
         self.post(worker, self.error_broadcast(worker, comm_error));
     }
 
-    fn post(&self, worker: &mut Worker<F>, error_broadcast: ErrorBroadcast) {
-        let is_same = |known: &ErrorBroadcast| known.subject() == error_broadcast.subject();
+    fn post(&self, worker: &mut Worker<F>, broadcast: ErrorBroadcast) {
+        let is_same = |known: &ErrorBroadcast| known.subject() == broadcast.subject();
         if let Some(place) = worker.unreported_errors.iter().position(is_same) {
-            // Somebody has asked for it, so it must not wait until thousands before it have been reported.
+            // Somebody has asked for this error, so it must not wait until thousands before it have been
+            // reported.
             if place >= REPORTED_ERRORS {
                 worker.unreported_errors[..=place].rotate_right(1);
             }
         } else if self.peer_table.size() > 1 && !worker.view.errors.iter().any(is_same) {
-            worker.unreported_errors.push(error_broadcast);
+            worker.unreported_errors.push(broadcast);
             worker.has_new_comm_error = true;
         }
     }
 
     /// Takes in what another member has announced.
-    pub fn take_error_broadcast(&mut self, worker: &mut Worker<F>, error_broadcast: &ErrorBroadcast) {
-        let (failure, layout) = (error_broadcast.comm_error.failure, self.peer_table.layout().clone());
-        if error_broadcast.comm != self.peer_table.key(worker) || !failure.fits(layout.size()) {
+    pub fn take_error_broadcast(&mut self, worker: &mut Worker<F>, broadcast: &ErrorBroadcast) {
+        let (failure, layout) = (broadcast.comm_error.failure, self.peer_table.layout().clone());
+        if broadcast.comm != self.peer_table.key(worker) || !failure.fits(layout.size()) {
             return;
         }
-        self.adopt(
-            worker,
-            CommError { failure: self.believed(worker, failure), ..error_broadcast.comm_error },
-        );
+        self.adopt(worker, CommError { failure: self.believed(worker, failure), ..broadcast.comm_error });
         // All members at both ends of a broken link stop using it, whichever of them found the fault.
         let [own, a, b] =
             [self.peer_table.rank, failure.culprit, failure.witness].map(|rank| layout.node_of(rank));
-        if error_broadcast.link.is_some() && a != b && (own == a || own == b) {
+        if broadcast.link.is_some() && a != b && (own == a || own == b) {
             layout.ranks_on(a + b - own).for_each(|peer| self.break_channel(worker, peer, failure));
         }
     }
@@ -161,7 +161,7 @@ impl<F: Fabric> Comm<F> {
         failure
     }
 
-    /// Ends what the verdict forbids.
+    /// Ends what the error forbids.
     fn enforce(&mut self, worker: &mut Worker<F>, news: Failure) {
         let Some(comm_error) = self.error_state.comm_error else { return };
         worker.requests.wake_all();
@@ -191,13 +191,13 @@ impl<F: Fabric> Comm<F> {
     }
 
     /// Refuses everything, because this process itself is out.
-    pub fn guard(&mut self, worker: &mut Worker<F>, cause: Cause) {
+    pub fn refuse_everything(&mut self, worker: &mut Worker<F>, cause: Cause) {
         let failure = self.peer_table.blame(self.peer_table.rank, cause);
         self.error_state.comm_error = Some(CommError { failure, revoked: true });
         self.enforce(worker, failure);
     }
 
-    /// Stops all traffic with `peer`, which also closes the group.
+    /// Stops all traffic with `peer`, which also closes the communicator.
     pub fn fail_peer(&mut self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         self.close(worker, failure);
         if failure.cause.breaks_link() && !self.peer_table.is_revoked {
@@ -206,7 +206,8 @@ impl<F: Fabric> Comm<F> {
         self.break_channel(worker, peer, failure);
     }
 
-    /// Ends the sends that still read the program's memory, and recalls their loans. A receiver is told when it asks.
+    /// Ends the sends that still read the program's memory, and withdraws their exposed buffers. A receiver
+    /// is told when it asks.
     pub fn abandon_sends(&mut self, worker: &mut Worker<F>) {
         for peer in self.outgoing.readers().collect::<Vec<_>>() {
             let culprit = if self.has_taken_all(peer) { peer } else { self.peer_table.rank };
@@ -226,8 +227,8 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it are stuck.
-    /// That no longer matters if the program has recovered since the group was closed.
+    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it
+    /// are stuck. That no longer matters if the program has recovered since the communicator was closed.
     fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         let process = self.peer_table.group.process(peer);
         let is_stuck = || worker.fabric.stuck_peers().iter().any(|&(stuck, _)| stuck == process);

@@ -1,8 +1,9 @@
 //! Ending a loop of recovery that goes round for ever on a broken link.
 //!
-//! Agreements go round such a link and data does not, so each shrink succeeds with everybody, and each new group fails.
-//! Members count these rounds from what has been decided alone, so all get the error from the same call.
-//! A link that is known to be broken fails a group at once, so the rounds are spaced out to give it time to come back.
+//! Agreements go round such a link and data does not, so each shrink succeeds with everybody, and each new
+//! communicator fails. Members count these rounds from what has been decided alone, so all get the error from
+//! the same call. A link that is known to be broken fails a communicator at once, so the rounds are spaced
+//! out to give it time to come back.
 //!
 //! Only the rounds of one outage add up. It is still the same outage if some member's frames have been stuck ever since the
 //! last round, or if that round was only a moment ago and the program has reported no success since.
@@ -19,7 +20,7 @@ const SAW_THE_OUTAGE_END: u32 = 2;
 /// What one process has seen of broken links.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Outages {
-    /// How many groups they have closed.
+    /// How many communicators broken links have closed.
     pub closed_comms: u64,
     /// The first and the last time of the latest spell in which frames were reported as stuck.
     stuck: Option<(Duration, Duration)>,
@@ -36,22 +37,24 @@ impl Outages {
     }
 }
 
-/// A group's record of recoveries that changed nothing, which the groups that it is shrunk to inherit.
+/// A communicator's record of recoveries that changed nothing, which the communicators that it is shrunk to
+/// inherit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Futility {
-    /// How many in a row came in one outage, and left nobody out.
+    /// How many recoveries in a row came in one outage, and left nobody out.
     rounds: u32,
-    /// At the last: how many groups a broken link had closed in this process, and how many members were missing.
+    /// At the last recovery: how many communicators a broken link had closed in this process, and how many
+    /// members were missing.
     closed_comms: u64,
     missing: usize,
-    /// When that was.
+    /// When the last recovery was decided.
     decided_at: Duration,
     /// Whether the program has reported a success since.
     has_succeeded: bool,
 }
 
 impl Futility {
-    /// What to enter a shrink or a rebuild with.
+    /// The flags to enter a shrink or a rebuild with.
     pub fn flags(&self, outages: Outages, now: Duration) -> u32 {
         let is_still_stuck =
             outages.stuck_since(now).is_some_and(|since| since <= self.decided_at + LINK_TIMEOUT);
@@ -60,15 +63,15 @@ impl Futility {
         link | if has_worked && !is_still_stuck { SAW_THE_OUTAGE_END } else { 0 }
     }
 
-    /// Whether it is too early to enter one. The last round, which is to fail, need not wait.
-    /// A member waits even if it has seen the outage end, since the round counts unless all have.
+    /// Whether it is too early to enter a shrink or a rebuild. The last round, which is to fail, need not
+    /// wait. A member waits even if it has seen the outage end, since the round counts unless all have.
     pub fn is_too_soon(&self, outages: Outages, now: Duration) -> bool {
         self.flags(outages, now) & SAW_NO_BROKEN_LINK == 0
             && (1..FUTILE_RECOVERIES).contains(&self.rounds)
             && now < self.decided_at + FUTILE_RECOVERY_INTERVALS[self.rounds as usize - 1]
     }
 
-    /// Whether so many members are more than were missing at the last round.
+    /// Whether more members are `missing` than at the last round.
     pub fn has_lost_more(&self, missing: usize) -> bool {
         missing > self.missing
     }
@@ -78,7 +81,8 @@ impl Futility {
         self.has_succeeded |= !flags.contains(&0);
     }
 
-    /// Returns false if this shrink or rebuild is to fail. The count then starts again, for a program that insists.
+    /// Counts a round. Returns false if this shrink or rebuild is to fail. The count then starts again, for a
+    /// program that insists.
     pub fn admit_recovery(
         &mut self,
         decision: &Decision,
@@ -102,7 +106,7 @@ impl Futility {
         rounds <= FUTILE_RECOVERIES
     }
 
-    /// The record of the group that has just been made, in which nobody is missing.
+    /// The record of the communicator that has just been made, in which nobody is missing.
     pub fn inherited(self) -> Self {
         Self { missing: 0, ..self }
     }

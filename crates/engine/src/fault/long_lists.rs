@@ -38,7 +38,7 @@ impl<F: Fabric> Engine<F> {
             if rest.into_iter().any(|request| self.worker.requests.has_failed(request)) {
                 return true;
             }
-            // Reading millions may take a beat, which must not make it due again.
+            // Reading millions of requests may take a beat, which must not make the reading due again.
             self.worker.read_clock();
             samples.taken_at = Some(self.worker.clock);
         }
@@ -67,7 +67,7 @@ impl<F: Fabric> Engine<F> {
         for request in requests.filter(|&request| !self.is_complete(request)) {
             match self.proxies(request).find_map(|part| culprits.get(&part)) {
                 None => samples.hopeful = samples.hopeful.or(Some(request)),
-                // A deserter's fails even where another thread could cancel it.
+                // A request to a departed member fails even where another thread could cancel it.
                 Some(culprit) if worker.departed_members.contains(culprit) => {
                     samples.hopeless = Some(request)
                 }

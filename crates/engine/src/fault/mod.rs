@@ -1,10 +1,11 @@
-//! A rank's side of failure handling. It keeps no clock on any peer and sends no control traffic: its node's
-//! [agent](crate::agent) does both, and the rank acts on the agent's [view](crate::agent::control::View).
-//! docs/design/failures.md specifies both sides.
+//! A rank's side of failure handling. A rank keeps no clock on any peer and sends no control traffic: its
+//! node's [agent](crate::agent) does both, and the rank acts on the agent's
+//! [view](crate::agent::control::View). docs/design/failures.md specifies both sides.
 //!
-//! | Module | Does |
-//! |---|---|
+//! | Module | Does | |---|---|
 //! | [`view`] | Applies the view, and keeps the rank's report up to date |
+//! | [`error_state`] | Closes a communicator, ends its calls and announces its error |
+//! | [`stalled_waits`] | Fails waits for the unreachable, and asks the rest why they have not come |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`soundings`] | Tests the links of stalled waits with data of full size |
@@ -13,8 +14,10 @@
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
 //! | [`deadlines`] | Ends waits for messages that last too long |
 //! | [`deadlocks`] | Proves that a wait can end only with a request whose peer has left |
+//! | [`departure`] | Proves that a departed member never entered a stalled collective |
+//! | [`stalemate`] | Proves that no request to or from a departed member can end |
 //! | [`long_lists`] | Finds failures among more requests than a wait can watch |
-//! | [`spares`] | Brings spares into a rebuilt group |
+//! | [`spares`] | Brings standbys into a rebuilt communicator |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;

@@ -1,7 +1,8 @@
-//! Inquiries for which the agents have no room. They go by the channels.
+//! Stall queries for which the agents have no room. They go by the channels.
 //!
-//! A channel loses nothing, so each is sent once, and once more to say that it holds no longer. Between the two, the
-//! process that is asked treats it as if the view showed it. So the traffic does not grow with the length of a stall.
+//! A channel loses nothing, so each query is sent once, and once more to say that it holds no longer. Between
+//! the two, the process that is asked treats it as if the view showed it. So the traffic does not grow with
+//! the length of a stall.
 
 use std::collections::BTreeMap;
 
@@ -13,14 +14,14 @@ use crate::wire::{FaultFrame, Frame, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Fabric, Lifetime, Process};
 
-/// An inquiry's communicator and topic, encoded.
+/// A stall query's communicator and topic, encoded.
 type Question = Vec<u8>;
 
 #[derive(Default)]
 pub(crate) struct Overflow {
     /// Whom this process has asked.
     asked: BTreeMap<Question, RangeSet>,
-    /// What others have asked it.
+    /// What others have asked this process.
     standing: BTreeMap<Question, StallQuery>,
 }
 
@@ -29,15 +30,16 @@ impl Overflow {
         self.standing.values()
     }
 
-    /// From now on just these of this process's inquiries hold. Returns the one that the agents must carry in their place.
+    /// Makes `stall_queries` the only ones that this process has standing by the channels. Returns the one
+    /// query that the agents must carry in their place.
     pub fn ask<F: Fabric>(
         &mut self,
         worker: &mut Worker<F>,
         stall_queries: &[StallQuery],
     ) -> Option<StallQuery> {
         let mut asked = BTreeMap::<Question, RangeSet>::new();
-        for stall_query in stall_queries {
-            asked.entry(encode(&(stall_query.comm, &stall_query.topic))).or_default().add(&stall_query.about);
+        for query in stall_queries {
+            asked.entry(encode(&(query.comm, &query.topic))).or_default().add(&query.about);
         }
         for (holds, these, those) in [(true, &asked, &self.asked), (false, &self.asked, &asked)] {
             for (question, about) in these {
@@ -51,9 +53,9 @@ impl Overflow {
         // A process that has failed takes nothing back.
         if !self.standing.is_empty() {
             let failed = worker.view.failure_log.failed();
-            self.standing.retain(|_, stall_query| {
-                stall_query.askers = stall_query.askers.without(&failed);
-                !stall_query.askers.is_empty()
+            self.standing.retain(|_, query| {
+                query.askers = query.askers.without(&failed);
+                !query.askers.is_empty()
             });
         }
         let about = RangeSet::from_ranges(self.asked.values().flat_map(RangeSet::ranges));
@@ -67,18 +69,18 @@ impl Overflow {
         let Some((comm, topic)) = decode(&question) else { return };
         let [asker, about] =
             [from, worker.config.me].map(|process| RangeSet::of(worker.sorted_index(process)));
-        let stall_query = self.standing.entry(question).or_insert(StallQuery {
+        let query = self.standing.entry(question).or_insert(StallQuery {
             comm,
             topic,
             askers: RangeSet::EMPTY,
             about,
         });
-        stall_query.askers =
-            if holds { stall_query.askers.union(&asker) } else { stall_query.askers.without(&asker) };
+        query.askers = if holds { query.askers.union(&asker) } else { query.askers.without(&asker) };
     }
 }
 
-/// As with a sounding, no data depends on it, so a peer that has no descriptor left is no broken link.
+/// Sends a query, or takes it back. As with a sounding, no data depends on it, so a peer that has no
+/// descriptor left is no broken link.
 fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: bool) {
     if to == worker.config.me || worker.failed.contains_key(&to) {
         return;

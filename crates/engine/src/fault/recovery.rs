@@ -22,22 +22,22 @@ use crate::range_set::RangeSet;
 use crate::worker::Fate;
 use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
 
-/// A group's agreements, which run one after another.
+/// A communicator's agreements, which run one after another.
 #[derive(Default)]
 pub(crate) struct Agreements {
     futility: Futility,
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
-    /// The first has been entered, unless it is put off.
+    /// The calls that have yet to end. The first has been entered, unless it is put off.
     calls: VecDeque<Call>,
-    /// How many have been decided, and the digest of the last decision.
+    /// How many agreements have been decided, and the digest of the last decision.
     number: u64,
     last_digest: u32,
     /// The members that earlier decisions did without.
     excluded: RangeSet,
-    /// While the next waits for this member.
+    /// Set while the next agreement waits for this member.
     awaited: Option<Lateness>,
-    /// How many have failed for this member's lateness, and have yet to be called here.
+    /// How many agreements have failed for this member's lateness, and have yet to be called here.
     missed: u64,
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
     latecomers: Vec<Call>,
@@ -61,12 +61,13 @@ impl Agreements {
         !self.calls.is_empty()
     }
 
-    /// Whether a decision has counted this member as missing. It is then among the group's failed already.
+    /// Whether a decision has counted this member as missing. It is then among the communicator's failed
+    /// already.
     pub fn has_done_without(&self, member: SortedIndex) -> bool {
         self.excluded.contains(member)
     }
 
-    /// How many have been decided, and the digest of the last decision.
+    /// How many agreements have been decided, and the digest of the last decision.
     pub(super) fn record(&self) -> (u64, u32) {
         (self.number, self.last_digest)
     }
@@ -94,14 +95,14 @@ impl Purpose {
         matches!(self, Self::Shrink | Self::Rebuild)
     }
 
-    /// The group that it makes, as the agreement of `parent` with this number.
+    /// The communicator that this call creates, as the agreement of `parent` with this number.
     fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
         self.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
     }
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Ends every operation on a group, at every member, and refuses all but recovery from now on.
+    /// Ends every operation on a communicator, at every member, and refuses all but recovery from now on.
     pub fn revoke(&mut self, comm: CommId) {
         self.with_comm(comm, |comm, worker| {
             let failure = comm.peer_table.blame(comm.peer_table.rank, Cause::Revoked);
@@ -110,7 +111,8 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
-    /// A request that has failed, if the group is revoked. Then not even a message to nobody may succeed.
+    /// A request that has failed, if the communicator is revoked. Then not even a message to nobody may
+    /// succeed.
     #[inline]
     pub fn refuse_if_revoked(&mut self, id: CommId) -> Option<Request> {
         let comm = &self.comms[&id];
@@ -122,7 +124,7 @@ impl<F: Fabric> Engine<F> {
         Some(request)
     }
 
-    /// Whether this process knows the group to be revoked.
+    /// Whether this process knows the communicator to be revoked.
     pub fn is_revoked(&self, comm: CommId) -> bool {
         let peer_table = &self.comms[&comm].peer_table;
         peer_table.is_forewarned.set(peer_table.is_revoked);
@@ -153,12 +155,13 @@ impl<F: Fabric> Engine<F> {
         self.start_agreement(comm, Purpose::Agree, flags)
     }
 
-    /// Starts making a group of the live members, which ends in [`Outcome::Created`].
+    /// Starts making a communicator of the live members, which ends in [`Outcome::Created`].
     pub fn shrink(&mut self, comm: CommId) -> Request {
         self.start_agreement(comm, Purpose::Shrink, 0)
     }
 
-    /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks. The group must have no sides.
+    /// Like [`shrink`](Self::shrink), but spares take the missing members' ranks. `comm` must be an
+    /// intracommunicator.
     pub fn rebuild(&mut self, comm: CommId) -> Request {
         self.start_agreement(comm, Purpose::Rebuild, 0)
     }
@@ -300,7 +303,8 @@ impl<F: Fabric> Engine<F> {
         self.mark_failed(&decision.failed, Fate::LeftOut);
         self.worker.report.entries.retain(|entry| entry.key != key);
         let Call { request, purpose, made_at, .. } = self.with_comm(id, |comm, worker| {
-            // Those that have left live on, but the program must be able to acknowledge them as it does the failed.
+            // Members that have left live on, but the program must be able to acknowledge them as it does the
+            // failed.
             let group = &comm.peer_table.group;
             let departed =
                 worker.processes(&decision.departed).into_iter().filter(|it| !worker.failed.contains_key(it));

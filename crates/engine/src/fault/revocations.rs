@@ -1,8 +1,9 @@
 //! Repeating a revocation for members that may have missed it.
 //!
-//! The agents pass a notice on for a while, and then drop it. A member that was paused or cut off all that time hears of
-//! any other error when it next needs the others. But a revocation must also end its waits for those that missed it too.
-//! So everybody who knows of one announces it again, if a member has been silent at any time since it was last announced.
+//! The agents pass an error broadcast on for a while, and then drop it. A member that was paused or cut off
+//! all that time hears of any other error when it next needs the others. But a revocation must also end its
+//! waits for those that missed it too. So everybody who knows of one announces it again, if a member has been
+//! silent at any time since it was last announced.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::agent::control::{ErrorBroadcast, View};
 use crate::agent::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
 use crate::limits::REVOCATION_GAP;
 
-/// One for each notice of a revocation that the agent is passing on, whether or not its group has been freed.
+/// The revocations that the agent is passing on, whether or not their communicators have been freed.
 #[derive(Default)]
 pub(crate) struct Revocations(Vec<Revocation>);
 
@@ -20,9 +21,10 @@ struct Revocation {
     error_broadcast: ErrorBroadcast,
     group: Arc<Group>,
     may_be_missed: bool,
-    /// It is not repeated again before then.
+    /// The revocation is not repeated before this time.
     due: Duration,
-    /// Until then, a full view may lack it only because it has made way. Its turn may have come long after it was kept.
+    /// Until then, a full view may lack the revocation only because it has made way. Its turn may have come
+    /// long after it was kept.
     expiry: Duration,
 }
 
@@ -37,7 +39,8 @@ impl Revocations {
         });
     }
 
-    /// Of those that the view has dropped, adds to `unreported` or forgets each. `old` is the view before.
+    /// Goes through the revocations that the view has dropped, and either adds each to `unreported` or
+    /// forgets it. `old` is the previous view.
     pub(super) fn review(
         &mut self,
         [old, view]: [&View; 2],
@@ -84,7 +87,8 @@ mod tests {
         ErrorBroadcast { comm, link: None, comm_error, author: 0, nodes: RangeSet::of(0) }
     }
 
-    /// It has waited behind others for longer than a notice lives, and a member is paused just before its turn.
+    /// The revocation has waited behind others for longer than an error broadcast lives, and a member is
+    /// paused just before its turn.
     #[test]
     fn one_whose_turn_came_late_is_repeated_for_a_member_that_then_falls_silent() {
         let everybody = Arc::new(Group::new(0..2, &[0, 0].into_iter().collect()));

@@ -25,9 +25,9 @@ use crate::{At, CommId, Fabric, Lifetime, Process};
 #[derive(Default)]
 pub(crate) struct Soundings {
     peers: BTreeMap<Process, Peer>,
-    /// Those that this process's own waits needed at the last beat.
+    /// The peers that this process's own waits needed at the last beat.
     needed: BTreeSet<Process>,
-    /// Those that may be sounded before the next beat, the most overdue last.
+    /// The peers that may be sounded before the next beat, the most overdue last.
     queue: Vec<Process>,
     credits: usize,
     is_active: bool,
@@ -35,27 +35,28 @@ pub(crate) struct Soundings {
     period: Duration,
     /// An echo has been slow, so until then one that is missing may be too, whatever the pings say.
     wary_until: Duration,
-    /// The last beat, if it had any link to test then.
+    /// The last beat, if this process had any link to test then.
     beat_at: Option<Duration>,
-    /// By when it could have made as many soundings, at its slow pace, as others have made of it.
+    /// When this process, at its slow pace, could have sent as many soundings as it has received.
     free_at: Duration,
 }
 
 #[derive(Default)]
 struct Peer {
     due: Duration,
-    /// When it was sounded, if it has yet to echo. It is not sounded again until then.
+    /// When the peer was sounded, if it has yet to echo. It is not sounded again until then.
     sounded_at: Option<Duration>,
     /// That sounding has yet to give its credit back.
     holds_credit: bool,
-    /// It needs the link, and this process has taken over the soundings.
+    /// The peer needs the link, and this process has taken over the soundings.
     is_adopted: bool,
-    /// The reverse.
+    /// The peer has taken over the soundings from this process.
     has_taken_over: bool,
 }
 
 impl Soundings {
-    /// Whether it sounds or is sounded. Its frames must then be read at once, or no echo would be prompt.
+    /// Whether this process sounds or is sounded. Its frames must then be read at once, or no echo would be
+    /// prompt.
     #[inline]
     pub fn is_active(&self) -> bool {
         self.is_active
@@ -78,7 +79,7 @@ impl Soundings {
         self.period = (SOUNDING_PERIOD_PER_LINK * (links * place(worker)) as u32)
             .clamp(SOUNDING_PERIOD, LONGEST_SOUNDING_PERIOD);
         needed.retain(|&it| !is_swamped(worker, it));
-        // No credits are kept for the rest, or they would all be sounded at once.
+        // No credits are kept for swamped links, or they would all be sounded at once.
         let open_links = needed.len();
         let most_credits = open_links.min(SOUNDING_WINDOW);
         let may_sound = |it: &Process| self.peers.get(it).is_none_or(|peer| peer.sounded_at.is_none());
@@ -136,7 +137,7 @@ impl Soundings {
         let peer = self.peers.entry(from).or_default();
         match frame {
             FaultFrame::Sounding => {
-                // Two that have crossed would do so for ever, unless one end gives way.
+                // Two soundings that have crossed would do so for ever, unless one end gives way.
                 let has_crossed = peer.sounded_at.is_some();
                 // A crowd cannot tell how fast one process may be sounded, so that one takes over from all but a few.
                 if self.free_at < now + SOUNDING_PERIOD {
@@ -146,7 +147,7 @@ impl Soundings {
                 }
                 peer.has_taken_over &= is_needed && !peer.is_adopted;
                 let leads = if has_crossed { worker.config.me < from } else { peer.is_adopted };
-                // That tests both ways, so one end is enough.
+                // A sounding tests both ways, so one end is enough.
                 peer.due = now
                     + match () {
                         () if peer.has_taken_over => SOUNDING_HANDOVER,
@@ -163,7 +164,7 @@ impl Soundings {
                     peer.due = now + SOUNDING_HANDOVER;
                 }
                 let Some(delay) = peer.sounded_at.take().map(|at| now.saturating_sub(at)) else { return };
-                // Where the pings meet no queue, a slower one has only had a long way, or has lost a packet.
+                // Where the pings meet no queue, a slower echo has only had a long way, or has lost a packet.
                 if delay < if worker.view.link_has_room { DISTANT_ECHO } else { PROMPT_ECHO } {
                     self.credits = SOUNDING_WINDOW.min(self.credits + 1);
                     self.spend_credits(worker);
@@ -181,7 +182,7 @@ pub(super) fn is_swamped<F: Fabric>(worker: &Worker<F>, peer: Process) -> bool {
     [worker.config.me, peer].into_iter().any(|end| worker.view.swamped_nodes.contains(worker.node_of(end)))
 }
 
-/// Its place on its node, from 1. A node's first ranks lead most calls, and have most peers.
+/// This process's place on its node, from 1. A node's first ranks lead most calls, and have most peers.
 fn place<F: Fabric>(worker: &Worker<F>) -> usize {
     worker.everybody.layout().local_of(worker.config.me) + 1
 }
@@ -192,7 +193,8 @@ fn gap<F: Fabric>(worker: &Worker<F>) -> Duration {
     SOUNDING_GAP * (place(worker).min(SOUNDING_GAPS << halvings) << halvings) as u32
 }
 
-/// Whether it has earned one in the last `time`. A node's processes take turns, or their soundings would leave in bursts.
+/// Whether this process has earned a credit in the last `time`. A node's processes take turns, or their
+/// soundings would leave in bursts.
 fn has_had_turn<F: Fabric>(worker: &Worker<F>, time: Duration) -> bool {
     // Steps of the golden ratio spread any number of them evenly.
     let offset = gap(worker).mul_f64((place(worker) as f64 * 0.618).fract());

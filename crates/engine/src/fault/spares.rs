@@ -1,8 +1,9 @@
-//! Bringing spares into a rebuilt group.
+//! Bringing standbys into a rebuilt communicator.
 //!
-//! Whoever has the group keeps *welcoming* its spares until the ledger shows that they have joined. That goes by the
-//! agents, so it needs no connection and outlasts the loss of any member. Nothing outlasts the loss of them all, so a
-//! rebuild returns only once its spares have joined, have failed or are silent.
+//! Whoever has the communicator keeps *welcoming* its standbys until the failure log shows that they have
+//! joined. That goes by the agents, so it needs no connection and outlasts the loss of any member. Nothing
+//! outlasts the loss of them all, so a rebuild returns only once its standbys have joined, have failed or are
+//! silent.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,9 +18,9 @@ use crate::{CommId, Engine, Fabric, Group, Outcome, Process, Request};
 
 #[derive(Default)]
 pub(crate) struct Spares {
-    /// On a member: what it tells the spares that have yet to join.
+    /// On a member: what this process tells the spares that have yet to join.
     welcomes: Vec<StallQuery>,
-    /// On an idle spare: the parts of member lists that have come, by group and number.
+    /// On an idle standby: the parts of member lists that have come, by communicator and number.
     parts: BTreeMap<(CommId, usize), Vec<(u32, u32)>>,
     /// On a member: the rebuilds that have been decided, and have yet to return.
     rebuilds: Vec<Rebuild>,
@@ -29,7 +30,7 @@ struct Rebuild {
     request: Request,
     comm: CommId,
     spares: RangeSet,
-    /// A node may be heard from, and yet get no welcome.
+    /// When the rebuild returns anyway, since a node may be heard from and yet get no welcome.
     deadline: Duration,
 }
 
@@ -51,7 +52,7 @@ impl<F: Fabric> Engine<F> {
             && !worker.view.failure_log.recruited.contains(worker.sorted_index(process))
     }
 
-    /// Whether this process is in a group whose spares have yet to join.
+    /// Whether this process is in a communicator whose standbys have yet to join.
     pub fn is_welcoming(&self) -> bool {
         self.spares.is_welcoming()
     }
@@ -80,7 +81,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Completes `request` with `group` once its `spares` no longer depend on this process.
+    /// Completes `request` with `comm` once its `spares` no longer depend on this process.
     pub(super) fn await_spares(
         &mut self,
         request: Request,
@@ -117,8 +118,8 @@ impl<F: Fabric> Engine<F> {
         stall_queries.extend(in_turns(&self.spares.welcomes, REPORTED_WELCOMES, self.worker.clock).cloned());
     }
 
-    /// Joins the first group whose list is whole. There is another only if a reservation has lapsed, and that group
-    /// will rebuild again.
+    /// Joins the first communicator whose list is whole. There is another only if a reservation has lapsed,
+    /// and that communicator will rebuild again.
     pub(super) fn take_welcome(&mut self, id: CommId, list: &MemberList) {
         if self.world.is_some() {
             return;
@@ -134,7 +135,7 @@ impl<F: Fabric> Engine<F> {
         }
         let group = Arc::new(Group::new(processes, &config.nodes));
         self.spares.parts.clear();
-        (self.worker.report.phase, self.worker.report.is_recruited) = (Phase::ActiveComms, true);
+        (self.worker.report.phase, self.worker.report.is_recruited) = (Phase::Working, true);
         // The survivors may all fail before the other spares have heard from them.
         let spares = group.processes().filter(|&it| it != self.worker.config.me && self.is_idle_spare(it));
         let spares = spares.map(|process| self.worker.sorted_index(process)).collect();

@@ -1,9 +1,10 @@
-//! Waits for a member that has left the group with requests of its own that nothing matches.
+//! Waits for a member that has left the communicator with requests of its own that nothing matches.
 //!
-//! It cannot say that it has departed, since the asker may yet match those. So it says that it is at rest, and how many
-//! frames the two have exchanged. It starts nothing more, so only another frame can move it. For as long as the asker's
-//! own counts are the same, the two are in *stalemate*: no frame is on its way, and no request between them can end.
-//! A new request that could be matched sends a frame, which ends the stalemate.
+//! Such a member cannot say that it has departed, since the asker may yet match those requests. So it says
+//! that it is at rest, and how many frames the two have exchanged. It starts nothing more, so only another
+//! frame can move it. For as long as the asker's own counts are the same, the two are in *stalemate*: no
+//! frame is on its way, and no request between them can end. A new request that could be matched sends a
+//! frame, which ends the stalemate.
 
 use shoal_plan::Rank;
 
@@ -21,7 +22,7 @@ impl<F: Fabric> Comm<F> {
 
     /// What a member that has left tells `asker`, if it is at rest.
     pub(crate) fn report_rest(&self, worker: &Worker<F>, asker: Rank) -> Option<Answer> {
-        // A compound may send when it is woken, or when the program says so.
+        // A task may send when it is woken, or when the program says so.
         let may_send = self.tasks > 0 && !(worker.is_finalizing && worker.requests.woken.is_empty());
         let frame_counts = self.peer_table.channel(asker).unwrap_or_default().frame_counts();
         (self.peer_table.id != CommId::JOB && self.is_at_rest() && !may_send)

@@ -1,4 +1,5 @@
-//! A group's stalled waits: holding them against the agent's view, and asking and answering who is to blame.
+//! A communicator's stalled waits: holding them against the agent's view, and asking and answering who is to
+//! blame.
 //!
 //! A wait that has stalled fails if a process that it needs is silent, or behind a broken link. If they all live, the
 //! cause may be a member that has left, has made another call or is late. Only that member knows, so it is asked.
@@ -25,25 +26,27 @@ use crate::{CommId, Fabric, Group, Process};
 
 #[derive(Default)]
 pub(crate) struct Watch {
-    /// The serial of the oldest stalled collective, and since when it has been that. Likewise for messages.
+    /// The serial of the oldest stalled collective, and since when it has been the oldest. Likewise for
+    /// messages.
     call: Option<(u64, Duration)>,
     messages: Option<(u64, Duration)>,
     /// A collective that another member is in, and that has not ended here.
     announced: Option<OpenCall>,
     /// The last call that this member was named for keeping waiting.
     warned_of: u64,
-    /// Those who have been told that this member is itself waiting.
+    /// The processes that have been told that this member is itself waiting.
     told_of_waiting: Vec<Process>,
     pub(crate) departures: usize,
-    /// For each member that has said that it is at rest, this one's tally at which that holds.
+    /// For each member that has said that it is at rest, this member's frame counts at which that holds.
     pub(crate) rests: FxHashMap<Rank, FrameCounts>,
-    /// The last miscarriages of members that have left.
+    /// The last failed creation of each member that has left.
     failed_creates: FxHashMap<Rank, FailedCreate>,
     /// The frames that had come and gone by the last beat, once the process is finalizing.
     pub(crate) frames: Option<u64>,
-    /// The members on this node and on its neighbours among the group's nodes.
+    /// The members on this node and on its neighbours among the communicator's nodes.
     nearby: OnceCell<RangeSet>,
-    /// Those that have asked this node for messages since the last beat, if this member is the one to sound them.
+    /// The processes that have asked this node for messages since the last beat, if this member is the one to
+    /// sound them.
     askers: RangeSet,
     /// The nodes whose links stalled waits need, at either end, and since when there have been any.
     needed_links: Option<(RangeSet, Duration)>,
@@ -53,8 +56,8 @@ pub(crate) struct Watch {
     call_frames: Option<(u64, Duration)>,
 }
 
-/// Keeps the time since `serial` has been the oldest of something.
-fn lane_queue(oldest: &mut Option<(u64, Duration)>, serial: Option<u64>, now: Duration) {
+/// Keeps in `oldest` the `serial` of the oldest wait, and since when it has been the oldest.
+fn track_oldest(oldest: &mut Option<(u64, Duration)>, serial: Option<u64>, now: Duration) {
     *oldest = serial.map(|serial| oldest.filter(|old| old.0 == serial).unwrap_or((serial, now)));
 }
 
@@ -95,7 +98,7 @@ impl<F: Fabric> Comm<F> {
         }
         // Finalizing waits for as long as anybody has work to do, and does not depend on its barrier.
         let oldest = self.collectives.oldest().filter(|_| self.peer_table.id != CommId::JOB);
-        lane_queue(
+        track_oldest(
             &mut self.watch.call,
             oldest.map(|it| it.0.serial).filter(|&serial| serial < fresh),
             worker.clock,
@@ -144,7 +147,7 @@ impl<F: Fabric> Comm<F> {
         (has_open_call || !peers.is_empty()).then(|| (serial.unwrap_or(u64::MAX), peers))
     }
 
-    /// The rank of one of `members` that has said that it has left.
+    /// The rank of a process of `group` that has said that it has left.
     pub fn first_to_have_left(&self, group: &Group) -> Option<Rank> {
         let has_left = |rank: &Rank| {
             self.peer_table.channel(*rank).is_some_and(|channel| channel.only_listens)
@@ -154,7 +157,8 @@ impl<F: Fabric> Comm<F> {
         processes.filter_map(|process| self.peer_table.group.rank_of(process)).find(has_left)
     }
 
-    /// The job's group is never left. Once a process finalizes, all that it receives there is unwanted.
+    /// The job's communicator is never left. Once a process finalizes, all that it receives there is
+    /// unwanted.
     pub fn has_left(&self, worker: &Worker<F>) -> bool {
         if self.peer_table.id == CommId::JOB { worker.is_finalizing } else { self.state != CommState::InUse }
     }
@@ -169,13 +173,15 @@ impl<F: Fabric> Comm<F> {
         theirs.unwrap_or(self.peer_table.blame(departed_member, Cause::Departed))
     }
 
-    /// Whether the call that made it can fail for some only, and no collective has shown that all have it.
+    /// Whether the call that made the communicator can fail for some members only, and no collective has
+    /// shown that all have it.
     pub fn may_be_missed(&self) -> bool {
         !self.origins.is_empty() && !self.collectives.has_finished_any()
     }
 
-    /// A member that never got the group says so only when asked, and it may be the one that a receive from any rank
-    /// really waits for. So one that waits long asks every node in turn, unless all are known to have it.
+    /// A member that never got the communicator says so only when asked, and it may be the one that a receive
+    /// from any rank really waits for. So a receive that waits long asks every node in turn, unless all are
+    /// known to have it.
     fn hopes_in_turn(&self, worker: &Worker<F>) -> impl Iterator<Item = Rank> {
         let (layout, own) = (self.peer_table.layout(), self.peer_table.rank);
         // By the clock, so that a node's ranks share one packet.
@@ -194,7 +200,8 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// `peers` are those that stalled messages wait for.
+    /// Adds to `to_sound` the processes whose links this member is to test. `peers` are the ranks that
+    /// stalled messages wait for.
     fn choose_links_to_sound(
         &mut self,
         worker: &Worker<F>,
@@ -221,13 +228,13 @@ impl<F: Fabric> Comm<F> {
             nodes.add(peer_table.group.nodes(&worker.everybody));
         }
         if has_open_call {
-            lane_queue(&mut self.watch.call_frames, Some(peer_table.call_frames()), worker.clock);
+            track_oldest(&mut self.watch.call_frames, Some(peer_table.call_frames()), worker.clock);
         }
         // A long call that is moving has no packets to spare.
         if has_open_call && has_lasted(worker, self.watch.call_frames, STALL) {
             self.collectives.awaited(peer_table, |rank| ranks.push(rank));
             ranks.extend(self.collectives.likely_partners(layout));
-            // Each begins with the ranks after its own, or all would sound the same ones first.
+            // Each member begins with the ranks after its own, or all would sound the same ones first.
             let first = ranks.len();
             ranks.extend(self.collectives.all_partners(layout).take(SOUNDED_PARTNERS + 1));
             if ranks.len() - first > SOUNDED_PARTNERS {
@@ -257,7 +264,7 @@ impl<F: Fabric> Comm<F> {
         })
     }
 
-    /// Those that stalled sends, receives and probes wait for, and whether any waits for any rank.
+    /// The peers that stalled sends, receives and probes wait for, and whether any waits for any rank.
     fn stalled_peers(&mut self, worker: &Worker<F>, fresh: u64) -> (Vec<Rank>, bool) {
         let [latest, earlier] = std::mem::take(&mut self.sought);
         if self.search.is_some_and(|search| search.goes_on(worker)) {
@@ -273,7 +280,7 @@ impl<F: Fabric> Comm<F> {
             any_source |= peer.is_none();
             oldest = Some(oldest.map_or(serial, |oldest| oldest.min(serial)));
         }
-        lane_queue(&mut self.watch.messages, oldest, worker.clock);
+        track_oldest(&mut self.watch.messages, oldest, worker.clock);
         peers.sort_unstable();
         peers.dedup();
         (peers, any_source)
@@ -309,7 +316,8 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// The ends of a broken link close the group. If they fall silent first, a collective must not wait for that to count too.
+    /// The ends of a broken link close the communicator. If they fall silent first, a collective must not
+    /// wait for that to count too.
     fn blame_abandoned_links(&mut self, worker: &mut Worker<F>) {
         if self.error_state.comm_error.is_some() || !has_lasted(worker, self.watch.call, LINK_TIMEOUT) {
             return;
@@ -337,7 +345,8 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// Whether something has long been waiting for `peer`, perhaps to send behind another group's frames.
+    /// Whether something has long been waiting for `peer`, perhaps to send behind another communicator's
+    /// frames.
     pub fn is_held_up_by(&self, worker: &Worker<F>, peer: Rank) -> bool {
         let mut is_called_for = false;
         self.collectives.awaited(&self.peer_table, |rank| is_called_for |= rank == peer);
@@ -347,7 +356,8 @@ impl<F: Fabric> Comm<F> {
             || has_messages && has_lasted(worker, self.watch.messages, LINK_TIMEOUT)
     }
 
-    /// The same, or a probe or a receive from any rank has long been waiting for what `peer` may have sent.
+    /// Whether [`Self::is_held_up_by`] holds, or a probe or a receive from any rank has long been waiting for
+    /// what `peer` may have sent.
     pub fn has_long_awaited(&self, worker: &Worker<F>, peer: Rank) -> bool {
         let mut sources =
             self.incoming.waits().map(|wait| wait.0).chain(self.sought.iter().flatten().copied());
@@ -412,7 +422,8 @@ impl<F: Fabric> Comm<F> {
         })
     }
 
-    /// Whom it asks about a collective by the channels instead: its neighbours in a binary tree of the ranks.
+    /// Whom this member asks about a collective when the query goes by the channels: its neighbours in a
+    /// binary tree of the ranks.
     pub fn tree_sorted_indices(&self, worker: &Worker<F>) -> RangeSet {
         self.peer_table
             .tree_neighbours()
@@ -420,7 +431,8 @@ impl<F: Fabric> Comm<F> {
             .collect()
     }
 
-    /// The call that another member has asked about may have ended, or this member may have left.
+    /// Looks again at the call that another member has asked about. It may have ended, or this member may
+    /// have left.
     pub fn examine_again(&mut self, worker: &mut Worker<F>) {
         if let Some(call) = self.watch.announced.take() {
             self.examine(worker, call);
@@ -527,7 +539,7 @@ impl<F: Fabric> Comm<F> {
             }
             Answer::Drained => self.note_drained(from, lane),
             Answer::AtRest(frame_counts) => self.hear_of_rest(worker, from, frame_counts),
-            Answer::Miscarried(last) => _ = self.watch.failed_creates.insert(from, last),
+            Answer::FailedCreate(last) => _ = self.watch.failed_creates.insert(from, last),
             Answer::NotJoined(number, named) => self.hear_of_failed_connection(worker, number, named),
             Answer::Doomed(number, finding) => self.spread_doom(worker, number, finding),
             Answer::CreateQuery(_) | Answer::Forecast(..) => {
@@ -552,7 +564,7 @@ impl<F: Fabric> Comm<F> {
         self.drop_unwanted_sends(worker);
     }
 
-    /// The same for receives alone.
+    /// Notes that `peer` will send no more messages, though it may still receive.
     fn expect_no_more(&mut self, worker: &mut Worker<F>, peer: Rank) {
         let was_known = std::mem::replace(&mut self.peer_table.channel_mut(peer).only_listens, true);
         self.watch.departures += usize::from(!was_known);
@@ -560,8 +572,9 @@ impl<F: Fabric> Comm<F> {
         worker.requests.wake_all();
     }
 
-    /// Drops sends to members that have left, so that a group which this member has left too can retire, or to make room
-    /// for more [copies](OVERDRAFTS). A send that the program still holds may yet be cancelled.
+    /// Drops sends to members that have left, so that a communicator which this member has left too can
+    /// retire, or to make room for more [copies](OVERDRAFTS). A send that the program still holds may yet be
+    /// cancelled.
     fn drop_unwanted_sends(&mut self, worker: &mut Worker<F>) {
         if self.state == CommState::InUse && worker.overdrafts < OVERDRAFTS || self.watch.departures == 0 {
             return;

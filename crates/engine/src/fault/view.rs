@@ -18,11 +18,12 @@ use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Process};
 /// What a process knows of its own place in the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Membership {
-    /// Nobody has gone on without it.
+    /// Nobody has gone on without the process.
     Member,
-    /// It has been suspended or is cut off, and cannot rule that out yet.
+    /// The process has been suspended or is cut off, and cannot yet rule out that others have gone on without
+    /// it.
     InDoubt,
-    /// It takes no further part.
+    /// The process takes no further part.
     LeftOut,
 }
 
@@ -41,9 +42,10 @@ impl<F: Fabric> Engine<F> {
         if is_sure { Membership::Member } else { Membership::InDoubt }
     }
 
-    /// What a process that is in doubt must know before a collective on `id`. The others' parts may have come long ago, and
-    /// they may since have gone on without it. So it waits, with `None`, until it hears them all or the group is closed.
-    /// That is done here if one is silent, or is still unheard when the wait `is_overdue`.
+    /// What a process that is in doubt must know before a collective on `id`. The others' parts may have come
+    /// long ago, and they may since have gone on without it. So it waits, with `None`, until it hears them
+    /// all or the communicator is closed. That is done here if one is silent, or is still unheard when the
+    /// wait `is_overdue`.
     pub fn confirm(&mut self, id: CommId, is_overdue: bool) -> Option<Result<(), Error>> {
         if self.membership() != Membership::InDoubt {
             return Some(Ok(()));
@@ -89,7 +91,8 @@ impl<F: Fabric> Engine<F> {
         self.excluded.is_some()
     }
 
-    /// Whether it knows that others have gone on without it. One that is ousted for want of a majority does not.
+    /// Whether this process knows that others have gone on without it. One that is excluded for want of a
+    /// majority does not.
     pub fn is_evicted(&self) -> bool {
         self.excluded == Some(Cause::LeftOut)
     }
@@ -110,12 +113,13 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// If this process is ousted, the error of a call on `id`.
+    /// If this process is excluded, the error of a call on `id`.
     pub fn check_own_membership(&self, id: CommId, call: &str) -> Result<(), Error> {
         self.excluded.map_or(Ok(()), |cause| Err(self.own_fault(id, cause, call)))
     }
 
-    /// If it is ousted or a member has failed, the error of a call on `id` that would succeed without anybody's help.
+    /// If this process is excluded or a member has failed, the error of a call on `id` that would succeed
+    /// without anybody's help.
     pub fn check_members(&self, id: CommId, call: &str) -> Result<(), Error> {
         self.check_own_membership(id, call)?;
         let comm = &self.comms[&id];
@@ -130,7 +134,7 @@ impl<F: Fabric> Engine<F> {
         peer_table.error(&self.worker, peer_table.blame(peer_table.rank, cause), call)
     }
 
-    /// Whether any group has been closed for a fault that takes seconds to be sure of.
+    /// Whether any communicator has been closed for a fault that takes seconds to be sure of.
     pub fn has_met_silence(&self) -> bool {
         let mut causes =
             self.comms.values().filter_map(|comm| Some(comm.error_state.comm_error?.failure.cause));
@@ -183,17 +187,17 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn take_errors(&mut self) {
-        for error_broadcast in self.worker.view.errors.clone() {
-            if let Some(comm) = self.comms.get_mut(&error_broadcast.comm.id) {
-                comm.take_error_broadcast(&mut self.worker, &error_broadcast);
+        for broadcast in self.worker.view.errors.clone() {
+            if let Some(comm) = self.comms.get_mut(&broadcast.comm.id) {
+                comm.take_error_broadcast(&mut self.worker, &broadcast);
             }
         }
         let mut subjects: Vec<_> =
-            self.worker.view.errors.iter().map(|error_broadcast| error_broadcast.subject()).collect();
+            self.worker.view.errors.iter().map(|broadcast| broadcast.subject()).collect();
         subjects.sort_unstable();
         self.worker
             .unreported_errors
-            .retain(|error_broadcast| subjects.binary_search(&error_broadcast.subject()).is_err());
+            .retain(|broadcast| subjects.binary_search(&broadcast.subject()).is_err());
     }
 
     pub(super) fn mark_failed(&mut self, sorted_indices: &RangeSet, fate: Fate) {
@@ -210,7 +214,7 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn exclude(&mut self, cause: Cause) {
         self.excluded = Some(cause);
         for id in self.comm_ids() {
-            self.with_comm(id, |comm, worker| comm.guard(worker, cause));
+            self.with_comm(id, |comm, worker| comm.refuse_everything(worker, cause));
             self.refuse_agreements(id, cause);
         }
         self.end_rebuilds();
@@ -218,7 +222,7 @@ impl<F: Fabric> Engine<F> {
         self.run_tasks();
     }
 
-    /// The channel to `peer` has given up on repairs for now. The frames of `groups` are stuck in it.
+    /// The channel to `peer` has given up on repairs for now. The frames of `comms` are stuck in it.
     #[cold]
     pub(crate) fn take_broken_channel(&mut self, peer: Process, comms: &[CommId], is_damaged: bool) {
         // Soundings may be what has swamped the link. One that stays stuck is reported again.
@@ -229,7 +233,7 @@ impl<F: Fabric> Engine<F> {
         }
         self.worker.read_clock();
         self.worker.outages.note_stuck_frames(self.worker.clock);
-        // No group here can speak for such frames, and the peer cannot see that they are missing.
+        // No communicator here can speak for such frames, and the peer cannot see that they are missing.
         let has_strays = comms.iter().any(|id| *id != CommId::SOUNDINGS && !self.comms.contains_key(id));
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
@@ -242,7 +246,7 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
-    /// Stops the traffic with `peer` in the groups that `affects` picks.
+    /// Stops the traffic with `peer` in the communicators that `affects` picks.
     pub(super) fn give_up_on_link(
         &mut self,
         peer: Process,
@@ -316,7 +320,7 @@ impl<F: Fabric> Engine<F> {
         longest_by_node(peers.map(|(peer, time)| (self.worker.node_of(peer), time)), REPORTED_STUCK_LINKS)
     }
 
-    /// The agents carry the first of the `stalled` groups' inquiries, and the channels the rest.
+    /// The agents carry the first of the `stalled` communicators' stall queries, and the channels the rest.
     fn share_out_stall_queries<'a>(
         &self,
         stalled: impl Iterator<Item = (CommId, &'a [Rank])>,

@@ -45,7 +45,7 @@ pub struct Coordinator {
     own: Option<OwnEvictionRequest>,
     /// The requests of other nodes, each with the time of its expiry.
     received: Vec<(Node, EvictionRequest, Duration)>,
-    ballot_phase: Option<BallotPhase>,
+    phase: Option<BallotPhase>,
     /// The latest stage of a vote that has been seen here, and when it was first seen.
     seen: (Stage, Duration),
 }
@@ -90,7 +90,7 @@ impl EvictionRequest {
     }
 
     /// What is left to grant of the request, if processes count as silent after `limit`.
-    fn eviction_proposal(&self, context: &Context, limit: Duration) -> Option<EvictionProposal> {
+    fn proposal(&self, context: &Context, limit: Duration) -> Option<EvictionProposal> {
         let Context { job, clock, detector, .. } = context;
         let silent = self.silent.intersection(&detector.silent(job, *clock, limit));
         let evicted = silent.union(&self.mute).without(detector.failed());
@@ -103,12 +103,12 @@ impl Coordinator {
     /// Takes a message about the job's votes, and returns the answer.
     pub fn hear(&mut self, context: &Context, from: Node, message: Message) -> Option<Message> {
         match message {
-            Message::EvictionRequest(eviction_request) => {
-                let noted = Message::Noted(digest(&eviction_request));
+            Message::EvictionRequest(request) => {
+                let noted = Message::Noted(digest(&request));
                 self.received.retain(|&(node, ..)| node != from);
                 // A node that has been left out may not know it yet.
                 if context.detector.living_nodes().contains(from) {
-                    self.received.push((from, eviction_request, context.clock + EVICTION_REQUEST_LIFE));
+                    self.received.push((from, request, context.clock + EVICTION_REQUEST_LIFE));
                 }
                 return Some(noted);
             }
@@ -123,10 +123,8 @@ impl Coordinator {
                 return Some(Message::Vote(context.detector.failure_log().eviction_state.stage()));
             }
             Message::Vote(stage) => {
-                if let Some(ballot_phase) =
-                    self.ballot_phase.as_mut().filter(|ballot_phase| ballot_phase.stage == stage)
-                {
-                    ballot_phase.ayes.add(&RangeSet::of(from));
+                if let Some(phase) = self.phase.as_mut().filter(|phase| phase.stage == stage) {
+                    phase.ayes.add(&RangeSet::of(from));
                 }
             }
             _ => {}
@@ -142,31 +140,28 @@ impl Coordinator {
         mut wanted: EvictionRequest,
     ) -> bool {
         let (clock, eviction_state) = (context.clock, &context.detector.failure_log().eviction_state);
-        let (stage, has_eviction_proposal) =
-            (eviction_state.stage(), eviction_state.eviction_proposal.is_some());
+        let (stage, has_proposal) = (eviction_state.stage(), eviction_state.proposal.is_some());
         if self.seen.0 != stage {
             self.seen = (stage, clock);
         }
         self.received.retain(|&(.., expiry)| clock < expiry);
         self.forget_if_overtaken(context);
-        let has_business = has_eviction_proposal || !wanted.is_empty() || !self.received.is_empty();
+        let has_business = has_proposal || !wanted.is_empty() || !self.received.is_empty();
         let Some(coordinator) =
             has_business.then(|| context.detector.coordinator(context.job, clock)).flatten()
         else {
-            (self.own, self.ballot_phase) = (None, None);
+            (self.own, self.phase) = (None, None);
             return false;
         };
         let is_coordinator = coordinator == context.job.node;
-        let is_impatient = self.eviction_request(context, transmitter, coordinator, &wanted);
-        self.received.iter().for_each(|(_, eviction_request, _)| wanted.add(eviction_request));
+        let is_impatient = self.send_request(context, transmitter, coordinator, &wanted);
+        self.received.iter().for_each(|(_, request, _)| wanted.add(request));
         // A proposal that is under way is seen through, or it would evict somebody long after the fault.
-        if !(is_coordinator || is_impatient)
-            || !has_eviction_proposal && wanted.eviction_proposal(context, SILENCE).is_none()
-        {
-            self.ballot_phase = None;
+        if !(is_coordinator || is_impatient) || !has_proposal && wanted.proposal(context, SILENCE).is_none() {
+            self.phase = None;
             return false;
         }
-        if self.ballot_phase.is_none() && self.may_open_ballot(context, is_coordinator) {
+        if self.phase.is_none() && self.may_open_ballot(context, is_coordinator) {
             let ballot = Ballot { round: stage.ballot.round.saturating_add(1), proposer: context.job.node };
             let eviction_state =
                 EvictionState { ballot, ..context.detector.failure_log().eviction_state.clone() };
@@ -176,7 +171,7 @@ impl Coordinator {
     }
 
     /// Sends the coordinator what this node needs. Returns whether it has waited for too long.
-    fn eviction_request(
+    fn send_request(
         &mut self,
         context: &mut Context,
         transmitter: &mut Transmitter,
@@ -216,14 +211,14 @@ impl Coordinator {
     /// Another node's ballot is given time to end. The coordinator gives the least.
     fn may_open_ballot(&self, context: &mut Context, is_coordinator: bool) -> bool {
         let (stage, seen_at) = self.seen;
-        let patience = match is_coordinator {
+        let timeout = match is_coordinator {
             _ if stage.ballot == Ballot::default() => return true,
             true => RETRY,
             false => RIVAL_TIMEOUT + stagger(context),
         };
-        let is_due = context.clock >= seen_at + patience;
+        let is_due = context.clock >= seen_at + timeout;
         if !is_due {
-            context.outbox.wake_at(seen_at + patience);
+            context.outbox.wake_at(seen_at + timeout);
         }
         is_due
     }
@@ -232,15 +227,13 @@ impl Coordinator {
         let (stage, nodes) = (eviction_state.stage(), context.job.nodes());
         context.record(&FailureLog { eviction_state, ..FailureLog::default() });
         let (ayes, retries) = (RangeSet::of(context.job.node), vec![Retry::now(context.clock, nodes); nodes]);
-        self.ballot_phase = Some(BallotPhase { stage, ayes, retries });
+        self.phase = Some(BallotPhase { stage, ayes, retries });
         self.forget_if_overtaken(context);
     }
 
     /// A ballot ends when the failure log has a higher one, or the next term.
     fn forget_if_overtaken(&mut self, context: &Context) {
-        self.ballot_phase.take_if(|ballot_phase| {
-            ballot_phase.stage != context.detector.failure_log().eviction_state.stage()
-        });
+        self.phase.take_if(|phase| phase.stage != context.detector.failure_log().eviction_state.stage());
     }
 
     /// Takes this node's ballot as far as its ayes allow. Returns whether the proposal has been carried.
@@ -250,51 +243,44 @@ impl Coordinator {
         transmitter: &mut Transmitter,
         wanted: &EvictionRequest,
     ) -> bool {
-        let Some(ballot_phase) = &mut self.ballot_phase else { return false };
+        let Some(phase) = &mut self.phase else { return false };
         let Context { job, clock, detector, .. } = context;
         // The ayes of nodes that have since fallen silent do not count: the coordinator may be the one that
         // is cut off.
         let present = detector.present_nodes(job, *clock);
-        let ayes = ballot_phase.ayes.intersection(&present);
+        let ayes = phase.ayes.intersection(&present);
         if !detector.is_majority(job, &ayes) {
             let (electors, undecided) = (detector.electors(job), present.without(&ayes));
             let mut asked: Vec<_> =
                 job.nodes_of(&electors).filter(|&node| undecided.contains(node)).collect();
-            asked.sort_by_key(|&node| ballot_phase.retries[node].due);
+            asked.sort_by_key(|&node| phase.retries[node].due);
             for node in asked {
-                transmitter
-                    .send(context, node, VOTE, &mut ballot_phase.retries[node], || Message::BallotPhase);
+                transmitter.send(context, node, VOTE, &mut phase.retries[node], || Message::BallotPhase);
             }
             return false;
         }
         let eviction_state = detector.failure_log().eviction_state.clone();
-        if ballot_phase.stage.is_moved {
+        if phase.stage.is_moved {
             context.record(&FailureLog { eviction_state: eviction_state.carried(), ..FailureLog::default() });
             self.forget_if_overtaken(context);
-            return self.ballot_phase.is_none();
+            return self.phase.is_none();
         }
         let stalest = ayes.below(job.nodes()).map(|node| detector.silence(node, *clock)).max();
         let limit = SILENCE.max(stalest.unwrap_or_default() + EVICTION_MARGIN);
         // An earlier ballot's proposal may have been carried, so it must be moved again.
-        let earlier =
-            eviction_state.eviction_proposal.clone().map(|(_, eviction_proposal)| eviction_proposal);
-        let Some(mut eviction_proposal) =
-            earlier.clone().or_else(|| wanted.eviction_proposal(context, limit))
-        else {
+        let earlier = eviction_state.proposal.clone().map(|(_, proposal)| proposal);
+        let Some(mut proposal) = earlier.clone().or_else(|| wanted.proposal(context, limit)) else {
             return false;
         };
         if earlier.is_none() {
             // These spares got their ranks where no majority could be asked.
-            eviction_proposal
+            proposal
                 .enrolled
                 .add(&context.detector.failure_log().recruited.without(&eviction_state.enrolled));
         }
         self.begin_ballot_phase(
             context,
-            EvictionState {
-                eviction_proposal: Some((eviction_state.ballot, eviction_proposal)),
-                ..eviction_state
-            },
+            EvictionState { proposal: Some((eviction_state.ballot, proposal)), ..eviction_state },
         );
         self.count(context, transmitter, wanted)
     }

@@ -23,7 +23,7 @@ use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
 use super::limits::{
-    CREATE_QUERY_PERIOD_PER_NODE, DECISION_LIFE, LEAST_QUORUM_TIMEOUT, PROMISE_LIFE, QUORUM_TIMEOUT,
+    DECISION_LIFE, LEAST_QUORUM_TIMEOUT, PROMISE_LIFE, QUORUM_TIMEOUT, REMINDER_PERIOD_PER_NODE,
     STALL_PERIOD, TICK,
 };
 use super::{Author, Context, JobMap};
@@ -39,7 +39,7 @@ use crate::range_set::RangeSet;
 pub enum Message {
     /// From a node whose ranks have entered, to a proposer that has been quiet: it may not know of the
     /// agreement, or may have missed that the node `is_ready`, with all its members' votes.
-    CreateQuery {
+    Reminder {
         participants: Participants,
         is_ready: bool,
     },
@@ -116,13 +116,13 @@ impl Attendance {
     /// Each process comes with the index of its entry, or with none if it has departed.
     pub fn new(job: &JobMap, reports: &[Report]) -> Self {
         let mut attendance = Self::default();
-        for (sorted_index, report) in job.own().zip(reports) {
+        for (process, report) in job.own().zip(reports) {
             let entries = report.entries.iter().enumerate().map(|(index, entry)| (entry.key, Some(index)));
             let departures = report.excuses.iter().filter(|(_, excuse)| *excuse == Excuse::Departed);
             for (key, index) in entries.chain(departures.map(|&(key, _)| (key, None))) {
                 let attendants = attendance.0.entry(key).or_default();
-                if attendants.last().is_none_or(|&(last, _)| last != sorted_index) {
-                    attendants.push((sorted_index, index));
+                if attendants.last().is_none_or(|&(last, _)| last != process) {
+                    attendants.push((process, index));
                 }
             }
         }
@@ -162,7 +162,7 @@ struct Instance {
     participants: Option<Participants>,
     proposer: Option<Proposer>,
     /// The proposer that is being reminded.
-    create_query: Option<(Node, Retry)>,
+    reminder: Option<(Node, Retry)>,
     without_quorum_since: Option<Duration>,
 }
 
@@ -191,7 +191,7 @@ impl Agreements {
     }
 
     pub fn hear(&mut self, context: &mut Context, author: &Author, key: AgreementKey, message: Message) {
-        let (from, is_create_query) = (author.node, matches!(message, Message::CreateQuery { .. }));
+        let (from, is_reminder) = (author.node, matches!(message, Message::Reminder { .. }));
         let is_repeat = self.transmitter.note_packet(from, author.relay, key, context.clock);
         let answer = match message {
             _ if key == VOTE => self.coordinator.hear(context, from, message),
@@ -200,23 +200,23 @@ impl Agreements {
                 let spares = self.reservations.reserve(context, key, wanted, (from, sent_at));
                 Some(Message::Reserved { wanted, spares, asked_at: sent_at })
             }
-            Message::CreateQuery { .. }
+            Message::Reminder { .. }
             | Message::Prepare { .. }
             | Message::Accept(..)
             | Message::Decided(_) => self.open(context, key).hear(context, from, key, message),
             _ => self.instances.get_mut(&key).and_then(|instance| instance.hear(context, from, key, message)),
         };
         // A node that wakes to a queue of reminders answers each sender only once.
-        if let Some(answer) = answer.filter(|_| !(is_repeat && is_create_query)) {
+        if let Some(answer) = answer.filter(|_| !(is_repeat && is_reminder)) {
             self.transmitter.send_once(context, from, key, answer);
         }
     }
 
     pub fn advance(&mut self, context: &mut Context) {
         let mut entrants = BTreeMap::<AgreementKey, RangeSet>::new();
-        for (sorted_index, report) in context.live_reports() {
+        for (process, report) in context.live_reports() {
             for entry in &report.entries {
-                entrants.entry(entry.key).or_default().add(&RangeSet::of(sorted_index));
+                entrants.entry(entry.key).or_default().add(&RangeSet::of(process));
                 let instance = self.open(context, entry.key);
                 instance.participants.get_or_insert_with(|| entry.participants.clone());
             }
@@ -289,7 +289,7 @@ impl Instance {
         key: AgreementKey,
         message: Message,
     ) -> Option<Message> {
-        if let Some((_, retry)) = self.create_query.as_mut().filter(|(proposer, _)| *proposer == from) {
+        if let Some((_, retry)) = self.reminder.as_mut().filter(|(proposer, _)| *proposer == from) {
             retry.note_answer(context.clock, matches!(message, Message::Patience));
         }
         match (message, self.decided) {
@@ -297,10 +297,10 @@ impl Instance {
                 self.decided.get_or_insert(digest);
                 Some(Message::Learned)
             }
-            (Message::CreateQuery { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
+            (Message::Reminder { .. } | Message::Prepare { .. } | Message::Accept(..), Some(digest)) => {
                 Some(Message::Decided(digest))
             }
-            (Message::CreateQuery { participants, is_ready }, None) => {
+            (Message::Reminder { participants, is_ready }, None) => {
                 self.participants.get_or_insert(participants);
                 if let Some(proposer) = self.proposer.as_mut().filter(|_| is_ready) {
                     proposer.hurry(from);
@@ -347,7 +347,7 @@ impl Instance {
                 let promise = self.promise(context, key);
                 transmitter.send_once(context, proposer, key, promise);
                 // Nothing acknowledges that, so the reminders begin afresh.
-                self.create_query = None;
+                self.reminder = None;
             }
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
@@ -379,27 +379,23 @@ impl Instance {
             let round = self.promised.round.max(self.spent_round).saturating_add(1);
             let ballot = Ballot { round, proposer: job.node };
             self.proposer.get_or_insert_with(|| Proposer::new(context, ballot, participants));
-            self.create_query = None;
+            self.reminder = None;
             return;
         }
         self.proposer = None;
-        let Some(leader) = leader.filter(|_| has_entrants) else { return self.create_query = None };
-        self.create_query.take_if(|(reminded, _)| *reminded != leader);
-        let (_, retry) = self.create_query.get_or_insert_with(|| {
+        let Some(leader) = leader.filter(|_| has_entrants) else { return self.reminder = None };
+        self.reminder.take_if(|(reminded, _)| *reminded != leader);
+        let (_, retry) = self.reminder.get_or_insert_with(|| {
             let nodes = job.nodes_of(&participants.members).count();
             (
                 leader,
-                Retry::when_quiet(
-                    *clock,
-                    nodes,
-                    STALL_PERIOD.max(CREATE_QUERY_PERIOD_PER_NODE * nodes as u32),
-                ),
+                Retry::when_quiet(*clock, nodes, STALL_PERIOD.max(REMINDER_PERIOD_PER_NODE * nodes as u32)),
             )
         });
         if !detector.is_suspect(leader, *clock) {
             let is_ready = self.awaited.is_empty();
-            let create_query = || Message::CreateQuery { participants: participants.clone(), is_ready };
-            transmitter.send(context, leader, key, retry, create_query);
+            let reminder = || Message::Reminder { participants: participants.clone(), is_ready };
+            transmitter.send(context, leader, key, retry, reminder);
         }
     }
 
@@ -421,7 +417,7 @@ impl Instance {
                 return true;
             }
         }
-        self.create_query.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
+        self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
     }
 }
 
@@ -452,17 +448,17 @@ impl Votes {
     /// The votes of this node's members.
     fn of(context: &Context, key: AgreementKey) -> Self {
         let mut votes = Self::EMPTY;
-        for (sorted_index, entry) in context.attendance.of(key) {
-            if context.detector.failed().contains(sorted_index) {
+        for (process, entry) in context.attendance.of(key) {
+            if context.detector.failed().contains(process) {
                 continue;
             }
             let Some(index) = entry else {
-                votes.departed.add(&RangeSet::of(sorted_index));
+                votes.departed.add(&RangeSet::of(process));
                 continue;
             };
-            let report = &context.reports[sorted_index - context.job.own().start];
+            let report = &context.reports[process - context.job.own().start];
             let Entry { purpose, flags, acknowledged, .. } = report.entries[index];
-            let (entered, purposes) = (RangeSet::of(sorted_index), vec![(sorted_index, purpose)]);
+            let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
             votes.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
         }
         votes
@@ -473,9 +469,9 @@ impl Votes {
         self.departed.add(&other.departed);
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
-        for &(sorted_index, purpose) in &other.purposes {
+        for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
-                self.purposes.push((sorted_index, purpose));
+                self.purposes.push((process, purpose));
             }
         }
     }

@@ -212,7 +212,7 @@ impl<F: Fabric> Engine<F> {
         for (process, fate) in self.worker.failed.clone() {
             comm.lose(&mut self.worker, process, fate);
         }
-        self.excluded.inspect(|&cause| comm.guard(&mut self.worker, cause));
+        self.excluded.inspect(|&cause| comm.refuse_everything(&mut self.worker, cause));
         for error_broadcast in
             self.worker.view.errors.clone().iter().filter(|error_broadcast| error_broadcast.comm.id == id)
         {
