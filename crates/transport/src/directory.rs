@@ -54,9 +54,8 @@ pub struct Listing {
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
-    /// A listing for each process; turnstiles, one for each process and one for each node; two words on the
-    /// traffic to each node; and the rail of each process.
-    /// A node's processes share them.
+    /// A listing for each process; connect limits, one for each process and one for each node; two words on
+    /// the traffic to each node; and the rail of each process. A node's processes share them.
     memory: Region,
 }
 
@@ -132,8 +131,9 @@ impl Directory {
         )
     }
 
-    /// The interface by which `from` dials `to`: its own if `to` is in that subnet, and otherwise the one on the rail of
-    /// `to`, since rails need not be joined. `None` leaves it to the routes, where nodes have only one.
+    /// The interface by which `from` connects to `to`: its own if `to` is in that subnet, and otherwise the
+    /// one on the rail of `to`, since rails need not be joined. `None` leaves it to the routes, where nodes
+    /// have only one.
     pub(crate) fn source(&self, from: Process, to: Process) -> Option<&Interface> {
         let (node, target) = (self.node_of(from), self.address(to).ip());
         let [own, theirs] = [from, to].map(|process| self.interface(node, self.rail(process)));
@@ -167,7 +167,7 @@ impl Directory {
         self.listing(process).pid
     }
 
-    /// The words by which this node's processes take turns to dial `process`, and to dial anyone on its node.
+    /// The words that limit this node's connects to `process`, and to anyone on its node.
     pub(crate) fn connect_limits(&self, process: Process) -> [&AtomicU64; 2] {
         let start = self.size() * size_of::<Listing>();
         [process, self.size() + self.node_of(process) % self.size()]
@@ -179,7 +179,7 @@ impl Directory {
         self.traffic_to(self.node_of(process), self.rail(process))
     }
 
-    /// The same for any interface.
+    /// Like [`Self::traffic`], for any interface.
     pub(crate) fn traffic_to(&self, node: usize, rail: usize) -> [&AtomicU64; 2] {
         let interface = rail * self.nodes.len() + node;
         let index = 2 * (self.size() + interface % self.size());
@@ -227,13 +227,13 @@ impl Secret {
         Self(self.digest("owner's key", &[]).finalize().into_bytes().into())
     }
 
-    /// Vouches for `parts`. Each use has its own `purpose`, so that no seal is good for another.
+    /// Vouches for `parts`. Each use has its own `purpose`, so that no MAC is good for another.
     pub fn mac(&self, purpose: &str, parts: &[&[u8]]) -> MacTag {
         let digest = self.digest(purpose, parts).finalize().into_bytes();
         std::array::from_fn(|index| digest[index])
     }
 
-    /// Checks a seal, in constant time.
+    /// Checks a MAC, in constant time.
     pub fn verifies(&self, mac: &MacTag, purpose: &str, parts: &[&[u8]]) -> bool {
         self.digest(purpose, parts).verify_truncated_left(mac).is_ok()
     }

@@ -40,7 +40,7 @@ impl Interface {
         SocketAddr::new(self.ip, port)
     }
 
-    /// Binds a socket to a port of it, or to any if that is zero. Returns the port.
+    /// Binds a socket to a port of this interface, or to any if that is zero. Returns the port.
     pub(crate) fn bind(&self, socket: &Socket, port: u16) -> io::Result<u16> {
         if let Some(device) = &self.device {
             socket.bind_device(Some(device.as_bytes()))?;
@@ -49,7 +49,7 @@ impl Interface {
         Ok(socket.local_addr()?.as_socket().ok_or(io::ErrorKind::Unsupported)?.port())
     }
 
-    /// Binds a TCP socket that is about to dial. Connections to different peers can still share a port.
+    /// Binds a TCP socket that is about to connect. Connections to different peers can still share a port.
     pub(crate) fn bind_to_connect(&self, socket: &Socket) -> io::Result<()> {
         shoal_os::socket::choose_port_on_connect(socket)?;
         self.bind(socket, 0).map(drop)

@@ -8,7 +8,8 @@ use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
 
-/// How much a dialler writes, and a listener reads, before the listener [identifies](Link::identify) a stream.
+/// How much an initiator writes, and a listener reads, before the listener [identifies](Link::identify) a
+/// stream.
 pub const HELLO_BYTES: usize = 32;
 
 /// A range of memory that others may reach too, and to which there can therefore be no slice.
@@ -36,7 +37,7 @@ pub enum Token {
 /// What a stream waits for, besides bytes to read and its end.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Interest {
-    /// Room to write, which a dial first has once it is open.
+    /// Room to write, which a connect first has once it is open.
     pub write: bool,
     /// Whether all of this must wake the service thread. The stream's end always does.
     pub is_urgent: bool,
@@ -45,9 +46,9 @@ pub struct Interest {
 /// How far the bytes written to a stream have come. The peer's host says so, whether or not its process runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Receipt {
-    /// Those from the first that it has not acknowledged.
+    /// The bytes from the first that the peer's host has not acknowledged.
     pub undelivered_bytes: usize,
-    /// If they wait because it has no room: how long ago it last said so.
+    /// If bytes wait because the peer's host has no room: how long ago it last said so.
     pub zero_window_age: Option<Duration>,
     /// If any wait: how many packets the stream has had to send again, in all.
     pub resent_packets: u32,
@@ -56,13 +57,13 @@ pub struct Receipt {
 /// The addresses of a stream's two ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ends {
-    /// That of the end that dialled.
+    /// The address of the end that connected.
     pub initiator: SocketAddr,
-    /// That of the end that accepted.
+    /// The address of the end that accepted.
     pub listener: SocketAddr,
 }
 
-/// How a stream is dialled.
+/// How a stream is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Connect {
     /// As anybody can.
@@ -87,35 +88,37 @@ pub trait Link {
     /// One end of a connection.
     type Stream;
 
-    /// Starts to dial, by another path than last time if there is one. `ConnectionRefused`, here or from
+    /// Starts to connect, by another path than last time if there is one. `ConnectionRefused`, here or from
     /// [`is_open`](Self::is_open), says that nobody seems to listen.
     fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Self::Stream>;
-    /// Whether the peer's host has answered a dial.
+    /// Whether the peer's host has answered a connect.
     fn is_open(&mut self, stream: &mut Self::Stream) -> io::Result<bool>;
     /// The address of this end of an open stream, and then that of the other.
     fn addresses(&mut self, stream: &mut Self::Stream) -> io::Result<[SocketAddr; 2]>;
 
-    /// Says whether [`Token::Listener`] is wanted. Dials that are not accepted wait in the host.
+    /// Says whether [`Token::Listener`] is wanted. Connects that are not accepted wait in the host.
     fn listen(&mut self, is_wanted: bool) -> io::Result<()>;
-    /// Takes a stream that anybody may have dialled.
+    /// Takes a stream that anybody may have opened.
     fn accept(&mut self) -> io::Result<Self::Stream>;
     /// Resets all streams that wait to be accepted. It works where `accept` fails for lack of files.
     fn turn_away(&mut self);
-    /// Says who has dialled an accepted stream.
+    /// Says who has opened an accepted stream.
     fn identify(&mut self, stream: Self::Stream, peer: Process, lane: Lane) -> Self::Stream;
 
     /// Takes the start of `parts`, and returns how many bytes that was.
     fn write(&mut self, stream: &mut Self::Stream, parts: &[IoSlice]) -> io::Result<usize>;
-    /// The same for a prefix and a payload that is still where the engine has it. A link can save the copy.
+    /// Like [`write`](Self::write), for a prefix and a payload that is still where the engine has it. A link
+    /// can save the copy.
     fn write_frame(&mut self, stream: &mut Self::Stream, prefix: &[u8], payload: Span) -> io::Result<usize> {
         let payload = payload.region.to_vec(payload.offset, payload.bytes);
         self.write(stream, &[prefix, &payload].map(IoSlice::new))
     }
-    /// Returns zero at the stream's end.
+    /// Reads into `room`, and returns how many bytes came: zero at the stream's end.
     fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize>;
-    /// It may cost a system call, but no packet.
+    /// How far the stream's bytes have come. Asking may cost a system call, but no packet.
     fn receipt(&mut self, stream: &mut Self::Stream) -> Receipt;
-    /// The shortest round trip that a stream has lately had, if that is known. For a dial, it is its handshake's.
+    /// The shortest round trip that a stream has lately had, if that is known. For a connect, it is its
+    /// handshake's.
     fn round_trip(&mut self, _stream: &mut Self::Stream) -> Option<Duration> {
         None
     }
@@ -140,7 +143,7 @@ pub trait Link {
 
 /// The time, and one alarm.
 pub trait Clock {
-    /// The same for all processes of a node. It runs on while they are suspended.
+    /// The time, which is the same for all processes of a node. It runs on while they are suspended.
     fn now(&self) -> Duration;
     /// Has [`Token::Clock`] reported from `time` on, until this is called again.
     fn set_alarm(&mut self, time: Option<Duration>);

@@ -1,8 +1,8 @@
 //! The listening end of a handshake.
 //!
-//! An accepted stream is a *visitor* until it has said a fresh hello. Visitors are few and short-lived, and the oldest
-//! makes way for the newest. A peer's hello is normally there by the time that it is accepted, so it never waits among
-//! them.
+//! An accepted stream is a [`PendingAccept`] until it has said a fresh hello. Those are few and short-lived,
+//! and the oldest makes way for the newest. A peer's hello is normally there by the time that its stream is
+//! accepted, so it never waits among them.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -21,16 +21,16 @@ pub(super) struct PendingAccept<S> {
 impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn accept(&mut self) {
         if !self.has_room() {
-            // The peers' dials stay in the host's queue until there is room.
+            // The peers' connects stay in the host's queue until there is room.
             self.listen(false);
             return self.allot();
         }
         for _ in 0..ACCEPT_BATCH {
             match self.cx.link.accept() {
                 Ok(stream) => {
-                    self.visits += 1;
-                    self.interview(
-                        self.visits,
+                    self.accepts += 1;
+                    self.read_hello(
+                        self.accepts,
                         PendingAccept { stream, hello: Awaited::new(), age: Duration::ZERO },
                     );
                 }
@@ -47,7 +47,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// The program has run out of files or memory. A visitor or a connection makes way, if there is one.
+    /// The program has run out of files or memory. A pending accept or a connection makes way, if there is
+    /// one.
     #[cold]
     fn fail_to_accept(&mut self) {
         if let Some((_, oldest)) = self.pending_accepts.pop_first() {
@@ -60,35 +61,34 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     pub(super) fn advance_pending_accept(&mut self, number: u64) {
-        if let Some(pending_accept) = self.pending_accepts.remove(&number) {
-            self.interview(number, pending_accept);
+        if let Some(pending) = self.pending_accepts.remove(&number) {
+            self.read_hello(number, pending);
         }
     }
 
     pub(super) fn age_pending_accepts(&mut self, step: Duration) {
-        self.pending_accepts.values_mut().for_each(|pending_accept| pending_accept.age += step);
+        self.pending_accepts.values_mut().for_each(|pending| pending.age += step);
         while let Some(oldest) = self.pending_accepts.first_entry().filter(|it| it.get().age >= HELLO_TIMEOUT)
         {
             self.cx.link.close(oldest.remove().stream, Ending::Abort);
         }
     }
 
-    /// Whatever goes wrong, hanging up is the answer. A peer will dial again.
-    fn interview(&mut self, number: u64, mut pending_accept: PendingAccept<L::Stream>) {
-        match pending_accept.hello.read(&mut self.cx.link, &mut pending_accept.stream) {
-            Ok(hello) => self.admit(pending_accept.stream, &hello),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.seat(number, pending_accept),
-            Err(_) => self.cx.link.close(pending_accept.stream, Ending::Abort),
+    /// Whatever goes wrong, hanging up is the answer. A peer will connect again.
+    fn read_hello(&mut self, number: u64, mut pending: PendingAccept<L::Stream>) {
+        match pending.hello.read(&mut self.cx.link, &mut pending.stream) {
+            Ok(hello) => self.admit(pending.stream, &hello),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => self.keep_pending(number, pending),
+            Err(_) => self.cx.link.close(pending.stream, Ending::Abort),
         }
     }
 
-    fn seat(&mut self, number: u64, mut pending_accept: PendingAccept<L::Stream>) {
+    fn keep_pending(&mut self, number: u64, mut pending: PendingAccept<L::Stream>) {
         let interest = Interest { write: false, is_urgent: true };
-        if self.cx.link.watch(&mut pending_accept.stream, number << 2 | PENDING_ACCEPT_TAG, interest).is_err()
-        {
-            return self.cx.link.close(pending_accept.stream, Ending::Abort);
+        if self.cx.link.watch(&mut pending.stream, number << 2 | PENDING_ACCEPT_TAG, interest).is_err() {
+            return self.cx.link.close(pending.stream, Ending::Abort);
         }
-        self.pending_accepts.insert(number, pending_accept);
+        self.pending_accepts.insert(number, pending);
         if self.pending_accepts.len() > self.caps.pending_accepts
             && let Some((_, oldest)) = self.pending_accepts.pop_first()
         {

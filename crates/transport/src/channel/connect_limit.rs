@@ -1,17 +1,21 @@
-//! How a node's processes take turns to dial the same peer, or the same node.
+//! The limit on a node's unanswered connects to one peer, or to one node.
 //!
-//! If every process of a large job dialled one at once, most would find its kernel's queue full, and could not tell
-//! that from a broken link. So each node has only a few dials to any one peer unanswered, and the rest wait without
-//! sending anything. Those inside *vouch* for the link to those outside, for as long as the peer's host answers.
+//! If every process of a large job connected to one at once, most would find its kernel's queue full, and
+//! could not tell that from a broken link. So each node has only a few connects to any one peer unanswered,
+//! and the rest wait without sending anything. The connects that are *inside* the limit *vouch* for the link
+//! to those that wait, for as long as the peer's host answers.
 //!
-//! Each node has one as well. TCP cannot slow down connections that do not exist yet, so a hundred thousand first dials
-//! at once would overflow every queue on the way. At a node's turnstile they go at the pace at which they are answered.
+//! Each peer node has a limit as well. TCP cannot slow down connections that do not exist yet, so a hundred
+//! thousand first connects at once would overflow every queue on the way. The limit lets them go at the pace
+//! at which they are answered.
 //!
-//! A turnstile is one shared word. A period ends when nobody has vouched for a while, and the next starts empty, so a
-//! process that stops inside holds nobody up for long.
+//! A limit is one word, which the node's processes share. It counts in *periods*. A period ends when nobody
+//! has vouched for a while, and the next starts empty, so a process that stops inside holds nobody up for
+//! long.
 //!
-//! Blocked ports would hold a node's turnstile shut for period after period, and the odd open one would excuse all who
-//! wait. So it also tells whether some dials fail while others are answered. If the link has room, pacing is then no help.
+//! Blocked ports would hold a node's limit shut for period after period, and the odd open one would excuse
+//! all who wait. So the word also tells whether some connects fail while others are answered. If the link has
+//! room, pacing is then no help.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,19 +25,19 @@ use super::limits::{CONNECT_LIMIT_PERIOD, VOUCHED_TIME, connect_limit_width};
 
 pub(super) struct ConnectLimit<'a>(pub &'a AtomicU64);
 
-/// The period in which a dial entered.
+/// The period in which a connect entered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Ticket(u8);
 
 #[derive(Clone, Copy)]
 struct State {
-    /// When the period began, or somebody last vouched. It has 39 bits, of milliseconds.
+    /// When the period began, or somebody last vouched. The word holds 39 bits, of milliseconds.
     time: Duration,
     is_vouched: bool,
     period: u8,
-    /// Whether a dial has failed to open, since the turnstile was last at rest.
+    /// Whether a connect has failed to open, since the connect limit was last at rest.
     has_missed: bool,
-    /// It has 15 bits.
+    /// How many connects are under way. The word holds 15 bits.
     inside: u64,
 }
 
@@ -56,7 +60,7 @@ impl State {
 }
 
 impl ConnectLimit<'_> {
-    /// `None` if this node's share of the callers is inside.
+    /// Admits one more connect. `None` if this node's share of the callers is inside.
     pub fn enter(&self, nodes: usize, now: Duration) -> Option<Ticket> {
         let width = connect_limit_width(nodes) as u64;
         let admit = |state: State| {
@@ -82,12 +86,12 @@ impl ConnectLimit<'_> {
         self.update(|state| Some(State { time: now, is_vouched: true, ..state }));
     }
 
-    /// Says that a dial has not opened.
+    /// Says that a connect has not opened.
     pub fn note_miss(&self) {
         self.update(|state| Some(State { has_missed: true, ..state }));
     }
 
-    /// Whether some dials fail although one of this period has been answered.
+    /// Whether some connects fail although one of this period has been answered.
     pub fn is_patchy(&self) -> bool {
         let state = State::unpack(self.0.load(Relaxed));
         state.has_missed && state.is_vouched

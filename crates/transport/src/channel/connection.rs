@@ -19,7 +19,7 @@ pub(super) struct Connection<S> {
     pub stream: S,
     pub generation: u32,
     pub flow: Flow,
-    /// When it opened, by the process's running time.
+    /// When the connection opened, by the process's running time.
     pub opened_at: Duration,
     /// The latest acknowledgement that it has taken.
     pub ack: u32,
@@ -40,7 +40,7 @@ pub(super) struct Connection<S> {
 }
 
 impl<S> Connection<S> {
-    /// It starts at the oldest frame of the outbox. The peer drops those that it has had.
+    /// A connection that starts at the oldest frame of the outbox. The peer drops those that it has had.
     pub fn new(
         stream: S,
         generation: u32,
@@ -71,7 +71,7 @@ impl<S> Connection<S> {
         }
     }
 
-    /// False for one that this end has dialled, until the peer's process has answered.
+    /// False for a connection that this end has opened, until the peer's process has answered.
     pub fn is_welcomed(&self) -> bool {
         !self.is_initiator || self.is_proved()
     }
@@ -83,9 +83,10 @@ impl<S> Connection<S> {
 
     /// Takes a receipt, and returns whether it shows that the stream works.
     ///
-    /// Once the peer's process has answered, the stream is silent until the rest of its handshake comes: a dialler's proof,
-    /// or a listener's first record. Those are in larger packets, so their loss must not pass for a pause. If the peer
-    /// has just been paused, it will leave the hello of the next connection unread.
+    /// Once the peer's process has answered, the stream is silent until the rest of its handshake comes: an
+    /// initiator's proof, or a listener's first record. Those are in larger packets, so their loss must not
+    /// pass for a pause. If the peer has just been paused, it will leave the hello of the next connection
+    /// unread.
     pub fn observe(&mut self, receipt: Receipt) -> bool {
         let is_half_greeted = self.is_welcomed() && !self.is_greeted();
         !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
@@ -231,7 +232,7 @@ impl<S> Connection<S> {
         self.deframer.read(|room| link.read(&mut self.stream, room), pool, posted, deliver)
     }
 
-    /// Closes it without losing what it has written.
+    /// Closes the connection without losing what it has written.
     pub fn close(mut self, link: &mut impl Link<Stream = S>) {
         let is_delivered = link.receipt(&mut self.stream).undelivered_bytes == 0;
         link.close(self.stream, if is_delivered { Ending::Abort } else { Ending::Flush });

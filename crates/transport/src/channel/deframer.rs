@@ -36,7 +36,8 @@ fn is_free((buffer, _): &(Arc<Region>, usize)) -> bool {
 }
 
 impl Pool {
-    /// With those that it keeps, so that the service thread need not map them. See [`reserve_heap`](shoal_os::process::reserve_heap).
+    /// A pool that already has the buffers that it keeps, so that the service thread need not map them. See
+    /// [`reserve_heap`](shoal_os::process::reserve_heap).
     pub fn stocked() -> Self {
         Self { buffers: (0..KEPT_BUFFERS).map(|_| fresh_buffer()).collect(), touched_bytes: 0 }
     }
@@ -55,7 +56,7 @@ impl Pool {
         }
     }
 
-    /// The first free one, which is the likeliest to be in the cache, and its index.
+    /// The first free buffer, which is the likeliest to be in the cache, and its index.
     fn take(&mut self) -> (Arc<Region>, usize) {
         while self.buffers.len() > KEPT_BUFFERS && self.buffers[self.buffers.len() - 2..].iter().all(is_free)
         {
@@ -81,7 +82,7 @@ pub struct Record {
     pub prefix: Prefix,
     /// The buffer, which is not reused while this is held.
     pub buffer: Arc<Region>,
-    /// Where in it the payload starts.
+    /// Where in `buffer` the payload starts.
     pub offset: usize,
 }
 
@@ -106,7 +107,7 @@ pub struct Deframer {
 /// The bytes of a buffer that have been read and not yet delivered.
 struct Window {
     buffer: Arc<Region>,
-    /// In the pool.
+    /// The buffer's index in the pool.
     index: usize,
     start: usize,
     end: usize,

@@ -1,17 +1,17 @@
 //! How two processes of a job recognise each other. Nothing here does I/O on its own.
 //!
 //! ```text
-//! dialler                                           listener
-//! Hello { from, to, lane, generation, seal } ---->
+//! initiator                                         listener
+//! Hello { from, to, lane, generation, MAC }  ---->
 //!                                            <----  welcome; or it hangs up
 //! proof, records                             ---->
 //!                                            <----  records
 //! ```
 //!
-//! The hello's seal covers the addresses and ports of its connection, so it is of no use on any other. The generation
-//! only grows, so a listener welcomes no hello twice. The *welcome* and the *proof* are two more seals of the hello.
-//! Neither end writes a frame, or believes a record, before it has had the other's. So whoever is given a hello by
-//! mistake learns nothing, and cannot speak for its dialler.
+//! The hello's MAC covers the addresses and ports of its connection, so it is of no use on any other. The
+//! generation only grows, so a listener welcomes no hello twice. The *welcome* and the *proof* are two more
+//! MACs of the hello. Neither end writes a frame, or believes a record, before it has had the other's. So
+//! whoever is given a hello by mistake learns nothing, and cannot speak for its initiator.
 //!
 //! A frame stays with its sender until it is acknowledged, so either end may hang up at any time and lose nothing.
 
@@ -27,7 +27,7 @@ use super::deframer::End;
 use crate::directory::{MacTag, Secret};
 use crate::link::{Ends, HELLO_BYTES, Link, Span};
 
-/// The purposes of the seals. The version makes other versions strangers.
+/// The purposes of the MACs. The version makes other versions strangers.
 const HELLO: &str = "shoal 3 hello";
 const WELCOME: &str = "shoal 3 welcome";
 const PROOF: &str = "shoal 3 proof";
@@ -35,22 +35,23 @@ const PROOF: &str = "shoal 3 proof";
 /// A flag in the word that holds a hello's lane.
 const WANTS_ROOM: u32 = 1 << 8;
 
-/// What a dialler writes between its hello and its proof, to see that the stream still works.
+/// What an initiator writes between its hello and its proof, to see that the stream still works.
 pub(super) const FILLER: MacTag = [0; size_of::<MacTag>()];
 
-/// What a dialler says of itself.
+/// What an initiator says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {
-    /// The dialler.
+    /// The initiator, which has opened the connection.
     pub from: Process,
     /// The listener.
     pub to: Process,
-    /// The lane that it wants.
+    /// The lane that the initiator wants.
     pub lane: Lane,
-    /// Greater than that of any connection of this channel that the dialler knows of.
-    /// Zero asks for no connection, and only carries `wants_room`.
+    /// Greater than that of any connection of this channel that the initiator knows of. Zero asks for no
+    /// connection, and only carries `wants_room`.
     pub generation: u32,
-    /// Whether it is stalled behind a queue, and asks all flows into the listener's node to make way.
+    /// Whether the initiator is stalled behind a queue, and asks all flows into the listener's node to make
+    /// way.
     pub wants_room: bool,
 }
 
@@ -65,7 +66,7 @@ pub struct Hello {
 const _: () = assert!(size_of::<Hello>() == HELLO_BYTES);
 
 impl Hello {
-    /// Seals a claim, for the connection between `ends`.
+    /// A claim with its MAC, for the connection between `ends`.
     pub fn new(secret: &Secret, claim: Claim, ends: Ends) -> Self {
         let lane = claim.lane as u32 | if claim.wants_room { WANTS_ROOM } else { 0 };
         let words = [claim.from as u32, claim.to as u32, lane, claim.generation];
@@ -86,7 +87,7 @@ impl Hello {
         secret.mac(WELCOME, &[self.as_bytes()])
     }
 
-    /// The dialler's answer to that.
+    /// The initiator's answer to the welcome.
     pub fn proof(&self, secret: &Secret) -> MacTag {
         secret.mac(PROOF, &[self.as_bytes()])
     }
@@ -115,7 +116,7 @@ fn encode(Ends { initiator, listener }: Ends) -> Vec<u8> {
     bytes
 }
 
-/// One end's wait for the other's seal of the hello: the welcome, or the proof.
+/// One end's wait for the other's MAC of the hello: the welcome, or the proof.
 pub(super) struct Greeting {
     pub hello: Hello,
     pub is_initiator: bool,
@@ -127,7 +128,7 @@ impl Greeting {
         Self { hello, is_initiator, mac: Awaited::new() }
     }
 
-    /// Reads no further than the seal, and returns whether that has come.
+    /// Reads no further than the MAC, and returns whether that has come.
     pub fn read<L: Link>(
         &mut self,
         link: &mut L,

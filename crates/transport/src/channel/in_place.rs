@@ -46,7 +46,7 @@ impl PostedReceives {
         let Some(receive) = self.take(route, |receive| receive.header.is_like(header)) else {
             return Arrival::Frame(route, record);
         };
-        // It is elsewhere if it was read before the receive was posted.
+        // The payload is elsewhere if it was read before the receive was posted.
         if !Arc::ptr_eq(&record.buffer, &receive.buffer) {
             record.buffer.copy_to(record.offset, &receive.buffer, 0, header.length());
         }

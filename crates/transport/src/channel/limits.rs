@@ -8,24 +8,28 @@ const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
-/// How often channels are looked at while any has something unacknowledged. Sweeps fall on multiples of this, so that
-/// the ranks of a node are all disturbed at the same moment.
+/// How often channels are looked at while any has something unacknowledged. Ticks fall on multiples of this,
+/// so that the ranks of a node are all disturbed at the same moment.
 pub const TICK: Duration = ms(200);
 
-/// The same while connections are only open. It is how long a frame can lie unread while the caller computes.
+/// The length of a tick while connections are open but idle. It is how long a frame can lie unread while the
+/// caller computes.
 pub const IDLE_TICK: Duration = ms(600);
 
-/// The most running time that passes between two sweeps. Any more means that this process was suspended.
+/// The most running time that passes between two ticks. Any more means that this process was suspended.
 pub const LONGEST_TICK: Duration = ms(1000);
 
-/// A process is short of a core if the sweeps of one stall have been this late in all. One suspension is not enough.
+/// A process is short of a core if the ticks of one stall have been this late in all. One suspension is not
+/// enough.
 pub const NOTABLE_ABSENCE: Duration = LONGEST_TICK;
 
-/// Its waits for a core are excused only if round trips take longer than this. Shorter ones leave it tries enough.
-/// Once one wait has lasted [`LONGEST_TICK`] they may not, and the bound is [`LONG_QUEUE_DELAY`].
+/// A process's waits for a core are taken off a stall only if round trips take longer than this. Shorter
+/// round trips leave it tries enough. Once one wait has lasted [`LONGEST_TICK`] they may not, and the bound
+/// is [`LONG_QUEUE_DELAY`].
 pub const SLOW_ROUND_TRIP: Duration = ms(100);
 
-/// And only while no more than this is to be sent. Every IPv4 host takes a packet that holds it.
+/// Waits for a core are taken off a stall only while no more than this is to be sent. Every IPv4 host takes a
+/// packet that holds it.
 pub const SMALL_PACKET_BYTES: usize = 512;
 
 /// How long an acknowledgement waits for a frame to ride on.
@@ -35,28 +39,33 @@ pub const ACK_DELAY: Duration = ms(1000);
 /// acknowledgement that is not lost comes sooner.
 pub const PROBE_INTERVAL: Duration = ms(2000);
 
-/// A channel that has been silent this long dials a spare connection, if the process's budget allows.
+/// A channel that has been silent this long opens a standby connection, if the process's budget allows.
 pub const STANDBY_DELAY: Duration = ms(1000);
 
-/// The same if a frame of over [`CHEAP_FRAME_BYTES`] would have to start again. By then the kernel has tried three times.
+/// [`STANDBY_DELAY`] if a frame of over [`CHEAP_FRAME_BYTES`] would have to start again. By then the kernel
+/// has tried three times.
 pub const DEAR_STANDBY_DELAY: Duration = ms(1600);
 
-/// The time between spares once it has been stalled for `HURRY_AFTER`. With a tenth of all packets lost, a fifth of all dials fail,
-/// and a large job needs a dozen tries for each of its channels to be safe.
+/// The time between standby connections once a channel has been stalled for `HURRY_AFTER`. With a tenth of
+/// all packets lost, a fifth of all connects fail, and a large job needs a dozen tries for each of its
+/// channels to be safe.
 pub const HURRIED_STANDBY_DELAY: Duration = ms(400);
 /// See [`HURRIED_STANDBY_DELAY`].
 pub const HURRY_AFTER: Duration = ms(2400);
 
-/// After this long it dials one whatever the budget. That is fewer SYNs than the kernel sends for one dial.
+/// After this much silence a channel opens a standby connection, whatever the budget. That is fewer SYNs than
+/// the kernel sends for one connect.
 pub const LONGEST_STANDBY_DELAY: Duration = ms(2400);
 
-/// A channel that has made a signed dial gives up its connection this much later, in case that is the slow, signed one.
+/// A channel that has made a signed connect gives up its connection this much later, in case that is the
+/// slow, signed one.
 pub const SIGNED_TIME: Duration = ms(20_000);
 
-/// The budget: how many of a process's channels may dial a spare early, in one sweep.
+/// The budget: how many of a process's channels may open a standby connection early, in one tick.
 pub const EARLY_STANDBYS: usize = 1;
 
-/// The most dials that one channel has under way. The oldest is kept, in case the round trip takes seconds.
+/// The most connects that one channel has under way. The oldest is kept, in case the round trip takes
+/// seconds.
 pub const CONNECTS: usize = 3;
 
 /// A frame longer than this is dear to send again, so its connection is replaced less readily.
@@ -75,33 +84,37 @@ pub const REPLACEMENTS_PER_FAILURE: u32 = 16;
 /// After so many connections in a row have ended in damage, what the peer's host takes is no progress.
 pub const TOLERATED_DAMAGE: u32 = 3;
 
-/// Unless it has lain there this long with no complaint, which is longer than an idle sweep. Then the peer is not reading.
+/// Such bytes count as progress after all once they have lain there this long with no complaint, which is
+/// longer than an idle tick. Then the peer is not reading.
 pub const UNREAD_TIME: Duration = ms(1000);
 
 /// A flow struggles if it has this much waiting, so that its packets are large, and has delivered half as much although
 /// it had to send some again.
 pub const STRUGGLE_BYTES: usize = 2 << 10;
 
-/// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for this long at each sweep.
+/// A channel that is short of time asks the flows to its peer's node to yield, if some of them struggle: for
+/// this long at each tick.
 pub const YIELD_TIME: Duration = ms(500);
 
-/// The same when the request goes through the peer's node. It outlasts the time between two hurried dials, and an idle sweep.
+/// [`YIELD_TIME`] when the request goes through the peer's node. It outlasts the time between two hurried
+/// connects, and an idle tick.
 pub const RELAYED_YIELD_TIME: Duration = ms(700);
 
-/// At each sweep a flow that yields halves its rate, down to so many bytes a second.
+/// At each tick a flow that yields halves its rate, down to so many bytes a second.
 pub const LEAST_RATE: u64 = 3000;
 
 /// How much of a stall is excused at most, because the link is full. One that drops large packets can be full too.
 pub const LONGEST_EXCUSE: Duration = ms(20_000);
 
-/// How much more is excused while its queue is seconds deep. A lost packet, a dial, a hello and a frame each take a round trip.
+/// How much more is excused while the link's queue is seconds deep. A lost packet, a connect, a hello and a
+/// frame each take a round trip.
 pub const LONGEST_DEEP_EXCUSE: Duration = ms(60_000);
 
 /// While other flows struggle, or behind a long queue, a silent connection is replaced only after this long. Its frames would fill the link further.
 pub const CROWDED_TIMEOUT: Duration = ms(4000);
 
-/// No spare replaces a connection that has had fewer round trips than this. The handshake and a frame take two, and
-/// the kernel repeats a lost packet after three.
+/// No standby replaces a connection that has had fewer round trips than this. The handshake and a frame take
+/// two, and the kernel repeats a lost packet after three.
 pub const YOUNG_ROUND_TRIPS: u32 = 5;
 
 /// While other nodes keep a long queue on the link, a stall goes back to this. The rest is for a link that has room.
@@ -109,7 +122,7 @@ pub const QUEUED_STALL: Duration = ms(3400);
 
 /// A handshake has met a queue if it took this much more than twice the shortest round trip to the same node.
 pub const QUEUE_DELAY: Duration = ms(1);
-/// The same for a long queue.
+/// [`QUEUE_DELAY`] for a long queue.
 pub const LONG_QUEUE_DELAY: Duration = ms(20);
 
 /// Seconds of silence were spent in a queue if the average round trip, which lags, has grown by this much.
@@ -118,10 +131,10 @@ pub const DEEP_QUEUE_DELAY: Duration = ms(500);
 /// For how long a flow that has struggled, or has streamed in, is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);
 
-/// How often a broken link is reported again, to the nearest sweep before.
+/// How often a broken link is reported again, to the nearest tick before.
 pub const REPORT_INTERVAL: Duration = ms(400);
 
-/// The pause after a dial has failed or been put off doubles from the first of these to the second.
+/// The pause after a connect has failed or been put off doubles from the first of these to the second.
 pub const FIRST_RECONNECT_PAUSE: Duration = ms(1);
 /// See [`FIRST_RECONNECT_PAUSE`].
 pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
@@ -159,13 +172,13 @@ pub const TURN_BYTES: usize = 256 << 10;
 /// What any turn counts as, so that empty ones are bounded too.
 pub const LEAST_TURN_BYTES: usize = 1 << 10;
 
-/// How many dials to one process, or to one node, may be under way in the whole job, unless that leaves a node
-/// less than one a lane.
+/// How many connects to one process, or to one node, may be under way in the whole job, unless that leaves a
+/// node less than one a lane.
 pub const CALLERS: usize = 1024;
 /// See [`CALLERS`].
 pub const LEAST_CONNECT_LIMIT_WIDTH: usize = 2;
 
-/// How many of its dials to one process, or to one node, each of so many nodes may have unanswered.
+/// How many connects to one process, or to one node, each of the job's `nodes` may have unanswered.
 pub fn connect_limit_width(nodes: usize) -> usize {
     (CALLERS / nodes.max(1)).max(LEAST_CONNECT_LIMIT_WIDTH)
 }
@@ -173,29 +186,32 @@ pub fn connect_limit_width(nodes: usize) -> usize {
 /// The most listeners over which a process spreads its plain callers.
 const ACCEPT_QUEUES: usize = 32;
 
-/// How many listeners it takes to hold every dial that the turnstiles admit, if each holds `length`. They hold twice as
-/// many, since callers fall to them by chance. If that is too many listeners, the error is a length for which one would do.
+/// How many listeners it takes to hold every connect that the connect limits admit, if each holds `length`.
+/// They hold twice as many, since callers fall to them by chance. If that is too many listeners, the error is
+/// a length for which one would do.
 pub fn accept_queues(length: usize, processes: usize, nodes: usize) -> Result<usize, usize> {
     let places = 2 * (nodes.saturating_sub(1) * connect_limit_width(nodes)).min(2 * processes);
     let queues = places.div_ceil(length.max(1)).max(1);
     if queues <= ACCEPT_QUEUES { Ok(queues) } else { Err(places.next_power_of_two()) }
 }
 
-/// How long dials count against their node's share while nothing is heard of their peer.
+/// How long connects count against their node's share while nothing is heard of their peer.
 pub const CONNECT_LIMIT_PERIOD: Duration = ms(2000);
 
-/// A dial that has not opened after this long has been lost, or is in a deep queue, or its port is blocked.
+/// A connect that has not opened after this long has been lost, or is in a deep queue, or its port is
+/// blocked.
 pub const MISSED_CONNECT_TIME: Duration = ms(600);
 
-/// How much of its wait at a node's turnstile counts against a channel whose own dials then never open. It waits no longer
-/// while only some dials are answered, on a link with no queue.
+/// How much of its wait for a node's connect limit counts against a channel whose own connects then never
+/// open. The channel waits no longer than this while only some connects are answered, on a link with no
+/// queue.
 pub const LONGEST_COUNTED_WAIT: Duration = ms(1800);
 
-/// A channel that has waited this long at a node's turnstile, with nobody vouching, dials regardless. Those inside may be
-/// failing for reasons of their own, and its link must not be reported untried.
+/// A channel that has waited this long for a node's connect limit, with nobody vouching, connects regardless.
+/// The connects under way may be failing for reasons of their own, and its link must not be reported untried.
 pub const NODE_CONNECT_LIMIT_TIMEOUT: Duration = ms(4000);
 
-/// How long one dialler's word that the peer's host answers is good for those that wait behind it.
+/// How long one initiator's word that the peer's host answers is good for those that wait behind it.
 pub const VOUCHED_TIME: Duration = ms(600);
 
 /// How long an accepted connection has to say who it is.
@@ -207,22 +223,22 @@ pub const EVICTION_TIMEOUT: Duration = ms(3000);
 /// The most files that the network takes, however many are allowed.
 const FILES: usize = 4096;
 
-/// A job of more processes than that cannot be connected to one in any case, and needs the memory. There it takes
-/// enough for both lanes to every node, and no less than the second figure.
+/// A job of more processes than [`FILES`] cannot be connected to one in any case, and needs the memory. There
+/// the network takes enough files for both lanes to every node, and no less than `LEAST_FILES`.
 const FILES_PER_NODE: usize = 3;
 const LEAST_FILES: usize = 1536;
 
-/// The listener, the node's UDP socket, two epolls, a timer, and a visitor on its way in.
+/// The listener, the node's UDP socket, two epolls, a timer, and a pending accept on its way in.
 const FIXED_FILES: usize = 6;
 
 /// How many streams of each kind may be open.
 #[derive(Clone, Copy, Debug)]
 pub struct Caps {
-    /// One for each channel that is dialling or connected.
+    /// One for each channel that is connecting or connected.
     pub connections: usize,
     /// Accepted connections that have not said who they are.
     pub pending_accepts: usize,
-    /// Dials beside a channel's first stream.
+    /// Connects beside a channel's first stream.
     pub standbys: usize,
 }
 
@@ -240,7 +256,8 @@ impl Caps {
         }
     }
 
-    /// A dial ends only when its peer accepts. If dials could fill two tables, neither would ever accept.
+    /// A connect ends only when its peer accepts. If connects could fill two tables, neither would ever
+    /// accept.
     pub fn connects(&self) -> usize {
         self.connections / 2
     }

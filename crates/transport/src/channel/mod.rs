@@ -1,9 +1,10 @@
 //! Frames between two processes, exactly once and in order, over connections that come and go.
 //!
-//! A *channel* is a peer and a lane. It numbers its frames and keeps each until the peer acknowledges it, so its
-//! connection, which is used both ways, is disposable. If that is reset, damaged or stuck, the end that has frames
-//! dials another and sends them again. A channel never gives up, and knows nothing of life or death: it only says when
-//! its frames have made no progress for a long time. docs/design/channels.md has the protocol.
+//! A *channel* is a peer and a lane. It numbers its frames and keeps each until the peer acknowledges it, so
+//! its connection, which is used both ways, is disposable. If that is reset, damaged or stuck, the end that
+//! has frames opens another and sends them again. A channel never gives up, and knows nothing of life or
+//! death: it only says when its frames have made no progress for a long time. docs/design/channels.md has the
+//! protocol.
 //!
 //! All I/O goes through a [`Link`] and all time through a [`Clock`], so the tests run it in a seeded world.
 
@@ -81,9 +82,9 @@ pub enum Arrival {
     Sent(Transfer),
     /// Frames have made no progress for [`LINK_TIMEOUT`](limits::LINK_TIMEOUT). It is repeated while that lasts.
     Broken {
-        /// Whom they are for.
+        /// Whom the frames are for.
         peer: Process,
-        /// The groups of those that are that old.
+        /// The communicators of the frames that are that old.
         comms: Vec<CommId>,
         /// Whether a connection has ended in damage meanwhile.
         is_damaged: bool,
@@ -112,7 +113,7 @@ pub(crate) fn is_behind_deep_queue(directory: &Directory, node: usize, rail: usi
     Traffic { flows, queue }.is_deep(now)
 }
 
-/// Makes that true until `time`, and a little longer.
+/// Makes [`is_behind_deep_queue`] true until `time`, and a little longer.
 #[cfg(test)]
 pub(crate) fn feign_deep_queue(directory: &Directory, node: usize, time: Duration) {
     let [flows, queue] = directory.traffic_to(node, 0);
@@ -132,11 +133,11 @@ struct Context<L, C> {
     pool: Pool,
     posted: PostedReceives,
     store: Store,
-    /// The process's running time, as of the last sweep.
+    /// The process's running time, as of the last tick.
     running: Duration,
     /// The clock by which connections are retired.
     uses: u64,
-    /// Whether a dial has found no file free, and the table has yet to hear of it.
+    /// Whether a connect has found no file free, and the table has yet to hear of it.
     lacks_files: bool,
 }
 
@@ -154,7 +155,7 @@ impl<L, C> Context<L, C> {
         ConnectLimit(self.directory.connect_limits(route.peer)[1])
     }
 
-    /// Whether only some dials to the peer's node are answered, and no queue explains that.
+    /// Whether only some connects to the peer's node are answered, and no queue explains that.
     fn has_patchy_ports(&self, route: Route) -> bool {
         self.node_connect_limit(route).is_patchy() && !self.traffic(route.peer).has_queue()
     }
@@ -163,9 +164,10 @@ impl<L, C> Context<L, C> {
 /// All the channels of one process.
 pub struct Channels<L: Link, C> {
     cx: Context<L, C>,
-    /// Those with a stream or a frame. They are boxed, since a table that churns is mostly empty, and never shrinks.
+    /// The channels that have a stream or a frame. They are boxed, since a table that churns is mostly empty,
+    /// and never shrinks.
     channels: FxHashMap<Route, Box<Channel<L::Stream>>>,
-    /// The rest, by lane.
+    /// What is remembered of all other channels, by lane.
     summaries: [PeerMap<Summary>; 2],
     forgotten: PeerMap<bool>,
     ready: Vec<Token>,
@@ -177,13 +179,13 @@ pub struct Channels<L: Link, C> {
     connect_queue: VecDeque<Route>,
     is_allotting: bool,
     is_listening: bool,
-    /// How many connections there were when the files ran out. The table holds no more until the next sweep.
+    /// How many connections there were when the files ran out. The table holds no more until the next tick.
     shortage: Option<usize>,
-    /// Who is told, once, if none of them can make way.
+    /// Who is told, once, if the files have run out and no connection can make way.
     pub(crate) warn: Option<fn(String)>,
     /// In order of arrival.
     pending_accepts: BTreeMap<u64, PendingAccept<L::Stream>>,
-    visits: u64,
+    accepts: u64,
 
     last_tick: Duration,
     next_tick: Option<Duration>,
@@ -234,7 +236,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             shortage: None,
             warn: None,
             pending_accepts: BTreeMap::new(),
-            visits: 0,
+            accepts: 0,
             last_tick: Duration::ZERO,
             next_tick: None,
             is_ticking_often: false,
@@ -250,7 +252,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.send_from(route, header, payload, None);
     }
 
-    /// Returns whether `source` is kept in place of a copy.
+    /// Sends a frame. Returns whether `source` is kept in place of a copy.
     #[inline]
     fn send_from(
         &mut self,
@@ -281,7 +283,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.channels.get(&route).is_some_and(|channel| channel.is_congested())
     }
 
-    /// Whether anything waits that should not be left to the next sweep.
+    /// Whether anything waits that should not be left to the next tick.
     #[inline]
     pub fn has_backlog(&self) -> bool {
         self.counts.backlogs > 0 || !self.acks_due.is_empty()
@@ -313,7 +315,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.pool.idles_over(bytes)
     }
 
-    /// Gives back their pages.
+    /// Gives back the pages of the receive buffers that are kept for reuse.
     pub fn tidy_receive_buffers(&mut self) {
         self.cx.pool.tidy();
     }
@@ -346,7 +348,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.turns.exhaust(Lane::Bulk);
     }
 
-    /// Sends those that no frame has carried since the last `gather`.
+    /// Sends the acknowledgements that no frame has carried since the last `gather`.
     fn send_acks(&mut self) {
         for route in mem::take(&mut self.acks_due) {
             self.update(route, |channel, cx| {
@@ -410,10 +412,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.clock.set_alarm(None);
     }
 
-    /// How many streams it has accepted, and how many of them are still visitors.
+    /// How many streams it has accepted, and how many of them are still pending accepts.
     #[cfg(test)]
-    pub(crate) fn visits(&self) -> (u64, usize) {
-        (self.visits, self.pending_accepts.len())
+    pub(crate) fn accepts(&self) -> (u64, usize) {
+        (self.accepts, self.pending_accepts.len())
     }
 
     /// Winds down, for a process that is ending. Call it after each `gather` until it returns true.

@@ -20,7 +20,7 @@ const IDLE_FRAMES: usize = 16;
 /// What all of a process's outboxes share.
 #[derive(Default)]
 pub(super) struct Store {
-    /// What they hold together.
+    /// The bytes that the outboxes hold together.
     pub kept_bytes: usize,
     /// Large buffers, the latest and so the warmest last. Fresh ones would cost a page fault every 4 KiB.
     pool: Vec<Vec<u8>>,
@@ -76,7 +76,7 @@ struct Kept {
     record: Vec<u8>,
     /// The sender's own memory. Such a frame has been written whole to the latest connection.
     in_place: Option<Box<(Transfer, Region)>>,
-    /// By the process's running time.
+    /// When the frame was sent, by the process's running time.
     sent_at: Duration,
 }
 
@@ -216,7 +216,7 @@ impl Outbox {
         self.frames.iter().all(|kept| kept.prefix().header.comm() == CommId::SOUNDINGS)
     }
 
-    /// The groups of the frames that were sent by `time`, each once.
+    /// The communicators of the frames that were sent by `time`, each once.
     pub fn comms_sent_by(&self, time: Duration) -> Vec<CommId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);
         let mut comms: Vec<_> = old.map(|kept| kept.prefix().header.comm()).collect();

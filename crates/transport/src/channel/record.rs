@@ -34,7 +34,7 @@ pub struct Prefix {
 }
 
 impl Prefix {
-    /// Seals a prefix.
+    /// A prefix with its checksum.
     #[inline]
     pub fn new(number: u32, ack: u32, flags: u32, header: Header) -> Self {
         Self { number, ack, flags, checksum: wire::checksum([number, ack, flags].as_bytes()), header }

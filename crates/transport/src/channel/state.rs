@@ -24,8 +24,8 @@ use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
 use crate::link::{Clock, Connect, Ending, Ends, Interest, Link, Span};
 
-/// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and received,
-/// and the latest generations that this end and the other have dialled.
+/// All that has to be remembered of a channel with no stream and no frames: how many frames it has sent and
+/// received, and the latest generations that this end and the other have opened.
 pub(super) type Summary = [u32; 4];
 
 /// What a channel that has frames and no stream is waiting for.
@@ -36,7 +36,7 @@ pub(super) enum Wait {
     Room,
     /// The end of the pause after a failure.
     Pause,
-    /// The same, after its peer's turnstile has turned it away, or that of its peer's node.
+    /// The end of a pause, after the connect limit of its peer, or of its peer's node, has turned it away.
     ConnectLimit,
     NodeConnectLimit,
 }
@@ -45,41 +45,46 @@ pub(super) struct Channel<S> {
     pub route: Route,
     pub outbox: Outbox,
     pub connection: Option<Connection<S>>,
-    /// Streams that are not open yet, oldest first. Beside a connection, they are spares.
+    /// Streams that are not open yet, oldest first. Beside a connection, they are standbys.
     pub connects: Vec<S>,
     pub watchdog: Watchdog,
     pub wait: Wait,
-    /// Held from a first dial until the peer's process answers, or the attempt is given up.
+    /// The place within the peer's connect limit. It is held from a first connect until the peer's process
+    /// answers, or the attempt is given up.
     ticket: Option<Ticket>,
-    /// The same, but only until the peer's host is seen to have taken what was written.
+    /// The place within the connect limit of the peer's node. It is held only until the peer's host is seen
+    /// to have taken what was written.
     node_ticket: Option<Ticket>,
-    /// It is to be closed as soon as that loses nothing.
+    /// The connection is to be closed as soon as that loses nothing.
     pub is_retiring: bool,
     /// Whether an acknowledgement is to leave by the next `gather`, on a frame or else alone.
     pub is_ack_due: bool,
-    /// What the table last counted for it.
-    pub tally: ConnectionCounts,
-    /// The process's count of uses at this one's last, and how long it has moved nothing.
+    /// What the table last counted for this channel.
+    pub counted: ConnectionCounts,
+    /// The process's count of uses at this channel's last use, and how long the channel has moved nothing.
     pub last_use: u64,
     pub idle: Duration,
-    /// How long ago it last left the queue for the table.
-    pub tenure: Duration,
+    /// How long ago the channel last left the queue for the table.
+    pub time_in_table: Duration,
     received: u32,
     own_generation: u32,
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
     ack_age: Duration,
-    /// Whether one is owed for more than soundings. Theirs waits longer, so as to ride on the next.
+    /// Whether an acknowledgement is owed for more than soundings. One for soundings waits longer, so as to
+    /// ride on the next.
     owes_for_data: bool,
     /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
     due_flags: u32,
-    /// What it has read since the last sweep.
+    /// What it has read since the last tick.
     inflow_bytes: usize,
-    /// When it last made a signed dial, by the running time, unless it has retired a connection for that since.
+    /// When the channel last made a signed connect, by the running time, unless it has retired a connection
+    /// for that since.
     signed_at: Option<Duration>,
     /// Whether the peer's process has answered on any of its connections.
     has_met: bool,
-    /// How long it has had one connection after another, and the peer's host has taken nothing on any.
+    /// How long the channel has had one connection after another, and the peer's host has taken nothing on
+    /// any.
     ignored: Duration,
 }
 
@@ -96,10 +101,10 @@ impl<S> Channel<S> {
             node_ticket: None,
             is_retiring: false,
             is_ack_due: false,
-            tally: ConnectionCounts::default(),
+            counted: ConnectionCounts::default(),
             last_use: 0,
             idle: Duration::ZERO,
-            tenure: Duration::ZERO,
+            time_in_table: Duration::ZERO,
             received,
             own_generation,
             peer_generation,
@@ -132,7 +137,7 @@ impl<S> Channel<S> {
             || self.connection.as_ref().map_or(!self.outbox.is_empty(), is_waiting)
     }
 
-    /// Whether sweeps have anything to do for it.
+    /// Whether ticks have anything to do for the channel.
     #[inline]
     pub fn is_busy(&self) -> bool {
         !self.outbox.is_empty() || self.owes_ack()
@@ -249,7 +254,7 @@ impl<S> Channel<S> {
         if has_heard && !open.has_heard {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
         }
-        // If it owes none, the answer is in the stream already.
+        // If no acknowledgement is owed, the answer is in the stream already.
         self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
         // The peer may have had all of this end's frames, and then none will carry the first acknowledgement.
         self.is_ack_due |= !was_welcomed && open.is_welcomed();
@@ -261,7 +266,8 @@ impl<S> Channel<S> {
                 self.due_flags |= ACK_NOW;
             }
             self.watchdog.excuse_absence(cx.link.average_round_trip(&mut open.stream), self.outbox.bytes);
-            // They would open before the first frame's receipt comes, and replace a connection that has just answered.
+            // Standbys would open before the first frame's receipt comes, and replace a connection that has
+            // just answered.
             self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
         if ack != self.outbox.first {
@@ -307,7 +313,7 @@ impl<S> Channel<S> {
         cx.traffic(route.peer).note_late_answer(round_trip, cx.clock.now());
     }
 
-    /// A sounding's time begins only now.
+    /// Notes the peer's first answer. A sounding's time begins only now.
     #[cold]
     fn meet(&mut self) {
         if self.is_untested() && !self.outbox.is_empty() {
@@ -380,7 +386,7 @@ impl<S> Channel<S> {
         (self.is_ack_due, self.is_retiring) = (false, false);
     }
 
-    /// Starts one more dial.
+    /// Starts one more connect.
     pub fn connect(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let connect = self.watchdog.next_connect();
         if connect == Connect::Signed {
@@ -414,10 +420,11 @@ impl<S> Channel<S> {
         }
     }
 
-    /// The first dial to open becomes the connection, unless there is one that has come back to life.
+    /// The first connect to open becomes the connection, unless there is one that has come back to life.
     ///
-    /// Where the link is merely full, the spare's SYN has queued behind the connection's data, whose receipt therefore
-    /// comes first. So frames are sent again only once a new flow has been seen to overtake the old.
+    /// Where the link is merely full, the standby's SYN has queued behind the connection's data, whose
+    /// receipt therefore comes first. So frames are sent again only once a new flow has been seen to overtake
+    /// the old.
     #[cold]
     fn advance_connects(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let mut index = 0;
@@ -456,7 +463,7 @@ impl<S> Channel<S> {
         let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
         let claim = Claim { from: cx.me, to: peer, lane, generation: 0, wants_room };
         if is_kept && wants_room {
-            // If this fails, the next spare asks again.
+            // If this fails, the next standby asks again.
             let _ =
                 cx.link.write(&mut stream, &[IoSlice::new(Hello::new(&cx.secret, claim, ends).as_bytes())]);
             return cx.link.close(stream, Ending::Flush);
@@ -474,9 +481,10 @@ impl<S> Channel<S> {
         self.adopt(cx, stream, generation, Greeting::new(hello, true));
     }
 
-    /// Whether the connection has had only a few round trips. Its successor, on `dial`, would begin them again and get no further.
-    /// They are timed by the dial, since the connection may remember a queue that has gone. It may be dead, though, so
-    /// where those round trips take seconds, the last spare that can still be in time replaces it at any age.
+    /// Whether the connection has had only a few round trips. Its successor, on `connect`, would begin them
+    /// again and get no further. They are timed by the connect, since the connection may remember a queue
+    /// that has gone. It may be dead, though, so where those round trips take seconds, the last standby that
+    /// can still be in time replaces it at any age.
     fn is_young(&self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, connect: &mut S) -> bool {
         let round_trip = cx.link.average_round_trip(connect).unwrap_or_default();
         let youth = round_trip * YOUNG_ROUND_TRIPS;
@@ -484,7 +492,8 @@ impl<S> Channel<S> {
             && !(youth > HURRY_AFTER && self.watchdog.is_last_chance(round_trip))
     }
 
-    /// Returns whether a dial that has just opened has met a long queue. The connection may remember a quieter time.
+    /// Returns whether a connect that has just opened has met a long queue. The connection may remember a
+    /// quieter time.
     fn time_round_trips(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
@@ -517,7 +526,7 @@ impl<S> Channel<S> {
         }
         self.watchdog.excuse_absence(cx.link.average_round_trip(&mut stream), self.outbox.bytes);
         match &self.connection {
-            // The two dials have crossed, which says nothing against the link.
+            // The two connects have crossed, which says nothing against the link.
             Some(open) if open.generation == generation => {}
             Some(open) if self.watchdog.is_excused() || open.flow.has_carried_bulk() => {
                 self.watchdog.note_replacement()
@@ -555,7 +564,7 @@ impl<S> Channel<S> {
             self.received,
             cx.running,
         );
-        // It starts at the oldest frame, and writes from the outbox alone.
+        // The new connection starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {
             if old.is_proved() {
@@ -575,7 +584,7 @@ impl<S> Channel<S> {
         }
     }
 
-    /// Asks for leave to dial, and returns what it has to wait for.
+    /// Asks the connect limits for leave to connect, and returns what the channel has to wait for.
     pub fn enter_connect_limits(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
         let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
         self.ticket = cx.connect_limit(self.route).enter(nodes, now);
@@ -648,9 +657,9 @@ impl<S> Channel<S> {
         })
     }
 
-    /// Lets `step` of running time pass, and says whether a spare connection should be dialled.
+    /// Lets `step` of running time pass, and says whether a standby connection should be opened.
     pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
-        (self.idle, self.tenure) = (self.idle + step, self.tenure + step);
+        (self.idle, self.time_in_table) = (self.idle + step, self.time_in_table + step);
         if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
             cx.traffic(cx.me).note_flow(cx.clock.now());
             if cx.traffic(cx.me).should_yield(cx.clock.now()) {
@@ -733,7 +742,7 @@ impl<S> Channel<S> {
                 self.watchdog.wait_at_node(cx.traffic(self.route.peer).has_queue());
             }
         } else if self.watchdog.since_connect >= MISSED_CONNECT_TIME {
-            // If this process has been kept from running, the dial may have opened long ago.
+            // If this process has been kept from running, the connect may have opened long ago.
             self.advance_connects(cx);
             self.watch(cx);
             if !self.connects.is_empty() {
@@ -750,7 +759,7 @@ impl<S> Channel<S> {
             return Need::None;
         }
         if is_connect_queued {
-            // One dial will do. The SYNs of hurried ones would keep the queue as deep as it is.
+            // One connect will do. The SYNs of hurried ones would keep the queue as deep as it is.
             self.connects.drain(1..).for_each(|stream| cx.link.close(stream, Ending::Abort));
             return Need::None;
         }
@@ -766,7 +775,8 @@ impl<S> Channel<S> {
         }
     }
 
-    /// Whether it is on the way to being reported, with nothing in sight that might yet excuse its stall.
+    /// Whether the channel is on the way to being reported, with nothing in sight that might yet excuse its
+    /// stall.
     pub fn is_failing<L, C>(&self, cx: &Context<L, C>) -> bool {
         self.watchdog.stall >= shoal_engine::limits::LINK_WARNING
             && !self.outbox.is_empty()
@@ -775,10 +785,11 @@ impl<S> Channel<S> {
             && !cx.traffic(self.route.peer).has_queue()
     }
 
-    /// Whether it has had its turn in the table, and has got nowhere. A stuck one is not idle, since it keeps redialling.
+    /// Whether the channel has had its turn in the table, and has got nowhere. A stuck one is not idle, since
+    /// it keeps reconnecting.
     pub fn has_wasted_its_turn(&self) -> bool {
         self.idle >= EVICTION_TIMEOUT
-            || !self.outbox.is_empty() && self.tenure >= EVICTION_TIMEOUT && self.watchdog.is_stuck()
+            || !self.outbox.is_empty() && self.time_in_table >= EVICTION_TIMEOUT && self.watchdog.is_stuck()
     }
 
     /// Drops the frames, and every stream.

@@ -1,8 +1,8 @@
 //! Keeping streams under their caps.
 //!
-//! When the table is full, dials queue here and the peers' dials queue in the host, while the connections that were
-//! used least recently are retired. Unanswered dials take only half of the table, so there is always something to
-//! retire, and a retirement needs no room at the other end. Hence no deadlock.
+//! When the table is full, connects queue here and the peers' connects queue in the host, while the
+//! connections that were used least recently are retired. Unanswered connects take only half of the table, so
+//! there is always something to retire, and a retirement needs no room at the other end. Hence no deadlock.
 //!
 //! When the program has left the process no file, the table counts as full. So old connections make way for new ones.
 
@@ -22,7 +22,7 @@ pub(super) struct ConnectionCounts {
     /// Channels with a stream, and those of them whose peer has yet to answer.
     pub connections: u32,
     pub unanswered: u32,
-    /// Their streams after the first.
+    /// The streams that channels have beside their first.
     pub standbys: u32,
     pub retiring: u32,
     /// Channels with something to write, unless their link is broken.
@@ -73,7 +73,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if is_unwatched
             || channel.is_retiring
             || channel.streams() == 0
-            || ConnectionCounts::of(channel) != channel.tally
+            || ConnectionCounts::of(channel) != channel.counted
         {
             self.reconsider(route);
         }
@@ -85,12 +85,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if channel.is_retiring && channel.is_at_rest() {
             channel.hang_up(&mut self.cx);
         }
-        if channel.is_ack_deferred() && channel.tally.acks_due == 0 {
+        if channel.is_ack_deferred() && channel.counted.acks_due == 0 {
             self.acks_due.push(route);
         }
         let (counts, is_busy) = (ConnectionCounts::of(channel), channel.is_busy());
-        self.counts.replace(channel.tally, counts);
-        channel.tally = counts;
+        self.counts.replace(channel.counted, counts);
+        channel.counted = counts;
         if channel.streams() == 0 {
             channel.leave_connect_limits(&self.cx);
             if channel.outbox.is_empty() {
@@ -111,12 +111,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.allot();
     }
 
-    /// An empty table always has, so that a dial is tried and its failure is reported.
+    /// Whether the table has room for a connection. An empty table always has, so that a connect is tried and
+    /// its failure is reported.
     pub(super) fn has_room(&self) -> bool {
         (self.counts.connections as usize) < self.shortage.unwrap_or(self.caps.connections).max(1)
     }
 
-    /// Takes the table for full, until the next sweep.
+    /// Takes the table for full, until the next tick.
     #[cold]
     pub(super) fn note_shortage(&mut self) {
         self.shortage = Some(self.counts.connections as usize);
@@ -136,8 +137,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.allot();
     }
 
-    /// Asks for [`share_out`](Self::share_out). Dialling and retiring change the table in their turn, so
-    /// those that they cause are left to the outermost call, and the stack stays shallow.
+    /// Asks for [`share_out`](Self::share_out). Connecting and retiring change the table in their turn, so
+    /// the calls that they cause are left to the outermost call, and the stack stays shallow.
     pub(super) fn allot(&mut self) {
         if !std::mem::replace(&mut self.is_allotting, true) {
             self.share_out();
@@ -145,7 +146,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Gives what room there is to the listener and to queued dials, and makes more if either is left waiting.
+    /// Gives what room there is to the listener and to queued connects, and makes more if either is left
+    /// waiting.
     fn share_out(&mut self) {
         loop {
             while self.has_room() && self.wants_to_connect() {
@@ -175,7 +177,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if channel.wait == Wait::Room {
                 channel.wait = channel.enter_connect_limits(cx);
                 if channel.wait == Wait::Nothing {
-                    (channel.idle, channel.tenure) = Default::default();
+                    (channel.idle, channel.time_in_table) = Default::default();
                     channel.connect(cx);
                 }
                 if cx.lacks_files && can_make_room {
@@ -189,12 +191,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Dials beside a channel's stream. If there is no room for that, one that is running out of time gives up its
-    /// stream instead, and dials afresh.
+    /// Opens a standby beside a channel's stream. If there is no room for that, a channel that is running out
+    /// of time gives up its stream instead, and connects afresh.
     pub(super) fn connect_standby(&mut self, route: Route) {
         let has_room = (self.counts.standbys as usize) < self.caps.standbys;
         self.update(route, |channel, cx| {
-            // It may have moved, or dialled afresh, since the sweep.
+            // The channel may have moved, or connected afresh, since the tick.
             if channel.streams() == 0 || channel.watchdog.since_connect.is_zero() {
                 return;
             }
@@ -230,8 +232,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Those asked so far may be paused or cut off, so others are asked too, and those that have got nowhere for
-    /// long go to the back of the queue. So what is owed to silent peers holds up no others for long.
+    /// Makes room in a full table. The peers asked to retire so far may be paused or cut off, so others are
+    /// asked too, and channels that have got nowhere for long go to the back of the queue. So what is owed to
+    /// silent peers holds up no others for long.
     ///
     /// A suspect counts time only while it has a place, so it keeps that, or gets the next. But if half of those in the way
     /// are stalled, the wait counts too, and the links that have not been tried go first.
@@ -250,7 +253,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let must_go =
                 |it: &Channel<_>| it.has_wasted_its_turn() && (is_crammed || !it.watchdog.is_suspect());
             let stuck = holders().filter(|channel| must_go(channel));
-            let mut stuck: Vec<_> = stuck.map(|it| (Reverse(it.tenure), it.last_use, it.route)).collect();
+            let mut stuck: Vec<_> =
+                stuck.map(|it| (Reverse(it.time_in_table), it.last_use, it.route)).collect();
             stuck.sort_unstable();
             self.connect_queue.make_contiguous().sort_by_cached_key(|route| {
                 let Some(Channel { watchdog, .. }) = self.channels.get(route).map(Box::as_ref) else {

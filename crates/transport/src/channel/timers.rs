@@ -1,4 +1,4 @@
-//! The sweep, in which time passes for every channel, and the pauses before dials.
+//! The tick, in which time passes for every channel, and the pauses before connects.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -12,7 +12,7 @@ use super::watchdog::Need;
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
 
-/// When each paused channel may dial again.
+/// When each paused channel may connect again.
 #[derive(Default)]
 pub(super) struct Pauses {
     agenda: BTreeSet<(Duration, Route)>,
@@ -43,14 +43,16 @@ impl<L: Link, C: Clock> Channels<L, C> {
         time * (self.dice >> 48) as u32 / (1 << 16)
     }
 
-    /// Spares leave at any time before the next sweep. If all left at the sweep, their first packets would crowd each other out
-    /// of a short queue, or meet the same burst of other packets, every time.
+    /// Standbys are opened at a random time before the next tick. If all were opened at the tick, their first
+    /// packets would crowd each other out of a short queue, or meet the same burst of other packets, every
+    /// time.
     fn plan_standby(&mut self, route: Route, now: Duration) {
         let time = now + self.part_of(next_multiple(now, TICK) - now);
         self.standbys_due.insert((time, route));
     }
 
-    /// Up to half as long again, so that those who failed together do not come back together.
+    /// Pauses a channel for `pause` and up to half as long again, so that channels which failed together do
+    /// not come back together.
     pub(super) fn pause(&mut self, route: Route, pause: Duration) {
         let end = self.cx.clock.now() + pause + self.part_of(pause / 2);
         self.pauses.agenda.insert((end, route));
@@ -60,7 +62,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
     }
 
-    /// Sees that there will be a sweep, and soon if `is_busy`. While frames flow this costs no system call.
+    /// Sees that there will be a tick, and soon if `is_busy`. While frames flow this costs no system call.
     pub(super) fn expect_tick(&mut self, is_busy: bool) {
         if self.next_tick.is_none() || is_busy && !self.is_ticking_often {
             let now = self.cx.clock.now();
@@ -98,7 +100,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn tick(&mut self, now: Duration) {
-        // Whole sweeps, or a sum of steps that are each a little short would miss its mark by one.
+        // Whole ticks, or a sum of steps that are each a little short would miss its mark by one.
         let beats = |time: Duration| (time.as_nanos() / TICK.as_nanos()) as u64;
         let step = LONGEST_TICK.min(TICK * (beats(now) - beats(self.last_tick)).min(1 << 16) as u32);
         self.last_tick = now;
@@ -113,7 +115,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 Some((Need::None, _)) | None => {}
             }
         }
-        // When many stall at once the link is full, and more dials would fill it further.
+        // When many stall at once the link is full, and more connects would fill it further.
         early.sort_unstable();
         for (_, route) in early.into_iter().take(EARLY_STANDBYS) {
             self.plan_standby(route, now);

@@ -20,8 +20,8 @@ pub(super) struct Traffic<'a> {
     /// When a flow last struggled, or for the node itself, when frames last streamed in. And the shortest round trip, in
     /// microseconds.
     pub flows: &'a AtomicU64,
-    /// Until when flows make way for a stalled one. And a score, which rises with each dial that meets a queue, and falls
-    /// with each that does not.
+    /// Until when flows make way for a stalled one. And a score, which rises with each connect that meets a
+    /// queue, and falls with each that does not.
     pub queue: &'a AtomicU64,
 }
 
@@ -32,7 +32,7 @@ const NUMBER: u64 = (1 << NUMBER_BITS) - 1;
 const TOP_SCORE: u64 = 5;
 const QUEUE_SCORE: u64 = 2;
 
-/// Stands for a queue that is seconds deep, until a dial or a struggling flow meets a shorter one.
+/// The score of a queue that is seconds deep, until a connect or a struggling flow meets a shorter one.
 const DEEP_SCORE: u64 = TOP_SCORE + 1;
 
 fn time(word: &AtomicU64) -> Duration {
@@ -58,12 +58,12 @@ impl Traffic<'_> {
         set_time(self.flows, now);
     }
 
-    /// Whether one has, just now.
+    /// Whether such a flow has been [noted](Self::note_flow) just now.
     pub fn has_flow(&self, now: Duration) -> bool {
         !time(self.flows).is_zero() && now < time(self.flows) + FLOW_MEMORY
     }
 
-    /// Whether most dials meet a queue.
+    /// Whether most connects meet a queue.
     pub fn has_queue(&self) -> bool {
         number(self.queue) >= QUEUE_SCORE
     }
@@ -80,7 +80,7 @@ impl Traffic<'_> {
         }
     }
 
-    /// For the node itself, that means the flows that come in.
+    /// Has the flows make way until `end`. For the node itself, that means the flows that come in.
     pub fn yield_until(&self, end: Duration) {
         set_time(self.queue, end.max(time(self.queue)));
     }
@@ -110,8 +110,8 @@ impl Traffic<'_> {
         self.delay_of(round_trip) > Some(LONG_QUEUE_DELAY)
     }
 
-    /// Takes note of the average round trip of a flow that has been answered after seconds of silence. Dials cannot
-    /// time such a queue, since they are given up before they have passed it.
+    /// Takes note of the average round trip of a flow that has been answered after seconds of silence.
+    /// Connects cannot time such a queue, since they are given up before they have passed it.
     pub fn note_late_answer(&self, round_trip: Option<Duration>, now: Duration) {
         if self.delay_of(round_trip) > Some(DEEP_QUEUE_DELAY) {
             self.note_flow(now);
@@ -132,7 +132,7 @@ impl Traffic<'_> {
         number(self.queue) == DEEP_SCORE && self.has_flow(now)
     }
 
-    /// Takes note of a dial's round trip, and returns how long it has queued, if that is known.
+    /// Takes note of a connect's round trip, and returns how long it has queued, if that is known.
     pub fn note_connect(&self, round_trip: Option<Duration>) -> Option<Duration> {
         self.note_round_trip(round_trip);
         let delay = self.delay_of(round_trip)?;

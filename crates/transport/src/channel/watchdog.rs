@@ -19,21 +19,24 @@ use crate::link::{Connect, Receipt};
 /// What is known of one connection.
 pub(super) struct Flow {
     pub age: Duration,
-    /// By the last receipt, unless it has been acknowledged since and no receipt was asked for.
+    /// What the last receipt showed as delivered. `None` if frames have been acknowledged since, and no
+    /// receipt was asked for.
     delivered_bytes: Option<u64>,
     /// How long its peer's host has taken nothing of what waits.
     silence: Duration,
     /// How long nothing has waited, although frames are unacknowledged.
     settled: Duration,
     has_zero_window: bool,
-    /// By the last receipt that showed a delivery.
+    /// The count of resent packets, by the last receipt that showed a delivery.
     resent_packets: u32,
     /// What the last receipt showed to have arrived, and whether that was large packets while others were lost.
     pub fresh_bytes: u64,
     pub is_struggling: bool,
-    /// Whether it had lost packets before that too. A link that passes only the start of each connection never allows that.
+    /// Whether the connection had lost packets before that too. A link that passes only the start of each
+    /// connection never allows that.
     pub has_recovered: bool,
-    /// The same as `resent_packets`, but kept when frames are acknowledged. And whether the last receipt showed more.
+    /// Like `resent_packets`, but kept when frames are acknowledged. And whether the last receipt showed
+    /// more.
     known_losses: u32,
     pub has_new_losses: bool,
 }
@@ -60,7 +63,7 @@ impl Flow {
         !self.silence.is_zero()
     }
 
-    /// Whether it has delivered more than a handshake and a few short frames.
+    /// Whether the connection has delivered more than a handshake and a few short frames.
     pub fn has_carried_bulk(&self) -> bool {
         self.delivered_bytes.is_some_and(|bytes| bytes >= STRUGGLE_BYTES as u64)
     }
@@ -136,11 +139,11 @@ impl Flow {
     }
 }
 
-/// How much a channel wants a spare connection.
+/// How much a channel wants a standby connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Need {
     None,
-    /// If the process's budget allows.
+    /// It wants one if the process's budget allows.
     Early,
     Overdue,
 }
@@ -150,41 +153,43 @@ pub(super) enum Need {
 pub(super) struct Watchdog {
     /// How long its frames have made no progress.
     pub stall: Duration,
-    /// How long it has waited for a place in the table, beyond what `stall` holds.
+    /// How long the channel has waited for a place in the table, beyond what `stall` holds.
     queued: Duration,
-    /// How long it has waited at a node's turnstile, or was stalled before a late acknowledgement, if no dial has opened since.
+    /// How long the channel has waited for a node's connect limit, or was stalled before a late
+    /// acknowledgement, if no connect has opened since.
     pub held_back: Duration,
-    /// How much of `stall` is such a wait.
+    /// How much of `stall` is a wait for a place in the table.
     shared: Duration,
     /// The stall when a connection that could carry frames was replaced, until another can.
     pending: Duration,
-    /// Whether a sweep has seen this state. The first does not know how old it is, and counts no time.
+    /// Whether a tick has seen this state. The first does not know how old it is, and counts no time.
     is_ticked: bool,
     pub since_connect: Duration,
     since_report: Option<Duration>,
-    /// Connections and dials that have failed or been replaced, and those of them that ended in damage.
+    /// Connections and connects that have failed or been replaced, and those of them that ended in damage.
     failures: u32,
     damages: u32,
     /// Connections that were replaced because the link was full, or by the peer.
     replacements: u32,
     /// How much has been taken off `stall` because the link was full, since the last progress.
     excused: Duration,
-    /// The same because its queue was seconds deep.
+    /// How much has been taken off `stall` because the link's queue was seconds deep.
     excused_by_depth: Duration,
     /// How much of `stall` this process has spent waiting for a core, and not on tries.
     absence: Duration,
     /// Whether one such wait has been as long as a suspension.
     was_suspended: bool,
-    /// Whether the last spare to open had met a long queue.
+    /// Whether the last standby to open had met a long queue.
     was_queued: bool,
-    /// Whether any has since the last progress, while no flow of this node struggled. Then other nodes fill the link.
+    /// Whether any standby has since the last progress, while no flow of this node struggled. Then other
+    /// nodes fill the link.
     is_crowded_out: bool,
     /// Whether the peer has said, on the latest connection, that frames are streaming into its node.
     pub peer_has_inflow: bool,
-    /// The last pause before a dial.
+    /// The last pause before a connect.
     pause: Duration,
     pub was_refused: bool,
-    /// Whether the last dial was.
+    /// Whether the last connect was signed.
     was_signed: bool,
 }
 
@@ -194,11 +199,11 @@ impl Watchdog {
         *self = Self { failures: self.failures.min(1), ..Self::default() };
     }
 
-    /// The peer has acknowledged frames. If that `is_old_news`, the way there may have been cut since they arrived.
-    /// So the stall so far counts after all, unless a dial opens or more bytes are delivered.
+    /// The peer has acknowledged frames. If that `is_old_news`, the way there may have been cut since they
+    /// arrived. So the stall so far counts after all, unless a connect opens or more bytes are delivered.
     pub fn note_ack(&mut self, is_old_news: bool) {
         let held_back = if is_old_news { self.held_back + self.stall } else { Duration::ZERO };
-        // No acknowledgement waits for longer, and a slow link needs the rest of the time for a dial.
+        // No acknowledgement waits for longer, and a slow link needs the rest of the time for a connect.
         *self = Self { held_back: held_back.min(PROBE_INTERVAL), ..Self::default() };
     }
 
@@ -206,14 +211,16 @@ impl Watchdog {
         self.stall + self.held_back >= LINK_TIMEOUT
     }
 
-    /// Those ahead of it at a node's turnstile are being answered, so its wait is no stall. They may have been slowed by
-    /// blocked ports, though. So unless the link is full, the wait counts after all if its own port never answers.
+    /// Notes a wait for a node's connect limit. The connects ahead are being answered, so the wait is no
+    /// stall. Blocked ports may have slowed them, though. So unless the link is full, the wait counts after
+    /// all if the channel's own port never answers.
     pub fn wait_at_node(&mut self, has_queue: bool) {
         let wait = self.held_back + std::mem::take(&mut self.stall);
         self.held_back = if has_queue { Duration::ZERO } else { wait.min(LONGEST_COUNTED_WAIT) };
     }
 
-    /// Whether it may stay at a node's turnstile, and still have the time to try its own port.
+    /// Whether the channel may go on waiting for a node's connect limit, and still have the time to try its
+    /// own port.
     pub fn can_wait_at_node(&self, has_patchy_ports: bool) -> bool {
         let is_pressed = has_patchy_ports && self.stall + self.held_back >= LONGEST_COUNTED_WAIT;
         !is_pressed && self.stall < NODE_CONNECT_LIMIT_TIMEOUT
@@ -224,7 +231,8 @@ impl Watchdog {
         self.stall >= HURRY_AFTER && !self.is_broken() && !self.was_refused
     }
 
-    /// Whether the flows of other nodes should make way too. It goes on asking when the queue has gone, or that would come back.
+    /// Whether the flows of other nodes should make way too. The channel goes on asking when the queue has
+    /// gone, or that would come back.
     pub fn wants_room(&self) -> bool {
         self.is_crowded_out && self.needs_room()
     }
@@ -234,17 +242,17 @@ impl Watchdog {
         self.stall >= EVICTION_TIMEOUT && self.failures > 0
     }
 
-    /// Whether seconds of its stall were spent on its own link, and not in the queue for the table.
+    /// Whether seconds of the channel's stall were spent on its own link, and not in the queue for the table.
     pub fn has_been_tried(&self) -> bool {
         self.stall.saturating_sub(self.shared) >= HURRY_AFTER
     }
 
-    /// Whether it is on its way to being reported.
+    /// Whether the channel is on its way to being reported.
     pub fn is_suspect(&self) -> bool {
         self.has_been_tried() && !self.is_broken()
     }
 
-    /// Lets a sweep's time pass in the queue for the table. By itself that says nothing of the link.
+    /// Lets a tick's time pass in the queue for the table. By itself that says nothing of the link.
     pub fn wait_for_room(&mut self, step: Duration) {
         if std::mem::replace(&mut self.is_ticked, true) {
             self.queued += step;
@@ -252,9 +260,9 @@ impl Watchdog {
         }
     }
 
-    /// Half of those in its way have been stalled for `jam`, so that much of its wait counts as a stall. But its own link
-    /// is tried for a whole turn, or until a connection fails, before it is reported. And nothing counts until one has
-    /// wasted its turn: they may merely be slow.
+    /// Half of the channels in this one's way have been stalled for `jam`, so that much of its wait counts as
+    /// a stall. But its own link is tried for a whole turn, or until a connection fails, before it is
+    /// reported. And nothing counts until one has wasted its turn: they may merely be slow.
     pub fn share_jam(&mut self, jam: Duration, has_evictions: bool) {
         let tried = self.stall.saturating_sub(self.shared);
         let has_failed = self.failures > 0 && tried >= STANDBY_DELAY - TICK;
@@ -271,7 +279,8 @@ impl Watchdog {
         self.damages > 0
     }
 
-    /// Says how to dial now. Once time is short every other dial is signed, in case a stranger fills the peer's queue.
+    /// Says how to connect now. Once time is short every other connect is signed, in case a stranger fills
+    /// the peer's queue.
     pub fn next_connect(&mut self) -> Connect {
         self.since_connect = Duration::ZERO;
         self.was_signed = !self.was_signed && !self.was_refused && self.stall >= HURRY_AFTER;
@@ -320,14 +329,15 @@ impl Watchdog {
         self.failures == 1
     }
 
-    /// The pause before the next dial.
+    /// The pause before the next connect.
     pub fn back_off(&mut self) -> Duration {
         let longest = if self.is_broken() { LONGEST_STANDBY_DELAY } else { LAST_RECONNECT_PAUSE };
         self.pause = (2 * self.pause).clamp(FIRST_RECONNECT_PAUSE, longest);
         self.pause
     }
 
-    /// Lets a sweep's time pass. False if there was progress in it, so that nothing more needs to be found out.
+    /// Lets a tick's time pass. False if there was progress in it, so that nothing more needs to be found
+    /// out.
     pub fn elapse(&mut self, step: Duration, flow: Option<&mut Flow>) -> bool {
         let was_ticked = std::mem::replace(&mut self.is_ticked, true);
         if was_ticked {
@@ -351,7 +361,7 @@ impl Watchdog {
     ///
     /// Until its connection `is_proved` it has carried only a hello, which passes where frames may not.
     pub fn credit(&mut self, flow: &Flow, is_proved: bool) -> bool {
-        // How old it was when it was last seen to work. Zero if it never was.
+        // How old the connection was when it was last seen to work. Zero if it never was.
         let working_age = flow.age - flow.silence;
         let is_doubtful = self.damages >= TOLERATED_DAMAGE || !is_proved && self.failures > 0;
         let is_trusted = (!is_doubtful || flow.settled >= UNREAD_TIME) && working_age >= self.probation();
@@ -379,13 +389,14 @@ impl Watchdog {
         }
     }
 
-    /// Whether a spare that has just opened has the time for a handshake and a frame, and the next one would not.
+    /// Whether a standby that has just opened has the time for a handshake and a frame, and the next one
+    /// would not.
     pub fn is_last_chance(&self, round_trip: Duration) -> bool {
         (2 * round_trip..3 * round_trip + STANDBY_DELAY).contains(&LINK_TIMEOUT.saturating_sub(self.stall))
     }
 
-    /// A dial has opened, so the peer's port can be reached. Takes off the stall what a full link explains, and returns
-    /// whether the silent `flow` beside it should be left to recover.
+    /// A connect has opened, so the peer's port can be reached. Takes off the stall what a full link
+    /// explains, and returns whether the silent `flow` beside it should be left to recover.
     pub fn excuse(&mut self, flow: Option<&Flow>, since_struggle: Duration, is_queued: bool) -> bool {
         // A full link does not end connections.
         if flow.is_none() && self.failures > 0 {
@@ -403,9 +414,10 @@ impl Watchdog {
         is_full && flow.is_some_and(|flow| flow.silence.max(self.stall) < CROWDED_TIMEOUT)
     }
 
-    /// Its neighbours' answers take seconds, so its own may be in the same queue, and so may its dials. But they may have
-    /// been slow for their losses, so one that `has_stream` is excused only once a dial of its own is slow too.
-    /// Returns whether to wait for that dial.
+    /// Excuses a stall behind a deep queue. Other channels' answers take seconds, so this one's answers and
+    /// connects may be in the same queue. But the others may have been slow because of losses, so a channel
+    /// that `has_stream` is excused only once a connect of its own is slow too. Returns whether to wait for
+    /// that connect.
     pub fn excuse_by_depth(&mut self, has_stream: bool, has_connect: bool) -> bool {
         if self.was_refused || self.is_damaged() || self.excused_by_depth == LONGEST_DEEP_EXCUSE {
             return false;
@@ -418,16 +430,17 @@ impl Watchdog {
         has_connect
     }
 
-    /// It grows without bound in the end, so that no round of connections that each work for a while goes on for ever.
+    /// How long a connection must work before its receipts count as progress. That grows without bound in the
+    /// end, so that no round of connections that each work for a while goes on for ever.
     fn probation(&self) -> Duration {
         PROBATION * self.failures.min(1).max(self.failures.saturating_sub(TOLERATED_FAILURES))
     }
 
-    /// `is_dear` if much would have to be sent again.
+    /// How much the channel wants a standby connection. `is_dear` says that much would have to be sent again.
     pub fn need(&self, flow: Option<&Flow>, is_dear: bool) -> Need {
         let silence = flow.map_or(Duration::MAX, |flow| flow.silence);
         let is_hurried = self.stall >= STANDBY_DELAY && self.stall + self.held_back >= HURRY_AFTER;
-        let patience = match flow {
+        let timeout = match flow {
             Some(flow) if flow.has_zero_window => LONGEST_STANDBY_DELAY,
             Some(_) if is_dear && !is_hurried => DEAR_STANDBY_DELAY,
             Some(flow) if is_hurried && flow.age == flow.silence => HURRIED_STANDBY_DELAY,
@@ -436,7 +449,7 @@ impl Watchdog {
         let gap = if is_hurried { HURRIED_STANDBY_DELAY } else { STANDBY_DELAY };
         if silence.min(self.since_connect) >= LONGEST_STANDBY_DELAY {
             Need::Overdue
-        } else if !self.is_broken() && silence >= patience && self.since_connect >= gap {
+        } else if !self.is_broken() && silence >= timeout && self.since_connect >= gap {
             Need::Early
         } else {
             Need::None

@@ -37,7 +37,7 @@ pub const RESERVED_BYTES: usize = 16;
 pub struct Place(u32);
 
 impl Place {
-    /// How many low bits of a word it takes.
+    /// How many low bits of a word a place takes.
     pub const BITS: u32 = (ARENA_BYTES / SMALLEST_BUFFER_BYTES).ilog2();
 
     pub fn in_word(word: u64) -> Self {

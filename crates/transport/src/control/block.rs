@@ -1,9 +1,9 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: life, beat, report, two trays | buffers ...
+//! | lease, clock | view, news | for each process: life, beat, report, two queues | buffers ...
 //! ```
-//! Reports, trays and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
+//! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
 //! turn are each one compare-and-swap of it, so a holder that has been deposed can commit nothing.
 
@@ -32,13 +32,13 @@ const LINE_BYTES: usize = 64;
 const LEASE_WORD: usize = RESERVED_BYTES;
 /// What the monotonic clock said, in nanoseconds, when the node's clock said zero.
 const CLOCK_ORIGIN: usize = LEASE_WORD + 8;
-/// Whether the agent's bell has been rung since it last looked at the reports.
+/// Whether the agent's eventfd has been rung since the agent last looked at the reports.
 const IS_RUNG: usize = CLOCK_ORIGIN + 8;
 /// How many holders have taken the lease since a turn was last committed.
 const TAKEOVERS: usize = IS_RUNG + 8;
 /// Every pass of every rank reads this, so it lies apart from all that changes often.
 const VIEW: usize = 2 * LINE_BYTES;
-/// The futex on which pulse threads sleep.
+/// The futex on which heartbeat threads sleep.
 const NEWS: usize = 4 * LINE_BYTES;
 const PROCESSES: usize = 5 * LINE_BYTES;
 
@@ -48,8 +48,8 @@ const LIFE: usize = 0;
 const BEAT: usize = 8;
 const REPORT: usize = 16;
 
-/// The latest [letters](super::messages) to a process from the holder, and from it to the holder. Each adds one to the
-/// tray's version.
+/// The latest [control messages](super::messages) to a process from the holder, and from it to the holder.
+/// Each adds one to the queue's version.
 #[derive(Clone, Copy)]
 pub enum MessageQueue {
     In = 24,
@@ -91,7 +91,7 @@ impl Block {
         read_clock(ClockId::Monotonic).saturating_sub(self.clock_origin())
     }
 
-    /// The word that a process's pulse thread [holds](life::hold).
+    /// The word that a process's heartbeat thread [holds](life::hold).
     pub fn life(&self, local: usize) -> &AtomicU32 {
         self.arena.mapped.futex(line(local) + LIFE)
     }
@@ -119,7 +119,7 @@ impl Block {
         (0..self.locals).map(|local| self.vitals(local)).collect()
     }
 
-    /// Replaces a process's report. Returns whether the caller must ring the agent's bell.
+    /// Replaces a process's report. Returns whether the caller must ring the agent's eventfd.
     pub fn publish_report(
         &self,
         local: usize,
@@ -132,7 +132,7 @@ impl Block {
         Ok(self.word(IS_RUNG).swap(1, SeqCst) == 0)
     }
 
-    /// To be called before the reports are read. The next report then rings the bell again.
+    /// To be called before the reports are read. The next report then rings the eventfd again.
     pub fn expect_reports(&self) {
         self.word(IS_RUNG).store(0, SeqCst);
     }
@@ -142,7 +142,8 @@ impl Block {
         self.read_if_new(self.word(line(local) + REPORT), seen)
     }
 
-    /// Adds a letter to a tray, unless there is no memory for it or another is added at the same instant.
+    /// Adds a control message to a queue, unless there is no memory for it or another is added at the same
+    /// instant.
     pub fn post(&self, local: usize, queue: MessageQueue, buffers: &mut DoubleBuffer, message: &[u8]) {
         let (word, mut version) = (self.word(line(local) + queue as usize), 0);
         let mut messages = self.read_queue(word, &mut version);
@@ -156,7 +157,8 @@ impl Block {
         }
     }
 
-    /// The letters that are in a tray and came after its version `seen`, which is brought up to date.
+    /// The control messages that are in a queue and came after its version `seen`, which is brought up to
+    /// date.
     #[inline]
     pub fn collect(&self, local: usize, queue: MessageQueue, seen: &mut u64) -> Vec<Vec<u8>> {
         if self.queue_version(local, queue) == *seen {
@@ -193,12 +195,12 @@ impl Block {
         let _ = futex::wait_bitset(self.news_futex(), Flags::empty(), news, until.as_ref(), wake_bit(local));
     }
 
-    /// Wakes one process's pulse thread, and a few others for nothing.
+    /// Wakes one process's heartbeat thread, and a few others for nothing.
     pub fn wake(&self, local: usize) {
         self.spread_news(i32::MAX, wake_bit(local));
     }
 
-    /// Wakes some pulse thread, so that it takes the lease.
+    /// Wakes some heartbeat thread, so that it takes the lease.
     pub fn call_successor(&self) {
         self.spread_news(1, NonZeroU32::MAX);
     }
@@ -296,8 +298,8 @@ impl AsFd for Block {
 pub struct HolderBuffers {
     state: DoubleBuffer,
     view: DoubleBuffer,
-    /// By local number.
-    trays: FxHashMap<usize, DoubleBuffer>,
+    /// The buffers of each process's incoming queue, by local number.
+    queues: FxHashMap<usize, DoubleBuffer>,
 }
 
 /// One term as the holder. Others may end it at any moment.
@@ -354,9 +356,9 @@ impl Lease<'_> {
         }
     }
 
-    /// Puts a letter in a process's tray, and wakes its pulse thread.
+    /// Puts a control message in a process's queue, and wakes its heartbeat thread.
     pub fn deliver(&mut self, local: usize, message: &[u8]) {
-        self.block.post(local, MessageQueue::In, self.buffers.trays.entry(local).or_default(), message);
+        self.block.post(local, MessageQueue::In, self.buffers.queues.entry(local).or_default(), message);
         self.block.wake(local);
     }
 

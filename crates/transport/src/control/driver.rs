@@ -1,4 +1,5 @@
-//! Driving the node's [`Agent`] for one term of the lease.
+//! Driving the node's [`Agent`] for one term of the lease. A *turn* is one call of [`Agent::tick`], with the
+//! commit and the sends that follow it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -14,7 +15,7 @@ use super::messages::Author;
 use super::network::{ControlNetwork, Ready};
 use super::packets::Kind;
 
-/// The lease's holder. Its public methods are what it can do about a letter.
+/// The lease's holder. Its public methods are what it can do about a control message.
 pub struct Driver<'a> {
     control: &'a NodeControl,
     lease: Lease<'a>,
@@ -22,7 +23,7 @@ pub struct Driver<'a> {
     network: ControlNetwork<'a>,
     /// For each process, the version of its report that the agent has read.
     reports_seen: Vec<u64>,
-    /// The same of its tray of letters to the holder.
+    /// For each process, the version of its queue to the holder that has been read.
     messages_seen: Vec<u64>,
     next_turn: Duration,
 }
@@ -52,7 +53,7 @@ impl<'a> Driver<'a> {
         let mut network = ControlNetwork::new(control);
         network.deliver(&Ready::default(), &mut agent);
         let reports_seen = vec![0; block.locals()];
-        // Earlier letters are dropped, since the last holder may have acted on them.
+        // Earlier control messages are dropped, since the last holder may have acted on them.
         let messages_seen =
             (0..block.locals()).map(|local| block.queue_version(local, MessageQueue::Out)).collect();
         Ok(Some(Self {
@@ -94,7 +95,7 @@ impl<'a> Driver<'a> {
         Ok(true)
     }
 
-    /// The letters that have come since the last call.
+    /// The control messages that have come since the last call.
     pub(super) fn take_messages(&mut self) -> Vec<(Author, Vec<u8>)> {
         let mut messages = std::mem::take(&mut self.network.messages);
         for (local, seen) in self.messages_seen.iter_mut().enumerate() {
@@ -135,7 +136,7 @@ impl Driver<'_> {
         self.network.send(Kind::Note, node, message);
     }
 
-    /// Writes to the [mailboxes](super::ControlQueues) of the node's process number `local`.
+    /// Writes to the [control queues](super::ControlQueues) of the node's process number `local`.
     pub fn deliver(&mut self, local: usize, message: &[u8]) {
         self.lease.deliver(local, message);
     }

@@ -1,4 +1,4 @@
-//! A process's part in its node's control: the pulse thread, and the fabric's handle on it.
+//! A process's part in its node's control: the heartbeat thread, and the fabric's handle on it.
 //!
 //! The thread shares no lock with the rest of the process, and allocates only while it holds the lease. So it goes on
 //! beating through a long copy, a signal handler or a blocked write, and stops only when the whole process does.
@@ -25,7 +25,7 @@ struct Shared {
     control: Arc<NodeControl>,
     local: usize,
     is_stopping: AtomicBool,
-    /// Rung when the view has changed, or a letter has come.
+    /// Rung when the view has changed, or a control message has come.
     view_event_fd: Arc<EventFd>,
 }
 
@@ -38,7 +38,7 @@ pub struct HeartbeatThread {
 }
 
 impl HeartbeatThread {
-    /// The pulse of the node's process number `local`. It does not beat yet.
+    /// The heartbeat thread of the node's process number `local`. It does not beat yet.
     pub fn new(mut control: NodeControl, local: usize) -> io::Result<Self> {
         let file_limit = getrlimit(Resource::Nofile).current;
         control.reserve = Reserve::new(&control.setup.directory, control.setup.node, file_limit);
@@ -87,12 +87,12 @@ impl HeartbeatThread {
         block.new_view(&mut self.view_seen).expect("a view has room")
     }
 
-    /// A new mailbox, for the letters from now on.
+    /// A new end of this process's control queues, which gets the messages from now on.
     pub fn queues(&self) -> ControlQueues {
         ControlQueues::new(self.shared.control.clone(), self.shared.local)
     }
 
-    /// It rings soon after the view has changed, or a letter has come.
+    /// The eventfd that rings soon after the view has changed, or a control message has come.
     pub fn view_event_fd(&self) -> Arc<EventFd> {
         self.shared.view_event_fd.clone()
     }
@@ -111,7 +111,7 @@ impl HeartbeatThread {
         if control.files.block.holder() == Some(*local) {
             control.files.event_fd.ring();
         }
-        // It has not panicked, or the process would be gone.
+        // The thread has not panicked, or the process would be gone.
         let _ = thread.join();
     }
 }

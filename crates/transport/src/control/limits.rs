@@ -29,7 +29,7 @@ pub const PAGE_BYTES: usize = 64 << 10;
 /// The largest UDP payload.
 pub const PACKET_BYTES: usize = u16::MAX as usize;
 
-/// How many letters a tray keeps. Older ones that have not been read are lost.
+/// How many control messages a queue keeps. Older ones that have not been read are lost.
 pub const QUEUE_MESSAGES: usize = 32;
 
 /// Room for a packet from every node at once. The kernel may grant less, and uses it only as packets queue.
@@ -44,10 +44,11 @@ pub const PROBE_LIFE: Duration = Duration::from_secs(6);
 /// How many probes of a link wait for their answers. Before they expire, Linux sends each one's SYN six times, or three before 6.5.
 pub const PROBES_PER_LINK: usize = 4;
 
-/// While so many probes are open, a link has only half of those until its oldest has waited for half its life.
+/// While so many probes are open, a link has only half of [`PROBES_PER_LINK`] until its oldest has waited for
+/// half its life.
 pub const BUSY_PROBES: usize = 48;
 
-/// While so many are open, a link's third or fourth takes the place of the one before it.
+/// While so many probes are open, a link's third or fourth takes the place of the one before it.
 pub const CROWDED_PROBES: usize = 310;
 
 /// How many sockets a process keeps for the probes of each rail, in case its program uses up the descriptors: enough for
@@ -65,7 +66,8 @@ pub const SYN_RETRIES: u8 = 2;
 pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];
 pub const TRAIN_CARS: [usize; 4] = [2, 3, 5, 2];
 
-/// The same while calls are stalled. Their probes take up most of the budget, and these trains are about 240 packets.
+/// [`TRAIN_CARS`] while calls are stalled. Their probes take up most of the budget, and these trains are
+/// about 240 packets.
 pub const STALLED_TRAIN_CARS: [usize; 4] = [2, 3, 2, 2];
 
 /// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
@@ -83,13 +85,13 @@ pub const TRAIN_WINDOW: Duration = Duration::from_secs(6);
 /// An emulated link holds a packet back only if its delay is at least this. The agent could not tell a shorter one.
 pub const LEAST_EMULATED_DELAY: Duration = Duration::from_millis(1);
 
-/// The stack of the pulse thread.
+/// The stack of the heartbeat thread.
 pub const STACK_BYTES: usize = 256 << 10;
 
 /// What the agent can allocate while the program has the address space locked.
 pub const HEAP_BYTES: usize = 2 << 20;
 
-/// The pulse thread's time slice. A short one lets it preempt a computing rank as soon as it wakes.
+/// The heartbeat thread's time slice. A short one lets it preempt a computing rank as soon as it wakes.
 pub const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// How long the agent of a node whose processes have all ended keeps telling its neighbours so.

@@ -1,7 +1,8 @@
-//! Letters: all that reaches the lease's holder and is not for the agent's protocols.
+//! Control messages: all that reaches the lease's holder and is not for the agent's protocols.
 //!
-//! The crash report and `shoal status` are made of them. This crate only carries them, and any may be lost. Those between a
-//! process and the holder pass through two *trays* in the control block, each of which keeps its latest few.
+//! The crash report and `shoal status` are made of them. This crate only carries them, and any may be lost.
+//! Those between a process and the holder pass through two queues in the control block, each of which keeps
+//! its latest few.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -11,21 +12,23 @@ use super::block::MessageQueue;
 use super::packets::{Kind, OWNER, Sender};
 use super::{Driver, NodeControl};
 
-/// Who has written a letter.
+/// Who has written a control message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Author {
     /// The node's process with this local number.
     Local(usize),
-    /// The holder on this node.
+    /// The holder on the node with this number.
     Node(usize),
     /// The job's owner.
     Owner,
 }
 
-/// What the holder does with a letter. It runs on the pulse thread, so it must take no lock and never wait.
+/// What the holder does with a control message. It runs on the heartbeat thread, so it must take no lock and
+/// never wait.
 pub type MessageHandler = Box<dyn FnMut(&mut Driver, Author, &[u8]) + Send>;
 
-/// A process's end of its trays. It takes no lock, and each of a process's mailboxes gets every letter.
+/// A process's end of its two queues. It takes no lock. A process may have several, and each gets every
+/// message.
 pub struct ControlQueues {
     control: Arc<NodeControl>,
     local: usize,
@@ -45,7 +48,7 @@ impl ControlQueues {
         self.control.files.event_fd.ring();
     }
 
-    /// The letters that have come since the last call, oldest first.
+    /// The control messages that have come since the last call, oldest first.
     #[inline]
     pub fn receive(&mut self) -> Vec<Vec<u8>> {
         self.control.files.block.collect(self.local, MessageQueue::In, &mut self.seen)
@@ -58,7 +61,7 @@ impl ControlQueues {
 }
 
 impl NodeControl {
-    /// The owner is not on the emulated switch.
+    /// Sends straight to the job's owner, who is not on the emulated switch.
     pub(super) fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
         let packed = self.keys.pack(Kind::Owner, self.setup.node, OWNER, message);
         let mut sender = Sender::new(self.setup.directory.interface(self.setup.node, 0).clone());

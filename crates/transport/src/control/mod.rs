@@ -1,9 +1,10 @@
 //! Running a node's [`Agent`](shoal_engine::Agent) among real processes. docs/design/agent.md has the lease's diagram.
 //!
-//! The processes of a node share a control block, a UDP socket and a bell. Each has a [`HeartbeatThread`] thread, which beats in
-//! the block. One of those threads holds the *lease* and drives the agent, and saves the agent in the block at every turn,
-//! so any other can go on from there. When no process is left running, the launcher can. The holder also takes all
-//! [letters](MessageHandler) for the node.
+//! The processes of a node share a control block, a UDP socket and an eventfd. Each has a
+//! [`HeartbeatThread`], which beats in the block. One of those threads holds the *lease* and drives the
+//! agent, and saves the agent in the block at every turn, so any other can go on from there. When no process
+//! is left running, the launcher can. The holder also takes all [control messages](MessageHandler) for the
+//! node.
 
 mod arena;
 mod block;
@@ -47,7 +48,7 @@ use crate::tcp::endpoint::{Endpoint, SocketOptions, search_ports};
 pub struct ControlFiles {
     block: Block,
     socket: Checked,
-    /// Rung when there is a new report or letter.
+    /// Rung when there is a new report or control message.
     event_fd: EventFd,
     /// Keeps everybody off the TCP port that probes are sent to.
     probed: Checked,
@@ -85,7 +86,8 @@ pub struct AgentSocket {
 }
 
 impl AgentSocket {
-    /// Binds them to one of `ports`, or else to any. Packets use the first interface, and they and probes carry `dscp`.
+    /// Binds both sockets to one of `ports`, or else to any. Packets use the first interface. Packets and
+    /// probes carry `dscp`.
     pub fn bind(
         interfaces: &[Interface],
         ports: Option<RangeInclusive<u16>>,
@@ -141,7 +143,7 @@ pub struct NodeControl {
 }
 
 impl NodeControl {
-    /// It runs nothing yet.
+    /// A node's control, which runs nothing yet.
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
         let keys = Keys::of_job(&setup.secret);
         packets::narrow(files.socket.unchecked(), &keys, setup.node);

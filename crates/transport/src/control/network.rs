@@ -27,14 +27,14 @@ pub struct ControlNetwork<'a> {
     probes: Probes,
     pub trains: Trains,
     pub port: Option<Port>,
-    /// Those that have come, and have yet to be handled.
+    /// The control messages that have come, and have yet to be handled.
     pub messages: Vec<(Author, Vec<u8>)>,
     /// What the emulator holds back, and until when.
     delayed: Vec<(Duration, Outgoing)>,
     buffer: Vec<u8>,
 }
 
-/// Each names its node.
+/// A packet or a probe, with the node that it is for.
 enum Outgoing {
     Packet(usize, Vec<u8>),
     Probe(Probe),
@@ -76,8 +76,8 @@ impl<'a> ControlNetwork<'a> {
         self.dispatch(delay, Outgoing::Probe(probe));
     }
 
-    /// Sleeps until the bell rings, a packet comes or a probe ends, but not beyond `until`. It takes none of them, since
-    /// they may be another holder's by then.
+    /// Sleeps until the eventfd rings, a packet comes or a probe ends, but not beyond `until`. It takes none
+    /// of them, since they may be another holder's by then.
     pub fn wait(&self, until: Duration) -> Ready {
         let ControlFiles { block, socket, event_fd, .. } = &self.control.files;
         let inputs =
@@ -97,8 +97,9 @@ impl<'a> ControlNetwork<'a> {
         Ready { event_fd: is_ready[0], probes: is_ready[2..].to_vec() }
     }
 
-    /// Gives the agent the packets and answers that have come, and keeps the letters. Returns whether any needs a turn.
-    /// An answer to a probe does not: the agent reads those at its next tick, and each turn saves all its state.
+    /// Gives the agent the packets and answers that have come, and keeps the control messages. Returns
+    /// whether any needs a turn. An answer to a probe does not: the agent reads those at its next tick, and
+    /// each turn saves all its state.
     pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
         let NodeControl { files, setup, keys, .. } = self.control;
         let now = files.block.now();
@@ -128,7 +129,7 @@ impl<'a> ControlNetwork<'a> {
         needs_turn
     }
 
-    /// No delay at all means that the emulator has lost it.
+    /// Sends now, or after `delay`. `None` means that the emulator has lost the packet.
     fn dispatch(&mut self, delay: Option<Duration>, outgoing: Outgoing) {
         match delay {
             Some(delay) if delay < LEAST_EMULATED_DELAY => self.transmit(outgoing),
@@ -160,7 +161,7 @@ impl<'a> ControlNetwork<'a> {
         }
     }
 
-    /// Sends it at once, past the emulator.
+    /// Sends a packet at once, past the emulator.
     pub fn transmit_packet(&mut self, node: usize, packed: &[u8]) {
         let NodeControl { files, setup, keys, .. } = self.control;
         if let Ok(socket) = files.socket.get() {
@@ -169,7 +170,7 @@ impl<'a> ControlNetwork<'a> {
     }
 }
 
-/// On a real link they would have left already.
+/// Sends the packets that the emulator holds back. On a real link they would have left already.
 impl Drop for ControlNetwork<'_> {
     fn drop(&mut self) {
         self.release_delayed(Duration::MAX);

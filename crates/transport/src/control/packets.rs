@@ -1,7 +1,7 @@
 //! The node's UDP socket, and the packets that pass through it.
 //!
 //! ```text
-//! | a tag | the kind | the sender's node | a seal over the kind, both nodes and the bytes | the bytes |
+//! | a tag | the kind | the sender's node | a MAC over the kind, both nodes and the bytes | the bytes |
 //! ```
 //! The kernel drops whatever lacks the tag, so a stranger's flood takes neither the socket's queue nor the agent's time.
 
@@ -25,8 +25,9 @@ const PURPOSE: &str = "shoal 1 control packet";
 /// What stands for the job's owner in a packet, where a node's number would.
 pub const OWNER: usize = u32::MAX as usize;
 
-/// Its first word is the job's, and its second the receiving node's. Both come from the owner's key. A stranger that takes
-/// the port of a dead node is sent that node's tag, which is of no use at any other.
+/// What every packet starts with. Its first word is the job's, and its second the receiving node's. Both come
+/// from the owner's key. A stranger that takes the port of a dead node is sent that node's tag, which is of
+/// no use at any other.
 type Tag = [[u8; 4]; 2];
 
 /// What a packet is for.
@@ -34,17 +35,17 @@ type Tag = [[u8; 4]; 2];
 pub enum Kind {
     /// The agents' own protocols.
     Agent,
-    /// A letter from one node's holder to another's.
+    /// A control message from one node's holder to another's.
     Note,
-    /// A ping or its echo. Padding may follow, which is not sealed.
+    /// A ping or its echo. Padding may follow, which the MAC does not cover.
     Ping,
-    /// A letter from or to the job's owner. Only these are sealed with the owner's key.
+    /// A control message from or to the job's owner. Only these have a MAC by the owner's key.
     Owner,
 }
 
 const KINDS: [Kind; 4] = [Kind::Agent, Kind::Note, Kind::Ping, Kind::Owner];
 
-/// What packets are sealed and opened with.
+/// The keys that make and check the MACs of packets.
 pub struct Keys {
     jobs_word: [u8; 4],
     secret: Secret,
@@ -52,14 +53,14 @@ pub struct Keys {
 }
 
 impl Keys {
-    /// Those of the job's processes.
+    /// The keys of the job's processes.
     pub fn of_job(secret: &Secret) -> Self {
         Self { secret: secret.clone(), ..Self::of_owner(&secret.owners_key()) }
     }
 
-    /// Those of the owner, which are good only for [`Kind::Owner`].
+    /// The keys of the owner, which are good only for [`Kind::Owner`].
     pub fn of_owner(key: &Secret) -> Self {
-        let jobs_word = *key.mac("control tag", &[]).first_chunk().expect("a seal is longer");
+        let jobs_word = *key.mac("control tag", &[]).first_chunk().expect("a MAC is longer");
         Self { jobs_word, secret: key.clone(), owners_key: key.clone() }
     }
 
@@ -84,7 +85,7 @@ impl Keys {
 
     fn tag(&self, to: usize) -> Tag {
         let mac = self.owners_key.mac("node's control tag", &[(to as u32).as_bytes()]);
-        [self.jobs_word, *mac.first_chunk().expect("a seal is longer")]
+        [self.jobs_word, *mac.first_chunk().expect("a MAC is longer")]
     }
 
     fn key(&self, kind: Kind) -> &Secret {
@@ -107,17 +108,18 @@ pub fn narrow(socket: impl AsFd, keys: &Keys, node: usize) {
     filter(socket, &keys.tag(node));
 }
 
-/// Where the system has no filters, the packets' seals must do.
+/// Where the system has no filters, the packets' MACs must do.
 fn filter(socket: impl AsFd, words: &[[u8; 4]]) {
-    /// The filter sees it first.
+    /// The filter sees the UDP header before the tag.
     const UDP_HEADER_BYTES: u32 = 8;
     let _ = shoal_os::socket::require_tag(socket, UDP_HEADER_BYTES, words.as_flattened());
 }
 
 /// Sends packets so that those for silent nodes never hold up the others.
 ///
-/// A packet for a host that does not answer ARP counts against its socket's send buffer for seconds. So when the node's
-/// socket is full, packets leave by a spare one from any port, and a spare that is full is replaced.
+/// A packet for a host that does not answer ARP counts against its socket's send buffer for seconds. So when
+/// the node's socket is full, packets leave by an extra socket on any port, which is replaced when it is full
+/// too.
 pub struct Sender {
     interface: Interface,
     spare: Option<Checked<Socket>>,

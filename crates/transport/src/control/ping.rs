@@ -27,7 +27,7 @@ use super::packets::Kind;
 
 pub const PING_BYTES: usize = size_of::<Ping>();
 
-/// What is sealed. The padding after it is not.
+/// The part of a ping that the MAC covers. The padding after it is not covered.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Ping {
@@ -106,7 +106,7 @@ impl ControlNetwork<'_> {
         Some(())
     }
 
-    /// The emulator does not delay it. The receiver adds the time that it would have taken.
+    /// Sends a ping, which the emulator does not delay. The receiver adds the time that it would have taken.
     fn send_ping(&mut self, node: usize, ping: Ping, padded_bytes: usize) {
         if self.port.as_ref().is_some_and(|port| port.drops_datagram_to(node)) {
             return;

@@ -19,9 +19,10 @@ use crate::tcp::endpoint::mark_urgent;
 
 pub struct Probes {
     dscp: u8,
-    /// Those that await an answer, oldest first. There are only a few for a link, and the agent's rate bounds their sum.
+    /// The probes that await an answer, oldest first. There are only a few for a link, and the agent's rate
+    /// bounds their sum.
     open: Vec<Open>,
-    /// Those whose answers have yet to be taken.
+    /// The probes whose answers have yet to be taken.
     answered: Vec<Probe>,
     reserve: Reserve,
 }
@@ -88,8 +89,9 @@ impl Probes {
         Self { reserve, ..self }
     }
 
-    /// Without a descriptor to spare or a socket in reserve there is no probe. That is not held against the link, unless an earlier probe waits.
-    /// Nor is there one from a `source` that has gone, which is.
+    /// Starts a probe. With no free descriptor and no socket in reserve none is sent, which is not held
+    /// against the link unless an earlier probe waits. None is sent from a `source` that has gone either, and
+    /// that is held against the link.
     pub fn start(&mut self, link: Probe, source: Option<&Interface>, address: SocketAddr, now: Duration) {
         // The kernel repeats the SYN of each open socket. So a few make tries enough, and on a slow link their answers still count.
         let seen = self.open.iter().filter(|probe| probe.link == link).count();
@@ -144,12 +146,12 @@ impl Probes {
         !self.answered.is_empty()
     }
 
-    /// Each becomes writable when its probe has ended.
+    /// The sockets of the open probes. Each becomes writable when its probe has ended.
     pub fn sockets(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
         self.open.iter().map(|probe| probe.socket.unchecked())
     }
 
-    /// Tells the same by asking each socket, without waiting.
+    /// Whether each open probe has ended. It asks each socket, without waiting.
     pub fn have_ended(&self) -> Vec<bool> {
         self.sockets().map(|socket| tcp_state(socket).is_none_or(|state| !state.is_connecting)).collect()
     }
@@ -201,8 +203,8 @@ mod tests {
         while probes.sockets().count() > 0 {
             let mut watched: Vec<_> =
                 probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT)).collect();
-            let patience = Timespec::try_from(PROBE_LIFE).ok();
-            assert!(poll(&mut watched, patience.as_ref()).unwrap() > 0, "no answer");
+            let timeout = Timespec::try_from(PROBE_LIFE).ok();
+            assert!(poll(&mut watched, timeout.as_ref()).unwrap() > 0, "no answer");
             let have_ended: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
             answered.extend(probes.finish(&have_ended, Duration::ZERO));
         }

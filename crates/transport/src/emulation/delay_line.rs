@@ -13,7 +13,7 @@ use super::limits::{CUT_POLL, DATAGRAM_QUEUE_NS};
 pub(crate) struct DelayLine<T> {
     in_flight: BinaryHeap<Reverse<Parcel<T>>>,
     held: BTreeMap<Process, Vec<Parcel<T>>>,
-    /// Booked on the ingress. Their times now say when they will have come in.
+    /// The parcels that are booked on the ingress. Their times now say when they will have come in.
     queued: VecDeque<Parcel<T>>,
     serial: u64,
     latest_ns: u64,

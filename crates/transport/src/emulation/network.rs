@@ -127,32 +127,32 @@ pub struct EmulatedNetwork {
 }
 
 impl EmulatedNetwork {
-    /// A switchboard for the nodes of this machine.
+    /// An emulated network for the nodes of this machine.
     pub fn create(names: &[String], link: Conditions) -> io::Result<Self> {
         let (nodes, bytes) = (names.len(), size_bytes(names.len()));
         let descriptor = fs::memfd_create("shoal-switchboard", MemfdFlags::CLOEXEC)?;
         fs::ftruncate(&descriptor, bytes as u64)?;
-        let board = Self {
+        let network = Self {
             memory: Region::map(&descriptor, 0, bytes)?,
             descriptor: Arc::new(Checked::new(descriptor)),
             nodes,
         };
-        board.preamble(Preamble::Magic).store(MAGIC, Relaxed);
-        board.preamble(Preamble::Nodes).store(nodes as u64, Relaxed);
-        board.preamble(Preamble::LatencyNs).store(link.latency.as_nanos() as u64, Relaxed);
-        board.preamble(Preamble::BitsPerSecond).store(link.bits_per_second.map_or(0, u64::from), Relaxed);
-        board
+        network.preamble(Preamble::Magic).store(MAGIC, Relaxed);
+        network.preamble(Preamble::Nodes).store(nodes as u64, Relaxed);
+        network.preamble(Preamble::LatencyNs).store(link.latency.as_nanos() as u64, Relaxed);
+        network.preamble(Preamble::BitsPerSecond).store(link.bits_per_second.map_or(0, u64::from), Relaxed);
+        network
             .preamble(Preamble::PacketsPerSecond)
             .store(link.packets_per_second.map_or(0, u64::from), Relaxed);
-        board.preamble(Preamble::LossPpm).store(link.loss_ppm.into(), Relaxed);
+        network.preamble(Preamble::LossPpm).store(link.loss_ppm.into(), Relaxed);
         for (node, name) in names.iter().enumerate() {
-            board.field(node, Field::Name).store(fingerprint(name), Relaxed);
-            link.bits_per_second.inspect(|&rate| board.limit(node, rate));
+            network.field(node, Field::Name).store(fingerprint(name), Relaxed);
+            link.bits_per_second.inspect(|&rate| network.limit(node, rate));
         }
-        Ok(board)
+        Ok(network)
     }
 
-    /// Maps the switchboard that the launcher passed down.
+    /// Maps the emulated network that the launcher passed down.
     pub fn open(descriptor: OwnedFd) -> io::Result<Self> {
         let invalid = || io::Error::new(io::ErrorKind::InvalidData, "not this version's switchboard");
         let bytes = fs::fstat(&descriptor)?.st_size as usize;

@@ -16,10 +16,10 @@ use crate::directory::Directory;
 
 /// Books time on a node's link. Times are arguments, so that the arithmetic is tested without waiting.
 pub struct Port {
-    board: EmulatedNetwork,
+    network: EmulatedNetwork,
     link: Conditions,
     directory: Arc<Directory>,
-    /// Where each of the directory's nodes is on the switchboard.
+    /// Where each of the directory's nodes is on the emulated network.
     indices: Vec<Option<usize>>,
     own: usize,
     /// The state of the generator that decides which packets are lost.
@@ -27,15 +27,15 @@ pub struct Port {
 }
 
 impl Port {
-    /// `None` if the node of `me` is not on the switchboard.
-    pub fn new(board: EmulatedNetwork, directory: Arc<Directory>, me: Process) -> Option<Self> {
-        let indices = board.find(directory.nodes().iter().map(|node| node.name.as_str()));
+    /// `None` if the node of `me` is not on the emulated network.
+    pub fn new(network: EmulatedNetwork, directory: Arc<Directory>, me: Process) -> Option<Self> {
+        let indices = network.find(directory.nodes().iter().map(|node| node.name.as_str()));
         let dice = AtomicU64::new(getrandom::u64().unwrap_or(me as u64));
         Some(Self {
             dice,
             own: indices[directory.node_of(me)]?,
-            link: board.link(),
-            board,
+            link: network.link(),
+            network,
             directory,
             indices,
         })
@@ -46,9 +46,9 @@ impl Port {
         self.index_of(peer).is_some()
     }
 
-    /// For a ping to one of the directory's nodes, which is not delayed.
+    /// Whether a ping to one of the directory's nodes is lost. Pings are not delayed.
     pub(crate) fn drops_datagram_to(&self, node: usize) -> bool {
-        let drops = |other| !self.board.way(self.own, other).passes_datagrams() || self.loses_packet();
+        let drops = |other| !self.network.way(self.own, other).passes_datagrams() || self.loses_packet();
         self.index_of_node(node).is_some_and(drops)
     }
 
@@ -57,26 +57,26 @@ impl Port {
     }
 
     pub(super) fn way_to(&self, peer: Process) -> Way {
-        self.index_of(peer).map_or_else(Way::default, |other| self.board.way(self.own, other))
+        self.index_of(peer).map_or_else(Way::default, |other| self.network.way(self.own, other))
     }
 
     pub(super) fn way_from(&self, peer: Process) -> Way {
-        self.index_of(peer).map_or_else(Way::default, |other| self.board.way(other, self.own))
+        self.index_of(peer).map_or_else(Way::default, |other| self.network.way(other, self.own))
     }
 
     /// Books a datagram to one of the directory's nodes on both links. The sender holds it back for as long as this
     /// says, and drops it if this is `None`. The receiver has nothing to do.
     pub fn datagram_delay(&self, node: usize, bytes: usize) -> Option<Duration> {
         let Some(other) = self.index_of_node(node) else { return Some(Duration::ZERO) };
-        self.board.way(self.own, other).passes_datagrams().then_some(())?;
+        self.network.way(self.own, other).passes_datagrams().then_some(())?;
         self.carry(self.own, other, bytes, now_ns()).map(Duration::from_nanos)
     }
 
-    /// The same for a SYN and its answer together, which a black hole stops too.
+    /// Like [`Self::datagram_delay`], for a SYN and its answer together, which a black hole stops too.
     pub fn probe_delay(&self, node: usize) -> Option<Duration> {
         let Some(other) = self.index_of_node(node) else { return Some(Duration::ZERO) };
         let leg_ns = |from, to| {
-            self.board.way(from, to).passes_connections().then_some(())?;
+            self.network.way(from, to).passes_connections().then_some(())?;
             self.carry(from, to, SYN_BYTES, now_ns())
         };
         Some(Duration::from_nanos(leg_ns(self.own, other)? + leg_ns(other, self.own)?))
@@ -97,12 +97,12 @@ impl Port {
             }
             let book = |free_ns: u64| free_ns.max(now_ns) + wire_ns;
             let admit = |free_ns| (free_ns <= now_ns + DATAGRAM_QUEUE_NS).then(|| book(free_ns));
-            self.board.field(node, datagrams).fetch_update(Relaxed, Relaxed, admit).ok()?;
+            self.network.field(node, datagrams).fetch_update(Relaxed, Relaxed, admit).ok()?;
             Some((self.advance(node, all, book) - now_ns).min(DATAGRAM_QUEUE_NS + wire_ns))
         };
         let egress_ns = pass(from, Field::DatagramEgressNs, Field::SmallEgressNs)?;
         let ingress_ns = pass(to, Field::DatagramIngressNs, Field::IngressNs)?;
-        let detour_ns = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        let detour_ns = |node| self.network.field(node, Field::DetourNs).load(Relaxed);
         Some(egress_ns + ingress_ns + self.link.latency.as_nanos() as u64 + detour_ns(from) + detour_ns(to))
     }
 
@@ -139,13 +139,13 @@ impl Port {
 
     /// How much longer than the switch's latency the way to `peer` has been made.
     pub(crate) fn detour_ns(&self, peer: Process) -> u64 {
-        let of = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        let of = |node| self.network.field(node, Field::DetourNs).load(Relaxed);
         self.index_of(peer).map_or(0, |other| of(self.own) + of(other))
     }
 
     /// How long so many bytes take from one of the directory's nodes if nothing else is on the way.
     pub(crate) fn transit_ns(&self, node: usize, bytes: usize) -> u64 {
-        let detour_ns = |node| self.board.field(node, Field::DetourNs).load(Relaxed);
+        let detour_ns = |node| self.network.field(node, Field::DetourNs).load(Relaxed);
         self.index_of_node(node).map_or(0, |other| {
             let wire_ns = self.wire_ns(self.own, bytes).max(self.wire_ns(other, bytes));
             self.link.latency.as_nanos() as u64 + detour_ns(self.own) + detour_ns(other) + wire_ns
@@ -170,13 +170,14 @@ impl Port {
 
     /// Whether streams have queued more on the way to `peer` than a real port's buffer holds.
     pub(super) fn is_overfull(&self, peer: Process, now_ns: u64) -> bool {
-        let is_full = |node, clock| self.board.field(node, clock).load(Relaxed) > now_ns + DATAGRAM_QUEUE_NS;
+        let is_full =
+            |node, clock| self.network.field(node, clock).load(Relaxed) > now_ns + DATAGRAM_QUEUE_NS;
         is_full(self.own, Field::BulkEgressNs)
             || self.index_of(peer).is_some_and(|other| is_full(other, Field::IngressNs))
     }
 
-    /// The same as [`Self::depart`], for a flow's first packet. Like the SYN before it, that is not behind what other
-    /// flows have written and a real host would still hold.
+    /// Like [`Self::depart`], for a flow's first packet. Like the SYN before it, that is not behind what
+    /// other flows have written and a real host would still hold.
     pub(super) fn depart_first(&self, lane: Lane, bytes: usize, now_ns: u64) -> u64 {
         let latest_ns = now_ns + DATAGRAM_QUEUE_NS + self.link.latency.as_nanos() as u64;
         self.depart(lane, bytes, now_ns).min(latest_ns)
@@ -198,7 +199,7 @@ impl Port {
 
     /// Which byte of the next write to damage, if the launcher has asked for that: near its start or its end, by turns.
     pub(crate) fn byte_to_corrupt(&self, bytes: usize) -> Option<usize> {
-        let (frames, span) = (self.board.field(self.own, Field::FramesToCorrupt), bytes.min(HEADER_BYTES));
+        let (frames, span) = (self.network.field(self.own, Field::FramesToCorrupt), bytes.min(HEADER_BYTES));
         let take = |left: u64| left.checked_sub(1).filter(|_| bytes > 0);
         let turn = frames.fetch_update(Relaxed, Relaxed, take).ok()? as usize;
         Some(if turn % 2 == 1 { bytes - 1 - turn / 2 % span } else { turn / 2 % span })
@@ -214,7 +215,7 @@ impl Port {
 
     /// How long so many bytes keep a node's link busy, by whichever of its two limits is the tighter.
     fn wire_ns(&self, node: usize, bytes: usize) -> u64 {
-        let by_bits = match self.board.field(node, Field::BitsPerSecond).load(Relaxed) {
+        let by_bits = match self.network.field(node, Field::BitsPerSecond).load(Relaxed) {
             0 => 0,
             rate => (bytes as u64 * 8_000_000_000).div_ceil(rate),
         };
@@ -224,7 +225,7 @@ impl Port {
 
     /// Moves one of a node's clocks, and returns its new time.
     fn advance(&self, node: usize, clock: Field, next: impl Fn(u64) -> u64) -> u64 {
-        let clock = self.board.field(node, clock);
+        let clock = self.network.field(node, clock);
         let (Ok(before) | Err(before)) = clock.fetch_update(Relaxed, Relaxed, |time| Some(next(time)));
         next(before)
     }

@@ -1,8 +1,8 @@
 //! The emulator as a [`Link`] that wraps another.
 //!
-//! A stream to a node of the same switchboard is a *flow*. After the hello, which passes as it is, each write becomes a
-//! *segment*: its stamp, its length and its bytes. The reading end takes segments off the real stream as they come, and
-//! holds them in its delay line. Every other stream is passed through.
+//! A stream to a node of the same emulated network is a *flow*. After the hello, which passes as it is, each
+//! write becomes a *segment*: its stamp, its length and its bytes. The reading end takes segments off the
+//! real stream as they come, and holds them in its delay line. Every other stream is passed through.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, ErrorKind, IoSlice};
@@ -35,7 +35,7 @@ pub(crate) struct Emulated<L: Link> {
     next_flow: u64,
     /// Segments with their flows. An empty one is the flow's end.
     line: DelayLine<(u64, Vec<u8>)>,
-    /// When flows that are still dialling take their next step.
+    /// When flows that are still connecting take their next step.
     connects: BTreeSet<(u64, u64)>,
     /// Flows with something to read.
     readable: BTreeSet<u64>,
@@ -79,7 +79,7 @@ struct Flow<S> {
 
     /// The segment that is coming in.
     incoming: VecDeque<u8>,
-    /// Those that have left the delay line, and how far each has been read.
+    /// The segments that have left the delay line, and how far each has been read.
     arrived: VecDeque<(Vec<u8>, usize)>,
 }
 
@@ -208,7 +208,7 @@ impl<L: Link> Emulated<L> {
         (flow, &mut self.inner, self.port.as_ref().expect("a flow has a port"))
     }
 
-    /// Takes a dial's next step. The real one is made once the emulated handshake is over.
+    /// Takes a connect's next step. The real one is made once the emulated handshake is over.
     fn advance_connect(&mut self, number: u64, now_ns: u64) {
         let (flow, link, port) = self.flow(number);
         let wait_ns = match flow.state {
@@ -240,7 +240,7 @@ impl<L: Link> Emulated<L> {
     /// Serves a flow whose real stream is ready. Returns its tag if it wants to write, and can.
     fn pump(&mut self, number: u64) -> Option<u64> {
         let flow = self.flows.get_mut(&number)?;
-        // Before the hello, reading would take away the reason why a dial has failed.
+        // Before the hello, reading would take away the reason why a connect has failed.
         while flow.hello_bytes < HELLO_BYTES
             && let State::Open(stream) = &mut flow.state
         {

@@ -30,7 +30,7 @@ pub trait Network: Transport<Region> + Send {
     fn tidy(&mut self);
     /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.
     fn idles_over(&self, bytes: usize) -> bool;
-    /// Gives back their pages.
+    /// Gives back the pages of the receive buffers that are kept for reuse.
     fn tidy_receive_buffers(&mut self);
     /// Waits until every frame has been acknowledged, and closes every connection. Whatever arrives meanwhile is
     /// dropped. A peer that does not read is waited for until `deadline`, and a link for as long as it is not broken.

@@ -48,7 +48,8 @@ impl TcpNetwork {
         emulated_network: Option<EmulatedNetwork>,
     ) -> io::Result<Self> {
         let poller = Poller::new()?;
-        let port = emulated_network.and_then(|board| Port::new(board, directory.clone(), me)).map(Arc::new);
+        let port =
+            emulated_network.and_then(|network| Port::new(network, directory.clone(), me)).map(Arc::new);
         let (processes, nodes) = (directory.size(), directory.nodes().len());
         let queues = accept_queues(accept_queue_length(), processes, nodes).map_err(|least| {
             let remedy = format!("sysctl -w net.core.somaxconn={least}");
@@ -61,7 +62,8 @@ impl TcpNetwork {
         Ok(Self { poller, channels })
     }
 
-    /// Its listeners, and the sockets that are kept for probes, come out of the same half.
+    /// The caps on streams. The listeners, and the sockets that are kept for probes, also come out of the
+    /// network's half of the files.
     pub(super) fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
         let taken = (listeners + Reserve::size(directory, file_limit)) as u64;
         let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));

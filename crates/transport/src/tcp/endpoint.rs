@@ -46,7 +46,7 @@ impl SocketOptions {
         self.stream_socket(Domain::IPV4).map(drop)
     }
 
-    /// Accepted connections inherit its options.
+    /// A socket to listen on. Accepted connections inherit its options.
     pub(super) fn listening_socket(&self, domain: Domain) -> io::Result<Socket> {
         let socket = self.stream_socket(domain)?;
         // A SYN does not say which lane it is for, so all are answered as urgent. A bulk connection loses the mark at its hello.
@@ -76,13 +76,13 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    /// Binds it to any port, with the default options.
+    /// Binds an endpoint to any port, with the default options.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
         search_ports(None, |port| Self::bind_at(&ip.into(), port, &SocketOptions::default()))
     }
 
-    /// Binds one on each interface, all to the same port: one of `ports`, or else any. A process has to publish its port
-    /// before it learns which of them it will keep.
+    /// Binds an endpoint on each interface, all to the same port: one of `ports`, or else any. A process has
+    /// to publish its port before it learns which of them it will keep.
     pub fn bind_each(
         interfaces: &[Interface],
         ports: Option<RangeInclusive<u16>>,
@@ -145,7 +145,7 @@ pub(super) fn connect(
     let socket = options.stream_socket(Domain::for_address(address))?;
     listeners::allow_successors(&socket)?;
     if let Some(secret) = signer {
-        // Where the kernel cannot, a plain dial is better than none.
+        // Where the kernel cannot, a plain connect is better than none.
         let _ = listeners::sign(&socket, address, secret);
     }
     if lane == Lane::Small {
@@ -167,7 +167,7 @@ pub(crate) fn mark_urgent(socket: &Socket, dscp: u8) {
     mark(socket, dscp, URGENT_PRIORITY);
 }
 
-/// Undoes that.
+/// Undoes [`mark_urgent`].
 pub(super) fn unmark(socket: &Socket) {
     mark(socket, 0, 0);
 }

@@ -5,9 +5,10 @@
 //! is then bound with `SO_REUSEPORT` alone. Linux refuses that if a socket on the port is another user's, unless it only
 //! lingers. Nobody else can come later, since the first listens.
 //!
-//! **Floods.** Anybody can fill a listener's queue. So the twin listens too, for *signed* dials only: those whose
-//! packets carry a signature made with the job's secret (RFC 2385). The kernel checks that before it queues anything.
-//! Signing makes a connection slow, so it is for a caller whose plain dials have failed.
+//! **Floods.** Anybody can fill a listener's queue. So the twin listens too, for *signed* connects only:
+//! those whose packets carry a signature made with the job's secret (RFC 2385). The kernel checks that before
+//! it queues anything. Signing makes a connection slow, so it is for a caller whose plain connects have
+//! failed.
 
 use std::io;
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
@@ -47,8 +48,8 @@ fn listen(socket: &Socket) -> io::Result<()> {
     Ok(())
 }
 
-/// Has the twins of a listener listen too. The first takes the signed dials, and the others share the plain ones with
-/// the listener. Where the kernel has no signatures, no dial is signed.
+/// Has the twins of a listener listen too. The first takes the signed connects, and the others share the
+/// plain ones with the listener. Where the kernel has no signatures, no connect is signed.
 pub(super) fn open_twins(twins: &[&Socket], secret: &Secret) -> io::Result<()> {
     for twin in twins {
         listen(twin)?;
@@ -64,12 +65,12 @@ pub(super) fn open_twins(twins: &[&Socket], secret: &Secret) -> io::Result<()> {
 /// Resets every connection that waits at a listener or its twins. It needs no descriptor.
 pub(super) fn turn_away(listener: &Socket, twins: &[&Socket], secret: &Secret) -> io::Result<()> {
     let address = listener.local_addr()?;
-    // It then keeps others off the port while nobody listens.
+    // The first twin then keeps others off the port while nobody listens.
     twins[0].set_reuse_address(false)?;
     for socket in [listener].iter().chain(twins) {
         let _ = socket.shutdown(Shutdown::Read);
     }
-    // It has lost its port if the system chose that.
+    // The listener has lost its port if the system chose that.
     let _ = listener.bind(&address);
     listen(listener)?;
     open_twins(twins, secret)
@@ -80,8 +81,8 @@ pub(super) fn sign(socket: &Socket, address: SocketAddr, secret: &Secret) -> io:
     shoal_os::socket::sign_packets(socket, address.is_ipv6(), &secret.mac("TCP signature", &[]))
 }
 
-/// For a blocking listener: its twin, which takes the signed dials. Fails with `AddrInUse` if it shares its port with
-/// another user, or with a program that does not allow successors.
+/// For a blocking listener: its twin, which takes the signed connects. Fails with `AddrInUse` if it shares
+/// its port with another user, or with a program that does not allow successors.
 pub fn twin_of(listener: &TcpListener, secret: &Secret) -> io::Result<TcpListener> {
     let twin = Socket::new(Domain::for_address(listener.local_addr()?), Type::STREAM, None)?;
     claim(&SockRef::from(listener), &twin)?;
@@ -89,11 +90,11 @@ pub fn twin_of(listener: &TcpListener, secret: &Secret) -> io::Result<TcpListene
     Ok(twin.into())
 }
 
-/// Makes a signed dial to such a twin, and waits for it.
-pub fn connect_signed(address: SocketAddr, secret: &Secret, patience: Duration) -> io::Result<TcpStream> {
+/// Makes a signed connect to such a twin, and waits for it.
+pub fn connect_signed(address: SocketAddr, secret: &Secret, timeout: Duration) -> io::Result<TcpStream> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     sign(&socket, address, secret)?;
-    socket.connect_timeout(&address.into(), patience)?;
+    socket.connect_timeout(&address.into(), timeout)?;
     Ok(socket.into())
 }
 

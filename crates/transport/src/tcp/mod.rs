@@ -23,9 +23,9 @@ use crate::link::{Connect, Ending, Interest, Link, Receipt, Span, Token};
 
 pub(crate) struct Tcp {
     pub listener: Watched,
-    /// Further listeners on the same port. The first is for signed dials.
+    /// Further listeners on the same port. The first is for signed connects.
     twins: Vec<Watched>,
-    /// Which of them all is asked first at the next `accept`.
+    /// Which listener is asked first at the next `accept`.
     next_listener: usize,
     secret: Secret,
     poller: Poller,
@@ -35,7 +35,7 @@ pub(crate) struct Tcp {
 }
 
 impl Tcp {
-    /// The plain dials are spread over `queues` listeners.
+    /// The plain connects are spread over `queues` listeners.
     pub fn new(
         endpoint: Endpoint,
         queues: usize,
@@ -104,7 +104,7 @@ impl Link for Tcp {
 
     fn turn_away(&mut self) {
         let twins: io::Result<Vec<&Socket>> = self.twins.iter().map(Watched::socket).collect();
-        // If this fails, dials are refused from now on, which their diallers report just the same.
+        // If this fails, connects are refused from now on, which their initiators report just the same.
         let _ = twins.and_then(|twins| listeners::turn_away(self.listener.socket()?, &twins, &self.secret));
     }
 

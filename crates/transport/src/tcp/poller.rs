@@ -117,7 +117,8 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
-    /// Fails if the program has taken its number. A channel treats that as any broken connection, and dials again.
+    /// Fails if the program has taken its number. A channel treats that as any broken connection, and
+    /// connects again.
     #[inline]
     pub fn socket(&self) -> io::Result<&Socket> {
         self.socket.get()

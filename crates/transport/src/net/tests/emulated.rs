@@ -62,7 +62,7 @@ fn damage_to_a_payload_or_a_header_is_repaired() {
         members[0].send(1, Lane::Small, 8);
         deliver_all(&mut members);
     }
-    assert!(members[1].network.channels.visits().0 > 3, "nothing was damaged");
+    assert!(members[1].network.channels.accepts().0 > 3, "nothing was damaged");
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn resets_and_dead_flows_are_repaired_by_a_new_connection() {
             deliver_all(&mut members);
             board.impair(Some(0), None, fault);
         }
-        assert_eq!(members[1].network.channels.visits().0, 2);
+        assert_eq!(members[1].network.channels.accepts().0, 2);
     }
 }
 

@@ -44,7 +44,7 @@ fn a_paused_process_gets_its_frames_later() {
     reset(&mut members[0]);
     run_a_while(&mut members[..1]);
     deliver_all(&mut members);
-    assert_eq!(members[1].network.channels.visits().0, 2);
+    assert_eq!(members[1].network.channels.accepts().0, 2);
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn everyone_reaches_everyone_through_the_smallest_table() {
         }
     }
     deliver_all(&mut members);
-    let has_churned = |member: &Member| member.network.channels.visits().0 > 2 * SIZE as u64;
+    let has_churned = |member: &Member| member.network.channels.accepts().0 > 2 * SIZE as u64;
     assert!(members.iter().all(has_churned), "too few retirements");
 }
 

@@ -135,7 +135,7 @@ fn silent_visitors_are_capped_lock_nobody_out_and_are_dropped_in_the_end() {
     members[0].send(1, Lane::Small, 8);
     flood.extend((0..50).map(|_| visit(&members, b"")));
     deliver_all(&mut members);
-    run_until(&mut members, |members| members[1].network.channels.visits().0 > 100);
-    assert_eq!(members[1].network.channels.visits().1, Caps::within(Some(64), 2, 2).pending_accepts);
+    run_until(&mut members, |members| members[1].network.channels.accepts().0 > 100);
+    assert_eq!(members[1].network.channels.accepts().1, Caps::within(Some(64), 2, 2).pending_accepts);
     dismissal(&mut members, flood.pop().unwrap());
 }
