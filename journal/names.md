@@ -29,3 +29,9 @@ Measured on the commit that renames, against its parent:
 - In each of the 764 indexed files, the local variables have the same numbers of uses as before, so none was captured.
 
 [identifiers.tsv](names/identifiers.tsv) and [files.tsv](names/files.tsv) are the tables, for putting older work through. Older entries of this journal use the old names.
+
+## Finding things, tried by a model
+
+A model in the role of an MPICH maintainer read only ARCHITECTURE.md, whose table names all five subjects, and guessed one file for each. Failure detection, communicator
+creation and the progress loop were found. So was the unexpected queue, though only its container. The rendezvous was half found: `p2p/rendezvous.rs` had only the
+receiver's data phase, with no RTS and no pointer to the rest. The headers of those two files now say where the other parts are.

@@ -27,7 +27,7 @@ pub trait Memory {
     fn write(&mut self, to: At<Self::Region>, from: &[u8]);
     /// Copies between ranges that do not overlap.
     fn copy(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize);
-    /// The same, to memory that would leave the cache before it is read.
+    /// Like [`copy`](Self::copy), to memory that would leave the cache before it is read.
     fn copy_uncached(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize) {
         self.copy(from, to, bytes);
     }

@@ -1,4 +1,4 @@
-//! All that the engine asks of the world.
+//! The fabric: the engine's only way to memory, other processes and the clock.
 
 mod control;
 mod memory;

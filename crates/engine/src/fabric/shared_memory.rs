@@ -5,7 +5,7 @@ use super::{At, Memory, Process};
 /// A single-writer counter in shared memory, and the signature of the call that raised it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Counter {
-    /// It only grows.
+    /// The count, which only grows.
     pub value: u64,
     /// Written before the value and read after it.
     pub signature: [u64; 2],
@@ -13,9 +13,9 @@ pub struct Counter {
 
 /// A part of a segment, for as long as `memory` is held.
 pub struct Mapped<M> {
-    /// What holds the part.
+    /// The mapping that holds the part.
     pub memory: M,
-    /// Where in that it starts.
+    /// Where the part starts in `memory`.
     pub offset: usize,
     /// Its size.
     pub bytes: usize,

@@ -43,7 +43,7 @@ pub enum Event<M> {
     Broken {
         /// The process that they are for.
         peer: Process,
-        /// The groups of those that have waited so long.
+        /// The communicators of the frames that have waited so long.
         comms: Vec<CommId>,
         /// Whether they do get there, but damaged.
         is_damaged: bool,
@@ -65,7 +65,7 @@ pub struct Transfer {
 
 /// Carries frames exactly once and in order on each lane. `M` is a [handle to memory](super::Memory::Region).
 pub trait Transport<M> {
-    /// The largest packet that it sends to other nodes, if it knows.
+    /// The largest packet that the transport sends to other nodes, if known.
     fn mtu(&self) -> Option<usize> {
         None
     }

@@ -1,8 +1,8 @@
-//! Noticing that a program has changed the buffer of a pending send, as a destructor does that frees it.
+//! Buffer guards: noticing that a program has changed the buffer of a pending send, as when a destructor frees it.
 //!
-//! A send whose call returns before its data has left is *sealed*: its buffer is summed first. The seal travels with the
-//! loan or the pieces. The receiver sums what it gets, and its receive fails if the two differ. Only the receiver can
-//! tell, since the program may write between any two readings by the sender.
+//! A send whose call returns before its data has left is *guarded*: its buffer is checksummed first. The guard travels
+//! with the `ExposedBuffer` frame or the fragments. The receiver sums what it gets, and its receive fails if the two
+//! differ. Only the receiver can tell, since the program may write between any two readings by the sender.
 
 use std::num::NonZeroU64;
 

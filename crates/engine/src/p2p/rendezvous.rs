@@ -1,4 +1,24 @@
-//! Messages that have been matched and whose data is still to come.
+//! The rendezvous protocol, for long and synchronous sends: the data waits at the sender until a receive matches it.
+//!
+//! ```text
+//! sender                  receiver
+//! Rts (envelope)   ->     matches a posted receive, or waits in the unexpected queue for one
+//!                  <-     Cts (how many bytes the receive takes)
+//! Fragment ...     ->     stored straight in the receive buffer
+//! ```
+//!
+//! - Between nodes the CTS takes a round trip. So if credit allows, the sender begins with `RtsWithHead`, and the
+//!   message's first [`HEAD_BYTES`], its *head*, follow at once. The fragments leave the head out.
+//! - Within a node, an `ExposedBuffer` frame may precede the RTS. The receiver then reads the data by single copy
+//!   (CMA), and ends the send with a CTS for 0 bytes. If the read fails, its CTS asks for the data in fragments.
+//!
+//! This file stores the data of matched messages, and completes their receives in MPI's order. The other parts are:
+//!
+//! - the sender, in [`send`](super::send): `Outbox::dispatch` chooses eager or rendezvous, `Outbox::rts` sends the RTS,
+//!   `Outgoing::hear` takes the CTS, and `Outbox::stream` sends the fragments;
+//! - matching, in [`receive`](super::receive): `Incoming::hear` takes the RTS, and `Incoming::accept` sends the CTS;
+//! - the frames, in `wire/p2p.rs`: [`FromSender`](crate::wire::FromSender) and [`FromReceiver`];
+//! - the rules for credit and for cancelling, in [`p2p`](super).
 
 use std::collections::VecDeque;
 
@@ -12,19 +32,20 @@ use crate::wire::{Frame, FromReceiver};
 use crate::worker::Worker;
 use crate::{At, Error, ExposedBuffer, Fabric, Outcome, Request};
 
+/// A message that has been matched, and whose receive has yet to complete.
 pub(super) struct Transfer<M> {
     pub request: Request,
     pub number: u64,
-    /// As sent.
+    /// The envelope as it was sent.
     pub envelope: Envelope,
-    /// Cut to the message's length.
+    /// The receive buffer, cut to the message's length.
     pub buffer: Buffer<M>,
-    /// Counts the head, even while that is awaited: the pieces come on the other lane, and may overtake it.
+    /// Counts the head, even while that is awaited: the fragments come on the other lane, and may overtake it.
     pub stored_bytes: usize,
     pub awaits_head: bool,
-    /// Set while the data is being read straight from the sender.
+    /// Set while the data is being read from the sender by single copy.
     pub exposed_buffer: Option<ExposedBuffer>,
-    /// What `sums` must come to. They are of the data as it arrives, whatever becomes of it in the buffer.
+    /// What `sums` must come to. The sums are of the data as it arrives, whatever becomes of it in the buffer.
     pub guard: Option<BufferGuard>,
     pub sums: Sums,
     pub any_tag: bool,
@@ -42,7 +63,7 @@ impl<M> Transfer<M> {
         self.any_tag || tag == earlier.envelope.tag || earlier.any_tag && tag < FIRST_OWN_TAG
     }
 
-    /// Only the pieces say whether there is a seal, so a head is always summed.
+    /// Stores the message's head. Only the fragments say whether there is a guard, so a head is always summed.
     pub fn store_head<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, head: At<M>) {
         let bytes = HEAD_BYTES.min(self.buffer.bytes);
         worker.copy(head, At(&self.buffer.memory, 0), bytes);
@@ -148,7 +169,7 @@ impl<M> Transfers<M> {
         }
     }
 
-    /// Reads a slice of the first lent message. False if there is none.
+    /// Reads a slice of the first exposed message, by single copy. False if there is none.
     pub fn fetch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -196,7 +217,8 @@ impl<M> Transfers<M> {
     }
 
     fn complete_stored<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
-        // All of the program's messages follow one for any tag, and there may be too many to search for it each time.
+        // The program's messages all wait behind a receive for any tag, and there may be too many to search for it each
+        // time.
         let (mut index, mut is_behind_any_tag) = (0, false);
         while let Some(transfer) = self.0.get(index) {
             let waits = !transfer.is_stored()

@@ -22,7 +22,7 @@ pub const HEADER_BYTES: usize = size_of::<Header>();
 pub struct Header {
     /// The one incarnation of one communicator that the frame belongs to.
     pub comm: u64,
-    /// Their meaning depends on `kind`.
+    /// The frame's fields, whose meaning depends on its kind.
     pub(crate) words: [u64; 3],
     /// The frame's number among those of this communicator, sender, receiver and lane.
     pub(crate) sequence: u32,
@@ -47,7 +47,7 @@ impl Header {
         Self { kind_and_length: length as u32, words: [word; 3], ..Self::default() }.with_checksum()
     }
 
-    /// The same for a payload and a communicator, with the checksum that a channel wants.
+    /// Like [`bare`](Self::bare), for a payload and a communicator, with the checksum that a channel wants.
     pub fn bare_for(payload: &[u8], comm: u64, word: u64) -> Self {
         Self { comm, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.with_checksum()
     }
@@ -136,7 +136,7 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc_fast::crc32_iscsi(bytes)
 }
 
-/// The same of what has the checksum `sum`, followed by `bytes`.
+/// The CRC-32C of some data whose checksum is `sum`, followed by `bytes`.
 pub(crate) fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
     let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc32Iscsi, (!sum).into());
     digest.update(bytes);

@@ -4,14 +4,14 @@ use super::Encoded;
 use crate::p2p::{BufferGuard, matched_part};
 use crate::{ExposedBuffer, Tag};
 
-/// Messages are numbered from 0 for each communicator, sender and receiver.
+/// The frames that a message's sender sends. Messages are numbered from 0 for each communicator, sender and receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FromSender {
     /// A whole message.
     Eager { number: u64, tag: Tag },
     /// Ready to send: the envelope of a message whose data waits for a CTS. `asked` is the pattern that it answers.
     Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
-    /// An RTS in its turn, whose head is the next frame.
+    /// An RTS sent in order, whose head is the next frame.
     RtsWithHead { number: u64, tag: Tag, bytes: usize },
     /// The first [`HEAD_BYTES`](crate::limits::HEAD_BYTES) of the message of an RTS, which its fragments then leave out.
     Head { number: u64 },
@@ -31,11 +31,11 @@ pub(crate) enum FromSender {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FromReceiver {
-    /// So much more may be sent eagerly, out of an allowance that is now so large.
+    /// `bytes` more may be sent eagerly, out of an allowance that is now `allowance_bytes`.
     Credit { bytes: usize, allowance_bytes: usize },
     /// Send an RTS for the first held message that matches, now or when there is one.
     Ask { tag: Option<Tag> },
-    /// Clear to send: send so much of the message of an RTS, and be done with it.
+    /// Clear to send: send the message of an RTS up to `bytes`, and complete the send.
     Cts { number: u64, bytes: usize },
     /// A retracted RTS will never get a CTS.
     Retracted { number: u64 },

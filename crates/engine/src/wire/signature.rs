@@ -1,4 +1,4 @@
-//! What the members of a group must agree on about a call. It rides on every frame and counter.
+//! A call's signature: what the members of a communicator must agree on. It rides on every frame and counter.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
@@ -42,9 +42,9 @@ const NAMES: &[&str] = &[
 const DUPLICATION: u64 = 6;
 const EXCHANGE: u64 = 17;
 const FIRST_PURPOSE: u64 = 18;
-/// In place of a root, this sets the making of an annex apart from any other duplication.
+/// In place of a root, this sets the making of a shadow communicator apart from any other duplication.
 const SHADOW: u64 = (1 << (u64::BITS - NUMBER_BITS)) - 1;
-/// These have a digest of their counts in place of a byte count and a root.
+/// The collectives with these codes have a digest of their counts in place of a byte count and a root.
 const COUNTED: std::ops::RangeInclusive<u64> = 15..=16;
 
 const NUMBER_BITS: u32 = 40;
@@ -74,24 +74,25 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    /// Numbered 0, for a call with no arguments that all members must give alike.
+    /// The signature, numbered 0, of a call with no arguments that all members must give alike.
     pub fn signature(self) -> Signature {
         Signature::hashed(0, 0, 0, FIRST_PURPOSE + self as u64)
     }
 
-    /// The same for one in which they must all give these.
+    /// The signature, numbered 0, of a call in which all members must give the same `arguments`.
     pub fn with(self, arguments: impl Hash) -> Signature {
         Signature::hashed(0, hash(arguments), 0, FIRST_PURPOSE + self as u64)
     }
 }
 
-/// The same in every process of a job, since they all run one build.
+/// A hash that is equal in every process of a job, since they all run one build.
 pub fn hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
-/// The call's number in its group and its root; then its byte count, operator and collective. Only what would not fit is
-/// hashed, to 64 bits. So no mismatch slips through, and an error can spell out both calls.
+/// Identifies a collective call in two words: the call's number in its communicator and its root; then its byte count,
+/// operator and collective. Only what would not fit is hashed, to 64 bits. So no mismatch slips through, and an error
+/// can spell out both calls.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Signature(pub [u64; 2]);
 
@@ -141,7 +142,7 @@ impl Signature {
         Self::pack(number, SHADOW, 0, 0, DUPLICATION)
     }
 
-    /// That of duplicating the group.
+    /// The signature of duplicating the communicator.
     pub fn duplication(number: u64) -> Self {
         Self::pack(number, 0, 0, 0, DUPLICATION)
     }
@@ -154,17 +155,17 @@ impl Signature {
         Self::pack(number, leader as u64 + 1, 0, 0, DUPLICATION)
     }
 
-    /// For a call that stands for the collective called `name`, numbered 0.
+    /// The signature of a call that stands for the collective called `name`, numbered 0.
     pub fn roll_call(name: &str, root: Option<Rank>, bytes: usize, operator: u16) -> Self {
         Self::pack(0, root.map_or(0, |root| root as u64 + 1), bytes as u64, operator, code_of(name))
     }
 
-    /// The same for a collective with a list of counts.
+    /// Like [`roll_call`](Self::roll_call), for a collective with a list of counts.
     pub(crate) fn roll_call_of_counts(name: &str, digest: u64) -> Self {
         Self::hashed(0, digest, 0, code_of(name))
     }
 
-    /// The same call, which had the number 0.
+    /// Gives `number` to a signature that was numbered 0.
     pub fn numbered(self, number: u64) -> Self {
         Self([self.0[0] | low(number, NUMBER_BITS), self.0[1]])
     }
@@ -182,22 +183,22 @@ impl Signature {
         Self([root << NUMBER_BITS | low(number, NUMBER_BITS), what << BYTES_BITS | bytes])
     }
 
-    /// Counts a group's collectives from 1, and wraps.
+    /// Counts a communicator's collectives from 1, and wraps.
     pub fn number(self) -> u64 {
         low(self.0[0], NUMBER_BITS)
     }
 
-    /// Whether this call comes after a group's first `calls`.
+    /// Whether this call comes after a communicator's first `calls`.
     pub fn is_beyond(self, calls: u64) -> bool {
         (1..1 << (NUMBER_BITS - 1)).contains(&low(self.number().wrapping_sub(calls), NUMBER_BITS))
     }
 
-    /// Whether the two are different calls in the same position.
+    /// Whether the two are different calls with the same number.
     pub fn contradicts(self, other: Self) -> bool {
         self != other && self.number() == other.number()
     }
 
-    /// Such as `reduce`.
+    /// The call's name, such as `reduce`.
     pub fn name(self) -> &'static str {
         NAMES.get(self.name_code() as usize).unwrap_or(&"collective")
     }
@@ -230,7 +231,7 @@ impl Signature {
         if self.is_hashed() { 0 } else { low(self.0[1], BYTES_BITS) as usize }
     }
 
-    /// Such as `reduce #12 (8 bytes, sum of f64, root 0)`.
+    /// The call in words, such as `reduce #12 (8 bytes, sum of f64, root 0)`.
     pub fn describe(self, describe_operator: fn(u16) -> String) -> String {
         if self == Self::shadowing(self.number()) {
             return format!("making a persistent collective #{}", self.number());

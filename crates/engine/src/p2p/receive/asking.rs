@@ -1,4 +1,4 @@
-//! Asking senders for the messages that they hold.
+//! Asking senders for the messages that they hold for lack of credit. Such a sender is a *holder*.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ impl Asks {
         self.0.get(&(place, tag)).copied().unwrap_or(0)
     }
 
-    /// Returns whether it is new.
+    /// Returns false if `holder` has already been asked for `tag`.
     fn insert(&mut self, holder: Rank, tag: Option<Tag>) -> bool {
         let (place, bit) = locate(holder);
         let word = self.0.entry((place, tag)).or_default();
@@ -93,7 +93,8 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    /// If the window fills, the rest are left to the next probe, or to [`resume_asking`](Self::resume_asking).
+    /// Asks every holder for `tag`. If the credit window fills, the rest are left to the next probe, or to
+    /// [`resume_asking`](Self::resume_asking).
     fn ask_all<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,

@@ -1,4 +1,4 @@
-//! Taking a message out of matching: for a receive that comes later, or because its sender wants it back.
+//! Taking a message out of matching: for a matched probe (`MPI_Mprobe`), or because its sender cancels it.
 
 use super::unexpected_queue::Key;
 use super::unexpected_store::UnexpectedStore;
@@ -8,13 +8,13 @@ use crate::wire::{Frame, FromReceiver};
 use crate::worker::Worker;
 use crate::{Buffer, Envelope, Fabric, Request, Tag};
 
-/// A message that has been matched, and has no buffer yet.
+/// A message that a probe has matched, and that has no receive buffer yet: an `MPI_Message`.
 #[derive(Clone, Copy, Debug)]
 pub struct Claim {
-    /// As sent.
+    /// The envelope as it was sent.
     pub envelope: Envelope,
     number: u64,
-    /// The probe's, which decides what the message must not overtake.
+    /// The probe's tag, which decides what the message must not overtake.
     tag: Option<Tag>,
 }
 
@@ -25,7 +25,8 @@ impl Claim {
 }
 
 impl<M: Clone> Incoming<M> {
-    /// The message keeps its credit until it is received, so claims are bounded like any early messages.
+    /// Claims the message that a probe has just found. It keeps its credit until it is received, so claims are bounded
+    /// like any unexpected messages.
     pub fn claim(&mut self, pattern: Pattern) -> Claim {
         let key = self.choose(pattern).expect("a probe has just found it");
         let envelope = self.unexpected.envelope(key);
@@ -33,7 +34,7 @@ impl<M: Clone> Incoming<M> {
         Claim { envelope, number: key.1, tag: pattern.tag }
     }
 
-    /// False if a failure has dropped the message.
+    /// Receives a claimed message. False if a failure has dropped the message.
     pub fn receive_claimed<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -55,7 +56,7 @@ impl<M: Clone> Incoming<M> {
         is_there
     }
 
-    /// If a receive has matched the offer, its pull is the answer.
+    /// Answers a sender's `Retract`. If a receive has matched the RTS, its CTS is the answer.
     #[cold]
     pub(super) fn answer_retraction<F: Fabric<Region = M>>(
         &mut self,
@@ -77,7 +78,7 @@ impl<M: Clone> Incoming<M> {
         !self.retracted.is_empty() && self.retracted.range((key.0, 0)..=key).next().is_some()
     }
 
-    /// Drops a retracted offer, now that its sender knows.
+    /// Drops a retracted RTS, now that its sender knows.
     #[cold]
     pub(super) fn forget<F: Fabric<Region = M>>(
         &mut self,

@@ -1,7 +1,7 @@
-//! Returning credit to senders, and lending them more from a reserve.
+//! Returning credit to senders, and granting them more from a reserve.
 //!
-//! In a large group the first allowance is small, but few members send much to any one. If many do, the reserve goes
-//! round: it is recalled from those that have run dry, and wildcards drain those that have it first.
+//! In a large communicator the first allowance is small, but few members send much to any one. If many do, the reserve
+//! goes round: it is recalled from those that have run dry, and wildcards drain those that have it first.
 
 use shoal_plan::Rank;
 
@@ -15,7 +15,7 @@ use crate::wire::FromReceiver;
 use crate::worker::Worker;
 
 impl<M: Clone> Incoming<M> {
-    /// Takes note that so much of a sender's credit is no longer in use.
+    /// Takes note that `bytes` of a sender's credit is no longer in use.
     #[inline(always)]
     pub(super) fn free_credit<F: Fabric<Region = M>>(
         &mut self,
@@ -50,8 +50,8 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    /// Most of a flood's senders have no more to send, and paying each would mean dialling it again. One that runs
-    /// out of credit says that it holds, and is paid then.
+    /// Whether returning credit to `source` can wait. Most of a flood's senders have no more to send, and paying each
+    /// would mean connecting to it again. One that runs out of credit says that it holds, and is paid then.
     fn may_defer(&self, source: Rank) -> bool {
         self.first_bytes < DEFERRED_BYTES
             && self.unexpected.is_flooded()
@@ -82,7 +82,7 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
     ) {
         let more_bytes = RAISED_ALLOWANCE_BYTES.saturating_sub(self.allowance_bytes(source));
-        if (1..=self.exposable_bytes()).contains(&more_bytes) {
+        if (1..=self.grantable_bytes()).contains(&more_bytes) {
             self.reserve_bytes -= more_bytes;
             self.raised.insert(source);
             let inbox = self.inbox(source);
@@ -97,20 +97,22 @@ impl<M: Clone> Incoming<M> {
         }
     }
 
-    /// In the largest groups a flood takes most of what a rank may hold. So there most of the reserve is lent only
-    /// while the receiver keeps up, as it does with its neighbours.
-    fn exposable_bytes(&self) -> usize {
+    /// How much of the reserve may be granted now. In the largest communicators a flood takes most of what a rank may
+    /// hold. So there most of the reserve is granted only while the receiver keeps up, as it does with its neighbours.
+    fn grantable_bytes(&self) -> usize {
         let is_behind = self.first_bytes < SPARING_ALLOWANCE_BYTES && self.unexpected.len() > 1;
         self.reserve_bytes.saturating_sub(if is_behind { SPARED_BYTES } else { 0 })
     }
 
-    /// Credit that is recalled any sooner is stuck in messages that wildcards no longer prefer.
+    /// Whether `source` has no held or unexpected messages. Credit that is recalled any sooner is stuck in messages
+    /// that wildcards no longer prefer.
     fn is_drained(&self, source: Rank) -> bool {
         !self.holders.contains(source)
             && self.unexpected.range((source, 0)..=(source, u64::MAX)).next().is_none()
     }
 
-    /// The sender answers with a refund of what it has beyond the new allowance. The rest is in its messages.
+    /// Recalls a sender's share of the reserve. The sender answers with a refund of what it has beyond the new
+    /// allowance. The rest is in its messages.
     fn lower_allowance<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -125,7 +127,8 @@ impl<M: Clone> Incoming<M> {
         self.free_credit(worker, peer_table, source, owed_bytes as usize);
     }
 
-    /// While senders queue for the reserve, their messages cost a round trip each, and those of the others none.
+    /// Finds a message for a wildcard among the senders that have a share of the reserve. While senders queue for the
+    /// reserve, their messages cost a round trip each, and those of the others none.
     pub(super) fn find_raised(&self, pattern: Pattern) -> Option<(Rank, u64)> {
         let is_contended = self.holders.len() > self.raised.len() && !self.raised.is_empty();
         if !is_contended || pattern != (Pattern { source: None, tag: None }) || self.raised_run >= RAISED_RUN

@@ -1,7 +1,7 @@
-//! Pacing what a receiver tells a crowd.
+//! Pacing the credit and asks that a receiver sends to many senders.
 //!
 //! Credit or an ask for a sender that has no connection waits in the fabric, in a queue of its own. A receiver can
-//! produce tens of thousands far faster than they are dialled, so beyond a few it only remembers that they are due.
+//! produce tens of thousands far faster than connections are made, so beyond a few it only remembers that they are due.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::worker::Worker;
 pub(super) struct CreditWindow(Vec<(Rank, Duration)>);
 
 impl CreditWindow {
-    /// Those that cannot be reached make way in time, so they hold up nobody for long.
+    /// Whether another frame may be queued. Senders that cannot be reached time out, so they hold up nobody for long.
     pub fn has_room<F: Fabric>(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> bool {
         if self.0.len() >= WINDOW_SENDERS {
             self.0.retain(|&(to, since)| {

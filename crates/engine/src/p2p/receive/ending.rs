@@ -9,7 +9,7 @@ use crate::worker::Worker;
 use crate::{Fabric, Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
-    /// It is faster if the `pattern` is given.
+    /// Cancels a receive, unless it has been matched. Faster if its `pattern` is given.
     pub fn cancel<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -41,7 +41,7 @@ impl<M: Clone> Incoming<M> {
         });
     }
 
-    /// Gives up on a sender. Its whole messages before the first gap can still be received.
+    /// Gives up on a sender. Its eager messages before the first gap can still be received.
     pub fn fail_sender<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,

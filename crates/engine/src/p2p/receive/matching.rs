@@ -1,4 +1,4 @@
-//! Which message goes to which receive.
+//! Matching: which message goes to which receive.
 
 use shoal_plan::Rank;
 
@@ -52,7 +52,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide
-    /// needs. False unless that is posted, and all the `earlier` messages to itself have arrived.
+    /// needs. False unless the receive is posted, and all the `earlier` messages to itself have arrived.
     #[inline(never)]
     pub fn try_take_own<F: Fabric<Region = M>>(
         &mut self,
@@ -85,8 +85,8 @@ impl<M: Clone> Incoming<M> {
         self.inboxes.get(source).turn
     }
 
-    /// Matches a sender's messages from `first` on, some of which came out of turn, with the posted receives. One
-    /// that is out of turn and due to a receive for any tag must wait, and so must those behind it.
+    /// Matches a sender's messages from `first` on, some of which came out of order, with the posted receives. One that
+    /// is out of order and due to a receive for any tag must wait, and so must those behind it.
     pub(super) fn settle<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,

@@ -1,4 +1,4 @@
-//! The receiver's half: posting receives, and taking in what senders say.
+//! The receiver's half of point to point: posting receives, and handling senders' frames.
 
 mod asking;
 mod claim;
@@ -67,7 +67,7 @@ enum Data<T> {
     Begun(Option<T>),
 }
 
-/// A message as it is matched.
+/// A message that has arrived, eagerly or as an RTS, in the form in which it is matched.
 struct Arrival<T> {
     number: u64,
     envelope: Envelope,
@@ -75,14 +75,14 @@ struct Arrival<T> {
     cost_bytes: usize,
 }
 
-/// What is known of one sender.
+/// What a receiver knows of one sender: its message numbers and its credit.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Inbox {
-    /// Every message before this one has arrived.
+    /// The next message number in order: every message before it has arrived.
     turn: u64,
-    /// One more than the highest number that has. It is beyond `turn` only after answers out of turn.
+    /// One more than the highest number that has arrived. Beyond `turn` only after an ask was answered out of order.
     seen: u64,
-    /// What it has of the reserve, beyond its first allowance.
+    /// The sender's share of the reserve, beyond its first allowance.
     raise_bytes: u32,
     /// Credit that has been freed and not yet returned.
     owed_bytes: u32,
@@ -90,23 +90,24 @@ struct Inbox {
     recalled_bytes: u32,
 }
 
+/// The receiving side of one communicator: its posted and unexpected queues, and its senders' credit.
 pub(crate) struct Incoming<M> {
     posted: PostedQueue<M>,
     unexpected: UnexpectedStore<M>,
-    /// The offers on the shelf that are retracted, until their senders confirm it.
+    /// Unexpected messages whose RTS is retracted, until their senders confirm it.
     retracted: BTreeSet<Key>,
     inboxes: PeerMap<Inbox>,
-    /// Only for senders that have any.
+    /// Matched messages whose data is still to come, for each sender that has any.
     transfers: FxHashMap<Rank, Transfers<M>>,
     /// An empty list that keeps its memory for the next sender, so that a long message allocates nothing.
     no_transfers: Transfers<M>,
-    /// What each sender's next offer is lent under.
+    /// The exposed buffer that goes with each sender's next RTS.
     next_exposed: FxHashMap<Rank, (ExposedBuffer, Option<BufferGuard>)>,
     /// The senders that hold messages.
     holders: RankSet,
     asks: Asks,
     window: CreditWindow,
-    /// What waits for the window: senders whose credit is due, and whether a wildcard has holders yet to ask.
+    /// What waits for the credit window: senders whose credit is due, and whether a wildcard has holders yet to ask.
     unpaid: RankSet,
     has_unasked: bool,
     /// The senders whose memory is being read.
@@ -122,8 +123,8 @@ pub(crate) struct Incoming<M> {
 }
 
 impl<M: Clone> Incoming<M> {
-    pub fn new(group_size: usize) -> Self {
-        let first_bytes = first_allowance_bytes(group_size);
+    pub fn new(comm_size: usize) -> Self {
+        let first_bytes = first_allowance_bytes(comm_size);
         let (posted, unexpected, inboxes, holders, exposers, raised, favourite) = Default::default();
         let (transfers, next_exposed, asks, window, unpaid, has_unasked) = Default::default();
         let (reserve_bytes, raised_run) = (UNEXPECTED_BYTES, 0);
@@ -203,7 +204,7 @@ impl<M: Clone> Incoming<M> {
             FromSender::Eager { number, tag } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
                 let inbox = self.inboxes.entry(source);
-                // Most come in turn to a receive that waits, and need no record.
+                // Most messages come in order to a posted receive, and need no record.
                 if (inbox.turn, inbox.seen) == (number, number)
                     && !self.transfers.contains_key(&source)
                     && self.retracted.is_empty()
@@ -228,7 +229,7 @@ impl<M: Clone> Incoming<M> {
                 asked.inspect(|&tag| self.asks.remove(source, [tag; 2]));
                 let cost_bytes = if asked.is_some() { 0 } else { ENVELOPE_BYTES };
                 self.arrive(worker, peer_table, Arrival { number, envelope, data, cost_bytes });
-                // With more credit the next such message would come whole, or with its head.
+                // With more credit the next such message would come eagerly, or with its head.
                 if bytes <= EAGER_BYTES || worker.is_remote(peer_table.group.process(source)) {
                     self.raise_allowance(worker, peer_table, source);
                 }

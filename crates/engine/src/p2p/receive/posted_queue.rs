@@ -1,4 +1,4 @@
-//! The receives that wait for a message, of which a message takes the oldest that it matches.
+//! The posted queue: receives that wait for a message. A message takes the oldest that it matches.
 //!
 //! Most messages match one of the first few, so the receives stand in line. When a message has passed over many, those
 //! are *filed* by their patterns, and no later message passes over them again. All that are filed are older than the line.
@@ -21,9 +21,9 @@ pub(super) struct Posted<M> {
 
 pub(super) struct PostedQueue<M> {
     line: VecDeque<Posted<M>>,
-    /// No list is empty.
+    /// The filed receives, by pattern. No list is empty.
     filed: FxHashMap<Pattern, VecDeque<Posted<M>>>,
-    /// Whether a pattern with a wildcard has been filed since there were last none at all.
+    /// Whether a pattern with a wildcard has been filed since `filed` was last empty.
     has_filed_wildcards: bool,
 }
 
@@ -34,7 +34,7 @@ pub(super) enum Place {
     FirstOf(Pattern),
 }
 
-/// Each list is in the order of its requests.
+/// Finds a request's receive. Each list is in the order of its requests.
 fn index_in<M>(list: &VecDeque<Posted<M>>, request: Request) -> Option<usize> {
     list.binary_search_by_key(&request.serial, |posted| posted.request.serial).ok()
 }
@@ -59,7 +59,7 @@ impl<M> PostedQueue<M> {
         self.line.iter_mut().chain(self.filed.values_mut().flatten())
     }
 
-    /// Those that are in line, the newest first.
+    /// The receives that are not filed, the newest first.
     pub fn latest(&self) -> impl Iterator<Item = &Posted<M>> {
         self.line.iter().rev()
     }
@@ -128,7 +128,7 @@ impl<M> PostedQueue<M> {
         removed
     }
 
-    /// Takes note that a message has matched none.
+    /// Takes note that a message has matched no receive.
     #[inline]
     pub fn file_unmatched(&mut self) {
         self.file_if_many(self.line.len());
@@ -151,7 +151,8 @@ impl<M> PostedQueue<M> {
         lists.any(|list| index_in(list, request).is_some())
     }
 
-    /// Removes the receive of a request. False if it is not here. Without its `pattern`, all the files may be read.
+    /// Removes the receive of a request. False if it is not here. Without its `pattern`, every filed list may be
+    /// searched.
     pub fn withdraw(&mut self, request: Request, pattern: Option<Pattern>) -> bool {
         if let Some(index) = index_in(&self.line, request) {
             return self.line.remove(index).is_some();

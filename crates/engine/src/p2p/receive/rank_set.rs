@@ -13,7 +13,7 @@ pub(super) struct RankSet {
     len: usize,
 }
 
-/// The place of a rank's word in a bitmap, and its bit there.
+/// The index of a rank's word in a bitmap, and its bit there.
 pub(super) fn locate(rank: Rank) -> (usize, u64) {
     (rank / WORD_RANKS, 1 << (rank % WORD_RANKS))
 }
@@ -37,7 +37,7 @@ impl RankSet {
         self.words.get(&place).is_some_and(|word| word & bit != 0)
     }
 
-    /// Returns whether it is new.
+    /// Returns whether `rank` is new to the set.
     pub fn insert(&mut self, rank: Rank) -> bool {
         let ((place, bit), is_new) = (locate(rank), !self.contains(rank));
         *self.words.entry(place).or_default() |= bit;
@@ -58,7 +58,7 @@ impl RankSet {
         self.words.first_key_value().and_then(|(&place, &word)| lowest(place, word))
     }
 
-    /// The words from that of `rank` on, with their places.
+    /// The words from that of `rank` on, with their indices.
     pub fn words_from(&self, rank: Rank) -> impl Iterator<Item = (usize, u64)> {
         self.words.range(rank / WORD_RANKS..).map(|(&place, &word)| (place, word))
     }

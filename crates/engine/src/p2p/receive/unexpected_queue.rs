@@ -1,4 +1,8 @@
-//! An ordered map of messages, which stays small when every member of a large group has sent one.
+//! The unexpected queue: messages with no posted receive, ordered by sender and number.
+//!
+//! This is the map alone, which stays small when every member of a large communicator has sent a message.
+//! [`unexpected_store`](super::unexpected_store) has the entries and their data, and [`matching`](super::matching)
+//! searches them.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,10 +14,11 @@ use crate::limits::{BLOCK_HOLES, LOOSE_MESSAGES};
 /// A message's sender and number.
 pub(super) type Key = (Rank, u64);
 
-/// Messages are kept in a tree, which takes thrice their size. Once that is large, each sender has a hole for one.
+/// Messages are kept in a tree, which takes thrice their size. Once the tree is large, each sender gets a *hole*: an
+/// array slot for one message.
 pub(super) struct UnexpectedQueue<V> {
     loose: BTreeMap<Key, V>,
-    /// None is empty.
+    /// The holes, in blocks. No block is empty.
     blocks: BTreeMap<usize, Box<Block<V>>>,
     len: usize,
 }
@@ -52,7 +57,7 @@ impl<V> UnexpectedQueue<V> {
     #[inline]
     pub fn insert(&mut self, key: Key, value: V) {
         self.len += 1;
-        // The lowest ranks have no holes, so that a small group never pays for searching them.
+        // The lowest ranks have no holes, so that a small communicator never pays for searching them.
         if self.loose.len().min(key.0) >= LOOSE_MESSAGES
             && let Ok(number) = u32::try_from(key.1)
         {
@@ -81,7 +86,7 @@ impl<V> UnexpectedQueue<V> {
         value
     }
 
-    /// In order.
+    /// The messages with these keys, in order.
     #[inline]
     pub fn range(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &V)> {
         let mut loose = self.loose.range(keys.clone()).map(|(&key, value)| (key, value)).peekable();

@@ -1,4 +1,5 @@
-//! Where messages wait for their receives. Every member may have some here, so the commonest take few bytes.
+//! The entries of the [unexpected queue](super::unexpected_queue) and their data. Every member may have messages here,
+//! so the commonest kinds take few bytes.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -12,15 +13,15 @@ use crate::p2p::{Buffer, Envelope, eager_cost_bytes};
 use crate::worker::Worker;
 use crate::{At, Fabric};
 
-/// The first two are for tags that fit in 32 bits, as all the program's do.
+/// An unexpected message. `Tiny` and `Announced` are for tags that fit in 32 bits, as all the program's do.
 pub(super) enum Unexpected<M> {
-    /// Whole, in a cell.
+    /// An eager message whose data is in a cell of a [`CellPool`].
     Tiny {
         tag: u32,
         bytes: u8,
         cell: usize,
     },
-    /// At its sender, and not lent.
+    /// An RTS with no exposed buffer.
     Announced {
         tag: u32,
         bytes: usize,
@@ -49,7 +50,7 @@ impl<M> Unexpected<M> {
 
 pub(super) struct UnexpectedStore<M> {
     messages: UnexpectedQueue<Unexpected<M>>,
-    /// Those that have been claimed, which no search finds.
+    /// Messages that a probe has claimed, which no search finds.
     aside: BTreeMap<Key, Unexpected<M>>,
     /// One for each of [`CELL_BYTES`].
     pools: [CellPool<M>; CELL_BYTES.len()],
@@ -144,7 +145,7 @@ impl<M: Clone> UnexpectedStore<M> {
         }
     }
 
-    /// False if the message is not here, having been matched.
+    /// Keeps a message's head. False if the message is not here, having been matched.
     pub fn put_head<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, key: Key, head: At<M>) -> bool {
         let unexpected = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
         let Some(Unexpected::Other(arrival)) = unexpected else { return false };

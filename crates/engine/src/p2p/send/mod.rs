@@ -1,4 +1,5 @@
-//! The sender's half: spending credit, holding what has none, and streaming what is pulled.
+//! The sender's half of point to point: eager sends, holding messages that lack credit, and the sender's side of the
+//! [rendezvous](super::rendezvous).
 
 mod trade;
 
@@ -30,12 +31,13 @@ struct Message<M> {
     request: Request,
     /// The request has completed, and `data` is a copy.
     buffered: bool,
-    /// That copy counts among the host's overdrafts.
+    /// That copy counts among the worker's overdrafts.
     is_overdraft: bool,
-    /// The receiver has been asked to forget it, and has not answered. Only that answer may complete the request.
+    /// The receiver has been asked to forget the message, and has not answered. Only that answer may complete the
+    /// request.
     is_retracted: bool,
     is_remote: bool,
-    /// What has left without being pulled.
+    /// How much was sent ahead of the CTS.
     head_bytes: usize,
 }
 
@@ -100,7 +102,8 @@ impl<M: Clone> Message<M> {
     }
 }
 
-/// All that is unfinished towards one receiver.
+/// A sender's state for one receiver: its credit, and its unfinished messages. A message is `held` while it lacks
+/// credit, `announced` after its RTS, and `cleared` after its CTS.
 struct Outbox<M> {
     to: Rank,
     next_number: u64,
@@ -113,7 +116,7 @@ struct Outbox<M> {
     announced: BTreeMap<u64, Message<M>>,
     /// The number of the last message that was [traded](trade).
     last_traded: Option<u64>,
-    /// Pulled messages, with what remains to be sent of each.
+    /// Messages that have had their CTS, with what remains to be sent of each.
     cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
 
@@ -146,7 +149,7 @@ impl<M: Clone> Outbox<M> {
         found.is_some_and(|message| message.request == request)
     }
 
-    /// Sends a message in its turn, or gives it back for lack of credit.
+    /// Sends the next message in order, eagerly or by RTS, or gives it back for lack of credit.
     fn dispatch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -193,7 +196,7 @@ impl<M: Clone> Outbox<M> {
             && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
     }
 
-    /// False for lack of credit.
+    /// Sends a message eagerly. False for lack of credit.
     #[inline(always)]
     fn send_whole<F: Fabric<Region = M>>(
         &mut self,
@@ -212,7 +215,8 @@ impl<M: Clone> Outbox<M> {
         true
     }
 
-    /// A whole message has no seal on its way, so a copy is checked here. One that fails is offered, for its receiver to refuse.
+    /// An eager frame carries no guard, so a copy is checked here. A message that fails goes by rendezvous, for its
+    /// receiver to refuse.
     fn send_whole_if_intact<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -227,7 +231,8 @@ impl<M: Clone> Outbox<M> {
         has_left
     }
 
-    /// Behind other long messages the link is busy anyway, and heads would only crowd the small lane.
+    /// Whether a head may follow the RTS. Behind other long messages the link is busy anyway, and heads would only
+    /// crowd the small lane.
     fn can_send_head(&self, frame_bytes: usize) -> bool {
         HEAD_BYTES <= frame_bytes
             && self.announced.is_empty()
@@ -235,7 +240,8 @@ impl<M: Clone> Outbox<M> {
             && eager_cost_bytes(HEAD_BYTES) <= self.credit_bytes.min(self.allowance_bytes / 2)
     }
 
-    /// A frame is handled only once it is whole, so in the offer's own frame the head would delay the pull.
+    /// Sends an RTS and then the head. A frame is handled only once it is whole, so in the RTS's own frame the head
+    /// would delay the CTS.
     fn rts_with_head<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -250,8 +256,9 @@ impl<M: Clone> Outbox<M> {
         self.announced.insert(number, Message { head_bytes: HEAD_BYTES, ..message });
     }
 
-    /// Two cores that copy in and out of a ring side by side beat one that reads through the kernel. But that takes
-    /// a large ring, and a sender with a core to itself and nothing to do but send to this receiver.
+    /// Whether to use the ring and not single copy. Two cores that copy in and out of a ring side by side beat one that
+    /// reads through the kernel. But that takes a large ring, and a sender with a core to itself and nothing to do but
+    /// send to this receiver.
     fn prefers_ring<F: Fabric<Region = M>>(
         &self,
         worker: &Worker<F>,
@@ -348,7 +355,7 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
-    /// Ends a held send as cancelled, or asks the receiver to forget an offered one.
+    /// Ends a held send as cancelled, or asks the receiver to forget an announced one.
     fn retract<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -375,7 +382,7 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
-    /// When a backlog ends, both sides forget what was asked.
+    /// Tells the receiver whether messages are held. When a backlog ends, both sides forget what was asked.
     fn report_backlog<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) {
         let first = self.held.keys().next().copied();
         if first.is_none() {
@@ -386,7 +393,7 @@ impl<M: Clone> Outbox<M> {
         peer_table.tell(worker, self.to, Frame::Sender(backlog));
     }
 
-    /// Sends one piece of the first pulled message, if the link has room.
+    /// Sends one fragment of the first message that has had its CTS, if the link has room.
     fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
         let Some((message, rest)) = self.cleared.front_mut() else { return false };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
@@ -419,9 +426,10 @@ impl<M: Clone> Outbox<M> {
     }
 }
 
+/// The sending side of one communicator: an [`Outbox`] for each receiver.
 pub(crate) struct Outgoing<M> {
     outboxes: FxHashMap<Rank, Outbox<M>>,
-    /// The receivers that have pulled something.
+    /// The receivers that have sent a CTS and are still due fragments.
     streaming: Vec<Rank>,
     /// How many more messages are not to be [traded](trade).
     abstentions: u32,
@@ -432,7 +440,7 @@ impl<M: Clone> Outgoing<M> {
         Self { outboxes: FxHashMap::default(), streaming: Vec::new(), abstentions: 0 }
     }
 
-    /// Sends a standard message if it can leave whole and at once, and so needs no record.
+    /// Sends a standard message if it can leave eagerly and at once, and so needs no record.
     #[inline(always)]
     pub fn try_send<F: Fabric<Region = M>>(
         &mut self,
@@ -450,7 +458,7 @@ impl<M: Clone> Outgoing<M> {
         has_left
     }
 
-    /// Returns whether the message had to be held.
+    /// Starts a send. Returns whether the message had to be held.
     pub fn send<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -513,7 +521,7 @@ impl<M: Clone> Outgoing<M> {
                 if rest.is_empty() {
                     return message.end(worker, Ok(Outcome::Done));
                 }
-                // A receiver that cannot read a loan would have every trade cost a round trip more.
+                // A receiver that cannot read an exposed buffer would have every trade cost a round trip more.
                 if outbox.last_traded == Some(number) {
                     self.abstentions = TRADE_ABSTENTIONS;
                 }
@@ -546,7 +554,7 @@ impl<M: Clone> Outgoing<M> {
         }
     }
 
-    /// The receiver has left, and all its frames have come. So what it has not pulled, it has not matched.
+    /// The receiver has left, and all its frames have come. So a message that has had no CTS was not matched.
     pub fn end_retractions<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
         let Some(outbox) = self.outboxes.get_mut(&to) else { return };
         let retracted = outbox.announced.values().filter(|message| message.is_retracted);
@@ -587,7 +595,7 @@ impl<M: Clone> Outgoing<M> {
             .map(|outbox| outbox.to)
     }
 
-    /// The messages whose data is still in the program's buffer, and whether each is sealed.
+    /// The messages whose data is still in the program's buffer, and whether each is guarded.
     pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
         let messages = self.outboxes.values_mut().flat_map(|Outbox { held, announced, cleared, .. }| {
             cleared
@@ -599,7 +607,7 @@ impl<M: Clone> Outgoing<M> {
         messages.filter(|it| !it.buffered).map(|it| (it.request, it.guard.is_some(), &mut it.data.memory))
     }
 
-    /// The sends that are offered or held, with their receivers.
+    /// The sends that are announced or held, with their receivers.
     pub fn unpulled(&self) -> impl Iterator<Item = (Request, Rank)> {
         self.outboxes.values().flat_map(|Outbox { to, held, announced, .. }| {
             announced.values().chain(held.values()).map(|message| (message.request, *to))

@@ -1,8 +1,8 @@
-//! Lending a message that could have travelled whole, to a neighbour that is about to send one back.
+//! Using single copy for a message that could have been eager, to a rank of this node that is about to send one back.
 //!
-//! In such a *trade*, as in a halo exchange, both cores are at work, so two copies cannot overlap and one is faster. But a
-//! standard send of this size must not wait for its receive. So one that stalls is buffered after all, and then the
-//! guess was wrong, and the group abstains for long enough to make up for the wait.
+//! In such a *trade*, as in a halo exchange, both cores are at work, so two copies cannot overlap and one is faster.
+//! But a standard send of this size must not wait for its receive. So one that stalls is buffered after all, and then
+//! the guess was wrong, and the communicator abstains for long enough to make up for the wait.
 
 use shoal_plan::Rank;
 
@@ -15,14 +15,14 @@ use crate::worker::Worker;
 use crate::{At, Buffer, Fabric, Request, SendMode, Tag};
 
 impl<M: Clone> Outgoing<M> {
-    /// A message that only an abstention rules out counts towards its end.
+    /// Whether a message of this size may be traded. If only an abstention rules it out, that abstention is used up.
     #[inline(always)]
     pub fn may_trade(&mut self, bytes: usize) -> bool {
         (TRADED_BYTES..=EAGER_BYTES).contains(&bytes)
             && self.abstentions.checked_sub(1).inspect(|&left| self.abstentions = left).is_none()
     }
 
-    /// Lends a standard message, unless it is better sent in the usual way.
+    /// Exposes a standard message and sends its RTS, unless it is better sent in the usual way.
     pub fn try_trade<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
