@@ -1,8 +1,8 @@
-//! The groups that have steps to run or data to move.
+//! The communicators that have steps to run or data to move.
 //!
-//! Nothing announces that a neighbour has raised a counter, so a group that waits for one must be tried again and again.
-//! Each pass tries the *active* groups. Where those are many, one that keeps waiting becomes *stalled*, and the stalled
-//! take turns. A frame, a call or a step makes a group active again.
+//! Nothing announces that a neighbour has raised a counter, so a communicator that waits for one must be tried again
+//! and again. Each pass tries the *active* communicators. Where those are many, one that keeps waiting becomes
+//! *stalled*, and the stalled take turns. A frame, a call or a step makes a communicator active again.
 
 use std::collections::VecDeque;
 
@@ -19,13 +19,13 @@ type Comms<F> = FxHashMap<CommId, Box<Comm<F>>>;
 #[derive(Default)]
 pub(crate) struct ActiveComms {
     active: Vec<CommId>,
-    /// One that has become active again is dropped from here when its turn comes.
+    /// A communicator that has become active again is dropped from here when its turn comes.
     stalled: VecDeque<CommId>,
-    /// Whether any of those waited for another node when it was last tried.
+    /// Whether any stalled communicator waited for another node when it was last tried.
     stalled_need_network: bool,
 }
 
-/// Which of the lists a group is on.
+/// Which of the lists a communicator is on.
 #[derive(Default)]
 pub(crate) struct Listing {
     is_active: bool,
@@ -39,7 +39,7 @@ impl ActiveComms {
         self.active.is_empty() && self.stalled.is_empty()
     }
 
-    /// Makes a group active, if it has work.
+    /// Makes a communicator active, if it has work.
     #[inline(always)]
     pub fn enlist<F: Fabric>(&mut self, comm: &mut Comm<F>) {
         if !comm.listing.is_active && comm.has_work() {
@@ -69,7 +69,7 @@ impl ActiveComms {
         running(Lane::Bulk).and_then(|_| running(Lane::Small))
     }
 
-    /// Tries the active groups, and so many of the stalled. Returns whether anything moved.
+    /// Tries the active communicators, and up to `most_stalled` stalled ones. Returns whether anything moved.
     pub fn advance<F: Fabric>(
         &mut self,
         comms: &mut Comms<F>,
@@ -101,7 +101,8 @@ impl ActiveComms {
         moved
     }
 
-    /// Tries `most` in vain at most. Those that move are not counted, since neighbours raise many counters in a row.
+    /// Tries stalled communicators until `most` have not moved. Those that move are not counted, since neighbours raise
+    /// many counters in a row.
     #[inline(never)]
     fn try_stalled<F: Fabric>(
         &mut self,

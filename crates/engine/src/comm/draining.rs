@@ -1,6 +1,6 @@
 //! Seeing freed sends and receives through when the process finalizes, since the program has no other way to wait for them.
 //!
-//! One that has a match simply ends. One that has none is given up when its peer has departed, or at a
+//! A request that has a match simply ends. One that has none is given up when its peer has departed, or at a
 //! [stalemate](crate::fault::stalemate).
 
 use shoal_plan::Rank;
@@ -14,7 +14,8 @@ impl<F: Fabric> Comm<F> {
         self.peer_table.posted_frames + self.peer_table.taken_frames
     }
 
-    /// Whether it has been at rest since the last beat, by when this member's messages to itself have come.
+    /// Whether the communicator has been at rest since the last beat, by when this member's messages to itself have
+    /// come.
     fn is_calm(&self) -> bool {
         self.is_at_rest() && self.watch.frames == Some(self.frames())
     }
@@ -44,7 +45,7 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// For each beat of a process that is finalizing.
+    /// Records the count of frames. Called at each beat of a process that is finalizing.
     pub(crate) fn note_frames(&mut self) {
         self.watch.frames = Some(self.frames());
     }

@@ -1,4 +1,4 @@
-//! Who is in a group, and what the group is called.
+//! Groups, which are ordered sets of processes, and the ids of communicators.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -9,25 +9,26 @@ use shoal_plan::{Layout, Rank, RankMap};
 use crate::Process;
 use crate::range_set::RangeSet;
 
-/// One incarnation of one group: the *epoch* that every frame carries. A rebuilt group has a new one.
+/// The context id of one incarnation of one communicator, which every frame carries. A rebuilt communicator has a new
+/// one.
 ///
-/// It is a hash of the group's ancestry, so members arrive at it without talking.
+/// It is a hash of the communicator's ancestry, so members arrive at it without talking.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CommId(pub(crate) u64);
 
 impl CommId {
-    /// What a frame that belongs to no group carries.
+    /// What a frame that belongs to no communicator carries.
     pub(crate) const NONE: Self = Self(0);
-    /// The first group of all but the spares.
+    /// The first communicator of all processes but the spares.
     pub const WORLD: Self = Self(1);
     /// A process by itself.
     pub const ALONE: Self = Self(2);
     /// Every process, spares included. It meets only to start and to finalize.
     pub const JOB: Self = Self(3);
-    /// What soundings carry, which only test a link. It is no group.
+    /// The id that soundings carry, which only test a link. No communicator has it.
     pub const SOUNDINGS: Self = Self(4);
 
-    /// As one word.
+    /// The id as one word.
     #[inline]
     pub fn to_bits(self) -> u64 {
         self.0
@@ -42,26 +43,29 @@ impl CommId {
         Self(digest(self.0, lineage))
     }
 
-    /// The group that the agreement with this number makes.
+    /// The communicator that the agreement with this number makes.
     pub(crate) fn successor(self, number: u64) -> Self {
         self.child([BY_AGREEMENT, number])
     }
 
-    /// The group of the side that starts at `first`. Only whether that is 0 matters.
+    /// The communicator of the group of this intercommunicator that starts at rank `first`. Only whether that is 0
+    /// matters.
     pub(crate) fn side(self, first: Rank) -> Self {
         Self(self.0.wrapping_add((1 + u64::from(first > 0)) << SERIAL_BITS))
     }
 
-    /// Two groups that are joined have no call in common to name the whole after, so one has coined a name.
+    /// An intercommunicator's id. Its two groups have no call in common to derive one from, so a leader has picked
+    /// `name`.
     pub(crate) fn named(name: u64) -> Self {
         Self::JOB.child([BY_NAME, name])
     }
 }
 
-/// The groups of [one call](crate::comm::create::failed::Origin::name) differ in so many low bits. The next two tell the side.
+/// The communicators of [one call](crate::comm::create::failed::Origin::name) differ in so many low bits. The next two
+/// tell an intercommunicator's groups apart.
 pub(crate) const SERIAL_BITS: u32 = 38;
 
-// These stand where a group that a collective makes has that call's number.
+// In an id's ancestry, these take the place of a collective's number.
 const BY_AGREEMENT: u64 = u64::MAX;
 const BY_NAME: u64 = u64::MAX - 2;
 
@@ -77,9 +81,10 @@ fn scramble(word: u64) -> u64 {
     word ^ word >> 31
 }
 
-/// The processes of a group, by rank.
+/// An ordered set of processes: a communicator's members, by rank.
 ///
-/// An intercommunicator is one group with two *sides*, so a failure on either closes all of it.
+/// An intercommunicator has one `Group` with two *sides*, MPI's local and remote groups, so a failure in either closes
+/// all of it.
 #[derive(Debug)]
 pub struct Group {
     processes: RankMap,
@@ -160,7 +165,7 @@ impl Group {
         self.sorted.search(0..self.size(), process).map(|index| self.ranks.at(index))
     }
 
-    /// Each member's [position](crate::agent::control::SortedIndex) among `everybody`.
+    /// Each member's [sorted index](crate::agent::control::SortedIndex) among `everybody`.
     pub(crate) fn sorted_indices(&self, everybody: &Self) -> &RangeSet {
         let by_node =
             (0..self.size()).map(|sorted_rank| self.process(self.layout.rank_at_sorted(sorted_rank)));

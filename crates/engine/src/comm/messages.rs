@@ -1,4 +1,4 @@
-//! Starting a group's sends and receives, and knowing when they can never complete.
+//! Starting a communicator's sends and receives, and knowing when they can never complete.
 
 use std::time::Duration;
 
@@ -12,7 +12,8 @@ use crate::p2p::{BufferGuard, Claim, Pattern, guard_of};
 use crate::worker::Worker;
 use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
 
-/// Probes in vain, with no request started or ended among them. A caller that sleeps between its probes is waiting too.
+/// A run of probes that found nothing, with no request started or ended among them. A caller that sleeps between its
+/// probes is waiting too.
 #[derive(Clone, Copy)]
 pub(crate) struct Search {
     history: u64,
@@ -54,7 +55,7 @@ impl<F: Fabric> Comm<F> {
         self.outgoing.may_trade(bytes) && self.incoming.expects(to)
     }
 
-    /// Also returns whether the message is held for lack of credit.
+    /// Starts a send. Also returns whether the message is held for lack of credit.
     #[inline(always)]
     pub fn send(
         &mut self,
@@ -66,7 +67,7 @@ impl<F: Fabric> Comm<F> {
         self.send_under(guard, worker, address, data)
     }
 
-    /// The same with a seal that was made earlier.
+    /// Like [`send`](Self::send), with a buffer guard that was made earlier.
     #[inline(always)]
     pub fn send_under(
         &mut self,
@@ -191,7 +192,7 @@ impl<F: Fabric> Comm<F> {
         Some(failure)
     }
 
-    /// The same, unless this process sends the message itself.
+    /// Like [`hopelessness`](Self::hopelessness), but assuming that this process will not send the message itself.
     pub fn last_departure(&self, peer: Option<Rank>) -> Option<Failure> {
         let last = match peer {
             Some(peer) => Some(peer).filter(|&peer| self.has_sent_all(peer)),
@@ -215,13 +216,13 @@ impl<F: Fabric> Comm<F> {
             .filter(move |&peer| peers.contains(&peer) && !self.has_sent_all(peer))
     }
 
-    /// The receives that have no match, and the sends that have not been pulled.
+    /// The receives that have no match, and the sends that have had no CTS.
     pub fn unmatched(&self) -> impl Iterator<Item = (Request, Counterpart)> {
         let receives = self.incoming.unmatched().map(|(request, from)| (request, Counterpart::Sender(from)));
-        receives.chain(self.outgoing.unpulled().map(|(request, to)| (request, Counterpart::Receiver(to))))
+        receives.chain(self.outgoing.uncleared().map(|(request, to)| (request, Counterpart::Receiver(to))))
     }
 
-    /// Those that might yet match a request, up to `most`.
+    /// The members that might yet match a request, up to `most`.
     pub fn live_peers(&self, counterpart: Counterpart, most: usize) -> Vec<Rank> {
         match counterpart {
             Counterpart::Sender(None) => self.hopes().take(most).collect(),
@@ -247,7 +248,7 @@ impl<F: Fabric> Comm<F> {
         })
     }
 
-    /// The prognosis, if the peer is a [deserter](Worker::departed_members).
+    /// The prognosis, if the peer is a [departed member](Worker::departed_members).
     pub fn betrayal(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
         let mut departed_members =
             worker.departed_members.iter().filter_map(|&process| self.peer_table.group.rank_of(process));
@@ -256,7 +257,7 @@ impl<F: Fabric> Comm<F> {
         self.prognosis(worker, request).filter(|failure| departed_members.any(|rank| rank == failure.culprit))
     }
 
-    /// The prognosis, unless this process sends the message itself.
+    /// The prognosis, assuming that this process will not send the message itself.
     pub fn bereavement(&self, worker: &Worker<F>, request: Request) -> Option<Failure> {
         self.last_departure(self.peer_of(worker, request, |to| self.has_taken_all(to))?)
     }
@@ -294,14 +295,14 @@ impl<F: Fabric> Comm<F> {
                 .fail_posted(worker, &self.peer_table, failure, |posted, _| posted == request);
         }
         // The other sends to that member fail too, but the program may have meant to cancel them.
-        for (other, _) in self.outgoing.unpulled().filter(|&(it, to)| to == failure.culprit && it != request)
+        for (other, _) in self.outgoing.uncleared().filter(|&(it, to)| to == failure.culprit && it != request)
         {
             worker.requests.note_collateral(other);
         }
         if self.peer_table.is_spent(failure.culprit) {
             self.outgoing.fail(worker, &self.peer_table, failure, |to| to == failure.culprit);
         } else {
-            // It may still be listening, and no later message may follow one that is lost.
+            // That member may still be listening, and no later message may follow one that is lost.
             self.fail_peer(worker, failure.culprit, failure);
         }
     }

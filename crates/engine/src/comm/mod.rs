@@ -1,4 +1,4 @@
-//! One group: its state, its collectives, and the frames that arrive for it.
+//! One communicator: its state, its collectives, and the frames that arrive for it.
 
 pub(crate) mod active;
 pub(crate) mod create;
@@ -30,16 +30,17 @@ use crate::wire::{CollFrame, Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
 use crate::{At, CommId, Fabric, Invocation, Request};
 
-/// How far this member is from being done with a group.
+/// How far this member is from being done with a communicator.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CommState {
     InUse,
-    /// It will start nothing more, but has requests to finish.
+    /// The member will start nothing more, but has requests to finish.
     Left,
-    /// It only answers questions.
+    /// The member only answers questions about the communicator.
     Retired,
 }
 
+/// One member's state of one communicator.
 pub(crate) struct Comm<F: Fabric> {
     pub peer_table: PeerTable,
     pub collectives: Collectives<F>,
@@ -51,11 +52,11 @@ pub(crate) struct Comm<F: Fabric> {
     pub agreements: Agreements,
     pub joining: Joining,
     pub state: CommState,
-    /// The calls that made it and might have failed for others: one, or one for each side.
+    /// The calls that made it and might have failed for others: one, or one for each group of an intercommunicator.
     pub origins: Vec<Origin>,
-    /// Set if it is an [annex](crate::comm::shadow).
+    /// Set if this is a [shadow communicator](crate::comm::shadow).
     pub parent: Option<CommId>,
-    /// The compound requests that are under way, and those of them that make a group of some members.
+    /// How many tasks are under way, and how many of them are from-group creations.
     pub tasks: usize,
     pub creates_from_group: usize,
     pub listing: Listing,
@@ -114,7 +115,7 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// `sign` makes the signature from the call's number.
+    /// Starts a collective. `sign` makes the signature from the call's number.
     pub fn call(
         &mut self,
         worker: &mut Worker<F>,
@@ -127,7 +128,7 @@ impl<F: Fabric> Comm<F> {
         request
     }
 
-    /// Gives a call its place without running it.
+    /// Numbers and queues a collective without running it.
     #[inline(always)]
     pub fn enqueue(
         &mut self,
@@ -200,7 +201,7 @@ impl<F: Fabric> Comm<F> {
         match frame {
             Frame::Fault(_) => {}
             Frame::Coll(CollFrame::SharedSegment { key }) => self.attach_segment(worker, key),
-            // Its allowance has been lowered, and it has no use for any of what it was lent.
+            // This member's allowance has been lowered, and it has no use for any of its share of the reserve.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })
                 if self.state == CommState::Retired =>
             {
@@ -237,7 +238,7 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// Gives back a left group's memory if nothing is unfinished. Returns whether it did.
+    /// Gives back a left communicator's memory if nothing is unfinished. Returns whether it did.
     pub fn try_retire(&mut self) -> bool {
         let unfinished = self.incoming.waits().next().is_some() || self.outgoing.waits().next().is_some();
         let done = self.state == CommState::Left

@@ -1,4 +1,4 @@
-//! A group's members as this one reaches them: by rank, with every frame numbered.
+//! The peer table: a communicator's state for each peer. It sends frames by rank, and numbers every one.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -24,11 +24,11 @@ pub(crate) struct Channel {
     received: Counts,
     /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
     is_broken: bool,
-    /// The member has left the group, and everything that it sent has arrived.
+    /// The member has left the communicator, and everything that it sent has arrived.
     pub departed: bool,
-    /// The same, but a receive of its own may yet take a message.
+    /// The member will send no more messages, but a receive of its own may yet take one.
     pub only_listens: bool,
-    /// It has said that it is [itself waiting](crate::fault::Answer::Waiting).
+    /// The member has said that it is [itself waiting](crate::fault::Answer::Waiting).
     pub is_waiting: bool,
 }
 
@@ -40,7 +40,7 @@ pub(crate) struct FrameCounts {
 }
 
 impl FrameCounts {
-    /// As the other counts them, once none is on its way.
+    /// The counts as the other member has them, once no frame is on its way.
     pub fn mirrored(self) -> Self {
         Self { sent: self.received, received: self.sent }
     }
@@ -51,12 +51,12 @@ impl Channel {
         FrameCounts { sent: self.sent, received: self.received }
     }
 
-    /// On both lanes together. It wraps.
+    /// The frames sent on both lanes together. The count wraps.
     pub fn frames_sent(&self) -> u32 {
         self.sent[0].wrapping_add(self.sent[1])
     }
 
-    /// Likewise.
+    /// The frames received on both lanes together. The count wraps.
     pub fn frames_received(&self) -> u32 {
         self.received[0].wrapping_add(self.received[1])
     }
@@ -68,7 +68,7 @@ pub(crate) struct PeerTable {
     pub rank: Rank,
     /// Only for members that have been talked to.
     channels: PeerMap<Option<Channel>>,
-    /// What broke each broken one.
+    /// What broke each broken channel.
     breaks: FxHashMap<Rank, Failure>,
     /// How many point-to-point frames have been sent to all members together, and received from them.
     pub posted_frames: u64,
@@ -76,8 +76,8 @@ pub(crate) struct PeerTable {
     /// How many frames of any kind have been received.
     admitted_frames: u64,
     pub is_revoked: bool,
-    /// Whether the caller knows that too. Until then collectives fail with the class of the first cause, so that it does
-    /// not depend on how soon another member revokes.
+    /// Whether the caller knows of the revocation. Until then collectives fail with the class of the first cause, so
+    /// that it does not depend on how soon another member revokes.
     pub is_forewarned: Cell<bool>,
 }
 
@@ -158,7 +158,7 @@ impl PeerTable {
         if self.is_forewarned.get() { error.after_revocation() } else { error }
     }
 
-    /// The same for point to point, which a revocation ends though its peers live.
+    /// Like [`error`](Self::error), for point to point, which a revocation ends though its peers live.
     pub fn message_error<F: Fabric>(&self, worker: &Worker<F>, failure: Failure, call: &str) -> Error {
         let error = self.error(worker, failure, call);
         if self.is_revoked { error.after_revocation() } else { error }
@@ -196,7 +196,7 @@ impl PeerTable {
         self.send_for(Lifetime::Call, worker, (to, lane), frame, payload, bytes);
     }
 
-    /// The same for a payload that may stay as it is for longer.
+    /// Like [`send`](Self::send), for a payload that may stay as it is for longer.
     #[inline(always)]
     pub fn send_for<F: Fabric>(
         &mut self,

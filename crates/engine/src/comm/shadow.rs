@@ -1,26 +1,26 @@
-//! Annexes: hidden duplicates of a group that share its fate.
+//! Shadow communicators: hidden duplicates of a communicator that share its fate.
 //!
-//! A persistent collective runs in an annex of its own, so its calls have their own order, and members may start
-//! several in different orders. Whatever closes an annex closes its parent, and the other way round. Only the parent
-//! announces it, so thousands of annexes make no more news than one.
+//! A persistent collective runs in a shadow communicator of its own, so its calls have their own order, and members may
+//! start several in different orders. Whatever closes a shadow closes its parent, and the other way round. Only the
+//! parent announces it, so thousands of shadows make no more news than one.
 
 use crate::comm::create::Continuation;
 use crate::wire::signature::Signature;
 use crate::{CommId, Engine, Fabric, Request};
 
 impl<F: Fabric> Engine<F> {
-    /// Starts making an annex of `parent`, which ends in [`Outcome::Created`](crate::Outcome::Created).
+    /// Starts making a shadow communicator of `parent`, which ends in [`Outcome::Created`](crate::Outcome::Created).
     pub fn shadow(&mut self, parent: CommId) -> Request {
         let continuation = Continuation::Shadow(self.expect_comm(parent), parent);
         self.after_barrier(parent, Signature::shadowing, continuation)
     }
 
     pub(crate) fn attach(&mut self, shadow: CommId, parent: CommId) {
-        // Frames that came early may have closed the annex already.
+        // Frames that came early may have closed the shadow communicator already.
         self.worker.has_new_comm_error |=
             [shadow, parent].iter().any(|id| self.comms[id].error_state.comm_error.is_some());
         self.with_comm(shadow, |comm, _| (comm.parent, comm.error_state.is_quiet) = (Some(parent), true));
-        // Whatever closes a side reaches the others by way of the whole.
+        // Whatever closes one group's communicator reaches the others by way of the intercommunicator.
         let side = self.side(shadow);
         if let Some(side) = self.comms.get_mut(&side) {
             side.error_state.is_quiet = true;

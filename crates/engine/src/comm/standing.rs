@@ -1,23 +1,23 @@
-//! How far this process has come in each of its groups, for whoever looks on.
+//! How far this process has come in each of its communicators, for diagnosis.
 
 use serde::{Deserialize, Serialize};
 
 use crate::comm::CommState;
 use crate::{CommId, Engine, Fabric};
 
-/// One member's progress in one group.
+/// One member's progress in one communicator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
-    /// The group.
+    /// The communicator.
     pub comm: CommId,
     /// How many of its collectives this member has started.
     pub calls: u64,
-    /// The number of the oldest that has not ended, and that call spelt out.
+    /// The number of the oldest collective that has not ended, and that call spelt out.
     pub pending: Option<(u64, String)>,
 }
 
 impl<F: Fabric> Engine<F> {
-    /// `None` if this process has no such group, or is done with it.
+    /// This process's standing in a communicator. `None` if this process has no such communicator, or is done with it.
     pub fn standing(&self, id: CommId) -> Option<Standing> {
         let collectives = &self.comms.get(&id).filter(|comm| comm.state != CommState::Retired)?.collectives;
         let spell = self.worker.config.describe_operator;
@@ -25,7 +25,7 @@ impl<F: Fabric> Engine<F> {
         Some(Standing { comm: id, calls: collectives.calls, pending })
     }
 
-    /// The same for each group with a collective that has not ended.
+    /// The standing in each communicator with a collective that has not ended.
     pub fn unfinished(&self) -> impl Iterator<Item = Standing> {
         let active_comms = self.active_comms.all(&self.comms);
         active_comms

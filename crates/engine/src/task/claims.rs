@@ -1,7 +1,7 @@
-//! What each member takes a rooted call between two sides to be.
+//! What each member takes a rooted call on an intercommunicator to be.
 //!
 //! Bystanders know neither root nor size, so those cannot ride on a signature that all must share. Instead everybody
-//! gathers everybody's *claim*: the signature that it would have used, with the root as a rank of the whole.
+//! gathers everybody's *claim*: the signature that it would have used, with the root as a rank of both groups together.
 
 use shoal_plan::{Call, Collective, Rank};
 
@@ -15,12 +15,12 @@ const CLAIM_BYTES: usize = size_of::<Signature>();
 pub(super) struct Claims<M> {
     memory: M,
     members: usize,
-    /// The first rank of the second side.
+    /// The first rank of the second group.
     boundary: Rank,
 }
 
 impl<M: Clone> Claims<M> {
-    /// Returns the call that gathers them, too.
+    /// Also returns the call that gathers the claims.
     pub fn new<F: Fabric<Region = M>>(
         fabric: &mut F,
         own: Signature,

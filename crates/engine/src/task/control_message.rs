@@ -1,16 +1,16 @@
-//! Messages that the engine itself writes and reads.
+//! Control messages: point-to-point messages that the engine itself writes and reads.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::{At, Buffer, Engine, Fabric};
 
-/// Room to receive one.
+/// A buffer in which to receive a control message.
 pub(crate) fn blank<F: Fabric>(engine: &mut Engine<F>, bytes: usize) -> Buffer<F::Region> {
     Buffer { memory: engine.worker.fabric.allocate(bytes), bytes }
 }
 
-/// One to send.
+/// Encodes `news` as a control message.
 pub(crate) fn of<F: Fabric>(engine: &mut Engine<F>, news: &impl Serialize) -> Buffer<F::Region> {
     let bytes = postcard::to_allocvec(news).expect("a vector has room");
     let control_message = blank(engine, bytes.len());
@@ -18,7 +18,7 @@ pub(crate) fn of<F: Fabric>(engine: &mut Engine<F>, news: &impl Serialize) -> Bu
     control_message
 }
 
-/// None if it is of another kind.
+/// Decodes a control message. `None` if it is of another kind.
 pub(crate) fn read<F: Fabric, T: DeserializeOwned>(
     engine: &mut Engine<F>,
     control_message: &Buffer<F::Region>,

@@ -1,10 +1,10 @@
 //! Messages on the library's own tags that fail as a collective does, though only some members take part.
 //!
 //! They are all posted at once, so those of successive exchanges match in order. Whatever goes wrong closes the
-//! group, which is how the news reaches members that wait for this one at second hand.
+//! communicator, which is how the news reaches members that wait for this one at second hand.
 //!
-//! Every member calls each exchange, which takes a number among the group's collectives. So a member that has another
-//! collective in that place stalls in it, asks, and is found out.
+//! Every member calls each exchange, which takes a number among the communicator's collectives. So a member that has
+//! another collective in that place stalls in it, asks, and is found out.
 
 use shoal_plan::Rank;
 
@@ -25,15 +25,15 @@ pub struct Subtask<M> {
     pub peer: Rank,
     /// Tells apart messages between the same two members. Those with the same label match in order.
     pub label: u16,
-    /// The data, or room for exactly as much as is sent.
+    /// The data, or a buffer for exactly as much as is sent.
     pub buffer: Buffer<M>,
 }
 
 pub(crate) struct Exchange {
     sends: Vec<Request>,
-    /// Each with the sender, the whole tag and the length that it expects.
+    /// Each receive, with the sender, the whole tag and the length that it expects.
     receives: Vec<(Request, Rank, Tag, usize)>,
-    /// Its result will be the group's verdict.
+    /// If so, the exchange ends with the communicator's error.
     has_failed: bool,
     deadline: StallDeadline,
 }
@@ -43,8 +43,8 @@ fn pattern(sender: Rank, tag: Tag) -> Pattern {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective. A peer
-    /// that gives another `kind` of call closes the group.
+    /// Starts sends and receives that no other receive or probe can match, as a neighbourhood collective. A peer that
+    /// gives another `kind` of call closes the communicator.
     pub fn exchange(
         &mut self,
         comm: CommId,
@@ -121,7 +121,7 @@ impl Exchange {
                         comm.close(worker, comm.peer_table.blame(envelope.source, cause))
                     });
                 }
-                // A broken seal is the one error that has not closed the group yet.
+                // A failed buffer guard is the one error that has not closed the communicator yet.
                 Err(error) if error.kind == ErrorKind::Damaged => engine.with_comm(id, |comm, worker| {
                     if let Some(sender) = error.culprit().and_then(|it| comm.peer_table.group.rank_of(it)) {
                         comm.close(worker, comm.peer_table.blame(sender, Cause::InvalidArgument));
@@ -134,14 +134,14 @@ impl Exchange {
         });
     }
 
-    /// Those whose messages have yet to match.
+    /// The peers whose messages have yet to match.
     fn senders<F: Fabric>(&self, comm: &Comm<F>) -> impl Iterator<Item = Rank> {
         self.receives.iter().filter_map(|&(receive, sender, tag, _)| {
             comm.incoming.is_posted(receive, pattern(sender, tag)).then_some(sender)
         })
     }
 
-    /// Those for which a message is pending.
+    /// The peers for which a message is pending.
     fn receivers<F: Fabric>(&self, comm: &Comm<F>, worker: &Worker<F>) -> impl Iterator<Item = Rank> {
         self.sends.iter().filter_map(|&send| comm.outgoing.receiver_of(&worker.requests, send))
     }
@@ -155,7 +155,7 @@ impl Exchange {
     /// Unlike a receive, an exchange cannot be cancelled, so a peer that has left is a failure at once.
     fn prognosis<F: Fabric>(&self, engine: &Engine<F>, id: CommId) -> Option<Failure> {
         let comm = engine.worker.anybody_spent.then(|| &engine.comms[&id])?;
-        // Only in a group that this member has left does a part fail without closing it.
+        // Only in a communicator that this member has left does a part fail without closing it.
         let own = self.has_failed.then(|| comm.peer_table.blame(comm.peer_table.rank, Cause::Departed));
         let receivers = self.receivers(comm, &engine.worker).filter(|&to| comm.has_taken_all(to));
         let mut peers = receivers.chain(self.senders(comm));

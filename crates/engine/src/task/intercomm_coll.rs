@@ -1,8 +1,8 @@
-//! Collectives between the two sides of a group, as sequences of ordinary ones.
+//! Collectives on an intercommunicator, as sequences of ordinary ones.
 //!
-//! Data crosses in one uneven exchange on the whole, for which only the two ends of a block need know of it. What a
-//! side has in common is reduced to its first member beforehand, in the fixed tree over that side's ranks, or is
-//! spread from there afterwards. So it crosses once.
+//! Data crosses in one vector collective on the *whole*, which is both groups together. Only the two ends of a block
+//! need know of it. What a group (a *side*) has in common is reduced to its first member beforehand, in the fixed tree
+//! over that group's ranks, or is spread from there afterwards. So it crosses once.
 //!
 //! Those stages look alike in many calls. A *roll call* comes first: a barrier under the name of the real call, or for
 //! a rooted one the gathering of [`Claims`]. Another comes last, since only the receiver of a block knows if it fits.
@@ -18,11 +18,11 @@ use crate::{Buffer, CommId, Engine, Fabric, Invocation, Operator, Request};
 /// A member's part in a rooted call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
-    /// It is the root.
+    /// The root: `MPI_ROOT`.
     Root,
-    /// It is on the root's side, and has no data.
+    /// In the root's group, with no data: `MPI_PROC_NULL`.
     Bystander,
-    /// The root is the other side's member with this number.
+    /// The root has this rank in the remote group.
     Facing(Rank),
 }
 
@@ -34,24 +34,24 @@ pub enum Form {
     Listed,
 }
 
-/// A collective between the sides. Counts are the sizes of blocks, one for each member of the other side.
+/// A collective on an intercommunicator. Counts are the sizes of blocks, one for each member of the remote group.
 #[derive(Clone, Debug)]
 pub enum IntercommColl {
     /// The root's input becomes the output of all who face it.
     Broadcast(Role),
     /// The root's output is the inputs of those who face it. Only the root has counts.
     Gather(Role, Form, Counts),
-    /// The reverse.
+    /// The root's input is cut into the outputs of those who face it. Only the root has counts.
     Scatter(Role, Form, Counts),
-    /// Every output is the other side's inputs.
+    /// Every output is the remote group's inputs.
     Allgather(Form, Counts),
-    /// A block of the input goes to each member of the other side, and a block of the output comes from each.
+    /// A block of the input goes to each member of the remote group, and a block of the output comes from each.
     Alltoall(Form, [Counts; 2]),
     /// The root's output is the reduction of the inputs of those who face it. Bystanders have no operator.
     Reduce(Role),
-    /// Every output is the reduction of the other side's inputs.
+    /// Every output is the reduction of the remote group's inputs.
     Allreduce,
-    /// The reduction of the other side's inputs is cut into blocks, here one for each member of this side.
+    /// The reduction of the remote group's inputs is cut into blocks, here one for each member of the local group.
     ReduceScatter(Form, Counts),
 }
 
@@ -89,7 +89,7 @@ impl IntercommColl {
     }
 }
 
-/// Blocks that lie end to end in some memory, each with the number of the other side's member that it is traded with.
+/// Blocks that lie end to end in some memory, each with the remote rank that it is traded with.
 type Blocks<M> = (M, Vec<(Rank, usize)>);
 
 /// One member's stages, as they are being written.
@@ -101,7 +101,7 @@ struct Route<'a, F: Fabric> {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts a collective between the sides of `group`. A buffer that the call does not give this member is empty.
+    /// Starts a collective on the intercommunicator `comm`. A buffer that the call does not give this member is empty.
     pub fn cross(
         &mut self,
         comm: CommId,
@@ -110,7 +110,7 @@ impl<F: Fabric> Engine<F> {
         operator: Option<(Reduction, (OperatorOf<F>, u16))>,
     ) -> Request {
         let mut route = Route { whole: comm, side: self.side(comm), engine: self, stages: Vec::new() };
-        // The sides may cut the same data into elements of different sizes. Each compares its own as it reduces.
+        // The groups may cut the same data into elements of different sizes. Each compares its own as it reduces.
         let code = match operator {
             Some((_, (Operator::User(_), _))) => Signature::ANY_ELEMENTS,
             Some((_, (_, code))) => code,
@@ -161,7 +161,7 @@ impl<F: Fabric> Route<'_, F> {
         Some(claims)
     }
 
-    /// All of a side must give the same list, though only its first member's is put to use.
+    /// All of a group must give the same list, though only its first member's is put to use.
     fn compare_counts(&mut self, name: &str, counts: &Counts) {
         self.roll_call(self.side, Signature::roll_call_of_counts(name, counts.digest()));
     }
@@ -204,7 +204,7 @@ impl<F: Fabric> Route<'_, F> {
         }
     }
 
-    /// Returns where the first member will have the result.
+    /// Adds a reduction within the local group. Returns where the first member will have the result.
     fn reduce(
         &mut self,
         input: Buffer<F::Region>,
@@ -219,7 +219,7 @@ impl<F: Fabric> Route<'_, F> {
     }
 
     /// The first member receives the blocks that `cut` makes of the output, and broadcasts them. If the program might
-    /// write there meanwhile, they land in scratch until they can be [sealed](crate::coll::buffer_guard).
+    /// write there meanwhile, they land in scratch until they can be [guarded](crate::coll::buffer_guard).
     fn trade_and_spread(
         &mut self,
         sent: Blocks<F::Region>,

@@ -1,8 +1,8 @@
-//! Requests that are made of other requests.
+//! Tasks: requests that are made of other requests.
 //!
-//! A compound starts its *parts* like any caller. The engine wakes it in the pass in which one of them ends, so it goes
-//! on while the program computes, and costs nothing meanwhile. A failure, a departure and each beat wake all compounds.
-//! One ends only when all its parts have, since they hold its buffers.
+//! A task starts its *parts* like any caller. The engine wakes it in the pass in which one of them ends, so it goes on
+//! while the program computes, and costs nothing meanwhile. A failure, a departure and each beat wake all tasks. A task
+//! ends only when all its parts have, since they hold its buffers.
 
 mod claims;
 pub(crate) mod control_message;
@@ -68,13 +68,14 @@ impl<M> Work<M> {
         }
     }
 
-    /// Whether its group counts it. The group of a sequel knows of the barrier, which is a collective like any other.
+    /// Whether the task counts in its communicator's `tasks`. The communicator of a continuation knows of the barrier,
+    /// which is a collective like any other.
     fn is_counted(&self) -> bool {
         !matches!(self, Self::Continuation(..))
     }
 }
 
-/// A compound's result, once it has one.
+/// A task's result, once it has one.
 pub(crate) type Ending = Option<Result<Outcome, Error>>;
 
 impl<F: Fabric> Engine<F> {
@@ -85,7 +86,7 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// Has `request` end with `sequel`, once `barrier` has ended.
+    /// Has `request` end with `continuation`, once `barrier` has ended.
     pub(crate) fn follow_up(
         &mut self,
         request: Request,
@@ -100,7 +101,7 @@ impl<F: Fabric> Engine<F> {
         }));
     }
 
-    /// Carries on those that have been woken. Returns whether that started or ended any request.
+    /// Carries on the tasks that have been woken. Returns whether that started or ended any request.
     pub(crate) fn run_tasks(&mut self) -> bool {
         let before = self.worker.requests.history();
         if !self.worker.create_queries.is_empty() {
@@ -141,7 +142,7 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         task.work.awaited(|part| requests.subscribe(part, request));
-        // It may have ended a part of its own, after looking at it and before subscribing.
+        // The task may have ended a part of its own, after looking at it and before subscribing.
         if requests.history() != before {
             requests.woken.push_back(request.index);
         }
@@ -177,7 +178,8 @@ impl<F: Fabric> Engine<F> {
         owners
     }
 
-    /// For a part that cannot be cancelled, and so need not wait for a member that has left.
+    /// Whether a part has ended, after giving it up if it is hopeless. For a part that cannot be cancelled, and so need
+    /// not wait for a member that has left.
     fn has_ended_or_is_given_up(&mut self, part: Request) -> bool {
         if self.worker.anybody_spent {
             self.give_up_if_hopeless([part]);
@@ -185,7 +187,7 @@ impl<F: Fabric> Engine<F> {
         self.is_complete(part)
     }
 
-    /// The error for `call`, if the group is closed.
+    /// The error for `call`, if the communicator is closed.
     fn refusal(&self, comm: CommId, call: &str) -> Option<Error> {
         let comm = &self.comms[&comm];
         Some(comm.peer_table.error(&self.worker, comm.error_state.comm_error?.failure, call))

@@ -16,9 +16,9 @@ pub(crate) struct Pair {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Takes over a send and a receive of `group`. The new request ends when both have, with the receive's outcome.
-    /// If the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, since
-    /// its receiver may be waiting to be told of the error. Only [so many](OVERDRAFTS) copies are kept.
+    /// Takes over a send and a receive of `comm`. The new request ends when both have, with the receive's outcome. If
+    /// the send fails, the receive is withdrawn. If the receive fails, the send goes on from a copy, since its receiver
+    /// may be waiting to be told of the error. Only [so many](OVERDRAFTS) copies are kept.
     pub fn pair(&mut self, comm: CommId, send: Option<Request>, receive: Option<Request>) -> Request {
         let pair = Pair { comm, send, receive, result: Ok(Outcome::Done), receive_failed_at: None };
         self.begin(comm, Work::Pair(pair))

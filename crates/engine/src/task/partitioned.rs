@@ -27,7 +27,7 @@ pub struct Channel<M> {
 
 pub(crate) struct Partitioned<M> {
     channel: Channel<M>,
-    /// `None` once it has been abandoned.
+    /// `None` once the send has been abandoned.
     data: Option<Buffer<M>>,
     /// Made as soon as all its parts are ready.
     guard: Option<BufferGuard>,
@@ -55,7 +55,7 @@ impl<F: Fabric> Engine<F> {
         Channel { to, invitation, invited }
     }
 
-    /// Starts a send that waits for `ready`, a [pledge](Self::start_grequest) that it takes over.
+    /// Starts a send that waits for `ready`, a [generalized request](Self::start_grequest) that it takes over.
     pub fn send_partitioned(
         &mut self,
         comm: CommId,

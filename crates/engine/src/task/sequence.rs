@@ -1,8 +1,8 @@
-//! One collective after another.
+//! Sequences: tasks that run one collective after another.
 //!
-//! Every stage is numbered and queued at once, and *held* at the head of its lane until the one before has ended.
-//! So each has the same place in its group's order of calls on every member, whatever is started meanwhile. A held
-//! stage also counts as a stalled call, so the whole group is watched from the beginning.
+//! Every stage is numbered and queued at once, and *held* at the head of its lane until the one before has ended. So
+//! each has the same place in its communicator's order of calls on every member, whatever is started meanwhile. A held
+//! stage also counts as a stalled call, so the whole communicator is watched from the beginning.
 
 use std::collections::VecDeque;
 
@@ -14,13 +14,13 @@ use crate::{CommId, Engine, Fabric, Invocation, Outcome, Request};
 
 pub(crate) struct Sequence<M> {
     call: &'static str,
-    /// The stages that have not ended, each with its group. Only the first is not held.
+    /// The stages that have not ended, each with its communicator. Only the first is not held.
     stages: VecDeque<(CommId, Request)>,
-    /// What the first stage gathers, and that stage's number. The others run only if they agree.
+    /// What the first stage gathers, and that stage's number. The other stages run only if the claims agree.
     claims: Option<(Claims<M>, u64)>,
 }
 
-/// A collective, on the sequence's group or on this member's side of it.
+/// A collective, on the sequence's communicator or on that of its local group.
 pub(super) struct Stage<F: Fabric> {
     pub comm: CommId,
     pub invocation: Invocation<F>,
@@ -46,7 +46,7 @@ impl<F: Fabric> Engine<F> {
         mut stages: Vec<Stage<F>>,
         claims: Option<Claims<F::Region>>,
     ) -> Request {
-        // The group of a side is not told that the whole is closed, so it would not refuse.
+        // The local group's communicator is not told that the intercommunicator is closed, so it would not refuse.
         if self.comms[&comm].error_state.comm_error.is_some() {
             stages.retain(|stage| stage.comm == comm);
         }
@@ -101,7 +101,8 @@ impl<M: Clone> Sequence<M> {
         let error = engine.refusal(whole, self.call)?;
         for (id, stage) in self.stages.drain(..) {
             if !engine.is_complete(stage) {
-                // The others of this side do likewise when they hear of the whole's verdict, which names the cause.
+                // The rest of the local group do likewise when they hear of the intercommunicator's error, which names
+                // the cause.
                 engine.with_comm(id, |side, worker| side.abandon_calls(worker));
             }
             engine.take(stage);
@@ -113,7 +114,7 @@ impl<M: Clone> Sequence<M> {
         self.stages.front().inspect(|&&(comm, stage)| engine.release(comm, stage));
     }
 
-    /// What has closed this member's side, in the ranks of the whole.
+    /// What has closed the local group's communicator, in the intercommunicator's ranks.
     fn failure_on_side<F: Fabric>(&self, engine: &Engine<F>, whole: CommId) -> Option<Failure> {
         let &(side, _) = self.stages.iter().find(|stage| stage.0 != whole)?;
         let Failure { cause, culprit, witness } = engine.comms[&side].error_state.comm_error?.failure;

@@ -5,7 +5,7 @@ use crate::{CommId, Engine, Fabric, Outcome, Request};
 
 pub(crate) struct Watch {
     buffer: u32,
-    /// Those that may not have ended.
+    /// The sends that may not have ended.
     sends: Vec<Request>,
 }
 
@@ -18,7 +18,7 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl Watch {
-    /// It waits for one at a time.
+    /// The task waits for one send at a time.
     pub fn parts(&self) -> impl Iterator<Item = Request> {
         self.sends.last().copied().into_iter()
     }

@@ -1,15 +1,16 @@
-//! Making a group without the rest of its parent.
+//! `MPI_Comm_create_group` and the `_from_group` calls: making a communicator without the rest of its parent. Such a
+//! call is a *from-group creation*.
 //!
-//! A frame for an unknown group is kept only while some group is expected, so nobody may found this one before all
-//! its members are in the call. They report up a tree, by messages on the parent. The root then coins a name, which
-//! comes down the same way.
+//! A frame for an unknown communicator is kept only while some communicator is expected, so nobody may create this one
+//! before all its members are in the call. They report up a tree, by messages on the parent. The root then picks a
+//! context id, which comes down the same way.
 //!
 //! A failure closes the parent, as in any collective. But the [whole job](CommId::JOB) must serve again, however many
-//! have failed. There bad news takes the place of whichever letters a member still owes. So each call sends exactly one
-//! each way along every edge of the tree, and none can be taken for a later call's.
+//! have failed. There bad news takes the place of whichever control messages a member still owes. So each call sends
+//! exactly one each way along every edge of the tree, and none can be taken for a later call's.
 //!
-//! After a while each member that waits calls the [roll](super::roll_call). One that has left may have taken part, unless this
-//! member, or the one above it, has yet to report.
+//! After a while each member that waits starts a [roll call](super::roll_call). A member that has left may have taken
+//! part, unless this member, or the one above it, has yet to report.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,16 +35,17 @@ use crate::{Buffer, CommId, Engine, Fabric, Group, Outcome, Process, Request, Se
 
 pub(crate) const CALL: &str = "making a group";
 
-/// A parent may be the bridge of a connection too, whose tag may be the same. This is above all that a program can give.
+/// Added to the call's tag, to put it above all that a program can give. The parent may also be the peer communicator
+/// of an `MPI_Intercomm_create` with the same tag.
 const FIRST_TAG_IN_PARENT: Tag = 1 << 32;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct CreateReply {
     name: u64,
-    /// Of what its author takes to be the members and the tag.
+    /// A digest of what the sender takes to be the members and the tag.
     digest: u64,
     origin: Origin,
-    /// The highest that any member has given the call.
+    /// The largest sequence number that any member has for this creation.
     place: Place,
 }
 
@@ -52,17 +54,17 @@ type News = Result<CreateReply, Failure>;
 pub(crate) struct CreateFromGroup<M> {
     group: Arc<Group>,
     pub address: Address,
-    /// This member's own, until one comes from above.
+    /// This member's own reply, until one comes down the tree.
     reply: CreateReply,
     pending_create: PendingCreate,
     /// The neighbours in the tree that have yet to be heard.
     unheard: Vec<Neighbour<M>>,
-    /// Those that are still owed a letter.
+    /// The neighbours in the tree that are still owed a control message.
     above: Option<Rank>,
     below: Vec<Rank>,
     /// Whether the parent was closed before the call.
     was_closed: bool,
-    /// What had been announced of the parent before the call.
+    /// The parent's failures that had been announced before the call.
     old_failures: Vec<Failure>,
     create_queries: Schedule,
     deadline: StallDeadline,
@@ -79,8 +81,8 @@ struct Neighbour<M> {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts making a group of some members of `parent`, this one among them, which ends in [`Outcome::Created`].
-    /// The others do not call. Calls that are under way together differ in `tag`.
+    /// Starts making a communicator of some members of `parent`, this one among them, which ends in
+    /// [`Outcome::Created`]. The others do not call. Calls that are under way together differ in `tag`.
     pub fn create_from_group(&mut self, parent: CommId, group: Arc<Group>, tag: Tag) -> Request {
         let title = Title { members: group.digest(0), tag };
         let digest = group.digest(tag);
@@ -143,7 +145,7 @@ impl<F: Fabric> Engine<F> {
         Neighbour { rank, is_below, receive, control_message }
     }
 
-    /// The failures that members of a group are telling each other of.
+    /// The failures that members of a communicator are telling each other of.
     fn announced(&self, id: CommId) -> impl Iterator<Item = Failure> {
         self.worker
             .view
@@ -164,7 +166,7 @@ impl<M: Clone> CreateFromGroup<M> {
     pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, parent: CommId) -> Ending {
         let heard = self.listen(engine, parent);
         if heard.is_ok() && self.create_queries.take_turn(engine.worker.clock) {
-            self.remind(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
+            self.send_queries(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
         }
         let result = match heard {
             Ok(()) if self.unheard.iter().any(|neighbour| neighbour.is_below) => return None,
@@ -186,7 +188,7 @@ impl<M: Clone> CreateFromGroup<M> {
             Err(failure) => {
                 self.give_up(engine, parent, failure);
                 let error = engine.comms[&parent].peer_table.error(&engine.worker, failure, CALL);
-                engine.miscarry(self.reply.origin, &error);
+                engine.remember_failed_create(self.reply.origin, &error);
                 Err(error)
             }
         };
@@ -200,28 +202,28 @@ impl<M: Clone> CreateFromGroup<M> {
         Some(result)
     }
 
-    fn remind<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
+    fn send_queries<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
         let (name, has_parent) = (self.departed_member.map(|_| self.reply.name), parent != CommId::JOB);
         let departed_member = self.departed_member.map(|rank| engine.group(parent).process(rank));
         let is_overdue = self.deadline.is_overdue(&engine.worker);
         let question = CreateQuestion { name, departed_member, is_stuck, is_overdue, has_parent };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || departed_member.is_some() || !has_parent)
         {
-            engine.remind(self.address, neighbour.rank, question);
+            engine.send_query(self.address, neighbour.rank, question);
         }
     }
 
-    /// Takes in the letters that have come, and finds out whether the others still can.
+    /// Takes in the control messages that have come, and finds out whether the others still can.
     fn listen<F: Fabric<Region = M>>(
         &mut self,
         engine: &mut Engine<F>,
         parent: CommId,
     ) -> Result<(), Failure> {
         let waited = self.deadline.waited(&engine.worker);
-        let intercomm_coll =
-            |it: &Neighbour<M>| engine.intercomm_coll_with(self.address, it.rank, it.receive, waited);
+        let crossed_call =
+            |it: &Neighbour<M>| engine.crossed_call_with(self.address, it.rank, it.receive, waited);
         self.obstacle(engine, parent)
-            .or_else(|| self.unheard.iter().find_map(intercomm_coll))
+            .or_else(|| self.unheard.iter().find_map(crossed_call))
             .map_or(Ok(()), Err)?;
         while let Some(index) =
             self.unheard.iter().position(|neighbour| engine.is_complete(neighbour.receive))
@@ -272,8 +274,8 @@ impl<M: Clone> CreateFromGroup<M> {
         Some(comm.blame_departed_member(departed_member, &self.reply.origin))
     }
 
-    /// What has closed the parent, if that concerns the new group. The job's group has only its first verdict, and no later
-    /// news need come by way of the tree, where a member that computes would hold it up.
+    /// What has closed the parent, if that concerns the new communicator. The job's communicator keeps only its first
+    /// error, and no later news need come by way of the tree, where a member that computes would hold it up.
     fn obstacle<F: Fabric<Region = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
         let comm = &engine.comms[&parent];
         let Some(comm_error) = comm.error_state.comm_error else {
@@ -322,15 +324,15 @@ impl<M: Clone> CreateFromGroup<M> {
     fn give_up<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, failure: Failure) {
         let is_crossed = failure.cause == Cause::Crossed;
         if is_crossed {
-            self.remind(engine, parent, true);
+            self.send_queries(engine, parent, true);
             let peers: Vec<_> = self.unheard.iter().map(|it| engine.group(parent).process(it.rank)).collect();
             engine.reject_crossed_calls(self.address, &peers);
         }
         if parent == CommId::JOB {
             self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
-            // A neighbour that rejects the call must use up those letters.
+            // A neighbour that rejects the call must use up those control messages.
             if !is_crossed {
-                self.remind(engine, parent, false);
+                self.send_queries(engine, parent, false);
             }
         } else {
             engine.with_comm(parent, |comm, worker| comm.close(worker, failure));

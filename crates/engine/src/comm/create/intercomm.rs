@@ -1,9 +1,10 @@
-//! Joining two groups, whose leaders share a third, into one group with two sides.
+//! `MPI_Intercomm_create`: joining two groups, whose leaders share a peer communicator, into an intercommunicator. Such
+//! a call is a *connection*.
 //!
-//! Each group holds a barrier, after which all its members expect the new group. The leaders swap introductions, and
-//! each broadcasts the sum of them. A barrier on the new group ends it. Bad news takes the same way as good, so a
-//! failure in one group reaches the other without closing it. A leader that cannot or does not yet pass it on is
-//! [reminded](super::query).
+//! Each group holds a barrier, after which all its members expect the intercommunicator. The leaders swap
+//! introductions, and each broadcasts the two together. A barrier on the intercommunicator ends the call. Bad news
+//! takes the same way as good, so a failure in one group reaches the other without closing it. A leader that cannot or
+//! does not yet pass it on is sent [queries](super::query).
 //!
 //! A member that computes holds up its group's barrier, but not bad news. The leader listens from the start, and if
 //! the barrier has stalled it [spreads](crate::comm::create::intercomm_failure) the news. The two collectives then end in the background.
@@ -32,15 +33,16 @@ const CALL: &str = "joining two groups";
 /// How a leader reaches the other.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerComm {
-    /// A group that both are in.
+    /// A communicator that both leaders are in.
     pub comm: CommId,
-    /// The other's rank in it.
+    /// The other leader's rank in `comm`.
     pub peer: Rank,
     /// Calls that are under way together differ in this.
     pub tag: Tag,
 }
 
-/// One side of the new group, or both. The side that has coined the lower name comes first, and names the whole.
+/// One group of the intercommunicator, or both. The group whose leader picked the lower context id comes first, and
+/// that id names the intercommunicator.
 #[derive(Serialize, Deserialize)]
 struct Introduction {
     name: u64,
@@ -55,16 +57,17 @@ pub(crate) struct Connection<M> {
     peer_comm: Option<PeerComm>,
     /// The outsider that this member takes to be the other leader.
     named: Option<Process>,
-    /// Its number among the group's connections.
+    /// This call's number among the local communicator's connections.
     number: u64,
-    /// What a leader has coined.
+    /// The context id that this member picked, if it is the leader.
     name: u64,
     origin: Origin,
-    /// The broadcast.
+    /// The buffer of the leader's broadcast.
     control_message: Buffer<M>,
     /// The other leader's introduction, which may still arrive after this one has given up.
     theirs: Buffer<M>,
-    /// Held until the leader has news. Meanwhile it tells the leader of failures in its own group.
+    /// The broadcast, which is held until the leader has news. Meanwhile it tells the leader of failures in its own
+    /// group.
     broadcast: Request,
     phase: Phase,
     deadline: StallDeadline,
@@ -89,8 +92,9 @@ enum Phase {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts joining `group` to another that does likewise, which ends in [`Outcome::Created`]. The leader must have
-    /// a bridge. Another member's says only who [may be told](crate::comm::create::intercomm_failure) of a failure while the leader is late.
+    /// Starts joining the group of `comm` to another that does likewise, which ends in [`Outcome::Created`]. The leader
+    /// must have a `peer_comm`. Another member's says only who [may be told](crate::comm::create::intercomm_failure) of
+    /// a failure while the leader is late.
     pub fn connect(&mut self, comm: CommId, leader: Rank, peer_comm: Option<PeerComm>) -> Request {
         let named = peer_comm.map(|peer_comm| self.group(peer_comm.comm).process(peer_comm.peer));
         let named = named.filter(|&process| self.group(comm).rank_of(process).is_none());
@@ -138,7 +142,8 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    /// Stands in for a connection of `group` whose arguments were invalid here. It is given the leader if that was valid.
+    /// Stands in for a connection of `comm` whose arguments were invalid here. It is given the leader if that was
+    /// valid.
     pub fn decline_connection(&mut self, comm: CommId, leader: Option<Rank>) {
         self.reject(comm);
         self.with_comm(comm, |comm, worker| {
@@ -151,7 +156,7 @@ impl<F: Fabric> Engine<F> {
 }
 
 impl<M> Connection<M> {
-    /// Whether it swaps letters with `peer` by this address.
+    /// Whether this call swaps control messages with `peer` by this address.
     pub fn swaps_with(&self, address: Address, peer: Rank) -> bool {
         self.peer_comm.is_some_and(|it| it.address() == address && it.peer == peer)
     }
@@ -175,7 +180,7 @@ impl<M: Clone> Connection<M> {
                         let error = self.early_error(engine, comm, receive)?;
                         engine.detach(barrier);
                         engine.detach(self.broadcast);
-                        engine.miscarry(self.origin, &error);
+                        engine.remember_failed_create(self.origin, &error);
                         engine.stop_expecting(PendingCreate::Joint);
                         return Some(Err(error));
                     }
@@ -183,15 +188,15 @@ impl<M: Clone> Connection<M> {
                 // The receive stays posted, or the answer would be taken for that of a later call.
                 &Phase::Swapping { pair, .. } if engine.is_complete(self.broadcast) => {
                     let peer_comm = self.peer_comm?;
-                    engine.remind(peer_comm.address(), peer_comm.peer, CreateQuestion::default());
+                    engine.send_query(peer_comm.address(), peer_comm.peer, CreateQuestion::default());
                     engine.detach(pair);
                     Phase::Announcing
                 }
                 Phase::Swapping { pair, ours } => {
                     engine.give_up_if_hopeless([*pair]);
                     let peer_comm = self.peer_comm?;
-                    let intercomm_coll = peer_comm.intercomm_coll(engine, *pair, &self.deadline);
-                    let swapped = match intercomm_coll.map(Err).or_else(|| engine.peek(*pair)) {
+                    let crossed_call = peer_comm.crossed_call(engine, *pair, &self.deadline);
+                    let swapped = match crossed_call.map(Err).or_else(|| engine.peek(*pair)) {
                         Some(swapped) => swapped,
                         None => {
                             let forecast = peer_comm.forecast(
@@ -211,7 +216,8 @@ impl<M: Clone> Connection<M> {
                 Phase::Announcing => {
                     let announced = engine.take(self.broadcast)?;
                     let created = announced.and_then(|_| self.found(engine));
-                    let created = created.inspect_err(|error| engine.miscarry(self.origin, error));
+                    let created =
+                        created.inspect_err(|error| engine.remember_failed_create(self.origin, error));
                     engine.stop_expecting(PendingCreate::Joint);
                     match created {
                         Ok(joint) => {
@@ -267,7 +273,7 @@ impl<M: Clone> Connection<M> {
         }
         engine.give_up_if_hopeless([receive]);
         let error = match peer_comm
-            .intercomm_coll(engine, receive, &self.deadline)
+            .crossed_call(engine, receive, &self.deadline)
             .map(Err)
             .or_else(|| engine.peek(receive))
         {
@@ -306,7 +312,7 @@ impl PeerComm {
         Address { comm: self.comm, tag: self.tag, members: None }
     }
 
-    /// Starts receiving the other leader's letter.
+    /// Starts receiving the other leader's control message.
     fn listen<F: Fabric>(self, engine: &mut Engine<F>, control_message: &Buffer<F::Region>) -> Request {
         let pattern = self.address().pattern(self.peer);
         engine.clear_invalid_creates(self.address(), self.peer);
@@ -321,7 +327,7 @@ impl PeerComm {
         engine.with_comm(self.comm, |comm, worker| comm.send(worker, address, control_message).0)
     }
 
-    /// What the other leader has said, given how the receive of its letter has ended.
+    /// What the other leader has said, given how the receive of its control message has ended.
     fn read<F: Fabric>(
         self,
         engine: &mut Engine<F>,
@@ -338,7 +344,8 @@ impl PeerComm {
         read(engine, control_message)
     }
 
-    /// Reminds the other leader, and returns the error that it has foretold, if any. This one has coined `name`.
+    /// Queries the other leader, and returns the error that it has forecast, if any. `name` is this leader's context
+    /// id.
     fn forecast<F: Fabric>(
         self,
         engine: &mut Engine<F>,
@@ -347,7 +354,7 @@ impl PeerComm {
         create_queries: &mut Schedule,
     ) -> Option<Error> {
         if let Some((_, finding)) = engine.create_queries.forecast.take_if(|forecast| forecast.0 == name) {
-            // In the bridge's ranks, which the program knows, if it has them.
+            // Use the peer communicator's ranks, which the program knows, if both processes are in it.
             let (peer_comm, failure) = (&engine.comms[&self.comm].peer_table, finding.failure);
             return Some(match [failure.culprit, failure.witness].map(|it| peer_comm.group.rank_of(it)) {
                 [Some(culprit), Some(witness)] => {
@@ -366,13 +373,14 @@ impl PeerComm {
                 is_overdue,
                 ..CreateQuestion::default()
             };
-            engine.remind(self.address(), self.peer, question);
+            engine.send_query(self.address(), self.peer, question);
         }
         None
     }
 
-    /// The error, if the other leader waits for this one in another call. It then tells that one, and rejects that call.
-    fn intercomm_coll<F: Fabric>(
+    /// The error, if the other leader waits for this one in another call. This leader then tells the other, and rejects
+    /// that call.
+    fn crossed_call<F: Fabric>(
         self,
         engine: &mut Engine<F>,
         receive: Request,
@@ -380,8 +388,12 @@ impl PeerComm {
     ) -> Option<Error> {
         let Self { comm, peer, .. } = self;
         let failure =
-            engine.intercomm_coll_with(self.address(), peer, receive, deadline.waited(&engine.worker))?;
-        engine.remind(self.address(), peer, CreateQuestion { is_stuck: true, ..CreateQuestion::default() });
+            engine.crossed_call_with(self.address(), peer, receive, deadline.waited(&engine.worker))?;
+        engine.send_query(
+            self.address(),
+            peer,
+            CreateQuestion { is_stuck: true, ..CreateQuestion::default() },
+        );
         engine.reject_crossed_calls(self.address(), &[engine.group(comm).process(peer)]);
         Some(engine.comms[&comm].peer_table.error(&engine.worker, failure, CALL))
     }

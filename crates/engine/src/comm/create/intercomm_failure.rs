@@ -1,10 +1,10 @@
 //! What a group's members tell each other of a failed [connection](crate::Engine::connect), while some of them compute.
 //!
-//! The engines pass these on, so neither waits for anybody's program:
+//! The engines pass on two kinds of news, so neither waits for anybody's program:
 //!
-//! - A member whose call has failed tells the leader. One that has yet to come then knows which group it is to bring.
-//!   If the member's arguments name the other leader, no third one is told of it. They need not be right, so that may
-//!   put an error off, but never causes one.
+//! - A member whose call has failed tells the leader. A leader that has yet to come then knows which group it is to
+//!   bring. If the member's arguments name the other leader, no third one is told of it. The arguments need not be
+//!   right, so that may put an error off, but never causes one.
 //! - A leader that has bad news from the other group spreads the call's *doom*, by a binary tree of the ranks.
 
 use std::collections::BTreeMap;
@@ -18,37 +18,39 @@ use crate::limits::{FORETOLD_CONNECTIONS, LEADERS_INFORMANTS};
 use crate::worker::Worker;
 use crate::{Fabric, Process};
 
-/// Connections are numbered from 1 in each group.
+/// A communicator's record of its connections, which are numbered from 1.
 #[derive(Default)]
 pub(crate) struct Joining {
     calls: u64,
-    /// The last that is known to be doomed, and why.
+    /// The last connection that is known to be doomed, and why.
     doom: Option<(u64, Finding)>,
-    /// Those that this member has yet to lead, and that have failed for another.
+    /// The connections that this member has yet to lead, and that have failed for another member.
     failed: BTreeMap<u64, Failed>,
 }
 
 struct Failed {
-    /// How many requests had been made when it was last reported.
+    /// How many requests had been made when the failure was last reported.
     told_at: u64,
     /// The other leader, if a member has named one.
     named: Option<Process>,
 }
 
 impl Joining {
-    /// Returns its number.
+    /// Counts a new connection, and returns its number.
     pub fn count_call(&mut self) -> u64 {
         self.calls += 1;
         self.failed.remove(&self.calls);
         self.calls
     }
 
-    /// For a call that has not gathered. If a leader has gone on to a later one, this one has failed too.
+    /// Why a call whose barrier has not ended must fail. If a leader has gone on to a later one, this one has failed
+    /// too.
     pub fn doom_of(&self, number: u64) -> Option<Finding> {
         self.doom.filter(|doom| doom.0 >= number).map(|doom| doom.1)
     }
 
-    /// Those that may be with `peer`, which this member has yet to lead and has been told of since it made so many requests.
+    /// Counts the failed connections that this member has yet to lead, that may be with `peer`, and that were reported
+    /// after it had made `requests` requests.
     pub fn count_failed_calls(&self, peer: Process, requests: u64) -> usize {
         self.failed
             .values()

@@ -1,8 +1,10 @@
-//! Calls that make a group, which this process has left because its arguments were invalid.
+//! Invalid creations: calls that make a communicator, which this process has *rejected* because its arguments were
+//! invalid.
 //!
-//! Calls match in order, so a rejected one must still use up one letter each way on each of its edges. To *play* it to a
-//! peer is to take that peer's letter and send an empty one. It is played to whoever [reminds](super::query) this
-//! process, and at the latest before this process makes a call that could be the same one again.
+//! Calls match in order, so a rejected one must still use up one control message each way on each of its edges. To
+//! *play* it to a peer is to take that peer's message and send an empty one. It is played to whoever
+//! [queries](super::query) this process, and at the latest before this process makes a call that could be the same one
+//! again.
 //!
 //! That needs to know which call it was. If the invalid argument is one that names the call, any guess could put later calls
 //! out of step. So the process *bars* every call that fits the valid arguments, for good: it refuses to make one, and plays a
@@ -22,14 +24,14 @@ use crate::{
     CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request, SendMode, Tag, hash,
 };
 
-/// Which call a letter belongs to. Only those of a muster go by the job's group.
+/// Which call a control message belongs to. Only those of a from-group creation go by the job's communicator.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Address {
     pub comm: CommId,
-    /// The call's own, which a muster with a parent moves out of the way of connections.
+    /// The call's tag. A from-group creation with a parent moves it out of the range that connections use.
     pub tag: Tag,
-    /// Their digest, in a muster of the job. Not all need make a call that fails, and its letters must not reach the next,
-    /// which has the same tag and fewer members.
+    /// The members' digest, in a from-group creation on the job's communicator. Not all members need make a call that
+    /// fails, and its messages must not reach the next call, which has the same tag and fewer members.
     pub members: Option<u64>,
 }
 
@@ -38,7 +40,7 @@ impl Address {
         create_tag(self.members.map_or(self.tag, |members| hash((members, self.tag))))
     }
 
-    /// What matches the letters of `peer`.
+    /// The pattern that matches the control messages of `peer`.
     pub fn pattern(self, peer: Rank) -> Pattern {
         Pattern { source: Some(peer), tag: Some(self.control_message_tag()) }
     }
@@ -47,9 +49,9 @@ impl Address {
 /// The parts of a [`PeerComm`](crate::task::PeerComm) that were valid.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PartialPeerComm {
-    /// A group that both leaders are in.
+    /// A communicator that both leaders are in.
     pub comm: Option<CommId>,
-    /// The other's rank, counted within its side if that group has two.
+    /// The other leader's rank, counted within its own group if `comm` is an intercommunicator.
     pub peer: Option<Rank>,
     /// The call's tag.
     pub tag: Option<Tag>,
@@ -62,7 +64,7 @@ struct Clues {
     comm: Option<CommId>,
     peer: Option<Rank>,
     tag: Option<Tag>,
-    /// Known only for a muster.
+    /// The members' digest. Known only for a from-group creation.
     members: Option<u64>,
 }
 
@@ -84,9 +86,9 @@ impl Clues {
 }
 
 struct InvalidCreate {
-    /// They are complete.
+    /// Which call it was. These clues are complete.
     clues: Clues,
-    /// The positions of those to whom it is no longer owed.
+    /// The sorted indices of the peers to which the rejection is no longer owed.
     settled: RangeSet,
     /// The program never made this call, but a peer waited in it. Other members may not have made it either.
     is_presumed: bool,
@@ -95,7 +97,7 @@ struct InvalidCreate {
 
 #[derive(Default)]
 pub(crate) struct InvalidCreates {
-    /// The latest last.
+    /// Oldest first.
     list: VecDeque<InvalidCreate>,
     bars: Vec<Clues>,
 }
@@ -107,7 +109,8 @@ impl InvalidCreate {
 }
 
 impl InvalidCreates {
-    /// For each rejected muster with this title, since the last that succeeded, to whom it is no longer owed and when it was made.
+    /// For each rejected from-group creation with this title, since the last that succeeded, to whom it is no longer
+    /// owed and when it was made.
     pub(crate) fn of_creates_from_group(&self, title: Title) -> impl Iterator<Item = (&RangeSet, Duration)> {
         self.list
             .iter()
@@ -119,7 +122,8 @@ impl InvalidCreates {
         self.list.retain(|it| !it.is_create_from_group_with(title));
     }
 
-    /// None may be forgotten. So once there are too many, it bars all musters or all connections.
+    /// Bars the calls that fit `clues`. No bar may be forgotten, so once there are too many, this bars all from-group
+    /// creations or all connections.
     fn bar(&mut self, clues: Clues) {
         let all = Clues {
             comm: clues.comm.filter(|_| clues.is_create_from_group()),
@@ -134,8 +138,9 @@ impl InvalidCreates {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Stands in for a [muster](Self::create_from_group) of the whole job whose arguments were invalid here, so that whoever waits
-    /// for this process in it gets an error. It is given those that were valid.
+    /// Stands in for a [from-group creation](Self::create_from_group) on the job's communicator whose arguments were
+    /// invalid here, so that whoever waits for this process in it gets an error. It is given the arguments that were
+    /// valid.
     pub fn reject_create_from_group(&mut self, group: Option<&Group>, tag: Option<Tag>) {
         if group.is_none_or(|group| group.rank_of(self.config().me).is_some()) {
             let members = group.map(|group| group.digest(0));
@@ -143,12 +148,13 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The same for a [connection](Self::connect) that this process leads, or might have been meant to.
+    /// Stands in for a [connection](Self::connect) with invalid arguments that this process leads, or might have been
+    /// meant to.
     pub fn reject_connection(&mut self, PartialPeerComm { comm, peer, tag }: PartialPeerComm) {
         self.remember_invalid_create(Clues { comm, peer, tag, members: None }, false);
     }
 
-    /// A call of this process has failed for being crossed. Whichever other calls `peers` wait in, it will not make.
+    /// Rejects the other calls in which `peers` wait, after a call of this process has failed for being crossed.
     pub(crate) fn reject_crossed_calls(&mut self, own: Address, peers: &[Process]) {
         let mut rejected = vec![own];
         for (address, waiter) in self.unanswered_waiters() {
@@ -188,19 +194,21 @@ impl<F: Fabric> Engine<F> {
                 self.play_if_owed(address, waiter);
             }
         }
-        // Those who were waiting have made the call for certain.
+        // The peers that were waiting have made the call for certain.
         if is_presumed && let Some(invalid_create) = self.invalid_creates.list.back_mut() {
             invalid_create.is_presumed = true;
         }
     }
 
-    /// Whether this process takes no part in such calls with `peer`. One that another thread had begun is left to end.
+    /// Whether this process takes no part in such calls with `peer`. A call that another thread had begun is left to
+    /// end.
     pub(crate) fn is_barred(&self, address: Address, peer: Rank) -> bool {
         self.invalid_creates.bars.iter().any(|bar| bar.fit(address, self.rank_in_side(address.comm, peer)))
             && !self.is_in_call(address, peer)
     }
 
-    /// A request on `group` that has failed, in place of a call that is barred. The error says to give another `argument`.
+    /// A request on `comm` that has failed, in place of a call that is barred. The error says to give another
+    /// `argument`.
     pub(crate) fn refuse_barred(&mut self, comm: CommId, call: &str, argument: &str) -> Request {
         let reason = format!(
             "the other ranks could take it for an earlier call whose arguments were wrong, so it needs another {argument}"
@@ -210,12 +218,13 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// Plays what is owed to `peer`, before a call with it.
+    /// Sends `peer` an empty message for each creation that this process rejected, so that later ones match.
     pub(crate) fn clear_invalid_creates(&mut self, address: Address, peer: Rank) {
         while self.play_if_owed(address, peer) {}
     }
 
-    /// This process has mustered `members`. So those who have not asked for a presumed rejection never made that call.
+    /// This process has created a communicator of `group`. So its members that have not asked for a presumed rejection
+    /// never made that call.
     pub(crate) fn settle_among(&mut self, group: &Group) {
         for invalid_create in self.invalid_creates.list.iter_mut().filter(|it| it.is_presumed) {
             invalid_create.settled.add(group.sorted_indices(&self.worker.everybody));
@@ -253,7 +262,7 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
-/// Whether the letter that a receive has got says that its sender rejected the call.
+/// Whether a received control message says that its sender rejected the call.
 pub(crate) fn is_invalid_create(received: &Outcome) -> bool {
     matches!(received, Outcome::Received(envelope) if envelope.bytes == 0)
 }

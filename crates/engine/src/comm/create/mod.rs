@@ -1,7 +1,10 @@
-//! How groups begin and end.
+//! Creating and freeing communicators, and their context ids.
 //!
-//! A member that is done first may send to a new group before another has it. So everybody *expects* the group before
-//! entering the call that makes it, and keeps frames for unknown groups for as long.
+//! A member that is done first may send to a new communicator before another has it. So everybody *expects* the
+//! communicator before entering the call that makes it, and keeps frames for unknown communicators for as long.
+//!
+//! Duplicates and splits are made here. [`from_group`] has `MPI_Comm_create_group`, and [`intercomm`] has
+//! `MPI_Intercomm_create`. The other modules deal with creations that stall or fail.
 
 pub(crate) mod failed;
 pub(crate) mod from_group;
@@ -20,7 +23,7 @@ use crate::limits::RETIRED_COMMS;
 use crate::wire::signature::Signature;
 use crate::{CommId, Engine, Error, Fabric, Group, Invocation, Outcome, Request};
 
-/// A coined name is a process's number, and below it a count of this many bits.
+/// A context id is a process's number, and below it a count of this many bits.
 const CONTEXT_COUNT_BITS: u32 = 40;
 
 /// What follows a hidden barrier or agreement.
@@ -30,14 +33,14 @@ pub(crate) enum Continuation {
     Decline(Expected, Arc<Group>),
     /// An agreement whose result this member does not want.
     Discard,
-    /// With its parent.
+    /// A shadow communicator, with its parent.
     Shadow(Expected, CommId),
-    /// A group takes another algorithm.
+    /// A communicator takes another algorithm.
     Choose(CommId, Option<String>),
     Finalize,
 }
 
-/// A group that is being made. Other members may finish first and send to it.
+/// A communicator that is being made. Other members may finish first and send to it.
 #[derive(Debug)]
 #[must_use = "it ends with create_group or forgo_group"]
 pub struct Expected {
@@ -45,12 +48,12 @@ pub struct Expected {
     number: u64,
 }
 
-/// What a process knows beforehand of a group that it is making.
+/// What a process knows beforehand of a communicator that it is making.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum PendingCreate {
-    /// The call, which its name will show.
+    /// The call that makes it, which its id will show.
     Of(Origin),
-    /// Nothing, since two groups are being joined. But their call ends with the first collective of the whole.
+    /// Nothing, since two groups are being joined. But their call ends with the intercommunicator's first collective.
     Joint,
     /// Nothing, since this is an idle spare.
     Welcome,
@@ -63,25 +66,27 @@ impl Expected {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Starts making a group with the same members, which ends in [`Outcome::Created`].
+    /// Starts making a communicator with the same members, which ends in [`Outcome::Created`].
     pub fn duplicate(&mut self, comm: CommId) -> Request {
         self.duplicate_as(comm, Signature::duplication(0))
     }
 
-    /// The same under a [`Purpose`](crate::Purpose)'s signature.
+    /// Like [`duplicate`](Self::duplicate), under a [`Purpose`](crate::Purpose)'s signature.
     pub fn duplicate_as(&mut self, comm: CommId, signature: Signature) -> Request {
         let continuation = Continuation::Duplicate(self.expect_comm(comm), self.group(comm).clone());
         self.after_barrier(comm, |number| signature.numbered(number), continuation)
     }
 
-    /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either group.
+    /// Takes part in making a duplicate, and closes it at once, so that nobody waits for this member in either
+    /// communicator.
     pub fn decline_duplicate(&mut self, comm: CommId) {
         let continuation = Continuation::Decline(self.expect_comm(comm), self.group(comm).clone());
         let request = self.after_barrier(comm, Signature::duplication, continuation);
         self.detach(request);
     }
 
-    /// Lets an agreement of `group` run to its end with nobody to collect it. Any group that it makes is closed at once.
+    /// Lets an agreement of `comm` run to its end with nobody to collect it. Any communicator that it makes is closed
+    /// at once.
     pub(crate) fn discard(&mut self, comm: CommId, agreement: Request) {
         let request = self.worker.requests.open(comm, false);
         self.follow_up(request, comm, agreement, Continuation::Discard);
@@ -143,7 +148,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Announces that the next collective on `parent` will say who is in some new groups.
+    /// Announces that the next collective on `parent` will say who is in some new communicators.
     pub fn expect_comm(&mut self, parent: CommId) -> Expected {
         let expected = self.next_expected(parent);
         self.pending_creates.push_back(PendingCreate::Of(expected.origin()));
@@ -154,8 +159,8 @@ impl<F: Fabric> Engine<F> {
         Expected { parent, number: self.comms[&parent].collectives.calls + 1 }
     }
 
-    /// Whether `id` could be among the groups that are being made, given whether a member is in its first collective.
-    /// A process that said so of any name would leave unanswered a member that it may itself be waiting for.
+    /// Whether `id` could be among the communicators that are being made, given whether a member is in its first
+    /// collective. A process that said so of any id would leave unanswered a member that it may itself be waiting for.
     pub(crate) fn may_yet_make(&self, id: CommId, is_in_first_call: bool) -> bool {
         self.pending_creates.iter().any(|pending_create| match pending_create {
             PendingCreate::Of(origin) => origin.may_name(id),
@@ -164,13 +169,14 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    /// This process gets none of the expected groups: it is in none, or the collective has ended in `error`.
+    /// This process gets none of the expected communicators: it is in none, or the collective has ended in `error`.
     pub fn forgo_comm(&mut self, expected: Expected, error: Option<&Error>) {
-        error.inspect(|error| self.miscarry(expected.origin(), error));
+        error.inspect(|error| self.remember_failed_create(expected.origin(), error));
         self.stop_expecting(PendingCreate::Of(expected.origin()));
     }
 
-    /// Makes the expected group, which includes this process. Groups made from the same collective differ in `colour`.
+    /// Makes the expected communicator, which includes this process. Communicators made from the same collective differ
+    /// in `colour`.
     pub fn create_comm(&mut self, expected: Expected, colour: u64, group: Arc<Group>) -> CommId {
         let id = self.create(expected, colour, group);
         self.new_comms.add(id);
@@ -184,13 +190,13 @@ impl<F: Fabric> Engine<F> {
         id
     }
 
-    /// A name that no process of the job has coined before.
+    /// A context id that no process of the job has used before.
     pub(crate) fn new_context_id(&mut self) -> u64 {
         self.names += 1;
         (self.worker.config.me as u64) << CONTEXT_COUNT_BITS | self.names
     }
 
-    /// The group of this process's side, which is made and freed with the whole.
+    /// The hidden communicator of an intercommunicator's local group, which is made and freed with it.
     pub(crate) fn side(&self, whole: CommId) -> CommId {
         whole.side(self.group(whole).side_of(self.rank(whole)).start)
     }
@@ -223,11 +229,11 @@ impl<F: Fabric> Engine<F> {
         id
     }
 
-    /// Leaves a group without waiting for anybody. Its pending requests still complete.
+    /// Leaves a communicator without waiting for anybody. Its pending requests still complete.
     pub fn free(&mut self, comm: CommId) {
         self.with_comm(comm, |comm, worker| {
             comm.state = CommState::Left;
-            // By the next beat it may be forgotten.
+            // By the next beat the communicator may be forgotten.
             comm.examine_again(worker);
         });
         self.retire(comm);

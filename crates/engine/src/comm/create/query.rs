@@ -1,16 +1,19 @@
-//! Errors that a process has not told those who wait for it to make a group, since it does not know who they are.
+//! Create queries: how a process that waits in a creation learns of an error at a peer, which does not know whom to
+//! tell.
 //!
-//! A muster of the job has no parent to close, and the leaders of a connection know of each other only by their
-//! arguments. So whoever waits long for a letter sends *reminders*, which say where the letter is to go. Two kinds of
-//! process act on one:
+//! A from-group creation on the job's communicator has no parent to close, and the leaders of a connection know of each
+//! other only by their arguments. So whoever waits long for a control message sends *queries*, which say where the
+//! message is to go. Two kinds of process act on one:
 //!
 //! - One that has [rejected](super::invalid) such a call, for its invalid arguments, now plays its part on that edge.
-//! - A leader that has yet to come sends a *forecast*, if members have [told it](crate::comm::create::intercomm_failure) that their call
-//!   has failed. The waiter gives up, and leaves its letters for the call that is still to be made.
+//! - A leader that has yet to come sends a *forecast*, if members have [told
+//!   it](crate::comm::create::intercomm_failure) that their call has failed. The waiter gives up, and leaves its
+//!   control messages for the call that is still to be made.
 //!
-//! Reminders also show two that have long waited for each other in different calls, as when they give different tags.
-//! Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects the other's.
-//! A muster is also crossed with a blocking collective of its parent, and that closes the parent.
+//! Queries also reveal two processes that have long waited for each other in different calls, as when they give
+//! different tags. Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects
+//! the other's. A from-group creation is also crossed with a blocking collective of its parent, and that closes the
+//! parent.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -27,18 +30,19 @@ use crate::limits::{CROSSED_AFTER, LATE_WARNING, STALL, UNANSWERED_CREATE_QUERIE
 use crate::task::Work;
 use crate::{CommId, Engine, Fabric, Group, Process, Request, Tag};
 
-/// It is no frame of the group's, so two that cross do not make each other look out of date.
+/// Tells a peer that its control message is awaited. A query does not count among the communicator's frames, so two
+/// that cross do not make each other look out of date.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct CreateQuery {
-    /// With the group that it is sent by, these are the call's [`Address`].
+    /// With the communicator that it is sent by, these are the call's [`Address`].
     tag: Tag,
     members: Option<u64>,
     question: CreateQuestion,
     /// How many such calls the sender has given up on before this one, which the receiver has yet to make too.
     earlier: usize,
-    /// How many of the group's frames the sender has had from the receiver.
+    /// How many of the communicator's frames the sender has had from the receiver.
     heard: u32,
-    /// How many collectives the sender has started in the group.
+    /// How many collectives the sender has started in the communicator.
     calls: u64,
 }
 
@@ -51,19 +55,20 @@ impl CreateQuery {
 /// What a waiter says of its call.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CreateQuestion {
-    /// What one that wants a forecast has coined.
+    /// The waiter's context id, if it wants a forecast.
     pub name: Option<u64>,
-    /// A member of its muster that has left. If the receiver has yet to enter the call, that one cannot have taken part.
+    /// A member of its from-group creation that has left. If the receiver has yet to enter the call, that member cannot
+    /// have taken part.
     pub departed_member: Option<Process>,
-    /// It has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
+    /// The waiter has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
     pub is_stuck: bool,
-    /// It has waited for [`LATE_WARNING`].
+    /// The waiter has waited for [`LATE_WARNING`].
     pub is_overdue: bool,
-    /// An error closes the group that the letters go by, so no rejection is kept of such a call.
+    /// An error closes the communicator that the control messages go by, so no rejection is kept of such a call.
     pub has_parent: bool,
 }
 
-/// The last reminder of one that this process has had nothing to say to.
+/// A peer whose query this process could not answer, and its latest query.
 #[derive(Clone, Copy)]
 struct Waiter {
     comm: CommId,
@@ -74,15 +79,15 @@ struct Waiter {
 
 #[derive(Default)]
 pub(crate) struct CreateQueries {
-    /// One that has given up sends no more reminders.
+    /// Kept because a waiter that has given up sends no more queries.
     unanswered: VecDeque<Waiter>,
-    /// The latest to arrive: the name that the waiting leader coined, and the failure.
+    /// The latest forecast to arrive: the waiting leader's context id, and the failure.
     pub(crate) forecast: Option<(u64, Finding)>,
-    /// How many requests had been made when this process last got a new group.
+    /// How many requests had been made when this process last got a new communicator.
     pub created_at: u64,
 }
 
-/// When a call is to send its next reminders.
+/// When a call is to send its next queries.
 pub(crate) struct Schedule {
     due: Duration,
     interval: Duration,
@@ -103,7 +108,7 @@ impl Schedule {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Those who are known to have waited for this process in vain, and to whom a rejection can be played.
+    /// The peers that are known to have waited for this process in vain, and to which a rejection can be played.
     pub(crate) fn unanswered_waiters(&self) -> Vec<(Address, Rank)> {
         let is_owed = |it: &&Waiter| {
             !it.create_query.question.has_parent && self.is_awaited(it.comm, it.rank, it.create_query)
@@ -112,13 +117,14 @@ impl<F: Fabric> Engine<F> {
         waiters.map(|it| (it.create_query.address(it.comm), it.rank)).collect()
     }
 
-    /// For a call that has `waited` so long.
+    /// Whether a call that has `waited` so long is stuck, with no other thread to make another call.
     pub(crate) fn is_stuck(&self, waited: Duration) -> bool {
         waited >= CROSSED_AFTER && !self.worker.fabric.has_other_callers()
     }
 
-    /// The failure, if `peer` is stuck waiting for this process, which is stuck waiting for it in `receive`.
-    pub(crate) fn intercomm_coll_with(
+    /// The failure, if the calls are crossed: `peer` is stuck waiting for this process, which is stuck waiting for it
+    /// in `receive`.
+    pub(crate) fn crossed_call_with(
         &self,
         address: Address,
         peer: Rank,
@@ -133,7 +139,7 @@ impl<F: Fabric> Engine<F> {
                 && self.group(waiter.comm).process(waiter.rank) == process
                 && self.is_unanswered(waiter.comm, waiter.rank, waiter.create_query)
         };
-        // A long letter may take any time to arrive, once it has been matched.
+        // A long control message may take any time to arrive, once it has been matched.
         let incoming = &self.comms[&id].incoming;
         let is_unmatched = || incoming.count_posted(address.pattern(peer)) > 0 && !incoming.awaits_window();
         // The peer may have noticed first, and rejected this call.
@@ -164,8 +170,8 @@ impl<F: Fabric> Engine<F> {
             && !self.worker.fabric.has_other_callers()
     }
 
-    /// Says that a letter of this call is awaited from `peer`, unless one has come or is coming.
-    pub(crate) fn remind(&mut self, address: Address, peer: Rank, question: CreateQuestion) {
+    /// Sends `peer` a query for this call's control message, unless that has come or is coming.
+    pub(crate) fn send_query(&mut self, address: Address, peer: Rank, question: CreateQuestion) {
         let Address { comm: id, tag, members } = address;
         self.with_comm(id, |comm, worker| {
             let posted = comm.incoming.count_posted(address.pattern(peer));
@@ -180,7 +186,7 @@ impl<F: Fabric> Engine<F> {
         });
     }
 
-    /// Acts on the reminders and forecasts that have arrived.
+    /// Acts on the queries and forecasts that have arrived.
     #[cold]
     pub(crate) fn heed_create_queries(&mut self) {
         for (id, from, answer) in std::mem::take(&mut self.worker.create_queries) {
@@ -196,7 +202,8 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// False if this process is in the call, or has sent anything since, which may be the very letter.
+    /// Whether a query still stands. False if this process is in the call, or has sent anything since, which may be the
+    /// awaited message.
     fn is_unanswered(&self, id: CommId, from: Rank, create_query: CreateQuery) -> bool {
         self.comms.get(&id).is_some_and(|comm| {
             comm.state != CommState::Retired
@@ -217,7 +224,8 @@ impl<F: Fabric> Engine<F> {
         self.is_unanswered(id, from, create_query) || self.has_control_message(create_query.address(id), from)
     }
 
-    /// It replaces that one's earlier reminders, except those whose letters are still here.
+    /// Keeps a waiter's query. It replaces that waiter's earlier ones, except those whose control messages are still
+    /// here.
     fn remember_waiter(&mut self, comm: CommId, rank: Rank, create_query: CreateQuery) {
         self.worker.read_clock();
         let mut waiters = std::mem::take(&mut self.create_queries.unanswered);
@@ -243,7 +251,8 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    /// A waiter [spares](crate::task::deadline) one that waits itself. So in a ring of different calls nobody would be named.
+    /// Warns that this process is late. A waiter [spares](crate::task::deadline) a peer that waits itself. So in a ring
+    /// of different calls nobody would be named.
     fn confess_lateness(&mut self, address: Address, waiter: Rank) {
         let is_known = |old: &Waiter| {
             (old.create_query.address(old.comm), old.rank) == (address, waiter)
@@ -297,9 +306,9 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The failure of a connection that this process has yet to lead, and that may be with `waiter` after
-    /// so many `earlier` ones. It is none of the waiter's concern once the program has moved on: it is recovering, or has made a
-    /// group since.
+    /// The failure of a connection that this process has yet to lead, and that may be with `waiter` after so many
+    /// `earlier` ones. It is none of the waiter's concern once the program has moved on: it is recovering, or has made
+    /// a communicator since.
     fn forecast_for(&self, waiter: Process, earlier: usize) -> Option<Finding> {
         let is_owed = |comm: &&Comm<F>| {
             comm.joining.count_failed_calls(waiter, self.create_queries.created_at) > earlier
@@ -313,7 +322,7 @@ impl<F: Fabric> Engine<F> {
         Some(comm.error_state.comm_error?.failure.found_among(&comm.peer_table.group))
     }
 
-    /// One of `members`, other than this process, that has not been heard of for too long.
+    /// A member of `group`, other than this process, that has not been heard of for too long.
     pub(crate) fn first_silent(&self, group: &Group) -> Option<Process> {
         if self.worker.view.silent.is_empty() {
             return None;

@@ -1,12 +1,13 @@
-//! What a stalled [muster](super::from_group) asks all its members, since one that will never come may be hidden behind others
-//! that compute.
+//! Roll calls: what a stalled [from-group creation](super::from_group) asks all its members, since one that will never
+//! come may be hidden behind others that compute.
 //!
-//! All may be asking all, and the question outlives the call. So only those answer that are the reason for the wait: one that
-//! has left without making this call, or one that has [rejected](super::invalid) it. Musters match in order, so the question
-//! names the call by its members, its tag, and how many such calls came before it, however those ended.
+//! All may be asking all, and the question outlives the call. So only those answer that are the reason for the wait:
+//! one that has left without making this call, or one that has [rejected](super::invalid) it. Creations match in order,
+//! so the question names the call by its members, its tag, and how many such calls came before it, however those ended.
 //!
-//! A process cannot count every kind of muster for ever. One that has forgotten a count starts again in a later *era*, and a
-//! muster that succeeds gives all its members the highest era and count. Until then they can compare only their failures.
+//! A process cannot count every kind of creation for ever. One that has forgotten a count starts again in a later
+//! *era*, and a creation that succeeds gives all its members the highest era and count. Until then they can compare
+//! only their failures.
 //!
 //! A program may also have made a call on some members only. So in a small job a count excuses a process only for a [while](ROLL_LIFE).
 
@@ -24,28 +25,28 @@ use crate::limits::{REMEMBERED_CREATES_FROM_GROUP, ROLL_LIFE, ROLL_LIFE_NODES};
 use crate::range_set::RangeSet;
 use crate::{CommId, Engine, Fabric, Group, Tag};
 
-/// What tells a kind of muster from the others of its parent.
+/// What tells one kind of from-group creation from the others of its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Title {
-    /// Their digest.
+    /// The members' digest.
     pub members: u64,
     pub tag: Tag,
 }
 
-/// Where a muster comes among those of its kind.
+/// A creation's sequence number among those of its kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Place {
     era: u64,
-    /// How many came before it in that era.
+    /// How many creations came before it in that era.
     number: usize,
 }
 
-/// One muster, as its members name it.
+/// One from-group creation, as its members name it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RollCall {
     pub(crate) title: Title,
     pub(crate) place: Place,
-    /// How many have failed, or been rejected, since the last that is remembered to have succeeded.
+    /// How many creations have failed, or been rejected, since the last that is remembered to have succeeded.
     failed: usize,
 }
 
@@ -55,12 +56,14 @@ impl RollCall {
         Self { place, failed: self.failed + count, ..self }
     }
 
-    /// Whether a muster before this one has succeeded, which would have raised the era of `other` if it had for that one too.
+    /// Whether a creation before this one has succeeded here. Had it succeeded for `other` too, it would have raised
+    /// that era.
     fn follows_success_unknown_to(self, other: Self) -> bool {
         self.place.era > other.place.era && self.place.number > self.failed
     }
 
-    /// Whether `other` is a muster that is remembered to have succeeded here, or came before one. Its members only await the news.
+    /// Whether `other` is a creation that is remembered to have succeeded here, or came before one. Its members only
+    /// await the news.
     fn has_overtaken(self, other: Self) -> bool {
         if self.place.era == other.place.era {
             other.place.number < self.place.number.saturating_sub(self.failed)
@@ -70,19 +73,19 @@ impl RollCall {
     }
 }
 
-/// What is remembered of a kind of muster.
+/// What is remembered of a kind of creation.
 #[derive(Clone, Copy)]
 struct Record {
     parent: CommId,
-    /// The next, if this process rejects none.
+    /// The next creation, if this process rejects none.
     next: RollCall,
     /// How many calls since the last success came up to the last that may have succeeded for others.
     doubtful: usize,
-    /// Until when the roll of an earlier one may be heard.
+    /// Until when the roll call of an earlier creation may be heard.
     until: Duration,
 }
 
-/// A roll that this process is calling.
+/// A roll call that this process is making.
 struct Calling {
     roll_call: RollCall,
     stall_query: StallQuery,
@@ -91,9 +94,9 @@ struct Calling {
 
 #[derive(Default)]
 pub(crate) struct RollCalls {
-    /// The latest last.
+    /// Oldest first.
     records: VecDeque<Record>,
-    /// Higher than that of any record that has been forgotten.
+    /// Higher than the era of any record that has been forgotten.
     era: u64,
     calling: Vec<Calling>,
 }
@@ -110,7 +113,7 @@ impl RollCalls {
             .for_each(|it| it.rejecter = Some(from));
     }
 
-    /// Whether the question may be left over from a muster that this process has just made.
+    /// Whether the question may be left over from a creation that this process has just made.
     pub fn is_left_over(&self, parent: CommId, asked: RollCall, now: Duration) -> bool {
         let Record { next: own, until, .. } = self.record(parent, asked.title);
         let has_made = if own.place.era == asked.place.era {
@@ -141,14 +144,15 @@ impl RollCalls {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// The name of the muster that this process is about to make.
+    /// The name of the creation that this process is about to make.
     pub(crate) fn next_roll(&self, parent: CommId, title: Title) -> RollCall {
         let rejected =
             if parent == CommId::JOB { self.invalid_creates.of_creates_from_group(title).count() } else { 0 };
         self.roll_calls.record(parent, title).next.after_failures(rejected)
     }
 
-    /// Asks `members`, until the muster [ends](Self::end_roll). Returns one that has said that it has rejected the call.
+    /// Asks the members of `group`, until the creation [ends](Self::end_roll). Returns one that says that it has
+    /// rejected the call.
     pub(crate) fn call_roll(&mut self, parent: CommId, group: &Group, roll_call: RollCall) -> Option<Rank> {
         let is_it = |it: &&Calling| (it.stall_query.comm.id, it.roll_call.title) == (parent, roll_call.title);
         if let Some(calling) = self.roll_calls.calling.iter().find(is_it) {
@@ -164,7 +168,7 @@ impl<F: Fabric> Engine<F> {
         None
     }
 
-    /// A muster has ended, with the place that its members agreed on or the cause of its failure.
+    /// Notes that a creation has ended, with the place that its members agreed on or the cause of its failure.
     pub(crate) fn end_roll(&mut self, parent: CommId, title: Title, end: Result<Place, Cause>) {
         if parent == CommId::JOB && end.is_ok() {
             self.invalid_creates.forget_creates_from_group(title);
@@ -184,8 +188,8 @@ impl<F: Fabric> Engine<F> {
         self.roll_calls.remember(Record { parent, next, doubtful, until });
     }
 
-    /// Those of `askers` who are to be told that this process has rejected that muster of the job. If their era is another,
-    /// it takes their call to be the latest that it can be, since a retry must not fail.
+    /// The `askers` that are to be told that this process has rejected the creation `asked`, on the job's communicator.
+    /// If their era differs, their call is taken to be the latest that it can be, since a retry must not fail.
     pub(crate) fn owed_an_invalid_create(&self, asked: RollCall, askers: &RangeSet) -> RangeSet {
         let Title { members, tag } = asked.title;
         if self.is_barred(Address { comm: CommId::JOB, tag, members: Some(members) }, self.config().me) {
@@ -197,14 +201,14 @@ impl<F: Fabric> Engine<F> {
         }
         let skipped = match asked.place.era.cmp(&own.place.era) {
             Ordering::Equal => asked.place.number.saturating_sub(own.place.number),
-            // One of their failures is this process's last success, if it has had one.
+            // One of the askers' failures is this process's last success, if it has had one.
             Ordering::Less => {
                 asked.failed.saturating_sub(own.failed + usize::from(own.follows_success_unknown_to(asked)))
             }
-            // Any of its doubtful calls may be their last success.
+            // Any of this process's doubtful calls may be the askers' last success.
             Ordering::Greater => (asked.failed + doubtful).saturating_sub(own.failed),
         };
-        // They may still be waiting for the news of a success that this process has forgotten.
+        // The askers may still be waiting for the news of a success that this process has forgotten.
         let may_be_behind = asked.place.era < own.place.era && !own.follows_success_unknown_to(asked);
         let invalid_creates = self.invalid_creates.of_creates_from_group(asked.title).skip(skipped);
         invalid_creates

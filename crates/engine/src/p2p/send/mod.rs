@@ -608,7 +608,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// The sends that are announced or held, with their receivers.
-    pub fn unpulled(&self) -> impl Iterator<Item = (Request, Rank)> {
+    pub fn uncleared(&self) -> impl Iterator<Item = (Request, Rank)> {
         self.outboxes.values().flat_map(|Outbox { to, held, announced, .. }| {
             announced.values().chain(held.values()).map(|message| (message.request, *to))
         })
