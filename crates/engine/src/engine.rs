@@ -1,4 +1,4 @@
-//! The engine's face: starting operations, driving them and collecting their results.
+//! The engine's interface: starting operations, driving them and collecting their results.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -36,21 +36,23 @@ pub struct Engine<F: Fabric> {
     pub(crate) active_comms: ActiveComms,
     pub(crate) retired: VecDeque<CommId>,
     pub(crate) world: Option<CommId>,
-    /// The groups that are being made. Only then can a frame for an unknown group be early rather than stale.
+    /// The communicators that are being made. Only then can a frame for an unknown communicator be premature rather
+    /// than stale.
     pub(crate) pending_creates: VecDeque<PendingCreate>,
-    /// The latest calls that should have made one.
+    /// The latest creations that failed here.
     pub(crate) failed_creates: VecDeque<FailedCreate>,
     pub(crate) new_comms: NewComms,
-    /// The calls that were [missed](crate::missed) on groups that are being made, in order, each with the request that makes its group.
+    /// The calls that were [missed](crate::missed) on communicators that are being made, in order, each with the
+    /// request that makes its communicator.
     pub(crate) early_calls: Vec<(Request, Missed)>,
-    /// How many it has coined, for groups that have no parent to be named after.
+    /// How many context ids this process has picked, for communicators whose ids cannot come from a parent.
     pub(crate) names: u64,
-    /// How many partitioned receives it has made.
+    /// How many partitioned receives this process has made.
     pub(crate) channels: u64,
     pub(crate) premature: Vec<Premature<F::Region>>,
-    /// By the indices of their requests.
+    /// The running tasks, by the indices of their requests.
     pub(crate) tasks: FxHashMap<usize, Box<Task<F::Region>>>,
-    /// Empty unless the process is exiting.
+    /// The outputs that were moved onto copies. Empty unless the process is exiting.
     pub(crate) moved_outputs: FxHashMap<Request, Vec<MovedOutput<F::Region>>>,
     pub(crate) create_queries: CreateQueries,
     pub(crate) invalid_creates: InvalidCreates,
@@ -63,7 +65,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) excluded: Option<Cause>,
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
-    /// That call is still waiting for freed receives.
+    /// Whether `finalize` is still waiting for freed receives.
     pub(crate) is_draining: bool,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
@@ -83,7 +85,8 @@ impl<F: Fabric> Engine<F> {
         Self::among(everybody, fabric, config)
     }
 
-    /// The same, given all the job's processes in order, so that the engines of a simulation can share them.
+    /// Like [`new`](Self::new), given all the job's processes in order, so that the engines of a simulation can share
+    /// them.
     pub fn among(everybody: Arc<Group>, fabric: F, config: JobConfig) -> Self {
         let (workers, alone) =
             (config.spare_processes().start, Arc::new(Group::new([config.me], &config.nodes)));
@@ -149,8 +152,9 @@ impl<F: Fabric> Engine<F> {
         self.comms.values_mut().for_each(|comm| comm.collectives.forget_plans());
     }
 
-    /// Starts a collective after which a group, and no other, uses `algorithm` wherever it applies. It fails unless all
-    /// members give the same, and none has a collective of the group unfinished. None may be started before it ends.
+    /// Starts a collective after which a communicator, and no other, uses `algorithm` wherever it applies. It fails
+    /// unless all members give the same, and none has a collective of the communicator unfinished. None may be started
+    /// before it ends.
     pub fn set_algorithm(&mut self, comm: CommId, algorithm: Option<String>) -> Request {
         if !self.comms[&comm].collectives.is_idle() {
             self.reject(comm);
@@ -159,27 +163,28 @@ impl<F: Fabric> Engine<F> {
         self.after_barrier(comm, |number| signature.numbered(number), Continuation::Choose(comm, algorithm))
     }
 
-    /// The group of all but the spares. A spare has none until it is recruited, and then the group that took it.
+    /// The communicator of all but the spares. A spare has none until it is recruited, and then the communicator that
+    /// took it.
     pub fn world(&self) -> Option<CommId> {
         self.world
     }
 
-    /// The group of this process alone.
+    /// The communicator of this process alone.
     pub fn alone(&self) -> CommId {
         CommId::ALONE
     }
 
-    /// This process's rank in a group.
+    /// This process's rank in a communicator.
     pub fn rank(&self, comm: CommId) -> Rank {
         self.comms[&comm].peer_table.rank
     }
 
-    /// The members of a group.
+    /// The members of a communicator.
     pub fn group(&self, comm: CommId) -> &Arc<Group> {
         &self.comms[&comm].peer_table.group
     }
 
-    /// Lets `act` work on a group, and keeps the list of working groups true.
+    /// Lets `act` work on a communicator, and keeps the list of active communicators true.
     #[inline(always)]
     pub(crate) fn with_comm<T>(
         &mut self,
@@ -198,7 +203,8 @@ impl<F: Fabric> Engine<F> {
         self.collective_as(comm, invocation.signature(), invocation)
     }
 
-    /// The same under a [`Purpose`](crate::Purpose)'s signature, from which members must be able to tell the call.
+    /// Like [`collective`](Self::collective), under a [`Purpose`](crate::Purpose)'s signature, from which members must
+    /// be able to tell the call.
     #[inline(always)]
     pub fn collective_as(
         &mut self,
@@ -213,14 +219,15 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// Closes a group because this rank's arguments to a collective were invalid, so that nobody waits for it.
+    /// Closes a communicator because this rank's arguments to a collective were invalid, so that nobody waits for it.
     pub fn reject(&mut self, comm: CommId) {
         self.with_comm(comm, |comm, worker| {
             comm.close(worker, comm.peer_table.blame(comm.peer_table.rank, Cause::InvalidArgument))
         });
     }
 
-    /// Closes a group because a call that makes others has shown that `culprit`'s arguments do not fit `witness`'s.
+    /// Closes a communicator because a call that makes others has shown that `culprit`'s arguments do not fit
+    /// `witness`'s.
     pub fn refute(&mut self, comm: CommId, culprit: Rank, witness: Rank, call: Signature) -> Error {
         let failure = Failure { cause: Cause::OtherArguments, culprit, witness };
         self.with_comm(comm, |comm, worker| {
@@ -229,7 +236,7 @@ impl<F: Fabric> Engine<F> {
         })
     }
 
-    /// Makes a standard send in no time and with no request, if the message can leave whole. Most short ones can.
+    /// Makes a standard send in no time and with no request, if the message can leave eagerly. Most short ones can.
     #[inline(always)]
     pub fn try_send(&mut self, comm: CommId, to: Rank, tag: Tag, data: &Buffer<F::Region>) -> bool {
         self.worker.message_deadlines.has_sent = true;
@@ -324,7 +331,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
-    /// freed their group, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
+    /// freed their communicator, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
     #[inline]
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request, IntoIter: Clone>) {
         let requests = requests.into_iter();
@@ -337,7 +344,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// The same for a caller that will return for nothing else, and at no time limit.
+    /// Like [`insist`](Self::insist), for a caller that will return for nothing else, and at no time limit.
     #[inline]
     pub fn block_on(&mut self, request: Request) {
         self.worker.requests.blocking = Some(request);
@@ -409,23 +416,24 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Completes those of `requests` that are sends on `group`, by copying their data. The messages still arrive.
+    /// Completes those of `requests` that are sends on `comm`, by copying their data. The messages still arrive.
     pub fn buffer_sends(&mut self, comm: CommId, requests: &[Request]) {
         self.with_comm(comm, |comm, worker| comm.outgoing.disown(worker, requests));
     }
 
-    /// Opens a request that stands for the caller's own work, and ends when it is [fulfilled](Self::fulfil).
+    /// Opens a generalized request, which stands for the caller's own work, and ends when it is
+    /// [fulfilled](Self::fulfil).
     pub fn start_grequest(&mut self) -> Request {
         self.worker.requests.open(CommId::ALONE, false)
     }
 
-    /// Ends a pledge, which may be done once.
-    pub fn fulfil(&mut self, start_grequest: Request) {
-        self.worker.requests.complete(start_grequest, Ok(Outcome::Done));
+    /// Ends a generalized request, which may be done once.
+    pub fn fulfil(&mut self, request: Request) {
+        self.worker.requests.complete(request, Ok(Outcome::Done));
         self.run_tasks();
     }
 
-    /// How many collectives this process has called on a group.
+    /// How many collectives this process has called on a communicator.
     #[inline]
     pub fn collectives_called(&self, comm: CommId) -> u64 {
         self.comms[&comm].collectives.calls
@@ -455,7 +463,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.requests.pending_in(request).is_none()
     }
 
-    /// The result of a request that has ended, after which the ticket is void.
+    /// The result of a request that has ended, after which the handle is void.
     #[inline(always)]
     pub fn take(&mut self, request: Request) -> Option<Result<Outcome, Error>> {
         if !self.moved_outputs.is_empty() {
@@ -469,12 +477,14 @@ impl<F: Fabric> Engine<F> {
         self.detach_as(request, None);
     }
 
-    /// The same for a request of the program's. Its error is kept, for [`finalize`](Self::finalize) to return.
+    /// Like [`detach`](Self::detach), for a request of the program's. Its error is kept, for
+    /// [`finalize`](Self::finalize) to return.
     pub fn free_request(&mut self, request: Request) {
         self.detach_as(request, Some(Unattended::Freed));
     }
 
-    /// The same for a send from the buffer with this number. The next [`watch`](Self::watch) of that returns its error too.
+    /// Like [`free_request`](Self::free_request), for a send from the buffer with this number. The next
+    /// [`watch`](Self::watch) of that buffer returns its error too.
     pub fn free_buffered_send(&mut self, send: Request, buffer: u32) {
         self.detach_as(send, Some(Unattended::Buffered(buffer)));
     }
@@ -491,14 +501,15 @@ impl<F: Fabric> Engine<F> {
         self.pass(sources, usize::MAX)
     }
 
-    /// The same for a caller that will look again before it sleeps. Of the groups that have long been waiting, it tries
-    /// only one, or with [`Sources::All`] a few, so its cost does not depend on their number.
+    /// Like [`progress`](Self::progress), for a caller that will look again before it sleeps. Of the communicators that
+    /// have long been waiting, it tries only one, or with [`Sources::All`] a few, so its cost does not depend on their
+    /// number.
     #[inline]
     pub fn poll(&mut self, sources: Sources) -> bool {
         self.pass(sources, if sources == Sources::All { POLLED_STALLS } else { 1 })
     }
 
-    /// The same, but bulk data is left for a later pass.
+    /// Like [`poll`](Self::poll), but bulk data is left for a later pass.
     pub fn poll_small_lane(&mut self, sources: Sources) -> bool {
         self.worker.holds_bulk = true;
         let moved = self.poll(sources);
@@ -611,7 +622,7 @@ impl<F: Fabric> Engine<F> {
         self.run_tasks();
         self.catch_up_unasked();
         if is_due && self.worker.requests.pending >= MANY_REQUESTS {
-            // Looking at them all may take longer than a beat, and the program must get as much time.
+            // Looking at all the requests may take longer than a beat, and the program must get as much time.
             self.worker.read_clock();
             self.beat_at = self.beat_at.max(self.worker.clock + (self.worker.clock - start));
         }

@@ -15,7 +15,7 @@ use crate::{Group, JobConfig, Process};
 pub struct Error {
     /// What a program can act on.
     pub kind: ErrorKind,
-    /// Apart, so that a result is no larger for it.
+    /// Behind a pointer, to keep results small.
     account: Arc<Account>,
 }
 
@@ -49,7 +49,7 @@ impl Complaint {
 pub enum ErrorKind {
     /// A member has died, fallen silent, been cut off or left.
     ProcessFailed,
-    /// A member has revoked the group.
+    /// A member has revoked the communicator.
     Revoked,
     /// Members made different calls.
     Mismatch,
@@ -65,7 +65,7 @@ pub enum ErrorKind {
     NoMajority,
     /// A rebuild needs more spares than are left.
     TooFewSpares,
-    /// Shrinks or rebuilds have kept everybody several times running, and a broken link has closed each group.
+    /// Shrinks or rebuilds have kept everybody several times running, and a broken link has closed each communicator.
     BrokenLink,
     /// A member could not get shared memory, or read another's buffer.
     Exhausted,
@@ -76,7 +76,7 @@ impl Error {
         Complaint::new(kind, reason.to_owned()).into_error(call)
     }
 
-    /// What `receiver` makes of a message that does not fit its [seal](crate::Engine::guarding).
+    /// What `receiver` makes of a message that does not fit its [guard](crate::Engine::guarding).
     #[cold]
     pub(crate) fn of_changed_buffer(config: &JobConfig, group: &Group, sender: Rank, receiver: Rank) -> Self {
         let reason = format!(
@@ -93,12 +93,12 @@ impl Error {
         self.failure().map(|failure| failure.culprit)
     }
 
-    /// Whether it comes of a silence or a broken link, which take seconds to find.
+    /// Whether the error comes of a silence or a broken link, which take seconds to find.
     pub fn was_slow_to_find(&self) -> bool {
         self.failure().is_some_and(|it| it.cause.breaks_link() || matches!(it.cause, Cause::Silent { .. }))
     }
 
-    /// With processes in place of ranks.
+    /// The failure, with processes in place of ranks.
     pub(crate) fn failure(&self) -> Option<Failure> {
         self.finding().map(|finding| finding.failure)
     }
@@ -107,7 +107,8 @@ impl Error {
         self.account.finding
     }
 
-    /// The text goes on naming the first cause. That this process is out matters more than any revocation.
+    /// This error as it is returned after a revocation. The text goes on naming the first cause. That this process is
+    /// out matters more than any revocation.
     pub(crate) fn after_revocation(self) -> Self {
         match self.kind {
             ErrorKind::Revoked | ErrorKind::Evicted | ErrorKind::NoMajority => self,
@@ -135,18 +136,18 @@ pub(crate) struct Failure {
     pub witness: Rank,
 }
 
-/// A failure as it is passed on outside the group that it was found in.
+/// A failure as it is passed on outside the communicator that it was found in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Finding {
-    /// With processes in place of ranks.
+    /// The failure, with processes in place of ranks.
     pub failure: Failure,
-    /// The culprit's and the witness's in that group, by which the program knows them.
+    /// The culprit's and the witness's ranks in that communicator, by which the program knows them.
     ranks: [Rank; 2],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Cause {
-    /// Confirmed by its own node.
+    /// The culprit's own node has confirmed its death.
     Dead,
     /// Only an accusation: the fault may as well be the witness's.
     Silent {
@@ -157,7 +158,7 @@ pub(crate) enum Cause {
     Departed,
     /// The culprit is running its exit handlers, and has given up what it had pending.
     Exited,
-    /// The culprit never got the group. Its error blamed a process that may be no member.
+    /// The culprit never got the communicator. Its error blamed a process that may be no member.
     Unmade {
         blamed: Option<Process>,
     },
@@ -177,9 +178,9 @@ pub(crate) enum Cause {
     /// The culprit's message in an exchange came from another kind of call.
     OtherExchange,
     OtherGroup,
-    /// What the culprit asks of a new group does not fit what the witness does.
+    /// What the culprit asks of a new communicator does not fit what the witness does.
     OtherArguments,
-    /// The two wait for each other in different calls that make a group.
+    /// The two wait for each other in different calls that make a communicator.
     Crossed,
     InvalidArgument,
     Late,
@@ -190,7 +191,7 @@ pub(crate) enum Cause {
     Unreadable,
     /// The call's plan has more rounds than a counter can count.
     TooManyRounds,
-    /// What the culprit gave to a collective no longer fits its [seals](crate::coll::buffer_guard).
+    /// What the culprit gave to a collective no longer fits its [guards](crate::coll::buffer_guard).
     Changed,
 }
 
@@ -215,7 +216,7 @@ impl Failure {
         self.culprit < size && self.witness < size
     }
 
-    /// For a failure among the ranks of `members`.
+    /// Makes a finding of a failure whose ranks are those of `group`.
     pub fn found_among(self, group: &Group) -> Finding {
         let ranks = [self.culprit, self.witness];
         let [culprit, witness] = ranks.map(|rank| group.process(rank));

@@ -18,7 +18,8 @@ pub(crate) enum Lifetime<'a, M> {
 }
 
 pub(crate) struct InPlace<M> {
-    /// By [`Transfer::id`], which is the request's serial number and then a count. A receive has its buffer here.
+    /// The held transfers, by [`Transfer::id`], which is the request's serial number and then a count. A receive has
+    /// its buffer here.
     transfers: BTreeMap<[u64; 2], Held<M>>,
     started: u64,
     /// Whether the frame that is being handled has completed a posted receive, so that its payload is where it belongs.

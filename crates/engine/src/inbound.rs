@@ -1,4 +1,5 @@
-//! Routing what arrives to its group. Whatever belongs to no current group, or comes from a failed process, stops here.
+//! Routing what arrives to its communicator. Whatever belongs to no current communicator, or comes from a failed
+//! process, stops here.
 
 use shoal_plan::Lane;
 
@@ -7,7 +8,7 @@ use crate::fault::Answer;
 use crate::wire::{FaultFrame, Frame, FromSender, Header};
 use crate::{At, Buffer, CommId, Engine, Event, Fabric, Process, Sources, Transfer};
 
-/// A frame for a group that this process has not finished making.
+/// A frame for a communicator that this process has not finished making.
 pub(crate) struct Premature<M> {
     from: Process,
     lane: Lane,
@@ -16,7 +17,7 @@ pub(crate) struct Premature<M> {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Returns whether there was any but views that changed nothing here.
+    /// Handles the fabric's events. Returns whether there were any, not counting views that changed nothing here.
     pub(crate) fn take_events(&mut self, sources: Sources) -> bool {
         let mut events = 0;
         self.views = 0;
@@ -33,7 +34,7 @@ impl<F: Fabric> Engine<F> {
             if is_for_requests && self.worker.requests.pending == 0 {
                 self.worker.fabric.cut_pass_short();
             }
-            // Nor, most likely, have those behind an early one.
+            // The messages behind an unexpected one most likely have no receive either.
             if std::mem::take(&mut self.worker.has_unexpected_message) && is_for_requests {
                 self.worker.fabric.cut_burst_short();
             }
@@ -119,7 +120,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// One group less is being made, so the frames that were kept get another chance.
+    /// One communicator less is being made, so the frames that were kept get another chance.
     pub(crate) fn stop_expecting(&mut self, pending_create: PendingCreate) {
         let index =
             self.pending_creates.iter().position(|&it| it == pending_create).expect("it was expected");

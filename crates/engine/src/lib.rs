@@ -3,8 +3,9 @@
 //! The engine has no sockets, threads or clock. All of that comes through a [`Fabric`], so the same code
 //! runs in production and in the simulator.
 //!
-//! Nearly all state belongs to one group. [`Engine`] owns the groups, routes what arrives to them, and does
-//! the few things that concern the whole process. What concerns a whole node, such as who has failed, is for its [`Agent`].
+//! Nearly all state belongs to one communicator. [`Engine`] owns the communicators, routes what arrives to them, and
+//! does the few things that concern the whole process. What concerns a whole node, such as who has failed, is for its
+//! [`Agent`].
 
 mod agent;
 mod coll;

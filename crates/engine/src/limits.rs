@@ -11,53 +11,57 @@ pub(crate) const fn table(usual: usize, small: usize) -> usize {
 
 /// What one strand may copy, combine or send before the others, and the small lane, get a turn.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
-/// While no more groups than this have work to do, each pass tries them all.
+/// While no more communicators than this have work to do, each pass tries them all.
 pub(crate) const ACTIVE_COMMS: usize = table(4, 1);
-/// Beyond that, a group that so many passes in a row have tried in vain takes turns with the others like it.
+/// Beyond that, a communicator that so many passes in a row have tried in vain takes turns with the others like it.
 pub(crate) const FRUITLESS_PASSES: u32 = 64;
-/// How many of those a caller tries when it looks at all sources, as it does each millisecond. That takes about 1% of it.
+/// How many stalled communicators a caller tries when it looks at all sources, as it does each millisecond. That takes
+/// about 1% of the millisecond.
 pub(crate) const POLLED_STALLS: usize = table(128, 2);
-/// Plans kept for each lane of a group.
+/// Plans kept for each lane of a communicator.
 pub(crate) const CACHED_PLANS: usize = table(512, 2);
-/// The memory that they may hold beyond the size of the largest. One ordered sum among thousands of scattered ranks takes as much.
+/// The memory that a lane's cached plans may hold beyond the size of the largest. One ordered sum among thousands of
+/// scattered ranks takes as much.
 pub(crate) const CACHED_PLAN_BYTES: usize = table(256 << 10, 1 << 10);
-/// The address space that any idle lane may keep. A group has two lanes, and so costs under 1 MiB.
+/// The address space that any idle lane may keep. A communicator has two lanes, and so costs under 1 MiB.
 pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
 /// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
 pub(crate) const LARGE_LANES: usize = table(8, 1);
-/// How many do so if the program is seen to use them in turn. They are then not idle.
+/// How many lanes keep that much if the program is seen to use them in turn. They are then not idle.
 pub(crate) const ROTATING_LANES: usize = table(64, 2);
 
-/// Plans kept for a group's uneven calls. Each is as large as the group, and has a bit in a word.
+/// Plans kept for a communicator's vector collectives. Each is as large as the communicator, and has a bit in a word.
 pub(crate) fn vector_plans(members: usize) -> usize {
     ((1 << 17) / members).clamp(table(4, 2), table(64, 2))
 }
 
 // Point to point.
 
-/// The largest message that travels with its envelope, and the largest that a standard send buffers.
+/// The largest eager message, and the largest that a standard send buffers.
 pub const EAGER_BYTES: usize = 64 << 10;
-/// From this size on, such a message is lent instead to a neighbour that is about to send one back.
+/// From this size on, an eager message is *traded* instead: sent by single copy to a rank of the node that is about to
+/// send one back.
 pub(crate) const TRADED_BYTES: usize = 24 << 10;
-/// How many are not after one has stalled. A stall takes up to two beats, and a trade saves a few microseconds.
+/// After a trade stalls, this many messages are not traded. A stall takes up to two beats, and a trade saves a few
+/// microseconds.
 pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
-/// How many of the latest receives are searched for one from that neighbour.
+/// How many of the latest receives are searched for one from the other rank of a trade.
 pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
-/// The largest that travels so to another node, where a pull would queue behind the receiver's own messages.
+/// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
 pub(crate) const SKIPPED_RECEIVES: usize = table(32, 2);
 /// What a process buffers of standard sends that their receivers have no room for yet.
 pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
-/// What a receiver divides among a group's members as credit for early messages. It holds as much again in
+/// What a receiver divides among a communicator's members as credit for unexpected messages. It holds as much again in
 /// reserve, for those that turn out to need more.
 pub const UNEXPECTED_BYTES: usize = table(4 << 20, 2 << 10);
-/// The least and the most of that for one sender.
+/// The least and the most credit that a sender starts with.
 pub(crate) const ALLOWANCE_BYTES: std::ops::RangeInclusive<usize> = ENVELOPE_BYTES..=1 << 20;
-/// What a busy sender's allowance is raised to while the reserve lasts: two of the longest whole messages.
+/// What a busy sender's allowance is raised to while the reserve lasts: two of the longest eager messages.
 pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
     table(2 * (FAR_EAGER_BYTES + ENVELOPE_BYTES), 4 * ENVELOPE_BYTES);
-/// Where the first allowance is less than this, a receiver that is behind keeps so much of the reserve back.
+/// Where the first allowance is less than this, a receiver that is behind keeps [`SPARED_BYTES`] of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
@@ -65,44 +69,47 @@ pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
 pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
 /// What it costs a receiver to remember one message.
 pub(crate) const ENVELOPE_BYTES: usize = 192;
-/// That includes a message of up to this size.
+/// [`ENVELOPE_BYTES`] covers the data of a message of up to this size.
 pub(crate) const ENCLOSED_BYTES: usize = 8;
-/// An early message is kept in a cell of one of these sizes if it fits, and a tray has so many cells.
+/// An unexpected message is kept in a cell of one of these sizes if it fits. Cells are allocated [`CHUNK_CELLS`] at a
+/// time.
 pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
 pub(crate) const CHUNK_CELLS: usize = table(256, 2);
 /// How many peers' records are kept unpacked: what fills a hash table, and more than a leader has among 1,000 nodes.
 pub(crate) const OPEN_ENTRIES: usize = table(1792, 3);
-/// How many of those are found without hashing.
+/// How many unpacked records are found without hashing.
 pub(crate) const RECENT_ENTRIES: usize = table(32, 2);
 /// How many neighbouring peers' records are packed together: one for each bit of a word.
 pub(crate) const PAGE_ENTRIES: usize = u64::BITS as usize;
-/// With so many early messages in a tree, each sender gets a hole for one. So many holes are allocated together.
+/// With this many unexpected messages in a tree, each sender gets a hole for one. Holes are allocated [`BLOCK_HOLES`]
+/// at a time.
 pub(crate) const LOOSE_MESSAGES: usize = table(512, 2);
 pub(crate) const BLOCK_HOLES: usize = table(64, 2);
 /// When the holes have grown or shrunk by so many, idle memory is given back.
 pub(crate) const TIDIED_HOLES: usize = table(4096, 4);
-/// With more early messages than this, a receiver returns credit only to senders that wait for it, if their
-/// allowance is less than the second figure.
+/// With more unexpected messages than this, a receiver returns credit only to senders that wait for it, if their
+/// allowance is less than [`DEFERRED_BYTES`].
 pub(crate) const FLOODED_MESSAGES: usize = table(256, 3);
 pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
-/// A pulled message of up to this size takes the small lane, which saves a connection.
+/// A rendezvous message of up to this size takes the small lane, which saves a connection.
 pub(crate) const SHORT_RENDEZVOUS_BYTES: usize = 4 << 10;
-/// What a long message sends to another node without waiting for its pull, which keeps the link busy meanwhile.
+/// What a long message sends to another node without waiting for its CTS, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
-/// A long message crosses in pieces of this size.
+/// A long message crosses in fragments of this size.
 pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
-/// The same inside a node, where the receiver copies one piece out while the sender copies the next in.
+/// The size of a fragment inside a node, where the receiver copies one fragment out while the sender copies the next
+/// in.
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.
 pub(crate) const WILDCARD_BURST: usize = table(64, 2);
-/// It prefers senders with a raised allowance this many times in a row, and then gives another a turn.
+/// A wildcard receive prefers senders with a raised allowance this many times in a row, and then gives another a turn.
 pub(crate) const RAISED_RUN: usize = table(256, 2);
-/// Idle buffers kept for reuse: as many as early messages can need. What the service thread has allocated, `malloc`
-/// would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
+/// Idle buffers kept for reuse: as many as unexpected messages can need. What the service thread has allocated,
+/// `malloc` would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
 pub(crate) const POOLED_BYTES: usize = 2 * UNEXPECTED_BYTES;
-/// Each of those, however small, may keep one more page of the heap in use.
+/// Each idle buffer, however small, may keep one more page of the heap in use.
 pub(crate) const PINNED_BYTES: usize = 4 << 10;
 
 // Failures. The agent's own timers are in agent/limits.rs.
@@ -123,46 +130,48 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
 pub const LEASE: Duration = Duration::from_secs(1);
 /// How often a process looks at its waits. One that spans two beats is held against the agent's view.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
-/// With so many pending, a slow beat puts off the next. With fewer, it was slow for want of a core, and must not.
+/// With this many requests pending, a slow beat puts off the next. With fewer, it was slow for want of a core, and must
+/// not.
 pub(crate) const MANY_REQUESTS: usize = 10_000;
-/// How much longer it must last before others are asked about it. Ordinary load imbalance then costs no packets.
+/// How much longer a wait must last before others are asked about it. Ordinary load imbalance then costs no packets.
 pub(crate) const STALL: Duration = Duration::from_millis(300);
 /// The most that one gap between ticks counts for. A longer one means that this process was not running.
 pub(crate) const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// After a gap this long, the process makes sure that it has not been evicted meanwhile.
 pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
-/// How many stalled groups a process asks its agent about. It asks about the rest by the channels.
+/// How many stalled communicators a process asks its agent about. It asks about the rest by the channels.
 pub(crate) const REPORTED_STALLS: usize = table(16, 4);
 /// How many waits for messages a node's processes share among them in that way. Each has at least one.
 pub(crate) const REPORTED_WAITS_PER_NODE: usize = table(128, 4);
 /// For how long one part of a list is reported, where a report cannot hold all.
 pub(crate) const STALL_QUERY_TURN: Duration = Duration::from_secs(3);
-/// After the first of these times, a receive from any rank may also ask one node after another, each for the second.
-/// That is longer than any period of inquiries.
+/// After this long, a receive from any rank may also ask one node after another, each for [`WILDCARD_TURN`]. That is
+/// longer than any period of stall queries.
 pub(crate) const WILDCARD_QUERY_DELAY: Duration = Duration::from_secs(30);
 pub(crate) const WILDCARD_TURN: Duration = Duration::from_secs(5);
 /// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
 pub(crate) const PARTNER_ROUNDS: usize = 16;
-/// The same for those that are sounded. A plan with more rounds than a job has processes only repeats its peers.
+/// How many rounds are searched for the links to sound. A plan with more rounds than a job has processes only repeats
+/// its peers.
 pub(crate) const SOUNDED_ROUNDS: usize = 1 << 16;
 /// The padding of a sounding is the MTU, where that is in this range, and otherwise the least. A larger MTU is a loopback's.
 pub(crate) const SOUNDING_BYTES: std::ops::RangeInclusive<usize> = 1500..=16 << 10;
 /// The time between two soundings of a link. The longest leaves an error half a second to spread.
 pub(crate) const SOUNDING_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const LONGEST_SOUNDING_PERIOD: Duration = Duration::from_millis(1500);
-/// Between those two, it is this much for each of a process's links, times its place on its node.
+/// Between those bounds, the period is this much for each of a process's links, times the process's place on its node.
 pub(crate) const SOUNDING_PERIOD_PER_LINK: Duration = Duration::from_millis(50);
-/// The time between two soundings of a node's first process while echoes are slow. The second has twice that, and so
-/// on up to so many times. A node of 64 then makes at most 84 a second.
+/// The time between two soundings of a node's first process while echoes are slow. The second has twice that, and so on
+/// up to [`SOUNDING_GAPS`] times. A node of 64 then makes at most 84 a second.
 pub(crate) const SOUNDING_GAP: Duration = BEAT;
 pub(crate) const SOUNDING_GAPS: usize = 10;
 /// An echo that comes this soon shows that no queue is building up, so another peer may be sounded at once.
 pub(crate) const PROMPT_ECHO: Duration = Duration::from_millis(50);
-/// The same while the agent's pings show that the link has room.
+/// Replaces [`PROMPT_ECHO`] while the agent's pings show that the link has room.
 pub(crate) const DISTANT_ECHO: Duration = Duration::from_millis(400);
 /// The most soundings that a process keeps going by prompt echoes.
 pub(crate) const SOUNDING_WINDOW: usize = 16;
-/// The most that it makes in a beat.
+/// The most soundings that a process makes in a beat.
 pub(crate) const SOUNDINGS_PER_BEAT: usize = 128;
 /// How long a process leaves a link to a peer that has taken over its soundings, if it hears no more of that peer.
 pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
@@ -170,7 +179,7 @@ pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
 /// [`SOUNDED_PARTNERS`], those of late nodes are.
 pub(crate) const SOUNDED_NODES: usize = 32;
 /// A process sounds the peers of all its call's rounds only if it has at most so many. Each takes a connection, and
-/// 1,000 processes that dial 1,000 each can starve their machines of processor time.
+/// 1,000 processes that connect to 1,000 each can starve their machines of processor time.
 pub(crate) const SOUNDED_PARTNERS: usize = 128;
 /// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.
 pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
@@ -178,42 +187,46 @@ pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
 pub(crate) const WELCOME_RUNS: usize = table(180, 2);
 /// How many such packets a process reports at a time, so that they fit with all else. They list 34,560 runs.
 pub(crate) const REPORTED_WELCOMES: usize = table(192, 4);
-/// How many errors it reports at a time. The rest follow when the agent has taken those.
+/// How many errors a process reports at a time. The rest follow when the agent has taken those.
 pub(crate) const REPORTED_ERRORS: usize = table(256, 2);
 /// The least time between two repeats of a revocation. One that leaves the view sooner has only made way for others.
 pub(crate) const REVOCATION_GAP: Duration = Duration::from_secs(10);
 /// How many senders are watched for the sake of probes that do not block.
 pub(crate) const POLLED_SOURCES: usize = table(4, 1);
-/// Such probes that go on for the first of these times are watched between them too, until they pause for the second.
+/// Nonblocking probes that go on for this long are watched between calls too, until they pause for [`SEARCH_PAUSE`].
 pub(crate) const SHORTEST_SEARCH: Duration = Duration::from_secs(2);
 pub(crate) const SEARCH_PAUSE: Duration = Duration::from_secs(30);
 /// When a rank that keeps a collective waiting is named.
 pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
-/// A rebuild that was slow to be decided waits for its spares only until it has taken the first of these times, but for at
-/// least the second. Faults can hold a decision up for 27.2 s, and 30 are promised.
+/// A rebuild that was slow to be decided waits for its spares only until it has taken this long, but for at least
+/// [`SHORTEST_WELCOME`]. Faults can hold a decision up for 27.2 s, and 30 are promised.
 pub(crate) const LONGEST_REBUILD: Duration = Duration::from_secs(25);
 pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
-/// The least time from each of them to the next. Most outages are short, and a call that waits must still end within 30 s.
+/// The least time from each such recovery to the next. Most outages are short, and a call that waits must still end
+/// within 30 s.
 pub(crate) const FUTILE_RECOVERY_INTERVALS: [Duration; FUTILE_RECOVERIES as usize - 1] =
     [Duration::from_secs(8), Duration::from_secs(20), Duration::from_secs(20)];
-/// If a new group lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
+/// If a new communicator lasts so long, and no frames are stuck all the while, its broken link counts as a new outage.
 pub(crate) const SEPARATE_OUTAGES_INTERVAL: Duration = Duration::from_secs(60);
-/// How many members report to one, when a group is made without the rest of its parent.
+/// How many members report to one, when a communicator is made without the rest of its parent.
 pub(crate) const CREATE_FROM_GROUP_RADIX: usize = table(8, 2);
-/// Room for what they tell each other: a name, or a failure.
+/// The size of a from-group creation's control message, which holds a context id or a failure.
 pub(crate) const FROM_GROUP_MESSAGE_BYTES: usize = 256;
-/// The room for an error that one group tells another of, and the most characters of its text, at up to four bytes each.
+/// The bytes reserved for an error that one group tells another of, and the most characters of its text, at up to four
+/// bytes each.
 pub(crate) const ERROR_BYTES: usize = 1200;
 pub(crate) const ERROR_CHARACTERS: usize = 256;
-/// Failed calls to make a group that are remembered, for the sake of members for which they succeeded.
+/// Failed calls to make a communicator that are remembered, for the sake of members for which they succeeded.
 pub(crate) const FAILED_CREATES: usize = table(16, 2);
-/// For so long after a fault, a process asks whether its new groups were made for all. That spans three inquiries.
+/// For so long after a fault, a process asks whether its new communicators were made for all. That spans three stall
+/// queries.
 pub(crate) const NEW_COMM_DOUBT: Duration = Duration::from_secs(10);
 /// How many of those questions the agents carry.
 pub(crate) const REPORTED_DOUBTS: usize = 8;
-/// When no further member has said for so long that it has forgotten a group, those that have said so are asked no more.
+/// When no further member has said for so long that it has forgotten a communicator, those that have said so are asked
+/// no more.
 pub(crate) const STRANGERS_LULL: Duration = Duration::from_secs(1);
 /// For how long a peer is told of frames that are stuck, after their channel last said so. It does every 400 ms.
 pub(crate) const STUCK_LIFE: Duration = Duration::from_secs(1);
@@ -223,62 +236,69 @@ pub(crate) const OVERDRAFT_DELAY: Duration = BEAT.saturating_mul(2);
 /// With this many copies beyond [`SEND_BUFFER_BYTES`], such a send waits until it or one of them is received. A program
 /// that ignores its errors would otherwise fill its memory.
 pub const OVERDRAFTS: usize = 16;
-/// For how long none of its requests must have started or ended before a process takes part in a survey for a deadlock.
-/// A send that is only traded has been buffered by then.
+/// For how long none of its requests must have started or ended before a process takes part in a deadlock probe. A send
+/// that is only traded has been buffered by then.
 pub(crate) const DEADLOCK_PROBE_DELAY: Duration = Duration::from_secs(1);
-/// For how long a process remembers a survey, and the longest pause between two of its own.
+/// For how long a process remembers a deadlock probe, and the longest pause between two of its own.
 pub(crate) const DEADLOCK_PROBE_LIFE: Duration = Duration::from_secs(60);
-/// How many surveys it takes part in at once.
+/// How many deadlock probes a process takes part in at once.
 pub(crate) const JOINED_DEADLOCK_PROBES: usize = 8;
-/// How many a process queries at a time. With a receive that could come from any of more, it joins nobody else's survey,
-/// since that could take a connection between every two processes.
+/// How many peers a process queries at a time. With a receive that could come from any of more, it joins nobody else's
+/// deadlock probe, since that could take a connection between every two processes.
 pub(crate) const SURVEYED_PEERS: usize = 64;
-/// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the group.
+/// How often a stalled collective asks those that it waits for, once a member is known to have forgotten the
+/// communicator.
 pub(crate) const QUESTION_PERIOD: Duration = Duration::from_secs(1);
-/// Freed groups that are kept, because they can answer sooner than a process that has forgotten them.
+/// Freed communicators that are kept, because they can answer sooner than a process that has forgotten them.
 pub(crate) const RETIRED_COMMS: usize = table(64, 1);
-/// Older ones of which a few numbers are kept, for the same reason. No result depends on either limit.
+/// Older freed communicators of which a few numbers are kept, for the same reason. No result depends on either limit.
 pub(crate) const TOMBSTONES: usize = table(4096, 2);
 
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
-/// How much of a nonblocking collective's data has one seal. A step checks whole blocks, and a large job's transpose reads
-/// about this much at a time. The seals of its 48 MiB take 96 KiB.
+/// How much of a nonblocking collective's data has one guard. A step checks whole blocks, and a large job's transpose
+/// reads about this much at a time. The guards of its 48 MiB take 96 KiB.
 pub(crate) const GUARDED_BLOCK_BYTES: usize = 2 << 10;
 
-/// The largest fragmented buffer of which a collective lends a packed copy. A larger one is read run by run.
+/// The largest fragmented buffer of which a collective exposes a packed copy. A larger one is read run by run.
 pub const PACKED_EXPOSED_BUFFER_BYTES: usize = 4 << 20;
 
 /// How many runs of neighbourhood collectives a member remembers the numbers of. Each run but the last is followed by a
 /// collective that all members entered, so only a nonblocking call that is left waiting can need more than one.
 pub(crate) const REMEMBERED_EXCHANGE_RUNS: usize = table(1024, 2);
 
-/// How many rejected calls that make a group a process remembers. It bars calls like an older one, and has as many bars.
+/// How many rejected calls that make a communicator a process remembers. It bars calls like an older one, and has as
+/// many bars.
 pub(crate) const INVALID_CREATES: usize = table(1024, 2);
-/// How many waiters' reminders a process keeps for a rejection that may yet come. A muster gives it a handful of neighbours.
+/// How many waiters' queries a process keeps for a rejection that may yet come. A from-group creation gives it a
+/// handful of neighbours.
 pub(crate) const UNANSWERED_CREATE_QUERIES: usize = table(64, 2);
-/// How often a member that waits in a muster of the job reminds its neighbours. A late member keeps all others waiting.
+/// How often a member that waits in a from-group creation on the job's communicator queries its neighbours. A late
+/// member keeps all others waiting.
 pub(crate) const FROM_GROUP_QUERY_PERIOD: Duration = Duration::from_secs(4);
 /// How many members of a group, evenly spaced, tell its leader that a connection has failed for them.
 pub(crate) const LEADERS_INFORMANTS: usize = 64;
-/// How many of a group's failed connections its leader keeps note of while it computes. The other group takes over an hour,
-/// the default deadline, to hear of them all.
+/// How many of a communicator's failed connections its leader keeps note of while it computes. The other group takes
+/// over an hour, the default deadline, to hear of them all.
 pub(crate) const FORETOLD_CONNECTIONS: u64 = 1024;
-/// How long two must both have waited for each other, in different calls that make a group, before those fail. A rank may skip
-/// a call that a fault has doomed, and the news of that takes a moment to reach the other.
+/// How long two processes must both have waited for each other, in different calls that make a communicator, before
+/// those fail. A rank may skip a call that a fault has doomed, and the news of that takes a moment to reach the other.
 pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
-/// How long a member waits in a muster before it asks about all the others. Ordinary load imbalance should not cost that.
+/// How long a member waits in a from-group creation before it asks about all the others. Ordinary load imbalance should
+/// not cost that.
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
-/// How long a roll call may still be heard after its muster has ended. One that is heard later is taken to be of a later muster.
+/// How long a roll call may still be heard after its creation has ended. One that is heard later is taken to be of a
+/// later creation.
 pub(crate) const ROLL_LIFE: Duration = Duration::from_secs(5);
 /// In a job of more nodes a question can take longer than that to die out, and all would answer all. So there none is too old.
 pub(crate) const ROLL_LIFE_NODES: usize = 32;
-/// For how many kinds of muster a process remembers how the last one ended.
+/// For how many kinds of from-group creation a process remembers how the last one ended.
 pub(crate) const REMEMBERED_CREATES_FROM_GROUP: usize = table(256, 2);
-/// How often a leader reminds the other.
+/// How often a leader in `MPI_Intercomm_create` queries the other.
 pub(crate) const LEADER_QUERY_PERIOD: Duration = Duration::from_millis(500);
-/// How long a leader waits for the other before it asks for a forecast, which may be about a group that is not the one meant.
+/// How long a leader waits for the other before it asks for a forecast, which may be about a communicator that is not
+/// the one meant.
 pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);
 
 /// A plan's receive of at least this size is posted in the transport, which then saves a copy but makes one more system call.

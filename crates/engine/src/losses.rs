@@ -6,15 +6,15 @@ use crate::{CommId, Error, ErrorKind, Process};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Unattended {
     Freed,
-    /// It is a send from the buffer with this number.
+    /// A send from the buffer with this number.
     Buffered(u32),
-    /// It is a standard send, which completed before its message had arrived.
+    /// A standard send, which completed before its message had arrived.
     Completed,
 }
 
 #[derive(Default)]
 pub(crate) struct Losses {
-    /// For finalizing, oldest first: those from which the program has not recovered.
+    /// The errors from which the program has not recovered, oldest first. Finalizing returns them.
     standing: Vec<Loss>,
     /// The first error of each send buffer since its last flush.
     unflushed: Vec<(u32, Error)>,
@@ -23,12 +23,12 @@ pub(crate) struct Losses {
 struct Loss {
     comm: CommId,
     error: Error,
-    /// A shrink or a rebuild of any group makes up for it, and not only one of its own group.
+    /// A shrink or a rebuild of any communicator makes up for it, and not only one of its own communicator.
     ends_with_any_recovery: bool,
 }
 
 impl Losses {
-    /// Keeps `error` for finalizing. One for each group and culprit is enough, however many requests fail.
+    /// Keeps `error` for finalizing. One for each communicator and culprit is enough, however many requests fail.
     #[cold]
     pub fn keep(&mut self, comm: CommId, request: Unattended, error: &Error) {
         let ends_with_any_recovery = request == Unattended::Completed || error.kind == ErrorKind::Revoked;
@@ -54,14 +54,14 @@ impl Losses {
         place.map_or(Ok(()), |place| Err(self.unflushed.swap_remove(place).1))
     }
 
-    /// The program has given up all of a group's messages. It may well go on by shrinking another group.
+    /// The program has given up all of a communicator's messages. It may well go on by shrinking another communicator.
     pub fn note_revocation(&mut self, comm: CommId) {
         for loss in self.standing.iter_mut().filter(|loss| loss.comm == comm) {
             loss.ends_with_any_recovery = true;
         }
     }
 
-    /// The program has shrunk or rebuilt `group`.
+    /// The program has shrunk or rebuilt `comm`.
     pub fn note_recovery(&mut self, comm: CommId) {
         self.standing.retain(|loss| loss.comm != comm && !loss.ends_with_any_recovery);
     }

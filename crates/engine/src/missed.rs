@@ -1,7 +1,7 @@
 //! Calls that a member has left for an invalid argument, and that the others may be in.
 //!
-//! Each must use up its place among the group's calls. If the group is still being made, that happens as soon as it exists,
-//! whether or not the program has collected it.
+//! Each must use up its place among the communicator's calls. If the communicator is still being made, that happens as
+//! soon as it exists, whether or not the program has collected it.
 
 use crate::comm::CommState;
 use crate::{CommId, Engine, Fabric, Outcome, Request};
@@ -17,8 +17,8 @@ pub enum Missed {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// Stands in for a call on `group`, and closes that. Agreements are never refused, so this member takes part in those,
-    /// but closes any group that comes of them.
+    /// Stands in for a call on `comm`, and closes it. Agreements are never refused, so this member takes part in those,
+    /// but closes any communicator that comes of them.
     pub fn miss(&mut self, comm: CommId, call: Missed) {
         if call == Missed::Rebuild && self.group(comm).boundary() > 0 {
             return;
@@ -34,7 +34,8 @@ impl<F: Fabric> Engine<F> {
         self.discard(comm, agreement);
     }
 
-    /// The same for the group that `making` is to create. Whoever takes that group must [catch up](Self::catch_up).
+    /// Like [`miss`](Self::miss), for the communicator that `making` is to create. Whoever takes that communicator must
+    /// [catch up](Self::catch_up).
     pub fn miss_early(&mut self, making: Request, call: Missed) {
         if call != Missed::Collective || !self.early_calls.contains(&(making, call)) {
             self.early_calls.push((making, call));
@@ -42,16 +43,14 @@ impl<F: Fabric> Engine<F> {
         self.catch_up_unasked();
     }
 
-    /// Stands in for the early calls that are left of `group`, which `making` has created, in their order.
+    /// Stands in for the early calls that are left of `comm`, which `making` has created, in their order.
     pub fn catch_up(&mut self, making: Request, comm: CommId) {
-        for (_, call) in
-            self.early_calls.extract_if(.., |unexpected| unexpected.0 == making).collect::<Vec<_>>()
-        {
+        for (_, call) in self.early_calls.extract_if(.., |early| early.0 == making).collect::<Vec<_>>() {
             self.miss(comm, call);
         }
     }
 
-    /// The same for all the groups that are yet to be taken.
+    /// Catches up all the communicators that are yet to be taken.
     pub(crate) fn catch_up_unasked(&mut self) {
         for (making, _) in self.early_calls.clone() {
             if let Some(&Ok(Outcome::Created(comm))) = self.worker.requests.peek(making)

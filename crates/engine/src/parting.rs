@@ -1,4 +1,4 @@
-//! What becomes of unfinished requests when a process parts from a group, or from the job.
+//! What becomes of unfinished requests when a process parts from a communicator, or from the job.
 
 use rustc_hash::FxHashSet;
 
@@ -6,25 +6,25 @@ use crate::error::Cause;
 use crate::worker::Worker;
 use crate::{CommId, Engine, Fabric, Invocation, Outcome, Request};
 
-/// One member's part in finding out whether a group's messages have gone as far as they can.
+/// One member's part in finding out whether a communicator's messages have gone as far as they can.
 #[derive(Clone, Copy, Debug)]
 pub struct Traffic {
-    /// Whether it has a send or a receive that has not ended.
+    /// Whether the member has a send or a receive that has not ended.
     pub is_unfinished: bool,
-    /// The point-to-point frames that it has sent, and one more if it owes any.
+    /// The point-to-point frames that the member has sent, and one more if it owes any.
     pub sent: u64,
-    /// Those that it has received.
+    /// The point-to-point frames that the member has received.
     pub received: u64,
 }
 
 /// What there is to know of the pending sends and collectives, once they have been moved onto copies.
 #[derive(Default)]
 pub struct Exposure {
-    /// Those that still use the program's memory.
+    /// The requests that still use the program's memory.
     pub uncopied: Vec<Request>,
-    /// Whether the program has yet to collect any send, copied or not, that is not [sealed](Engine::guarding).
+    /// Whether the program has yet to collect any send, copied or not, that is not [guarded](Engine::guarding).
     pub is_any_in_doubt: bool,
-    /// Whether any is a collective with data.
+    /// Whether any request is a collective with data.
     pub has_collectives: bool,
     /// Whether such a collective might pass on what the program has changed.
     pub is_a_collective_in_doubt: bool,
@@ -34,7 +34,7 @@ pub struct Exposure {
 
 /// The output of a collective or receive that was moved onto copies. The program gets it when it collects the request.
 pub(crate) struct MovedOutput<M> {
-    /// What writes it: the request itself, or a part of it.
+    /// What writes the output: the request itself, or a part of it.
     part: Request,
     copy: M,
     buffer: M,
@@ -43,14 +43,14 @@ pub(crate) struct MovedOutput<M> {
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
     Input,
-    /// An input of which it will be noticed if it was freed before the copy.
+    /// An input whose guard will show if it was freed before the copy.
     Guarded,
     Output,
 }
 
 impl<F: Fabric> Engine<F> {
-    /// `None` while the group has work that will end with nothing more from any member's program. After that, only a
-    /// frame or a new call gives this member more.
+    /// This member's traffic. `None` while the communicator has work that will end with nothing more from any member's
+    /// program. After that, only a frame or a new call gives this member more.
     pub fn traffic(&self, id: CommId) -> Option<Traffic> {
         let comm = &self.comms[&id];
         let (incoming, outgoing) = (&comm.incoming, &comm.outgoing);
@@ -67,14 +67,14 @@ impl<F: Fabric> Engine<F> {
         self.worker.requests.pending > 0
     }
 
-    /// Lets no other process read this one's buffers. The engine must not be driven until the loans are
+    /// Lets no other process read this one's buffers. The engine must not be driven until the exposed buffers are
     /// [renewed](Self::renew_exposed), or the requests are [abandoned](Self::abandon_requests).
     pub fn suspend_single_copy(&mut self) {
         self.worker.single_copy.suspend(&mut self.worker.fabric);
     }
 
-    /// Has each pending request go on with copies of its buffers, where `copy` can make them. That must give
-    /// the same copy for the same buffer, since stages and loans share them. The loans must be
+    /// Has each pending request go on with copies of its buffers, where `copy` can make them. That must give the same
+    /// copy for the same buffer, since stages and exposed buffers share them. Single copy must be
     /// [suspended](Self::suspend_single_copy).
     pub fn move_onto_copies(
         &mut self,
@@ -122,7 +122,8 @@ impl<F: Fabric> Engine<F> {
                 .comms
                 .values()
                 .all(|comm| comm.collectives.are_sound(fabric, |call| with_data.contains(&call)));
-        // These come last, since one without a copy can go on all the same. A freed one is never collected, so it stays.
+        // Receives come last, since one without a copy can go on all the same. A freed one is never collected, so it
+        // stays.
         for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
             for (part, is_programs, memory) in comm.incoming.buffers() {
                 let Some(request) = owner_of(part) else { continue };
@@ -141,7 +142,8 @@ impl<F: Fabric> Engine<F> {
         Exposure { has_collectives: !with_data.is_empty(), ..exposure }
     }
 
-    /// Must come before the program learns that `request` has succeeded.
+    /// Copies a moved output into the program's buffer. This must come before the program learns that `request` has
+    /// succeeded.
     #[cold]
     pub(crate) fn bring_output_back(&mut self, request: Request) {
         if !self.is_complete(request) {
@@ -178,12 +180,13 @@ impl<F: Fabric> Engine<F> {
         self.moved_outputs.remove(&request).unwrap_or_default().into_iter().rev()
     }
 
-    /// Lets them read again.
+    /// Lets other processes read this one's exposed buffers again.
     pub fn renew_exposed(&mut self) {
         self.worker.single_copy.recall(&mut self.worker.fabric);
     }
 
-    /// Closes the groups of the requests that would be [abandoned](Self::abandon_requests), since the process is exiting.
+    /// Closes the communicators of the requests that would be [abandoned](Self::abandon_requests), since the process is
+    /// exiting.
     pub fn close_unfinished_comms(&mut self) {
         for id in self.comm_ids().into_iter().filter(|&id| id != CommId::JOB) {
             self.with_comm(id, |comm, worker| {
@@ -194,8 +197,8 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Ends the sends and collectives that still read the program's memory, and so recalls their loans. Nobody is told
-    /// unless they ask, and nothing more may be started on their groups unless those are closed.
+    /// Ends the sends and collectives that still read the program's memory, and so withdraws their exposed buffers.
+    /// Nobody is told unless they ask, and nothing more may be started on their communicators unless those are closed.
     pub fn abandon_requests(&mut self) {
         self.abandon_partitioned_sends();
         for id in self.comm_ids().into_iter().filter(|&id| id != CommId::JOB) {

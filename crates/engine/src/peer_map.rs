@@ -19,7 +19,7 @@ pub struct PeerMap<T> {
     open: Vec<T>,
     /// Some of those places with their keys, by the key's low bits. A process with a few peers never hashes.
     recent: [(u32, u32); RECENT_ENTRIES],
-    /// Each has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
+    /// Each page has [`PAGE_ENTRIES`] values, of which those that are open are out of date.
     packed: FxHashMap<u32, Box<[u8]>>,
 }
 

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 #[serde(from = "Packed", into = "Packed")]
 pub(crate) struct RangeSet(Ranges);
 
-/// Most sets have one or two, which then take no allocation.
+/// Most sets have one or two ranges, which then take no allocation.
 type Ranges = SmallVec<[(u32, u32); 2]>;
 
 /// The form in which a set travels: whichever is shorter.

@@ -1,4 +1,4 @@
-//! Tickets for operations in progress.
+//! Requests: handles to operations in progress, and their results.
 
 use std::collections::VecDeque;
 
@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 use crate::losses::{Losses, Unattended};
 use crate::{CommId, Envelope, Error};
 
-/// A ticket, to be redeemed once with [`Engine::take`](crate::Engine::take).
+/// A handle to an operation, whose result is collected once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Request {
     pub(crate) index: usize,
@@ -27,7 +27,7 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[repr(u64)] // With a narrower tag it is copied in odd pieces, each of which stalls the next copy.
 pub enum Outcome {
-    /// There is no more to say.
+    /// The operation succeeded, with nothing to report.
     Done,
     /// A receive or a send was withdrawn before it matched.
     Cancelled,
@@ -37,12 +37,12 @@ pub enum Outcome {
     Truncated(Envelope),
     /// An agreement was reached.
     Agreed {
-        /// The bitwise AND of what the participants put in: those on the other side, if there are sides.
+        /// The bitwise AND of what the participants put in: on an intercommunicator, those of the remote group.
         flags: u32,
         /// Set, at every participant, if a member is missing that not all had acknowledged.
         unacknowledged: Option<Error>,
     },
-    /// A new group exists.
+    /// A new communicator exists.
     Created(CommId),
 }
 
@@ -55,13 +55,15 @@ struct Slot {
     comm: CommId,
     remote: bool,
     detached: bool,
-    /// Only while it is detached: set if it is the program's, and not the library's own, so that its error is kept.
+    /// Only while the request is detached: set if it is the program's, and not the library's own, so that its error is
+    /// kept.
     unattended: Option<Unattended>,
-    /// Only while it is detached: the program has since shrunk or rebuilt its group, so finalizing need not fail for it.
+    /// Only while the request is detached: the program has since shrunk or rebuilt its communicator, so finalizing need
+    /// not fail for it.
     is_superseded: bool,
-    /// It is a send that fails only with another, before anybody has matched it. So it may still be cancelled.
+    /// The request is a send that fails only with another, before anybody has matched it. So it may still be cancelled.
     is_collateral: bool,
-    /// The index of the compound request to wake when this one ends.
+    /// The index of the task to wake when this one ends.
     waiter: Option<u32>,
     /// The receiver and the number of the last message that was sent for a request in this slot.
     message: (Rank, u64),
@@ -74,21 +76,21 @@ pub(crate) struct Requests {
     vacancies: Vec<usize>,
     pub next_serial: u64,
     pub pending: usize,
-    /// The last one that the caller has blocked on.
+    /// The last request that the caller has blocked on.
     pub insisted: Option<Request>,
-    /// The last one without whose end a call could not return.
+    /// The last request without whose end a call could not return.
     pub blocking: Option<Request>,
     /// The caller is computing at length, and so waits for none.
     pub is_unattended: bool,
-    /// The pending ones that wait for a message from another node.
+    /// The pending requests that wait for a message from another node.
     pub pending_remote: usize,
     pub ended: u64,
-    /// The indices of the compound requests that have something new to look at.
+    /// The indices of the tasks that have something new to look at.
     pub woken: VecDeque<usize>,
     pub losses: Losses,
 }
 
-/// Stands for every compound request.
+/// Stands for every task.
 pub(crate) const ALL_TASKS: usize = u32::MAX as usize;
 
 impl Requests {
@@ -157,12 +159,13 @@ impl Requests {
         }
     }
 
-    /// For a pending request that the program has freed, and whose failure would no longer lose anything.
+    /// Drops the error of a pending request that the program has freed, and whose failure would no longer lose
+    /// anything.
     pub fn drop_error_of(&mut self, request: Request) {
         self.slots[request.index].unattended = None;
     }
 
-    /// The program has shrunk or rebuilt `group`, and so has given up the messages that are still under way in it.
+    /// The program has shrunk or rebuilt `comm`, and so has given up the messages that are still under way in it.
     pub fn note_recovery(&mut self, comm: CommId) {
         for slot in self.slots.iter_mut().filter(|slot| slot.comm == comm) {
             slot.is_superseded = true;
@@ -170,7 +173,7 @@ impl Requests {
         self.losses.note_recovery(comm);
     }
 
-    /// For an unmatched send that is about to fail with another.
+    /// Marks an unmatched send that is about to fail with another.
     pub fn note_collateral(&mut self, request: Request) {
         if self.pending_in(request).is_some() {
             self.slots[request.index].is_collateral = true;
@@ -194,7 +197,7 @@ impl Requests {
         self.slots[send.index].message
     }
 
-    /// Has the end of `part` wake the compound request `whole`. The rare part that several wait for wakes all.
+    /// Has the end of `part` wake the task `whole`. The rare part that several wait for wakes all.
     pub fn subscribe(&mut self, part: Request, whole: Request) {
         if let Some(slot) = self.slots.get_mut(part.index).filter(|slot| slot.serial == part.serial) {
             let is_shared = slot.waiter.is_some_and(|waiter| waiter as usize != whole.index);
@@ -202,7 +205,8 @@ impl Requests {
         }
     }
 
-    /// For news that ends no request but may concern any compound one: a failure, a departure, or the passing of time.
+    /// Wakes every task, for news that ends no request but may concern any task: a failure, a departure, or the passing
+    /// of time.
     pub fn wake_all(&mut self) {
         if self.woken.back() != Some(&ALL_TASKS) {
             self.woken.push_back(ALL_TASKS);
@@ -215,7 +219,7 @@ impl Requests {
         self.is_unattended || self.insisted == Some(request) && request.serial + 1 == self.next_serial
     }
 
-    /// The group of a request that has not ended.
+    /// The communicator of a request that has not ended.
     pub fn pending_in(&self, request: Request) -> Option<CommId> {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.comm)
     }
@@ -233,17 +237,17 @@ impl Requests {
         self.slot(request)?.result.as_ref()
     }
 
-    /// Whether it is pending, and somebody will collect it.
+    /// Whether the request is pending, and somebody will collect it.
     pub fn is_attended(&self, request: Request) -> bool {
         self.slot(request).is_some_and(|slot| slot.result.is_none() && !slot.detached)
     }
 
-    /// Whether nobody will collect this pending request, nor a compound one of which it is a part.
+    /// Whether nobody will collect this pending request, nor a task of which it is a part.
     pub fn is_freed(&self, request: Request) -> bool {
         self.part_and_whole(request).any(|slot| slot.detached)
     }
 
-    /// The same, but false for the library's own requests.
+    /// Like [`is_freed`](Self::is_freed), but false for the library's own requests.
     pub fn is_freed_by_program(&self, request: Request) -> bool {
         self.pending_in(request).is_some()
             && self.part_and_whole(request).any(|slot| slot.detached && slot.unattended.is_some())

@@ -1,4 +1,4 @@
-//! What all the groups of one process have in common.
+//! The worker, as in UCX: the state that all the communicators of one process share.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -36,9 +36,9 @@ pub struct JobConfig {
     pub spares: usize,
     /// The processes that run another program than the last spare. They can neither be replaced nor replace anybody.
     pub other_programs: Vec<Range<Process>>,
-    /// The same on every process.
+    /// The cost model, which must be the same on every process.
     pub machine: Machine,
-    /// An algorithm to use wherever it applies. The same on every process.
+    /// An algorithm to use wherever it applies. Every process must name the same one.
     pub algorithm: Option<String>,
     /// Off under a debugger: then only a confirmed death is a failure.
     pub timeouts: bool,
@@ -79,6 +79,7 @@ pub(crate) enum Fate {
     LeftOut,
 }
 
+/// What the communicators of a process share: the fabric, the requests, the clock and the news of failures.
 pub(crate) struct Worker<F: Fabric> {
     pub fabric: F,
     pub config: JobConfig,
@@ -87,15 +88,15 @@ pub(crate) struct Worker<F: Fabric> {
     pub requests: Requests,
     pub single_copy: SingleCopy<F::Region>,
     pub large_lanes: LargeLanes,
-    /// What waits for a calling thread.
+    /// The upcalls that wait for a calling thread.
     pub upcalls: VecDeque<Arc<Upcall<F::Region>>>,
     pub async_events: VecDeque<AsyncEvent>,
-    /// The reminders and forecasts that have arrived in this pass, each with its group and sender.
+    /// The create queries and forecasts that have arrived in this pass, each with its communicator and sender.
     pub create_queries: Vec<(CommId, Rank, Answer)>,
-    /// Only if the caller has asked for them.
+    /// Events for the profiler. `None` unless it is on.
     pub observations: Option<VecDeque<Observation>>,
     pub failed: FxHashMap<Process, Fate>,
-    /// The agent's latest.
+    /// The agent's latest view.
     pub view: View,
     pub report: Report,
     /// The report as the agent last got it.
@@ -105,23 +106,24 @@ pub(crate) struct Worker<F: Fabric> {
     pub revocations: Revocations,
     pub message_deadlines: MessageDeadlines,
     pub deadlock_probes: DeadlockProbes,
-    /// Whether it has gone for an [`ABSENCE`] without reading the clock since its membership was last asked for.
+    /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
+    /// for.
     pub was_away: bool,
-    /// Whether any member of any group is known to have nothing more to say. Until then no wait is hopeless.
+    /// Whether any member of any communicator is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
-    /// The processes whose leaving has closed a group, and that have been in no new one since.
+    /// The processes whose leaving has closed a communicator, and that have been in no new one since.
     pub departed_members: Vec<Process>,
     /// The spares to which this process's rebuilds have given ranks, whether or not they have heard of that.
     pub summoned: RangeSet,
-    /// How many of its shrinks and rebuilds have succeeded.
+    /// How many of this process's shrinks and rebuilds have succeeded.
     pub recoveries: u64,
     pub outages: Outages,
-    /// Whether a group has been closed or revoked, and its annexes or its parent have yet to hear.
+    /// Whether a communicator has been closed or revoked, and its shadows or its parent have yet to hear.
     pub has_new_comm_error: bool,
     /// Whether the frame that is being handled was a message that no receive waited for.
     pub has_unexpected_message: bool,
     pub is_finalizing: bool,
-    /// Whether the sends and collectives that start now are to be [sealed](crate::Engine::guarding).
+    /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
     pub is_guarding: bool,
     /// Whether this pass leaves bulk data for a later one.
     pub holds_bulk: bool,
@@ -134,9 +136,9 @@ pub(crate) struct Worker<F: Fabric> {
     pub nothing: F::Region,
     /// What is held for standard sends that have completed but not left.
     pub buffered_bytes: usize,
-    /// How many of those are for other nodes. No request stands for them, but their receivers may be waiting.
+    /// How many buffered sends are for other nodes. No request stands for them, but their receivers may be waiting.
     pub buffered_remote: usize,
-    /// How many of them were copied when the buffer was already over its limit.
+    /// How many buffered sends were copied when the buffer was already over its limit.
     pub overdrafts: usize,
     /// The time for which this process is known to have been running. All timeouts use it, so that waking
     /// from a suspension blames nobody.
@@ -261,7 +263,7 @@ impl<F: Fabric> Worker<F> {
         }
     }
 
-    /// The same, and has the view say when the agent has read it.
+    /// Publishes the report, and has the view say when the agent has read it.
     pub fn request_receipt(&mut self) {
         self.report.receipt = self.report.receipt.wrapping_add(1);
         self.publish_report();
@@ -280,7 +282,7 @@ impl<F: Fabric> Worker<F> {
         if !self.is_remote(to) {
             return self.fabric.send(to, lane, &header, payload);
         }
-        // The checksum and the socket would each pack it.
+        // Pack fragmented data once, or the checksum and the socket would each pack it.
         let bytes = header.length();
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
@@ -305,7 +307,7 @@ impl<F: Fabric> Worker<F> {
         copy
     }
 
-    /// The same with any contents.
+    /// Like [`keep`](Self::keep), but the buffer's contents are arbitrary.
     #[inline]
     pub fn spare_buffer(&mut self, bytes: usize) -> Buffer<F::Region> {
         let size = footprint(bytes);

@@ -1,4 +1,4 @@
-//! What a pass does for groups whose collectives have long been waiting.
+//! What a pass does for communicators whose collectives have long been waiting.
 
 #[path = "flood/post.rs"]
 mod post;
@@ -10,7 +10,7 @@ use self::post::{Post, config};
 
 const COMMS: usize = 100;
 
-/// The second of a node's two ranks, long after it has entered a barrier on each of its groups.
+/// The second of a node's two ranks, long after it has entered a barrier on each of its communicators.
 fn stalled() -> (Engine<Post>, Vec<Request>) {
     let [(mut first, _), (mut second, comms)] = [0, 1].map(|me| {
         let mut engine =
@@ -22,8 +22,8 @@ fn stalled() -> (Engine<Post>, Vec<Request>) {
         let comms: Vec<_> = (0..COMMS as u64).map(create).collect();
         (engine, comms)
     });
-    for (_, room) in std::mem::take(&mut first.fabric().sent) {
-        second.fabric().arrived = Some(room);
+    for (_, segment) in std::mem::take(&mut first.fabric().sent) {
+        second.fabric().arrived = Some(segment);
         second.progress(Sources::All);
     }
     let barrier = || Invocation { call: Call::BARRIER, input: None, output: None, operator: None };

@@ -1,11 +1,14 @@
-//! Noticing that a program has changed what it gave to a pending collective, as a destructor does that frees it.
+//! Buffer guards for collectives: noticing that a program has changed what it gave to a pending collective, as when a
+//! destructor frees it.
 //!
-//! A send has [one seal](crate::p2p), which its receiver checks. That would not do here, since ranks mix their data
-//! long before anybody has seen the whole of one's. So a collective that outlives the program's call gets a seal for each
-//! block of what its rank brings. A step that reads some of that takes a copy of the blocks around it, checks them, and
-//! uses the copy. So nothing unchecked reaches another rank, and no plan passes on what it has put in an output.
+//! A send has [one guard](crate::p2p), which its receiver checks. That would not do here, since ranks mix their data
+//! long before anybody has seen all of one rank's. So a collective that outlives the program's call gets a guard for
+//! each block of what its rank brings. A step that reads some of that takes a copy of the blocks around it, checks
+//! them, and uses the copy. So nothing unchecked reaches another rank, and no plan passes on what it has put in an
+//! output.
 //!
-//! A rank that [lends](crate::coll::single_copy) its data lends the seals too. A call in place renews those of the blocks that it writes.
+//! A rank that [exposes](crate::coll::single_copy) its data exposes the guards too. A call in place renews those of the
+//! blocks that it writes.
 
 use std::ops::Range;
 
@@ -15,20 +18,20 @@ use crate::{At, Buffer, Fabric};
 
 const GUARD_BYTES: usize = size_of::<u32>();
 
-/// The checksums of some data's blocks. They do not say where it lies, so it may move.
+/// The checksums of some data's blocks. They do not say where the data lies, so it may move.
 #[derive(Clone)]
 pub(crate) struct BufferGuards<M> {
     pub table: Buffer<M>,
     /// The size of the data.
     pub bytes: usize,
-    /// A part of it that goes nowhere, so that the program may change it. No seal covers it.
+    /// A part of the data that goes nowhere, so that the program may change it. No guard covers it.
     pub gap: Range<usize>,
 }
 
 /// A checked copy of some blocks, to be [recycled](Worker::recycle).
 pub(crate) struct Excerpt<M> {
     pub blocks: Buffer<M>,
-    /// Where in them the part that was asked for starts.
+    /// Where in `blocks` the part that was asked for starts.
     pub offset: usize,
 }
 
@@ -53,7 +56,7 @@ impl<M: Clone> BufferGuards<M> {
         guards
     }
 
-    /// `None` if the blocks around `part` have changed.
+    /// A checked copy of `part`. `None` if the blocks around `part` have changed.
     pub fn excerpt<F: Fabric<Region = M>>(
         &self,
         worker: &mut Worker<F>,
@@ -72,7 +75,7 @@ impl<M: Clone> BufferGuards<M> {
         hold(fabric, At(&self.table.memory, 0), data, 0..self.bytes, &self.gap)
     }
 
-    /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a seal that
+    /// Lets `write` change `part`. The rest of a block is summed from a copy that was checked before, so a guard that
     /// is broken stays so.
     pub fn renew<F: Fabric<Region = M>, T>(
         &self,
@@ -113,12 +116,12 @@ pub(crate) fn around(part: &Range<usize>, bytes: usize) -> Range<usize> {
         ..part.end.next_multiple_of(GUARDED_BLOCK_BYTES).min(bytes)
 }
 
-/// Where the seals of some whole blocks lie.
+/// Where the guards of some whole blocks lie.
 pub(crate) fn in_table(blocks: &Range<usize>) -> Range<usize> {
     blocks.start / GUARDED_BLOCK_BYTES * GUARD_BYTES..blocks.end.div_ceil(GUARDED_BLOCK_BYTES) * GUARD_BYTES
 }
 
-/// Whether some whole blocks fit their seals. `seals` and `data` are where those of the first lie.
+/// Whether some whole blocks fit their guards. `guards` and `data` are where those of the first block lie.
 pub(crate) fn hold<F: Fabric>(
     fabric: &mut F,
     guards: At<F::Region>,

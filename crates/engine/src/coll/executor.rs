@@ -30,14 +30,14 @@ pub(super) struct Unexpected<M> {
     pub data: Buffer<M>,
 }
 
-/// What the places of a plan mean in one call.
+/// The memory that a plan's buffer offsets refer to in one call.
 pub(super) struct Spaces<'a, F: Fabric> {
     /// By [`Space`].
     pub memory: [Option<&'a F::Region>; 4],
-    /// Where the data that has seals starts, and those.
+    /// Where the guarded data starts, and its guards.
     pub guarded: Option<(BufferOffset, &'a BufferGuards<F::Region>)>,
     pub shared_offset: usize,
-    /// Which of the call's plans is running. All but uneven calls have only one.
+    /// Which of the call's plans is running. All but vector collectives have only one.
     pub stage: u64,
     pub operator: Option<&'a OperatorOf<F>>,
     pub request: Request,
@@ -68,7 +68,7 @@ impl<M: Clone> Source<'_, M> {
 }
 
 impl<'a, F: Fabric> Spaces<'a, F> {
-    /// What `bytes` at `place` have of the sealed data, counted from its start, unless that is nothing.
+    /// The part of the guarded data that `bytes` at `place` cover, counted from its start. `None` if they cover none.
     #[inline(always)]
     fn guarded_part(&self, place: BufferOffset, bytes: usize) -> Option<Range<usize>> {
         let (start, guards) = self.guarded.filter(|(start, _)| start.space == place.space)?;
@@ -111,7 +111,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         }
     }
 
-    /// Sealed data goes in slices, so that its copies are small.
+    /// Guarded data is copied in slices, so that its copies are small.
     #[inline(always)]
     fn copy(
         &self,
@@ -139,7 +139,7 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
     }
 
-    /// Where one of the node's ranks posts its loan.
+    /// Where one of the node's ranks posts its exposed buffer.
     fn board(&self, locals: usize, local: usize) -> At<'a, F::Region> {
         self.at(Space::Shared.at(exposed_buffer_offset(locals, local)))
     }
@@ -237,7 +237,8 @@ impl<M: Clone> RunningPlan<M> {
         }
     }
 
-    /// Its steps and lists. What a strand's writer has captured is left out, since it cannot be seen from here.
+    /// The memory of the plan's steps and lists. What a strand's writer has captured is left out, since it cannot be
+    /// seen from here.
     pub fn heap_bytes(&self) -> usize {
         fn bytes<T>(list: &Vec<T>) -> usize {
             list.capacity() * size_of::<T>()
@@ -334,7 +335,7 @@ impl<M: Clone> RunningPlan<M> {
 }
 
 struct StrandState<M> {
-    /// None if it has given all its steps to `steps`, so that they are not held twice.
+    /// `None` if the strand has given all its steps to `steps`, so that they are not held twice.
     strand: Option<Strand>,
     rounds: usize,
     locals: usize,
@@ -349,7 +350,7 @@ struct StrandState<M> {
     ready: usize,
     receives: Receives,
     reader: SingleCopyReader,
-    /// At a user's arithmetic.
+    /// Set while a step waits for a user's operation.
     upcall: Option<Arc<Upcall<M>>>,
 }
 
@@ -534,7 +535,7 @@ impl<M: Clone> StrandState<M> {
                 } else {
                     Lifetime::Call
                 };
-                // The place of an empty message means nothing, and may be in a buffer that the call lacks.
+                // The offset of an empty message means nothing, and may be in a buffer that the call lacks.
                 let payload = spaces.source(
                     worker,
                     peer_table,

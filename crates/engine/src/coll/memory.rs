@@ -1,8 +1,8 @@
-//! The memory that a lane's plans run in: two halves of the group's room, and private scratch.
+//! The memory that a lane's plans run in: two halves of the communicator's shared segment, and private scratch.
 //!
-//! A room is vast, and a job may have thousands. So a lane maps only as much of a half as its plans claim, when they
+//! A segment is vast, and a job may have thousands. So a lane maps only as much of a half as its plans claim, when they
 //! first do. It keeps that for the next call, but of the lanes that hold much, only those that ran last. Unmapping
-//! leaves the room's contents alone, so ranks need not agree on any of this.
+//! leaves the segment's contents alone, so ranks need not agree on any of this.
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,7 +20,7 @@ pub(super) struct LaneMemory<M> {
     halves: [Option<Mapped<M>>; 2],
     scratch: Option<M>,
     scratch_bytes: usize,
-    /// How much of that is in [`LargeLanes::scratch_bytes`].
+    /// How much of the scratch is in [`LargeLanes::scratch_bytes`].
     counted_bytes: usize,
 }
 
@@ -41,7 +41,7 @@ impl<M> LaneMemory<M> {
         self.scratch.as_ref()
     }
 
-    /// Whether it is more than an idle lane may keep.
+    /// Whether this memory is more than an idle lane may keep.
     #[inline(always)]
     pub fn is_large(&self) -> bool {
         self.mapped_bytes(0) + self.mapped_bytes(1) + self.scratch_bytes > IDLE_LANE_BYTES
@@ -87,13 +87,13 @@ impl<M> LaneMemory<M> {
 /// The lanes that have ended a call with [much](LaneMemory::is_large) memory.
 #[derive(Default)]
 pub(crate) struct LargeLanes {
-    /// The latest first.
+    /// The lanes, most recently used first.
     recent: VecDeque<(CommId, Lane)>,
     /// How many of the first still have their memory.
     mapped: usize,
     /// How many the program seems to use in turn.
     rotation: usize,
-    /// At least the private memory that they have kept from calls that have ended.
+    /// At least the private memory that these lanes have kept from calls that have ended.
     pub(super) scratch_bytes: usize,
 }
 
@@ -128,7 +128,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.pinned_bytes() + self.worker.large_lanes.scratch_bytes
     }
 
-    /// Gives that up. Nothing needs its contents.
+    /// Gives up the [idle memory](Self::idle_bytes). Nothing needs its contents.
     #[cold]
     pub fn take_idle_memory(&mut self) -> Vec<F::Region> {
         let mut idle = Vec::new();
@@ -137,7 +137,7 @@ impl<F: Fabric> Engine<F> {
         for (comm, lane) in &self.worker.large_lanes.recent {
             let Some(comm) = self.comms.get_mut(comm) else { continue };
             let lane_queue = &mut comm.collectives.lane_queues[*lane as usize];
-            // One that is running is counted again when its call ends.
+            // A lane that is running is counted again when its call ends.
             lane_queue.memory.counted_bytes = 0;
             if lane_queue.current.is_none() {
                 lane_queue.memory.scratch_bytes = 0;
@@ -155,7 +155,7 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// One that is running is noted again when its call ends.
+    /// Takes a lane's memory. A lane that is running is noted again when its call ends.
     #[cold]
     fn unmap_lane(&mut self, comm: CommId, lane: Lane) {
         let lane_queue =
@@ -170,7 +170,7 @@ impl<F: Fabric> Engine<F> {
 mod tests {
     use super::*;
 
-    /// How many lanes lose their memory while these groups each make a call.
+    /// How many lanes lose their memory while these communicators each make a call.
     fn unmapped(lanes: &mut LargeLanes, comms: std::ops::Range<usize>) -> usize {
         let call = |comm: usize| {
             lanes.note_use(CommId(comm as u64), Lane::Bulk);

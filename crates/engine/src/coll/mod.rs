@@ -1,7 +1,7 @@
-//! A group's collectives: numbering them, queueing them on their lanes, and routing frames to them.
+//! A communicator's collectives: numbering them, queueing them on their lanes, and routing frames to them.
 //!
-//! Each lane runs one call at a time, in alternate halves of its part of the room. No plan finishes before all
-//! members have started it, so when call n + 2 starts here, everybody is done with call n, and its half is free
+//! Each lane runs one call at a time, in alternate halves of its part of the shared segment. No plan finishes before
+//! all members have started it, so when call n + 2 starts here, everybody is done with call n, and its half is free
 //! without any acknowledgement.
 
 pub(crate) mod buffer_guard;
@@ -69,20 +69,20 @@ struct Pending<F: Fabric> {
     request: Request,
     signature: Signature,
     invocation: Invocation<F>,
-    /// It keeps its place, and all behind it wait, until it is released.
+    /// A held call keeps its place, and all behind it wait, until it is released.
     is_held: bool,
     guard: Guard<F::Region>,
 }
 
 /// What keeps a call from passing on data that the program has changed since it started.
 enum Guard<M> {
-    /// Nothing does: the main thread is blocked in the call.
+    /// No guard: the main thread is blocked in the call.
     Absent,
-    /// It is held, and an earlier stage has yet to write its data.
+    /// The call is held, and an earlier stage has yet to write its data.
     Due,
-    /// It brings nothing, or runs on a copy.
+    /// The call contributes no data, or runs on a copy.
     Needless,
-    /// The seals of what it brings, and where that lies.
+    /// Where the call's contribution lies, and its guards.
     Guarded(BufferOffset, BufferGuards<M>),
 }
 
@@ -110,7 +110,7 @@ impl<F: Fabric> Pending<F> {
         }
     }
 
-    /// Whether it has nothing to pass on that the program may have changed. It reads all that is sealed.
+    /// Whether the call has nothing to pass on that the program may have changed. This reads all the guarded data.
     fn is_sound(&self, fabric: &mut F) -> bool {
         match &self.guard {
             Guard::Absent => false,
@@ -122,7 +122,7 @@ impl<F: Fabric> Pending<F> {
     }
 }
 
-/// Where the running call's program is.
+/// Where the running call's plan is.
 #[derive(Clone, Copy)]
 enum Current {
     Cached(usize),
@@ -162,18 +162,18 @@ impl<F: Fabric> LaneQueue<F> {
         self.current = Some(Current::Cached(index));
     }
 
-    /// Goes on from a program that has finished. False if its call has no other.
+    /// Goes on from a plan that has finished. False if its call has no other.
     fn proceed(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> Result<bool, Failure> {
         self.finished = self.finished.wrapping_add(1);
         match (self.current, &mut self.vector_coll) {
-            (Some(Current::VectorColl), Some(uneven)) => {
-                uneven.proceed(worker, peer_table, &self.queue[0].invocation.call)
+            (Some(Current::VectorColl), Some(vector_coll)) => {
+                vector_coll.proceed(worker, peer_table, &self.queue[0].invocation.call)
             }
             _ => Ok(false),
         }
     }
 
-    /// Gets the memory for a program that is about to run.
+    /// Gets the memory for a plan that is about to run.
     #[inline(always)]
     fn prepare(
         &mut self,
@@ -184,7 +184,7 @@ impl<F: Fabric> LaneQueue<F> {
     ) -> Result<(), Failure> {
         let &RunningPlan { scratch_bytes, shared_bytes, .. } =
             self.running_plan().expect("it has just been started");
-        // An uneven call's preludes bring their own.
+        // A vector collective's preludes have their own scratch.
         if let Some(Current::Cached(_)) = self.current {
             self.memory.reserve_scratch(&mut worker.fabric, scratch_bytes);
         }
@@ -192,7 +192,7 @@ impl<F: Fabric> LaneQueue<F> {
         mapped.map_err(|_| peer_table.blame(peer_table.rank, Cause::Exhausted))
     }
 
-    /// The running call's program and memory.
+    /// The running call's plan and memory.
     #[inline(always)]
     fn running(&mut self) -> Option<(&mut RunningPlan<F::Region>, Spaces<'_, F>)> {
         let (current, pending) = (self.current?, self.queue.front()?);
@@ -206,8 +206,8 @@ impl<F: Fabric> LaneQueue<F> {
         let (running_plan, stage, [input, output, scratch]) = match current {
             Current::Cached(index) => (&mut self.plans[index], 0, buffers),
             Current::VectorColl => {
-                let uneven = self.vector_coll.as_mut()?;
-                let (stage, (running_plan, stocks)) = (uneven.stage as u64, uneven.running());
+                let vector_coll = self.vector_coll.as_mut()?;
+                let (stage, (running_plan, stocks)) = (vector_coll.stage as u64, vector_coll.running());
                 guarded = guarded.filter(|_| stocks.is_none());
                 (running_plan, stage, stocks.map_or(buffers, |stocks| stocks.map(Some)))
             }
@@ -233,11 +233,11 @@ impl<F: Fabric> LaneQueue<F> {
 }
 
 pub(crate) struct Collectives<F: Fabric> {
-    /// How many have been called here.
+    /// How many collectives have been called here.
     pub calls: u64,
-    /// The latest runs of their numbers that were exchanges. Those may end while another member is in some other call.
+    /// The latest runs of call numbers that were exchanges. Those may end while another member is in some other call.
     exchanges: VecDeque<Range<u64>>,
-    /// Its handle and key, which are unknown until the node's first member has said where it is.
+    /// The shared segment's handle and key, which are unknown until the node's first member has said where it is.
     pub segment: Option<(F::Region, u64)>,
     lane_queues: [LaneQueue<F>; 2],
     /// Frames that came before their `PostReceive`. Plans bound them, and no peer is more than one call ahead.
@@ -259,7 +259,7 @@ impl<F: Fabric> Collectives<F> {
         self.lane_queues.iter().all(|lane_queue| lane_queue.queue.is_empty())
     }
 
-    /// Whether a plan has finished here, which shows that every member has the group.
+    /// Whether a plan has finished here, which shows that every member has the communicator.
     pub fn has_finished_any(&self) -> bool {
         self.lane_queues.iter().any(|lane_queue| lane_queue.finished > 0)
     }
@@ -279,7 +279,7 @@ impl<F: Fabric> Collectives<F> {
     pub fn forget_plans(&mut self) {
         for lane_queue in &mut self.lane_queues {
             lane_queue.plans.forget();
-            lane_queue.vector_coll.iter_mut().for_each(|uneven| uneven.forget_plans());
+            lane_queue.vector_coll.iter_mut().for_each(|vector_coll| vector_coll.forget_plans());
         }
     }
 
@@ -290,12 +290,12 @@ impl<F: Fabric> Collectives<F> {
         self.forget_plans();
     }
 
-    /// Gives back the memory of a group that will make no more calls.
+    /// Gives back the memory of a communicator that will make no more calls.
     pub fn retire(&mut self) {
         *self = Self { calls: self.calls, exchanges: std::mem::take(&mut self.exchanges), ..Self::new() };
     }
 
-    /// Gives an exchange its place in the order of calls.
+    /// Gives an exchange its number in the order of calls.
     pub fn count_exchange(&mut self, peer_table: &PeerTable) -> Result<(), Failure> {
         self.calls += 1;
         match self.exchanges.back_mut() {
@@ -377,7 +377,7 @@ impl<F: Fabric> Collectives<F> {
         })
     }
 
-    /// Holds a call of another member's against the one in the same position here, if that is pending or an exchange.
+    /// Compares another member's call with the one of the same number here, if that is pending or an exchange.
     pub fn compare(&self, peer_table: &PeerTable, other: Rank, theirs: Signature) -> Result<(), Failure> {
         let contradicting = self.lane_queues.iter().find_map(|lane_queue| {
             let index =
@@ -471,7 +471,7 @@ impl<F: Fabric> Collectives<F> {
     pub fn fail(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, failure: Failure) {
         self.unexpected.clear();
         for lane_queue in &mut self.lane_queues {
-            // Its memory outlives the loans.
+            // The lane's memory must outlive its exposed buffers.
             let mut ended = std::mem::take(lane_queue);
             lane_queue.finished = ended.finished;
             for pending in ended.queue.drain(..) {
@@ -509,7 +509,7 @@ impl<F: Fabric> Collectives<F> {
         self.lane_queues.iter().filter_map(LaneQueue::running_plan).any(RunningPlan::expects_network)
     }
 
-    /// `None` if no call is running on the lane.
+    /// Whether the lane's running call waits for another node. `None` if no call is running on the lane.
     pub fn lane_needs_network(&self, lane: Lane) -> Option<bool> {
         self.lane_queues[lane as usize].running_plan().map(RunningPlan::needs_network)
     }
@@ -540,7 +540,7 @@ impl<F: Fabric> Collectives<F> {
         self.name_peers(peer_table, true, each);
     }
 
-    /// The same without those that they only wait to send to.
+    /// Like [`awaited`](Self::awaited), without the members that the calls only wait to send to.
     pub fn sources(&self, peer_table: &PeerTable, each: impl FnMut(Rank)) {
         self.name_peers(peer_table, false, each);
     }

@@ -10,7 +10,7 @@ use crate::{CommId, Engine, Fabric, Request, Signature};
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the fields' names say it all")]
 pub enum Observation {
-    /// It has chosen an algorithm for this call and those like it.
+    /// The engine has chosen an algorithm for this call and those like it.
     Planned { comm: CommId, call: Signature, algorithm: String, predicted_ns: usize },
     /// A collective has succeeded, at this time on the fabric's clock.
     Ended { request: Request, at: Duration },
@@ -22,7 +22,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.observations = Some(VecDeque::new());
     }
 
-    /// The oldest that has not been taken.
+    /// The oldest observation that has not been taken.
     pub fn next_observation(&mut self) -> Option<Observation> {
         self.worker.observations.as_mut()?.pop_front()
     }

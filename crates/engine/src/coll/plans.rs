@@ -1,4 +1,4 @@
-//! The plans that a lane keeps, so that a repeated call allocates nothing.
+//! The plan cache: the plans that a lane keeps, so that a repeated call allocates nothing.
 //!
 //! Plans differ in size from rank to rank, so ranks drop different ones. That does no harm: a plan is a pure function
 //! of its call.
@@ -18,7 +18,7 @@ use crate::{Fabric, Observation};
 struct Kept<M> {
     call: Call,
     running_plan: RunningPlan<M>,
-    /// The memory that it held when it was last weighed.
+    /// The memory that the plan held when it was last weighed.
     bytes: usize,
 }
 
@@ -27,15 +27,17 @@ pub(super) struct Plans<M> {
     /// What the members have agreed on in place of the job's algorithm.
     pub algorithm: Option<Option<String>>,
     kept: Vec<Kept<M>>,
-    /// Where each call is in `kept`. If it is empty, what is there is out of date, though one may still be running.
+    /// Where each call is in `kept`. If this is empty, the plans in `kept` are out of date, though one may still be
+    /// running.
     index: FxHashMap<Call, usize>,
-    /// The one that was used last. Models repeat a call, and comparing is cheaper than hashing.
+    /// The plan that was used last. Models repeat a call, and comparing is cheaper than hashing.
     latest: Option<usize>,
-    /// The one to drop next, once there is no room for more.
+    /// The plan to drop next, once there is no room for more.
     oldest: usize,
-    /// The memory that all hold together.
+    /// The memory that all the plans hold together.
     bytes: usize,
-    /// The most that any one has held. There is always room for that, or a model would plan its largest call at each step.
+    /// The most that any one plan has held. There is always room for that, or a model would plan its largest call at
+    /// each step.
     largest_bytes: usize,
 }
 

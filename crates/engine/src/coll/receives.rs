@@ -17,7 +17,7 @@ pub(super) struct Receive {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    /// The transport should write its payload in place, and has yet to be asked.
+    /// The transport should write the payload in place, and has yet to be asked.
     ToOffer,
     Open,
     Arrived,

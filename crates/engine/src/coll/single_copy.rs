@@ -1,15 +1,16 @@
-//! The buffers that running collectives have lent, and reading those of others.
+//! Single copy (CMA) in collectives: exposing this rank's buffers, and reading those of others.
 //!
-//! A loan is posted in the group's room, in the shape of a counter. The fabric recalls all of a process's loans at
-//! once, but a failure in one group must not fail a call of another. So a recall takes every posting down, and
-//! puts up again those that are still good. A reader that finds none waits, for the new one or for the news of
-//! what closed the group.
+//! An exposed buffer is *posted* in the communicator's shared segment, in the shape of a counter. The fabric withdraws
+//! all of a process's exposed buffers at once, but a failure in one communicator must not fail a call of another. So a
+//! *recall* takes every posting down, and puts up again those that are still good. A reader that finds none waits, for
+//! the new one or for the news of what closed the communicator.
 //!
-//! The system may refuse a read at any time, as when the program enters a sandbox. The reader then sends the lender on an
-//! *errand* for each piece, which comes back in a frame. No lender finishes before its readers, so it is still in the call.
+//! The system may refuse a read at any time, as when the program enters a sandbox. The reader then uses the *copy
+//! fallback*: it asks the owner for each fragment, which comes back in a frame. No owner finishes before its readers,
+//! so it is still in the call.
 //!
-//! Data that has [seals](crate::coll::buffer_guard) is checked by its reader, who finds a *notice* of them beside the posting.
-//! If they do not hold it sends an errand, and the lender finds out for itself.
+//! Data that has [guards](crate::coll::buffer_guard) is checked by its reader, who finds a [`Trailer`] that describes
+//! them beside the posting. If the check fails, the reader uses the fallback, and the owner finds out for itself.
 
 use std::ops::Range;
 
@@ -34,7 +35,7 @@ fn is_up(posting: Counter) -> bool {
 #[derive(FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 struct Trailer {
-    /// The size of the lent data, or 0 if it has no seals.
+    /// The size of the exposed data, or 0 if it has no guards.
     guarded_bytes: u64,
     gap: [u64; 2],
     table: ExposedBuffer,
@@ -65,7 +66,8 @@ impl<M> Posting<M> {
         Some(())
     }
 
-    /// The loan stays when it is taken down, so that a torn reading never names other memory.
+    /// Puts the posting up or takes it down. It names the exposed buffer either way, so that a torn read never names
+    /// other memory.
     fn write<F: Fabric<Region = M>>(&self, fabric: &mut F, up: bool) {
         let board = At(&self.board.0, self.board.1);
         let before = fabric.observe(board);
@@ -74,11 +76,11 @@ impl<M> Posting<M> {
     }
 }
 
-/// A piece that this process has asked a lender for.
+/// A fragment that this process has asked a buffer's owner for.
 struct CopyFallback<M> {
     number: u64,
     request: Request,
-    piece: Option<Buffer<M>>,
+    fragment: Option<Buffer<M>>,
 }
 
 pub(crate) struct SingleCopy<M> {
@@ -93,7 +95,7 @@ impl<M: Clone> SingleCopy<M> {
         Self { postings: Vec::new(), fallbacks: Vec::new(), fallbacks_sent: 0 }
     }
 
-    /// Lends `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
+    /// Exposes `bytes` at `buffer` until `request` ends, and says so at `board`. They must not change meanwhile.
     pub fn expose<F: Fabric<Region = M>>(
         &mut self,
         fabric: &mut F,
@@ -115,12 +117,12 @@ impl<M: Clone> SingleCopy<M> {
         Ok(())
     }
 
-    /// Forgets the loan of a call that has finished, and so has no readers left.
+    /// Forgets the exposed buffer of a call that has finished, and so has no readers left.
     pub fn settle(&mut self, request: Request) {
         self.postings.retain(|posting| posting.request != request);
     }
 
-    /// Recalls the loan of a call that has failed, if it made one.
+    /// Withdraws the exposed buffer of a call that has failed, if it has one.
     pub fn cancel<F: Fabric<Region = M>>(&mut self, fabric: &mut F, request: Request) {
         self.fallbacks.retain(|fallback| fallback.request != request);
         if let Some(index) = self.postings.iter().position(|posting| posting.request == request) {
@@ -129,18 +131,20 @@ impl<M: Clone> SingleCopy<M> {
         }
     }
 
-    /// What each call has lent. While the loans are [suspended](Self::suspend), it may be replaced by a copy.
+    /// The buffer that each call has exposed. While single copy is [suspended](Self::suspend), it may be replaced by a
+    /// copy.
     pub fn exposed(&mut self) -> impl Iterator<Item = (Request, &mut M)> {
         self.postings.iter_mut().map(|posting| (posting.request, &mut posting.buffer.0))
     }
 
-    /// Recalls all that this process has lent. The collectives' readers wait for the next [`recall`](Self::recall).
+    /// Withdraws all that this process has exposed. The collectives' readers wait for the next
+    /// [`recall`](Self::recall).
     pub fn suspend<F: Fabric<Region = M>>(&mut self, fabric: &mut F) {
         self.postings.iter().for_each(|posting| posting.write(fabric, false));
         fabric.withdraw_exposed();
     }
 
-    /// Recalls all that this process has lent, except to the collectives that are still running.
+    /// Withdraws all that this process has exposed, except for the collectives that are still running.
     pub fn recall<F: Fabric<Region = M>>(&mut self, fabric: &mut F) {
         self.suspend(fabric);
         for posting in &mut self.postings {
@@ -150,7 +154,7 @@ impl<M: Clone> SingleCopy<M> {
 }
 
 impl<F: Fabric> Worker<F> {
-    /// Sends a reader the next piece of `wanted`, which is part of what `request` has lent.
+    /// Sends a reader the next fragment of `wanted`, which is part of what `request` has exposed.
     #[cold]
     pub fn run_fallback(
         &mut self,
@@ -169,14 +173,14 @@ impl<F: Fabric> Worker<F> {
             peer_table.send(self, reader, lane, frame, At(&memory, start + wanted.start), bytes);
             return Ok(());
         };
-        let piece = wanted.start..wanted.start + bytes;
-        let excerpt = guards.excerpt(self, At(&memory, start), piece).ok_or(Cause::Changed)?;
+        let fragment = wanted.start..wanted.start + bytes;
+        let excerpt = guards.excerpt(self, At(&memory, start), fragment).ok_or(Cause::Changed)?;
         peer_table.send(self, reader, lane, frame, excerpt.at(), bytes);
         self.recycle(excerpt.blocks);
         Ok(())
     }
 
-    /// Reads `part` of what is lent at `board`. False if that failed.
+    /// Reads `part` of the buffer that is posted at `board`. False if that failed.
     fn read_exposed(
         &mut self,
         exposer: Process,
@@ -210,22 +214,22 @@ impl<F: Fabric> Worker<F> {
         is_sound
     }
 
-    /// Keeps what an errand has brought, unless its call has failed meanwhile.
+    /// Keeps what a copy fallback has brought, unless its call has failed meanwhile.
     #[cold]
     pub fn take_fetched(&mut self, number: u64, payload: At<F::Region>, bytes: usize) {
         if let Some(index) = self.single_copy.fallbacks.iter().position(|fallback| fallback.number == number)
         {
-            self.single_copy.fallbacks[index].piece = Some(self.keep(payload, bytes));
+            self.single_copy.fallbacks[index].fragment = Some(self.keep(payload, bytes));
         }
     }
 }
 
-/// What one step reads of another rank's loan.
+/// What one step reads of another rank's exposed buffer.
 pub(crate) struct Reading<'a, M> {
     pub request: Request,
     pub lane: Lane,
     pub exposer: Rank,
-    /// Where the loan is posted.
+    /// Where the buffer is posted.
     pub board: At<'a, M>,
     pub offset: usize,
     pub to: At<'a, M>,
@@ -240,7 +244,7 @@ pub(crate) struct SingleCopyReader {
 }
 
 impl SingleCopyReader {
-    /// False if it has to be tried again.
+    /// Carries out the read. False if it has to be tried again.
     pub fn fetch<F: Fabric>(
         &mut self,
         worker: &mut Worker<F>,
@@ -249,12 +253,13 @@ impl SingleCopyReader {
     ) -> bool {
         let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes } = reading;
         if let Some(number) = self.fallback {
-            let is_back = |fallback: &CopyFallback<_>| fallback.number == number && fallback.piece.is_some();
+            let is_back =
+                |fallback: &CopyFallback<_>| fallback.number == number && fallback.fragment.is_some();
             let Some(index) = worker.single_copy.fallbacks.iter().position(is_back) else { return false };
-            let piece = worker.single_copy.fallbacks.swap_remove(index).piece.expect("it is back");
-            worker.copy(At(&piece.memory, 0), At(memory, start + self.done_bytes), piece.bytes);
-            (self.done_bytes, self.fallback) = (self.done_bytes + piece.bytes, None);
-            worker.recycle(piece);
+            let fragment = worker.single_copy.fallbacks.swap_remove(index).fragment.expect("it is back");
+            worker.copy(At(&fragment.memory, 0), At(memory, start + self.done_bytes), fragment.bytes);
+            (self.done_bytes, self.fallback) = (self.done_bytes + fragment.bytes, None);
+            worker.recycle(fragment);
         }
         let (offset, to, bytes) =
             (offset + self.done_bytes, At(memory, start + self.done_bytes), bytes - self.done_bytes);
@@ -274,10 +279,10 @@ impl SingleCopyReader {
             self.done_bytes = 0;
             return true;
         }
-        // A lender that has died or given up does not answer, and then the news of that ends the call.
+        // An owner that has died or given up does not answer, and then the news of that ends the call.
         worker.single_copy.fallbacks_sent += 1;
         let fallback = *self.fallback.insert(worker.single_copy.fallbacks_sent);
-        worker.single_copy.fallbacks.push(CopyFallback { number: fallback, request, piece: None });
+        worker.single_copy.fallbacks.push(CopyFallback { number: fallback, request, fragment: None });
         let nothing = worker.nothing.clone();
         peer_table.send(
             worker,

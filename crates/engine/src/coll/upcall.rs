@@ -1,4 +1,4 @@
-//! Arithmetic that is the program's own.
+//! Upcalls: running the reduction operations that the program has defined.
 //!
 //! A user's function may take an interpreter's lock, call the library or compute for minutes, so it cannot run inside
 //! the engine. A step that needs it leaves an *upcall*, which a calling thread runs with the engine unlocked. The
@@ -14,9 +14,9 @@ use crate::{At, Buffer, Fabric, Request};
 /// How a reduction's elements combine.
 #[derive(Clone, Debug)]
 pub enum Operator<Kernel, Memory> {
-    /// The fabric does it.
+    /// By a kernel of the fabric.
     Predefined(Kernel),
-    /// The program does it, in [`Upcall`]s.
+    /// By the program's function, in [`Upcall`]s.
     User(Arc<dyn UserFunction<Memory>>),
 }
 
@@ -62,7 +62,7 @@ impl<Memory: Clone> Upcall<Memory> {
         self.is_done.store(true, Ordering::Release);
     }
 
-    /// The result is in the last row.
+    /// Combines `rows` in the reference tree. The result is in the last row.
     fn fold<'a>(&self, rows: &'a [Buffer<Memory>]) -> &'a Memory {
         if let [only] = rows {
             return &only.memory;
@@ -78,7 +78,7 @@ impl<Memory: Clone> Upcall<Memory> {
         self.is_done.load(Ordering::Acquire)
     }
 
-    /// Stores the result of one that [is done](Self::is_done).
+    /// Stores the result of an upcall that [is done](Self::is_done).
     pub(crate) fn collect<F: Fabric<Region = Memory>>(&self, worker: &mut Worker<F>, to: At<Memory>) {
         if let Some(result) = self.rows.last() {
             worker.copy(At(&result.memory, 0), to, result.bytes);

@@ -1,6 +1,6 @@
-//! A call whose plan depends on the counts of the node's other ranks. It goes in stages, each a plan that is run like
-//! a call of its own, in the next half of the lane's room. All but the last are *preludes*: collectives of the node
-//! alone.
+//! Running a vector collective (alltoallv, gatherv or scatterv), whose plan depends on the counts of the node's other
+//! ranks. It goes in stages, each a plan that is run like a call of its own, in the next half of the lane's shared
+//! memory. All but the last are *preludes*: collectives of the node alone.
 
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ pub(super) enum Stage {
     Poll,
     /// Each rank gets a slice of everybody's entries to add up.
     Deal,
-    /// Each gets its sums.
+    /// Each rank gets its sums back.
     Return,
     Exchange,
 }
@@ -36,23 +36,23 @@ impl<M> Stock<M> {
     }
 }
 
-/// A lane's uneven calls.
+/// A lane's vector collectives.
 pub(super) struct VectorColl<F: Fabric> {
     pub stage: Stage,
-    /// This node, as if it were a group.
+    /// This node, as if it were a communicator.
     node: Arc<Layout>,
-    /// No more than eleven: a poll, and two for each flow and the node's part in it.
+    /// The preludes' plans. There are no more than eleven: a poll, and two for each flow and the node's part in it.
     preludes: Vec<(Call, RunningPlan<F::Region>)>,
-    /// Their input, output and scratch.
+    /// The preludes' input, output and scratch.
     stocks: [Stock<F::Region>; 3],
-    /// The node's ranks replace these in step, so the plans in one position belong together.
+    /// The kept plans. The node's ranks replace these in step, so the plans in one position belong together.
     kept: Vec<Option<RunningPlan<F::Region>>>,
-    /// The call and the `may_expose` that each was made for, unless it has been forgotten.
+    /// The call and the `may_expose` that each kept plan was made for, unless it has been forgotten.
     calls: Vec<Option<(Call, bool)>>,
-    /// Whether the running call's input is fit to be lent.
+    /// Whether the running call's input is fit to be exposed.
     may_expose: bool,
     oldest: usize,
-    /// The running program, among the preludes or the kept.
+    /// The index of the running plan, in `preludes` or `kept`.
     current: usize,
 }
 
@@ -82,7 +82,7 @@ impl<F: Fabric> VectorColl<F> {
         }
     }
 
-    /// The running program, and its input, output and scratch unless they are the caller's.
+    /// The running plan, and its input, output and scratch unless they are the caller's.
     pub fn running(&mut self) -> (&mut RunningPlan<F::Region>, Option<[&F::Region; 3]>) {
         match self.stage {
             Stage::Exchange => (self.kept[self.current].as_mut().expect("it has been planned"), None),
@@ -109,18 +109,18 @@ impl<F: Fabric> VectorColl<F> {
         peer_table: &PeerTable,
         call: &Call,
     ) -> Result<bool, Failure> {
-        let tally = || CountExchange::new(peer_table.layout(), call, peer_table.rank);
+        let count_exchange = || CountExchange::new(peer_table.layout(), call, peer_table.rank);
         match self.stage {
             Stage::Poll => match self.answer(worker).into_iter().fold(u64::MAX, |all, ballot| all & ballot) {
-                0 => self.run_prelude(worker, peer_table, Stage::Deal, &tally().entries()),
+                0 => self.run_prelude(worker, peer_table, Stage::Deal, &count_exchange().entries()),
                 ballots => self.exchange(ballots.trailing_zeros() as usize),
             },
             Stage::Deal => {
-                let replies = tally().add_up(&self.answer(worker), self.may_expose);
+                let replies = count_exchange().add_up(&self.answer(worker), self.may_expose);
                 self.run_prelude(worker, peer_table, Stage::Return, &replies);
             }
             Stage::Return => {
-                let plan = tally().plan(&self.answer(worker), &worker.config.machine);
+                let plan = count_exchange().plan(&self.answer(worker), &worker.config.machine);
                 let plan = plan.map_err(|_| peer_table.blame(peer_table.rank, Cause::Counts))?;
                 self.kept[self.oldest] = Some(RunningPlan::new(plan, call, peer_table));
                 self.calls[self.oldest] = Some((call.clone(), self.may_expose));

@@ -37,7 +37,7 @@ impl Flood {
         let engine =
             |me| Engine::among(everybody.clone(), Post { me, ..Post::default() }, config(me, nodes.clone()));
         let mut engines: Vec<_> = (0..SIZE).map(engine).collect();
-        // The first rank of each node has told the rest of their room.
+        // The first rank of each node has told the rest where their shared segment is.
         for first in (0..SIZE).step_by(64) {
             engines[first].fabric().queued_for.clear();
             for (to, event) in std::mem::take(&mut engines[first].fabric().sent) {
@@ -75,7 +75,7 @@ impl Flood {
     }
 
     /// Carries the receiver's oldest frame, and any answers. It is called only when the receiver waits, as if
-    /// dialling were very slow.
+    /// connecting were very slow.
     fn carry_one_back(&mut self) -> bool {
         let oldest = self.engines[0].fabric().sent.front();
         let Some((to, event)) = oldest.map(|(to, event)| (*to, copy_of(event))) else { return false };
@@ -118,13 +118,13 @@ fn deliver(engine: &mut Engine<Post>, event: Event<Memory>) {
     engine.progress(Sources::All);
 }
 
-/// So that whoever allocates a frame also frees it.
+/// Copies a frame, so that whoever allocates a frame also frees it.
 fn copy_of(event: &Event<Memory>) -> Event<Memory> {
     let &Event::Frame { from, header, ref payload, lane } = event else { panic!("only frames are carried") };
     Event::Frame { from, header, payload: (memory(payload.0.borrow().clone()), 0), lane }
 }
 
-/// One after another in the same job, since it is large.
+/// The floods run one after another in the same job, since it is large.
 #[test]
 fn a_flooded_rank_stays_small_whatever_is_sent() {
     let mut flood = Flood::new();

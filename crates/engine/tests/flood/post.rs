@@ -23,7 +23,7 @@ pub fn memory(bytes: Vec<u8>) -> Memory {
 pub struct Post {
     pub me: Process,
     pub sent: VecDeque<(Process, Event<Memory>)>,
-    /// Those for whom `sent` has any.
+    /// The processes for which `sent` has a frame.
     pub queued_for: BTreeSet<Process>,
     pub arrived: Option<Event<Memory>>,
     /// The last counter that it raised, what every counter shows, and how often one has been read.
