@@ -100,7 +100,7 @@ pub struct Actions {
     pub next_tick: Duration,
 }
 
-/// The protocols of one node. See the [module](self).
+/// One node's failure detection, gossip and agreements, as a state machine with no I/O, thread or clock.
 pub struct Agent {
     job: JobMap,
     state: State,

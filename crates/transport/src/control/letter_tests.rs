@@ -1,4 +1,4 @@
-//! Letters between nodes of one process each, over loopback.
+//! Control messages between nodes of one process each, over loopback.
 
 use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::time::{Duration, Instant};
@@ -42,7 +42,7 @@ impl Pair {
         Self { board, directory, mailboxes: pulses.each_ref().map(HeartbeatThread::queues), pulses }
     }
 
-    /// Sends a letter until it arrives. Nothing else may come, apart from late copies of `earlier`.
+    /// Sends a control message until it arrives. Nothing else may come, apart from late copies of `earlier`.
     #[track_caller]
     fn passes(&mut self, message: &[u8], earlier: &[u8]) {
         let (start, mut arrived) = (Instant::now(), Vec::new());
@@ -63,7 +63,7 @@ fn a_black_hole_passes_letters_and_a_cut_drops_them() {
     pair.passes(&large, &[]);
     pair.board.cut(Some(0), Some(1));
     pair.mailboxes[0].send(b"lost");
-    // The other node's letter comes round only once the holder has dealt with that one.
+    // The other node's control message comes round only once the holder has dealt with that one.
     while pair.mailboxes[0].receive().len() < 2 {
         (0..2).for_each(|_| pair.mailboxes[1].send(b"back"));
         std::thread::sleep(Duration::from_millis(300));

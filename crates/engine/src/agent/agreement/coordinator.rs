@@ -31,7 +31,7 @@ pub const VOTE: AgreementKey = AgreementKey { comm: CommKey { id: CommId::NONE, 
 /// What some agreements need of the job before they can decide.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EvictionRequest {
-    /// Processes to evict if the chair finds them silent too.
+    /// Processes to evict if the coordinator finds them silent too.
     pub silent: RangeSet,
     /// Processes to evict since their nodes have heartbeats, but answer nothing by any route.
     pub mute: RangeSet,

@@ -1,6 +1,6 @@
-//! In a job of 1,000 nodes, none sends or is sent more than 200 packets a second, averaged over 5 s.
-//! While calls are stalled, the probes and inquiries that keep an error on time come on top. Each such test holds
-//! them to their measured peak.
+//! In a job of 1,000 nodes, none sends or is sent more than 200 packets a second, averaged over 5 s. While
+//! calls are stalled, the probes and stall queries that keep an error on time come on top. Each such test
+//! holds them to their measured peak.
 
 use super::cluster::{Cluster, State};
 use super::{COMM, waiting_for};
@@ -161,7 +161,7 @@ fn when_one_node_lacks_many_scattered_communicators() {
     assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
 }
 
-/// Each turn saves what is known of every node, so needless ones cost more than the packets do.
+/// Each run of the agent saves what is known of every node, so needless ones cost more than the packets do.
 #[test]
 fn an_answer_takes_one_turn_and_an_inquiry_none_but_at_its_relay() {
     const NODES: u32 = 500;

@@ -13,16 +13,16 @@ const STEP: Duration = Duration::from_millis(5);
 #[derive(Clone, Copy, PartialEq)]
 pub enum State {
     Running,
-    /// Its kernel keeps packets for it, and answers probes.
+    /// The node's kernel keeps packets for it, and answers probes.
     Frozen,
-    /// Its process has not beaten since this time, and its launcher runs the agent.
+    /// The node's process has not beaten since this time, and its launcher runs the agent.
     StoppedAt(Duration),
-    /// Its processes have ended, and its agent runs until it has said so.
+    /// The node's processes have ended, and its agent runs until it has said so.
     Ending,
     Off,
 }
 
-/// A node with one process, whose position is therefore the node's number.
+/// A node with one process, whose sorted index is therefore the node's number.
 pub struct Site {
     pub state: State,
     /// The last beat of its second process, if it [has one](Cluster::with_companion) and that has stopped.
@@ -41,7 +41,7 @@ pub struct Site {
 
 pub struct Cluster {
     pub sites: Vec<Site>,
-    /// Whether each turn is taken by an agent that has just been resumed.
+    /// Whether each run is made by an agent that has just been resumed.
     pub hands_over: bool,
     pub now: Duration,
     /// Interfaces that pass nothing, each as its node and its rail. The agents' own is never one of them.
@@ -82,7 +82,7 @@ impl Cluster {
         }
     }
 
-    /// The last node has a second process, whose position is `nodes`.
+    /// The last node has a second process, whose sorted index is `nodes`.
     pub fn with_companion(nodes: usize) -> Self {
         let mut cluster = Self::new(nodes, 0);
         for site in &mut cluster.sites {

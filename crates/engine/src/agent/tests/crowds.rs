@@ -106,7 +106,7 @@ fn ten_thousand_do_on_a_lossy_link() {
     shrink_many(3, 10_000, 1000, 10);
 }
 
-/// Half of 32,768 processes die, scattered, so the ledger and the decision take 4 KiB each.
+/// Half of 32,768 processes die, scattered, so the failure log and the decision take 4 KiB each.
 #[test]
 fn a_long_ledger_passes_a_lossy_network_that_drops_fragments() {
     const NODES: usize = 16;
@@ -117,7 +117,7 @@ fn a_long_ledger_passes_a_lossy_network_that_drops_fragments() {
     for agent in &mut narrows.agents {
         (0..LOCALS).for_each(|local| agent.read_report(local, &report));
     }
-    // The seal and the headers of IPv6 take 77 bytes of an MTU of 1,280.
+    // The MAC and the headers of IPv6 take 77 bytes of an MTU of 1,280.
     let passes = |bytes: &[u8]| bytes.len() <= 1203 && rng.u8(..10) > 0;
     assert!(narrows.run_until(10, passes, |view| !view.decisions.is_empty()), "there is no decision");
     assert!(narrows.views.iter().all(|view| view.decisions[0].1.failed == narrows.ended));

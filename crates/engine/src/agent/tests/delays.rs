@@ -185,7 +185,8 @@ fn the_waits_of_two_rebuilds_for_one_mute_node_do_not_add_up() {
     assert_eq!(spares_given(&cluster, 3), Some(RangeSet::of(9)));
 }
 
-/// A spare's welcome is an inquiry, and until it has that, the new group's agreements wait for it.
+/// A standby's welcome is a stall query, and until it has that, the new communicator's agreements wait for
+/// it.
 #[test]
 fn an_inquiry_reaches_a_node_with_one_link_left() {
     let [lonely, hub] = [50, 21];

@@ -9,7 +9,7 @@ use crate::agent::{Agent, AgentConfig, Vitals};
 use crate::range_set::RangeSet;
 
 const STEP_MS: u64 = 50;
-/// Leaves room for the seal and the headers, on a link with an MTU of 1,280.
+/// Leaves room for the MAC and the headers, on a link with an MTU of 1,280.
 const LONGEST_PACKET: usize = 1180;
 const NEVER: u64 = u64::MAX;
 

@@ -147,7 +147,7 @@ fn no_row_of_cuts_that_have_healed_gets_a_node_left_out() {
     }
 }
 
-/// No chair takes a petition and two lose power, while a tenth of all packets is lost.
+/// No coordinator takes an eviction request and two lose power, while a tenth of all packets is lost.
 #[test]
 fn a_shrink_passes_over_several_chairs_that_take_no_petition() {
     const NODES: usize = 9;

@@ -238,8 +238,9 @@ fn nor_does_a_long_pause_of_the_node_that_waits() {
     assert!(is_on_time, "a late error");
 }
 
-/// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent that wakes may take a turn
-/// or two before it has read all that queued for it, and before its second process beats. Returns whether anybody was taken for silent.
+/// Half of the nodes are paused for so many hundredths of a second, then the other half, and so on. An agent
+/// that wakes may run once or twice before it has read all that queued for it, and before its second process
+/// beats. Returns whether anybody was taken for silent.
 fn blames_the_other_half(nodes: usize, length: RangeInclusive<usize>, seed: u64) -> bool {
     let (mut cluster, mut rng) = (Cluster::with_companion(nodes), Rng::with_seed(seed));
     let mut held = Vec::new();
@@ -285,7 +286,7 @@ fn also_turns_of_two_seconds() {
     }
 }
 
-/// A known issue, in 1 run of 600. It needs a turn between waking and reading the queue.
+/// A known issue, in 1 run of 600. It needs the agent to run between waking and reading the queue.
 #[test]
 #[should_panic(expected = "a false alarm")]
 fn also_among_twenty_nodes() {

@@ -125,7 +125,7 @@ fn a_chair_that_has_heartbeats_but_takes_no_petition_is_passed_over() {
     assert_eq!(left_out(&cluster, 2), Some(RangeSet::of(4)));
 }
 
-/// Node 4's last heartbeat at the chair is a second older than the others'.
+/// Node 4's last heartbeat at the coordinator is a second older than the others'.
 #[test]
 fn a_chair_that_is_losing_all_heartbeats_does_not_evict_the_first_node_to_fall_silent() {
     let mut cluster = started(5);
@@ -203,7 +203,7 @@ fn many_communicators_pass_over_a_chair_that_takes_no_petition() {
     }
 }
 
-/// The chairs, none of which is a member, lose power one after another.
+/// The coordinators, none of which is a member, lose power one after another.
 #[test]
 fn chairs_that_fail_in_turn_cost_no_healthy_rank() {
     for gap in [3.0, 5.0, 6.0, 6.5, 7.0] {

@@ -95,7 +95,7 @@ fn so_is_a_link_that_passes_only_small_packets_while_both_ends_send() {
     }
 }
 
-/// A proof is lost with the frame behind it, and the peer must not take its dialler for paused.
+/// A proof is lost with the frame behind it, and the peer must not take its initiator for paused.
 #[test]
 fn so_is_such_a_link_with_a_long_delay() {
     for (seed, latency) in seeds(48).zip([20, 100].into_iter().cycle()) {
@@ -103,7 +103,7 @@ fn so_is_such_a_link_with_a_long_delay() {
     }
 }
 
-/// If they counted as a full link's do, it would not be reported at all.
+/// If these replacements counted as a full link's do, the link would not be reported at all.
 #[test]
 fn replacements_that_carry_only_a_handshake_count_as_failures() {
     for seed in seeds(24) {
@@ -316,7 +316,7 @@ fn so_is_such_a_link_whatever_its_limit_and_delay() {
     }
 }
 
-/// The listener has nothing to send, so only the dialler can report it.
+/// The listener has nothing to send, so only the initiator can report it.
 #[test]
 fn so_is_a_link_that_passes_a_hello_and_nothing_longer() {
     for bytes in [32, 63, 79] {
@@ -324,7 +324,8 @@ fn so_is_a_link_that_passes_a_hello_and_nothing_longer() {
     }
 }
 
-/// Two nodes of 64, in which each process of the first dials its partner on the second. So many in 8 are blocked.
+/// Two nodes of 64, in which each process of the first connects to its partner on the second. So many in 8
+/// are blocked.
 fn blocked_ports_are_reported_in_time(eighths: usize, seed: u64) -> bool {
     let mut job = Job::on_nodes(&[[0; 64], [1; 64]].concat(), Weather::FINE, seed);
     let blocked: Vec<_> = (0..64).filter(|_| job.world().draw(8) < eighths).collect();
@@ -348,7 +349,8 @@ fn nor_do_they_if_nearly_all_are_blocked() {
     seeds(40).for_each(|seed| assert!(blocked_ports_are_reported_in_time(7, seed), "seed {seed} is late"));
 }
 
-/// Each lost dial holds the turnstile too, so at its pace the last of the crowd would leave after minutes.
+/// Each lost connect also holds a place in the connect limit, so at that pace the last of the crowd would
+/// leave after minutes.
 #[test]
 fn nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one() {
     let mut job = Job::on_nodes(&[[0; 32], [1; 32]].concat(), Weather { loss: 100, ..Weather::FINE }, 0);
@@ -359,7 +361,7 @@ fn nor_does_a_crowd_on_a_lossy_link_put_off_the_report_of_one() {
     assert!(job.reports.iter().all(|report| report.peer == 63));
 }
 
-/// A known issue: there a dial that fails may have found no room, so the turnstile keeps its pace.
+/// A known issue: there a connect that fails may have found no room, so the connect limit keeps its pace.
 #[test]
 #[should_panic(expected = "late")]
 fn blocked_ports_are_reported_in_time_behind_a_queue() {

@@ -182,7 +182,7 @@ fn nor_that_of_a_cut_that_goes_one_way() {
     }
 }
 
-/// The dialler falls mute at any time in its first five round trips.
+/// The initiator falls mute at any time in its first five round trips.
 #[test]
 fn a_cut_that_goes_one_way_is_reported_in_time_amid_a_handshake() {
     for seed in 0..120 {
@@ -255,7 +255,8 @@ fn damage_is_reported_in_time_however_the_waits_fall() {
     }
 }
 
-/// A known issue: a dialler whose hello is damaged sees only a reset, so on a slow link its waits are excused too.
+/// A known issue: an initiator whose hello is damaged sees only a reset, so on a slow link its waits are
+/// excused too.
 #[test]
 #[should_panic(expected = "late")]
 fn nor_that_of_damage_to_a_new_channel_on_a_slow_link() {
@@ -297,7 +298,7 @@ fn nor_do_longer_waits_put_off_that_of_a_quicker_one() {
     );
 }
 
-/// Its first frame is lost until the first spare has opened.
+/// Its first frame is lost until the first standby has opened.
 #[test]
 fn a_connection_is_not_replaced_before_it_has_had_a_few_round_trips() {
     let long = Weather { latency: ms(400), ..Weather::FINE };
@@ -322,7 +323,8 @@ fn a_young_connection_that_has_died_is_replaced_in_time() {
     }
 }
 
-/// The end whose dial gives way waits 5 s for the proof. For a first connection that is no stall, so its frame has the whole time.
+/// The end whose connect gives way waits 5 s for the proof. For a first connection that is no stall, so its
+/// frame has the whole time.
 #[test]
 fn crossed_dials_are_no_failure() {
     let mut job = Job::new(2, Weather { latency: ms(100), passes_bytes: Some(1400), ..Weather::FINE }, 0);

@@ -46,7 +46,8 @@ fn nor_are_those_behind_a_queue_too_short_to_time() {
     job.deliver_within(2 * MINUTE);
 }
 
-/// Nothing excuses their stalls, so their spares must get through. They would not if all left at the same instant.
+/// Nothing excuses their stalls, so their standbys must get through. They would not if all left at the same
+/// instant.
 #[test]
 fn nor_are_those_that_other_nodes_starve_behind_a_queue_of_a_few_packets() {
     for (seed, queue) in seeds(2).zip([ms(3), ms(10)].into_iter().cycle()) {
@@ -314,7 +315,8 @@ fn a_cut_behind_a_deep_queue_is_reported_in_time() {
     assert!(job.reports.is_empty() && job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
 
-/// No dial tells that the queue has gone, and flows that lost packets in it keep the node's memory of it alive.
+/// No connect tells that the queue has gone, and flows that lost packets in it keep the node's memory of it
+/// alive.
 #[test]
 fn a_queue_that_has_drained_puts_off_no_report() {
     const SENDERS: usize = 8;
@@ -347,7 +349,7 @@ fn a_queue_that_has_drained_puts_off_no_report() {
     }
 }
 
-/// Hurried dials take no room here. On a real link they alone keep such a queue full.
+/// Hurried connects take no room here. On a real link they alone keep such a queue full.
 #[test]
 fn few_dials_go_into_a_deep_queue() {
     let mut job = deep_queue(0);
@@ -389,8 +391,8 @@ fn a_deep_queue_that_other_nodes_fill_at_once_is_no_broken_link() {
     assert!(job.reports.is_empty(), "false alarm");
 }
 
-/// A known issue: the queue has dropped the flow's packets, and a dial, a hello and a frame each take a round trip of it.
-/// No neighbour is being answered, so nothing excuses the stall.
+/// A known issue: the queue has dropped the flow's packets, and a connect, a hello and a frame each take a
+/// round trip of it. No neighbour is being answered, so nothing excuses the stall.
 #[test]
 #[should_panic(expected = "false alarm")]
 fn nor_is_a_queue_of_3_seconds_in_which_a_lone_flow_is_lost() {
@@ -413,7 +415,8 @@ fn a_fault_that_spares_other_flows_is_reported_in_time_behind_a_deep_queue() {
     assert!(job.run_until(ms(10_000), |job| !job.reports.is_empty()), "the report is late");
 }
 
-/// A known issue: dials meet no queue, and the flows that get through are on other nodes, so nothing excuses a stall.
+/// A known issue: connects meet no queue, and the flows that get through are on other nodes, so nothing
+/// excuses a stall.
 #[test]
 #[should_panic(expected = "Report")]
 fn flows_that_other_nodes_starve_at_a_port_with_no_queue_at_all_are_no_broken_link() {

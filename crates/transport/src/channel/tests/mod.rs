@@ -95,7 +95,7 @@ impl Job {
         Self::on_nodes(&(0..size as u16).collect::<Vec<_>>(), weather, seed)
     }
 
-    /// The directory lists 512 nodes, so turnstiles are as narrow as in the largest jobs.
+    /// The directory lists 512 nodes, so connect limits are as narrow as in the largest jobs.
     fn on_nodes(places: &[u16], weather: Weather, seed: u64) -> Self {
         let world = Rc::new(RefCell::new(World::new(places.len(), weather, seed)));
         let listings: Vec<_> = places.iter().map(|&node| Listing { pid: 0, node, port: 0 }).collect();

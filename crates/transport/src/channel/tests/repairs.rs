@@ -300,7 +300,7 @@ fn winding_down_repairs_the_last_frames() {
     }
 }
 
-/// Whether a sweep falls between the hello's receipt and the welcome must not matter.
+/// Whether a tick falls between the hello's receipt and the welcome must not matter.
 #[test]
 fn a_new_channel_has_the_whole_time_for_two_round_trips() {
     for (seed, latency) in seeds(24).zip([700, 1230, 1710].into_iter().cycle()) {
@@ -348,7 +348,7 @@ fn so_they_may_if_a_round_trip_takes_3_seconds() {
     assert!(ways == 0, "false alarms in {ways} ways");
 }
 
-/// The same known issue.
+/// The same known issue as above.
 #[test]
 #[should_panic(expected = "Report")]
 fn a_lone_new_channel_bears_round_trips_of_4_seconds() {
@@ -372,7 +372,7 @@ fn a_dialler_may_stop_for_minutes_before_its_proof() {
     }
 }
 
-/// Its dials are lost like those to blocked ports, and most have waited long at the turnstile.
+/// Its connects are lost like those to blocked ports, and most have waited long for the connect limit.
 #[test]
 fn a_crowd_of_first_dials_may_lose_a_tenth_of_its_packets() {
     for seed in seeds(2) {

@@ -107,7 +107,7 @@ fn data_behind_such_a_sounding_is_reported_in_time() {
     }
 }
 
-/// The data may come in a long pause between dials, and the hello after that must not pass for progress.
+/// The data may come in a long pause between connects, and the hello after that must not pass for progress.
 #[test]
 fn so_it_is_whenever_it_comes() {
     for seed in seeds(32) {
@@ -153,7 +153,8 @@ fn all_are_reported(job: &mut Job) -> bool {
 
 #[test]
 fn so_are_all_of_three_tables_full_and_they_lose_nothing() {
-    // A table has 6 places with 29 files, and 410 with 1,024. Dials that are not answered get half of them.
+    // A table has 6 places with 29 files, and 410 with 1,024. Connects that are not answered get half of
+    // them.
     let trials = [(29, 7, Some(1000), 8000), (29, 18, Some(1000), 9600), (29, 9, None, 9600)];
     for (files, peers, passes_bytes, limit) in trials.into_iter().chain([(1024, 511, Some(1000), 8000)]) {
         for seed in seeds(if peers < 100 { 8 } else { 1 }) {
@@ -265,7 +266,7 @@ fn a_long_wait_for_room_on_slow_or_lossy_links_is_no_stall() {
     let slow = Weather { latency: ms(900), ..Weather::FINE };
     for (seed, weather) in seeds(8).zip([slow, Weather { loss: 100, ..Weather::FINE }].into_iter().cycle()) {
         let mut job = crowded_table(29, 60, weather, seed);
-        // With no room for a spare, a dial that takes seconds would be given up.
+        // With no room for a standby, a connect that takes seconds would be given up.
         job.members[0].channels.caps.standbys = 12;
         job.deliver_within(5 * MINUTE);
     }

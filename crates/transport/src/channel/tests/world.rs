@@ -26,7 +26,7 @@ pub struct Weather {
     pub packet_bytes: usize,
     /// If there is one, the port drops a full packet that would wait for longer. Others always fit, and take no time.
     pub queue: Option<Duration>,
-    /// In a thousand packets.
+    /// How many packets in a thousand are lost.
     pub loss: u64,
     pub damage: u64,
     /// Packets with more data are lost. `None` loses handshakes too.
@@ -56,7 +56,7 @@ impl Weather {
     };
 }
 
-/// One end of a connection. The other's index differs in the lowest bit, and the dialler's is even.
+/// One end of a connection. The other's index differs in the lowest bit, and the initiator's is even.
 #[derive(Default)]
 struct End {
     host: Process,

@@ -125,7 +125,7 @@ fn the_sockets_in_reserve_come_out_of_the_other_half() {
     }
 }
 
-/// These members share one directory, and so its turnstiles, as the processes of a node do.
+/// These members share one directory, and so its connect limits, as the processes of a node do.
 #[test]
 fn a_crowd_dials_one_peer_a_few_at_a_time() {
     let mut members = job(65);

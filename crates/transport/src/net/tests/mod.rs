@@ -63,7 +63,7 @@ impl Member {
         *self.network.channels.parts().1 = Caps::within(Some(file_limit), 2, 2);
     }
 
-    /// Those of its channels, whether connected or dialling.
+    /// Those of its channels, whether connected or connecting.
     fn streams(&mut self) -> usize {
         self.network.channels.parts().2.len()
     }

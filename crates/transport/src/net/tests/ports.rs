@@ -10,7 +10,7 @@ use super::*;
 use crate::channel::limits::LINK_TIMEOUT;
 use crate::control::{AgentSocket, ControlFiles};
 
-/// One that no other test uses.
+/// A port that no other test uses.
 fn own_ip() -> IpAddr {
     let [a, b, c, _] = getrandom::u32().unwrap().to_ne_bytes();
     Ipv4Addr::new(127, 1 + a % 254, b, c).into()

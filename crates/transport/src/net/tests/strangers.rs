@@ -18,7 +18,7 @@ fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
     stream
 }
 
-/// Connects to the second member, and seals a hello for that connection.
+/// Connects to the second member, and signs a hello for that connection.
 fn connect(members: &[Member], secret: &Secret, claim: Claim) -> (TcpStream, Hello) {
     let stream = visit(members, b"");
     let ends = Ends { initiator: stream.local_addr().unwrap(), listener: stream.peer_addr().unwrap() };
@@ -54,7 +54,7 @@ fn garbage_and_misdirected_hellos_are_told_nothing() {
 #[test]
 fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
     let mut members = connected_pair();
-    // It even comes from the port that it was sealed for, and with its proof.
+    // It even comes from the port that it was signed for, and with its proof.
     let replay_to = |members: &[Member]| {
         let (mut stream, hello) = connect(members, &members[0].secret, CLAIM);
         let next_frame = Prefix::new(1, 0, 0, Header::bare(0, 0));
