@@ -55,7 +55,7 @@ fn report(layout: &Arc<Layout>, call: &Call) {
     println!("choose {chosen_ms:6.1} ms  plan {planned_ms:5.1} ms {kib:5} KiB  {}", candidate.name);
 }
 
-/// A call with new counts. The whole node's tally is made here, and a rank's share of the time is shown.
+/// A call with new counts. The whole node's count exchange is made here, and a rank's share of the time is shown.
 fn report_vector(layout: &Arc<Layout>, bytes: usize) {
     let counts = std::iter::repeat_n(bytes, 2 * layout.size()).collect();
     let call = Call::vector_coll(Flow::AllToAll, counts);

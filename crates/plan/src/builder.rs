@@ -9,8 +9,8 @@ use crate::limits::{
 };
 use crate::{BufferOffset, Call, Collective, Lane, Layout, Node, Plan, Rank, Rows, Space, Step, Strand};
 
-/// Where a rank stands, and how much memory its plan has claimed so far. The ranks of a node make the same
-/// claims on shared space in the same order, and so agree on the places without a word.
+/// Where a rank stands, and how much memory its plan has claimed so far. The ranks of a node make the same claims on
+/// shared space in the same order, and so agree on the offsets without communicating.
 #[derive(Clone)]
 pub(crate) struct PlanBuilder {
     pub layout: Arc<Layout>,
@@ -123,13 +123,13 @@ impl Ring {
         RING_BYTES / slot_bytes.max(LINE_BYTES)
     }
 
-    pub fn slot(&self, slab_index: usize) -> BufferOffset {
-        self.slots.row(slab_index % self.depth)
+    pub fn slot(&self, index: usize) -> BufferOffset {
+        self.slots.row(index % self.depth)
     }
 
-    /// The turn that had the slot before `turn`, and must be done with it first.
-    pub fn predecessor(&self, slab_index: usize) -> Option<usize> {
-        slab_index.checked_sub(self.depth)
+    /// The index that had the slot before `index`, and must be done with it first.
+    pub fn predecessor(&self, index: usize) -> Option<usize> {
+        index.checked_sub(self.depth)
     }
 }
 
@@ -187,7 +187,7 @@ pub(crate) fn distance(first: BufferOffset, later: BufferOffset) -> Option<usize
     later.offset.checked_sub(first.offset).filter(|_| first.space == later.space)
 }
 
-/// A step that visits each of a run's `count` slabs once, and far from the last few, so that several ranks pack and
+/// A stride that visits each of a run's `count` slabs once, and far from the last few, so that several ranks pack and
 /// unpack at once. Near the golden section they spread best.
 pub(crate) fn stride(count: usize) -> usize {
     fn common_divisor(a: usize, b: usize) -> usize {

@@ -166,7 +166,7 @@ impl Call {
         rank * bytes..(rank + 1) * bytes
     }
 
-    /// The size of what `rank` brings, in a group of `size` ranks.
+    /// The size of what `rank` brings, in a communicator of `size` ranks.
     #[inline]
     pub fn contribution_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {
@@ -193,13 +193,13 @@ impl Call {
         }
     }
 
-    /// The size of `rank`'s input buffer, in a group of `size` ranks.
+    /// The size of `rank`'s input buffer, in a communicator of `size` ranks.
     #[inline]
     pub fn input_bytes(&self, rank: Rank, size: usize) -> usize {
         if self.offset_in_output(rank, size).is_some() { 0 } else { self.contribution_bytes(rank, size) }
     }
 
-    /// The size of `rank`'s output buffer, in a group of `size` ranks.
+    /// The size of `rank`'s output buffer, in a communicator of `size` ranks.
     #[inline]
     pub fn output_bytes(&self, rank: Rank, size: usize) -> usize {
         match self.collective {

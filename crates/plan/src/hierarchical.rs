@@ -1,5 +1,5 @@
-//! A small call, as one strand: ranks meet in shared memory, leaders play a [pattern](crate::pattern) among
-//! the nodes, and everybody reads the result.
+//! The hierarchical plan of a small call, as one strand: ranks meet in shared memory, leaders play a
+//! [pattern](crate::pattern) among the nodes, and everybody reads the result.
 //!
 //! With one leader that is gather, exchange, release. With several, each round's peers are dealt among
 //! them, and they meet again after it.
@@ -14,13 +14,13 @@ use crate::pattern::{self, Link, Round};
 use crate::payload::{self, Role, knowledge_bytes};
 use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem, Step, Strand};
 
-/// No stream uses this tag, so a relay can run beside one.
+/// No stream uses this tag, so a hierarchical strand can run beside one.
 const TAG: u8 = 0;
 
 /// How many ranks reading one cache line take as long as one signal.
 const READERS_PER_SIGNAL: usize = 18;
 
-/// Room for the steps of a relay on one node, so that writing them allocates once.
+/// Room for the steps of a hierarchical strand on one node, so that writing them allocates once.
 const USUAL_STEPS: usize = 6;
 
 /// The rounds of one node, given the number of nodes, the radices, the node and the root's node.
@@ -31,7 +31,7 @@ pub(crate) type Pattern = fn(usize, &[usize], Node, Node) -> Vec<Round>;
 pub(crate) struct Hierarchical {
     pattern: Pattern,
     radices: Vec<usize>,
-    /// On nodes that have as many ranks.
+    /// The number of leaders, on nodes that have as many ranks.
     leaders: usize,
 }
 
@@ -66,8 +66,8 @@ impl Hierarchical {
             let choices = [1].into_iter().chain((most > 1).then_some(most));
             choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders })
         };
-        let hierarchicals = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
-        hierarchicals.filter_map(|hierarchical| hierarchical.cost(problem).map(|cost| (hierarchical, cost)))
+        let variants = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
+        variants.filter_map(|hierarchical| hierarchical.cost(problem).map(|cost| (hierarchical, cost)))
     }
 
     fn rounds(&self, layout: &Layout, call: &Call, node: Node) -> Vec<Round> {

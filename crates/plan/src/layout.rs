@@ -1,26 +1,26 @@
-//! Which ranks of a group share a node.
+//! Which ranks of a communicator share a node.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use crate::RankMap;
 
-/// A member's number within a group.
+/// A member's number within a communicator.
 pub type Rank = usize;
 
-/// A node's number within a group. Nodes are numbered in the order of their lowest ranks.
+/// A node's number within a communicator. Nodes are numbered in the order of their lowest ranks.
 pub type Node = usize;
 
-/// The placement of a group's ranks on nodes. A rank's *local* is its position among its node's ranks.
+/// The placement of a communicator's ranks on nodes. A rank's *local* is its position among its node's ranks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     node_of: RankMap,
     /// All ranks, sorted by node and then by rank.
     by_node: RankMap,
-    /// Where each node starts in `by_node`, and at last the group's size.
+    /// Where each node starts in `by_node`, and at last the communicator's size.
     starts: Vec<u32>,
     most_locals: usize,
-    /// Whether each rank's seat is its own number.
+    /// Whether each rank equals its sorted rank.
     is_block: bool,
 }
 
@@ -54,10 +54,8 @@ impl Layout {
 
     /// Nodes of the given sizes, dealt one rank each in turn until they are full.
     pub fn cyclic(sizes: &[usize]) -> Self {
-        let slab_count = 0..sizes.iter().copied().max().unwrap_or(0);
-        Self::new(
-            slab_count.flat_map(|slab_index| (0..sizes.len()).filter(move |&node| slab_index < sizes[node])),
-        )
+        let locals = 0..sizes.iter().copied().max().unwrap_or(0);
+        Self::new(locals.flat_map(|local| (0..sizes.len()).filter(move |&node| local < sizes[node])))
     }
 
     /// The number of ranks.
@@ -120,7 +118,7 @@ impl Layout {
         self.by_node.search(self.sorted_ranks(self.node_of(rank)), rank).expect("a rank is on its node")
     }
 
-    /// The seat of the first rank on `node`, which is the number of ranks on the nodes before it.
+    /// The sorted rank of the first rank on `node`, which is the number of ranks on the nodes before it.
     pub fn first_sorted_rank(&self, node: Node) -> usize {
         self.starts[node] as usize
     }
@@ -135,7 +133,7 @@ impl Layout {
     }
 }
 
-/// Sorts distinct ranks of a group of `size` through a bitmap, which takes linear time.
+/// Sorts distinct ranks of a communicator of `size` through a bitmap, which takes linear time.
 fn ascending(ranks: impl Iterator<Item = Rank>, size: usize) -> impl Iterator<Item = Rank> {
     let mut words = vec![0u64; size.div_ceil(64)];
     ranks.for_each(|rank| words[rank / 64] |= 1 << (rank % 64));

@@ -1,4 +1,4 @@
-//! What a collective does, apart from doing it.
+//! Plans, which MPICH would call schedules: the steps of each collective algorithm, and the choice among algorithms.
 //!
 //! An algorithm is a pure function from a [`Layout`], a rank and a [`Call`] to a [`Plan`]. This crate
 //! knows nothing of sockets, memory, time or failure.

@@ -15,7 +15,7 @@ pub(crate) const LINE_BYTES: usize = 64;
 /// From one counter to the next: two cache lines, since processors fetch them in pairs.
 pub const COUNTER_STRIDE_BYTES: usize = 128;
 
-/// What a counter and its call's signature take of that.
+/// What a counter and its call's signature take of [`COUNTER_STRIDE_BYTES`].
 pub const COUNTER_BYTES: usize = 24;
 
 /// What is left beside a counter, for a payload that should travel on the same cache line.
@@ -29,7 +29,7 @@ pub const fn counter_offset(locals: usize, strand: usize, local: usize) -> usize
     (strand * locals + local) * COUNTER_STRIDE_BYTES
 }
 
-/// Where a local rank posts its loan: in one more row of counters, after those of the strands.
+/// Where a local rank posts its exposed buffer: in one more row of counters, after those of the strands.
 pub const fn exposed_buffer_offset(locals: usize, local: usize) -> usize {
     counter_offset(locals, STRANDS, local)
 }
@@ -43,7 +43,7 @@ pub(crate) const UNCREDITED_BYTES: usize = 2 << 20;
 /// What [`Step::Stamp`](crate::Step::Stamp) writes.
 pub const STAMP_BYTES: usize = size_of::<u64>();
 
-/// What one node may send another in an uneven call without credit, even if all together then exceed a window.
+/// What one node may send another in a vector collective without credit, even if all together then exceed a window.
 pub(crate) const HEAD_BYTES: usize = 1 << 10;
 
 /// The most that one staging ring may take of shared space. No plan has more than four.
@@ -56,7 +56,7 @@ pub(crate) const PAIRWISE_RANKS: usize = 4096;
 /// meanwhile. With its headers it fits in three of a network stack's largest packets. See journal/forecast.md.
 pub(crate) const PACKED_SLAB_BYTES: usize = 176 << 10;
 
-/// The most that one step reads of a loan, and so keeps a small call waiting.
+/// The most that one step reads of an exposed buffer, and so keeps a small call waiting.
 pub(crate) const FETCH_BYTES: usize = 64 << 10;
 
 /// The widest window of an all-to-all while other calls go on. A step among hundreds of nodes waits, at each hop, for

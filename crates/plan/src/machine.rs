@@ -5,14 +5,14 @@
 
 use crate::limits::MESSAGE_BYTES;
 
-/// The parameters of links and cores. Every member of a group must hold the same ones.
+/// The parameters of links and cores. Every member of a communicator must hold the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Machine {
-    /// From sending an empty message to its receipt on another node.
+    /// The time from sending an empty message to its receipt on another node.
     pub hop_ns: usize,
     /// The processor time that one more message costs its sender and its receiver together.
     pub message_ns: usize,
-    /// A node's link, each way.
+    /// The bandwidth of a node's link, each way.
     pub link_bytes_per_ms: usize,
     /// What a node can send at once to several others, before its link's rate applies: a shaper's allowance.
     pub burst_bytes: usize,
@@ -22,7 +22,7 @@ pub struct Machine {
     pub copy_bytes_per_ms: usize,
     /// What one core can read from another process of its node, or 0 unless every process may do so.
     pub fetch_bytes_per_ms: usize,
-    /// From raising a counter to another core seeing it.
+    /// The time from raising a counter to another core seeing it.
     pub signal_ns: usize,
     /// Ranks to a core, or 1 if each has its own.
     pub crowding: usize,
@@ -58,14 +58,14 @@ const LARGEST_PACKET_BYTES: usize = 64 << 10;
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
 
-/// How much more slowly a rank writes slabs than the gauge's short message in its own cache. The write itself takes
-/// three times as long, and the rank has packing to do besides. See journal/forecast.md.
+/// How much more slowly a rank writes slabs than the calibration's short message in its own cache. The write itself
+/// takes three times as long, and the rank has packing to do besides. See journal/forecast.md.
 const SLAB_SLOWDOWN: usize = 4;
 
 /// This much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
-/// Packing, combining or sending, unpacking, and the news that the slot is free.
+/// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
 
 /// How many cache lines a core fetches at once.
@@ -101,7 +101,7 @@ impl Machine {
         busy.round_trips_bytes().min(SLABS_PER_WINDOW * MESSAGE_BYTES)
     }
 
-    /// The part of that which the links need, as opposed to the ranks at their ends.
+    /// The part of the credit window that the links need, as opposed to the ranks at their ends.
     pub(crate) fn round_trips_bytes(&self) -> usize {
         WINDOW_ROUND_TRIPS * (2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS)
     }
@@ -126,7 +126,7 @@ impl Machine {
         (SLAB_SLOWDOWN * self.link_bytes_per_ms).div_ceil(self.socket_bytes_per_ms.max(1)).max(1)
     }
 
-    /// For one rank to notice the counters of `ranks` others on its node.
+    /// The time for one rank to notice the counters of `ranks` others on its node.
     pub(crate) fn node_barrier_ns(&self, ranks: usize) -> usize {
         let turn_ns = (self.crowding - 1) * SWITCH_NS;
         ranks
@@ -134,7 +134,7 @@ impl Machine {
             .map_or(0, |more| self.signal_ns + self.signal_ns * more / OVERLAPPED_MISSES + turn_ns)
     }
 
-    /// For each of `ranks` ranks of a node to do `each_ns` of work, given that they may share cores.
+    /// The time for each of `ranks` ranks of a node to do `each_ns` of work, given that they may share cores.
     pub(crate) fn together_ns(&self, ranks: usize, each_ns: usize) -> usize {
         each_ns * self.crowding.min(ranks)
     }
@@ -143,7 +143,7 @@ impl Machine {
         transfer_ns(bytes, self.copy_bytes_per_ms)
     }
 
-    /// For `fetches` of `bytes` in all, if they are allowed.
+    /// The time for `fetches` of `bytes` in all, if they are allowed.
     pub(crate) fn fetch_ns(&self, fetches: usize, bytes: usize) -> Option<usize> {
         // A fetch is a copy and the pinning of its pages, whatever a noisy measurement may say.
         let bytes_ns = transfer_ns(bytes, self.fetch_bytes_per_ms).max(self.copy_ns(bytes) * 4 / 3);
@@ -154,22 +154,23 @@ impl Machine {
         transfer_ns(bytes, self.link_bytes_per_ms)
     }
 
-    /// For a node to be rid of `bytes` that go to several others.
+    /// The time for a node to be rid of `bytes` that go to several others.
     pub(crate) fn fan_out_ns(&self, bytes: usize) -> usize {
         if bytes <= self.burst_bytes { 0 } else { self.link_ns(bytes) }
     }
 
-    /// For `locals` ranks to hand a chunk down a pipeline, each stage of which has a counter to raise and see.
+    /// The time for `locals` ranks to hand a chunk down a pipeline, each stage of which has a counter to raise and see.
     pub(crate) fn chunk_ns(&self, locals: usize) -> usize {
         PIPELINE_STAGES * self.node_barrier_ns(locals - 1)
     }
 
-    /// For a link to carry the streams of several `peers`. They never quite keep step, so it idles at either end.
+    /// The time for a link to carry the streams of several `peers`. They never quite keep step, so it idles at either
+    /// end.
     pub(crate) fn shared_link_ns(&self, peers: usize, bytes: usize) -> usize {
         self.link_ns(bytes + if peers > 1 { (bytes / 8).min(self.window_bytes()) } else { 0 })
     }
 
-    /// For `leaders` ranks to share the sending and receiving of `messages` with `bytes` in all.
+    /// The time for `leaders` ranks to share the sending and receiving of `messages` with `bytes` in all.
     pub(crate) fn socket_ns(&self, messages: usize, bytes: usize, leaders: usize) -> usize {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
@@ -177,12 +178,13 @@ impl Machine {
         self.together_ns(leaders, each_ns).max(messages * self.interface_ns())
     }
 
-    /// For one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each way.
+    /// The time for one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each
+    /// way.
     pub(crate) fn round_ns(&self, peers: usize, bytes: usize, leaders: usize) -> usize {
         self.lopsided_round_ns(peers, bytes, bytes, leaders)
     }
 
-    /// The same where the busiest sender and the busiest receiver differ.
+    /// Like [`round_ns`](Self::round_ns), where the busiest sender and the busiest receiver differ.
     pub(crate) fn lopsided_round_ns(
         &self,
         peers: usize,

@@ -3,7 +3,7 @@
 use crate::Step;
 use crate::builder::PlanBuilder;
 
-/// The successive meetings of a node's ranks.
+/// The successive barriers among a node's ranks.
 pub(crate) struct NodeBarrier {
     strand: usize,
     local: usize,

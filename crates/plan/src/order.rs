@@ -1,4 +1,4 @@
-//! The order of reduction, defined once, on the group's ranks.
+//! The order of reduction, defined once, on the communicator's ranks.
 //!
 //! ```text
 //! reduce(lo, hi) = x[lo]                                      if hi - lo = 1
@@ -32,7 +32,7 @@ pub(crate) fn count_values(layout: &Layout, nodes: Range<Node>, reduction: Reduc
     if reduction.ordered { layout.runs_on(nodes).into_iter().map(count).sum() } else { 1 }
 }
 
-/// The largest subtrees within a run. A subtree is an aligned power of two of ranks, cut off at the group's end.
+/// The largest subtrees within a run. A subtree is an aligned power of two of ranks, cut off at the communicator's end.
 fn subtrees(mut run: Range<Rank>, size: usize) -> impl Iterator<Item = Subtree> {
     std::iter::from_fn(move || {
         let fitting = run.len().checked_ilog2()? + u32::from(run.end == size);
@@ -42,7 +42,7 @@ fn subtrees(mut run: Range<Rank>, size: usize) -> impl Iterator<Item = Subtree> 
     })
 }
 
-/// The values that some disjoint subtrees of a group of `size` ranks can be reduced to.
+/// The values that some disjoint subtrees of a communicator of `size` ranks can be reduced to.
 pub(crate) fn coalesce(
     subtrees: impl Iterator<Item = Subtree>,
     size: usize,
@@ -69,7 +69,7 @@ fn are_siblings(left: &Subtree, right: &Subtree, size: usize) -> bool {
     left.end == right.start && left.start.is_multiple_of(2 * left.len()) && balanced
 }
 
-/// A value that is at hand. What `at` means is up to the algorithm, which turns it into a place.
+/// A value that is at hand. What `at` means is up to the algorithm, which turns it into a [`BufferOffset`].
 #[derive(Clone)]
 pub(crate) struct Operand<T> {
     pub ranks: Subtree,
@@ -85,7 +85,7 @@ pub(crate) struct Merger {
 }
 
 impl Merger {
-    /// For values of up to `bytes`.
+    /// A merger for values of up to `bytes`.
     pub fn new(builder: &mut PlanBuilder, reduction: Reduction, bytes: usize) -> Self {
         let levels = builder.layout.size().next_power_of_two().ilog2() as usize + 1;
         Self { ordered: reduction.ordered, temporaries: builder.scratch(levels * bytes).every(bytes) }

@@ -1,4 +1,5 @@
-//! Who talks to whom in a small call. This is peer arithmetic only; [`relay`](crate::hierarchical) moves the data.
+//! Who talks to whom in a small call. This is peer arithmetic only; [`hierarchical`](crate::hierarchical) moves the
+//! data.
 //!
 //! Both patterns cut the nodes into `radix` parts that differ by at most one node, and each part again,
 //! until single nodes are left. A round makes one range known from what its parts knew.

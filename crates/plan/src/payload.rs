@@ -60,15 +60,15 @@ pub(crate) trait Payload {
 /// What a rank has to do with the node's knowledge in a round.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Role {
-    /// Keeps it for the node.
+    /// Keeps the knowledge for the node.
     Accumulator,
-    /// Needs it too, to send it.
+    /// Needs the knowledge too, to send it.
     Sender,
-    /// Nothing.
+    /// Has no use for the knowledge.
     Bystander,
 }
 
-/// The cargo for the site's call, on a node with a single leader or with several.
+/// The payload for the builder's call, on a node with a single leader or with several.
 pub(crate) fn for_call(builder: &mut PlanBuilder, single_leader: bool) -> Box<dyn Payload> {
     match (builder.call.collective, reduction(&builder.call)) {
         (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
@@ -173,8 +173,8 @@ impl Payload for Gathered {
     }
 }
 
-/// Values are merged at the start of each round, by every leader that needs them: repeating a little
-/// arithmetic is quicker than waiting for another core.
+/// The payload of a reduction. Values are merged at the start of each round, by every leader that needs them: repeating
+/// a little arithmetic is quicker than waiting for another core.
 struct Reduced {
     reduction: Reduction,
     merger: Merger,

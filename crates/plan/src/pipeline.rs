@@ -1,4 +1,5 @@
-//! Pieces of a long buffer that are handed from each node to the next: what a ring and a chain have in common.
+//! Pipelines: pieces of a long buffer that are handed from each node to the next: what a ring and a chain have in
+//! common.
 //!
 //! A node receives a numbered series of *visits*. At each, a piece may arrive from the node before, the ranks may
 //! load their data on it or unload it, and it may go on to the node after. A [`Route`] says which of these
@@ -18,7 +19,7 @@ const MERGE: usize = 1;
 const STREAM: usize = 2;
 const UNLOAD: usize = STREAM + STREAM_STRANDS;
 
-/// The strands of a conveyor, which are the first of its plan.
+/// The strands of a pipeline, which are the first of its plan.
 pub(crate) const PIPELINE_STRANDS: usize = UNLOAD + 1;
 
 /// The fewest slabs that may be on their way to a node.
@@ -48,7 +49,7 @@ pub(crate) trait Route: Send + Sync + 'static {
     fn values_after(&self, node: Node) -> Vec<Subtree>;
 }
 
-/// The parameters of a conveyor, which are the same on every node.
+/// The parameters of a pipeline, which are the same on every node.
 #[derive(Clone, Copy)]
 pub(crate) struct PipelineParams {
     pub visits: usize,
@@ -74,7 +75,7 @@ fn slot_rows(collective: Collective, rows: usize, locals: usize) -> usize {
 }
 
 impl PipelineParams {
-    /// Whether the stream's turns can be counted in a mark, and no element makes a piece too large.
+    /// Whether the stream's slabs can be counted in a mark, and no element makes a piece too large.
     pub fn fits(&self, Problem { layout, call, .. }: &Problem) -> bool {
         let slot_bytes = slot_rows(call.collective, self.rows, layout.most_locals()) * self.part_bytes;
         self.visits * layout.nodes() < 1 << MARK_BITS
@@ -90,7 +91,7 @@ impl PipelineParams {
         (problem.machine.window_bytes() / self.slab_bytes()).clamp(LEAST_WINDOW_SLABS, DEPTH)
     }
 
-    /// From a piece's being ready on one node to its being ready on the next.
+    /// The time from a piece's being ready on one node to its being ready on the next.
     pub fn stage_ns(&self, Problem { layout, call, machine }: &Problem) -> usize {
         let (locals, bytes) = (layout.most_locals(), self.slab_bytes());
         let shares = self.part_bytes.div_ceil(SHARE_BYTES).min(locals);
@@ -100,7 +101,7 @@ impl PipelineParams {
         wire_ns + merge_ns + 2 * machine.node_barrier_ns(locals - 1)
     }
 
-    /// For a full conveyor to move `link_bytes` over each link while each rank copies `copied_bytes`.
+    /// The time for a full pipeline to move `link_bytes` over each link while each rank copies `copied_bytes`.
     pub fn steady_ns(&self, problem: &Problem, link_bytes: usize, copied_bytes: usize) -> usize {
         let (machine, locals) = (&problem.machine, problem.layout.most_locals());
         let (window_slabs, slabs) = (self.window_slabs(problem), self.visits - self.lag);
@@ -254,7 +255,8 @@ impl Pipeline {
         }
     }
 
-    /// Its counter also vouches that the node is done with the slot, for which the first rank answers.
+    /// Copies a piece to the output. This strand's counter also shows that the node is done with the slot, for which
+    /// the first rank answers.
     fn unload(&self, index: usize, steps: &mut Vec<Step>) {
         let (builder, (visit, rows)) = (&self.builder, self.visit(index));
         if visit.unloads && builder.wants_result() {

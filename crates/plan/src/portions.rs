@@ -39,9 +39,9 @@ pub(crate) struct Piece {
     pub rank: Rank,
     pub local: usize,
     pub in_block: usize,
-    /// From the start of those bytes.
+    /// The offset from the start of the part.
     pub in_part: usize,
-    /// From the start of a buffer that holds all blocks in rank order.
+    /// The offset from the start of a buffer that holds all blocks in rank order.
     pub in_whole: usize,
     pub bytes: usize,
 }
@@ -58,7 +58,7 @@ impl Runs {
         Self { layout: layout.clone(), sizes }
     }
 
-    /// Where the block of the rank in `seat` starts.
+    /// Where the block of the rank at `sorted_rank` starts.
     pub fn offset(&self, sorted_rank: usize) -> usize {
         match &self.sizes {
             Sizes::Even { block_bytes } => sorted_rank * block_bytes,
@@ -75,7 +75,7 @@ impl Runs {
         (0..self.layout.nodes()).map(|node| self.run(node).len())
     }
 
-    /// The seats from that of the first byte of `part` to that of the last.
+    /// The sorted ranks from that of the first byte of `part` to that of the last.
     fn sorted_ranks(&self, part: &Range<usize>) -> Range<usize> {
         let sorted_rank_at = |byte: usize| match &self.sizes {
             Sizes::Even { block_bytes } => byte / block_bytes,

@@ -1,4 +1,5 @@
-//! The first half of the large reductions: each node sends its values for each slice straight to the slice's *owner*.
+//! The reduce-scatter phase, which is the first half of the large reductions: each node sends its values for each slice
+//! straight to the slice's *owner*.
 //!
 //! No value is combined on the way, so the owner can keep the [order](crate::order) on any placement. What it then does
 //! with the rows is up to the algorithm, which supplies the strand [`FINISH`].
@@ -17,7 +18,7 @@ const PACK: usize = 0;
 pub(crate) const FINISH: usize = 1;
 const STREAM: usize = 2;
 
-/// The strands of a collation, which are the first of its plan.
+/// The strands of a reduce-scatter phase, which are the first of its plan.
 pub(crate) const REDUCE_SCATTER_PHASE_STRANDS: usize = STREAM + STREAM_STRANDS;
 
 /// Which node owns what of the buffer, in each round.
@@ -48,13 +49,13 @@ pub(crate) fn can_stage(reduction: Reduction, most_values: usize, rows: usize) -
     reduction.element_bytes <= (MESSAGE_BYTES / most_values).min(RING_BYTES / LEAST_DEPTH / rows)
 }
 
-/// One rank's part in it.
+/// One rank's part in the reduce-scatter phase.
 pub(crate) struct ReduceScatterPhase {
     builder: PlanBuilder,
     reduction: Reduction,
     division: Box<dyn Division>,
     stream: Stream,
-    /// The ranks' slices for other owners, a row for each rank, by turn.
+    /// The ranks' slices for other owners, a row for each rank, by slab index.
     outbox: Ring,
     /// By round: the ranks' slices for this node, and then each other node's values, a row for each.
     inbox: Ring,
@@ -219,7 +220,8 @@ impl ReduceScatterPhase {
         );
     }
 
-    /// The shares rotate, so that short slices employ everybody too. One rank waits even for an empty slice.
+    /// Waits for this rank's share of a round's slice. The shares rotate, so that short slices employ everybody too.
+    /// One rank waits even for an empty slice.
     fn await_share(&self, round: usize, steps: &mut Vec<Step>) -> Option<Range<usize>> {
         let builder = &self.builder;
         let bytes =

@@ -25,9 +25,9 @@ const REMEMBERED_CLASSES: usize = 1024;
 pub struct Problem {
     /// Where the ranks are.
     pub layout: Arc<Layout>,
-    /// What they want. Costs must not depend on `in_place`, in which ranks may differ.
+    /// The call. Costs must not depend on `in_place`, in which ranks may differ.
     pub call: Call,
-    /// What they have.
+    /// The cost model of the hardware.
     pub machine: Machine,
 }
 
@@ -78,7 +78,8 @@ impl Candidate {
         Self { name, cost, problem: problem.clone(), build: Box::new(build), serves_smaller: false }
     }
 
-    /// Says that it can plan any call that differs only in having less data, since it takes all sizes from the site.
+    /// Says that the candidate can plan any call that differs only in having less data, since it takes all sizes from
+    /// the builder.
     pub(crate) fn serving_smaller(self) -> Self {
         Self { serves_smaller: true, ..self }
     }
@@ -108,7 +109,7 @@ impl Problem {
         Self { layout: layout.clone(), call: Call { collective, ..call.clone() }, machine: *machine }
     }
 
-    /// Of two that cost the same, the earlier.
+    /// The cheapest variant of these algorithms. Of two that cost the same, the earlier wins.
     fn cheapest(&self, algorithms: &[&dyn Algorithm]) -> Option<Candidate> {
         let all = algorithms.iter().flat_map(|algorithm| algorithm.variants(self));
         all.min_by_key(|candidate| candidate.cost.time_ns)
@@ -151,18 +152,18 @@ fn cheapest_variant(problem: &Problem, algorithm: &dyn Algorithm) -> Candidate {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct SizeClass {
     collective: Collective,
-    /// The most that any of them has: in one block if they have counts, or else in [`Call::bytes`].
+    /// The most that any call of the class has: in one block if they have counts, or else in [`Call::bytes`].
     bytes: usize,
     has_counts: bool,
 }
 
 /// What is cheapest for the largest call of a class.
 enum Winner {
-    /// It serves the whole class. The cost is the largest call's.
+    /// One variant serves the whole class. The cost is the largest call's.
     Variant { name: String, cost: Cost, build: Box<Build> },
-    /// Its parameters depend on the exact size.
+    /// One algorithm wins, but its parameters depend on the exact size.
     Algorithm(&'static dyn Algorithm),
-    /// It depends on the counts.
+    /// The winner depends on the counts.
     Unknown,
 }
 

@@ -1,7 +1,7 @@
-//! One copy inside a node: ranks lend their buffers, and the others read them where they lie.
+//! Single copy (CMA) inside a node: ranks expose their buffers, and the others read them where they lie.
 //!
-//! It saves the copy into shared space. It costs a system call for each block, pinning each page, and a second
-//! meeting, since a lender may not leave before its readers are done.
+//! It saves the copy into shared space. It costs a system call for each block, pinning each page, and a second node
+//! barrier, since a buffer's owner may not leave before its readers are done.
 
 use crate::builder::{PlanBuilder, await_one, copy, cut};
 use crate::limits::FETCH_BYTES;
@@ -13,7 +13,7 @@ const FETCH: usize = 1;
 /// Readers of one buffer take turns at pinning its pages, and that is one part in this many of a fetch.
 const OVERLAPPED_READERS: usize = 2;
 
-/// For each of a node's `locals` ranks to read `blocks` of `bytes` from others. `None` if they may not.
+/// The time for each of a node's `locals` ranks to read `blocks` of `bytes` from others. `None` if they may not.
 pub(crate) fn time_ns(machine: &Machine, locals: usize, blocks: usize, bytes: usize) -> Option<usize> {
     let each_ns = machine.fetch_ns(blocks * bytes.div_ceil(FETCH_BYTES), blocks * bytes)?;
     (locals > 1).then(|| machine.together_ns(locals, each_ns) + machine.node_barrier_ns(locals - 1))
@@ -32,7 +32,7 @@ pub(crate) fn from_root(algorithm: &dyn Algorithm, problem: &Problem) -> Option<
     Some(Candidate::new(name, cost, problem, |builder| strands(builder).into()))
 }
 
-/// For all the others to read the same `bytes` from one of a node's `locals` ranks.
+/// The time for all the others to read the same `bytes` from one of a node's `locals` ranks.
 fn crowd_ns(machine: &Machine, locals: usize, bytes: usize) -> Option<usize> {
     let in_turn_ns = machine.fetch_ns(0, bytes)? * (locals - 1) / OVERLAPPED_READERS;
     Some(time_ns(machine, locals, 1, bytes)?.max(in_turn_ns))
@@ -65,7 +65,7 @@ fn expose(builder: &PlanBuilder) -> Vec<Step> {
 
 struct Reader {
     builder: PlanBuilder,
-    /// Of one block.
+    /// How many pieces one block is read in.
     pieces: usize,
 }
 
@@ -76,7 +76,7 @@ impl Reader {
 
     fn read(&self, round: usize, steps: &mut Vec<Step>) {
         let PlanBuilder { layout, call, rank, node, .. } = &self.builder;
-        // Readers of one process contend for its page tables, so each starts at another lender or piece.
+        // Readers of one process contend for its page tables, so each starts at another owner or piece.
         let local = match call.collective.root() {
             Some(root) => layout.local_of(root),
             None => (self.builder.local + round / self.pieces) % self.builder.locals,

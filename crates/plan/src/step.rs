@@ -5,8 +5,8 @@
 //! one counter in shared memory, which only it writes. Counters are the only order between strands,
 //! whether of one rank or of two on a node. Messages are the only order between nodes.
 //!
-//! Every plan must also see to it that no rank finishes before all have started. The engine relies on
-//! that to find mismatched calls, to bound early messages and to reuse shared space two calls later.
+//! Every plan must also see to it that no rank finishes before all have started. The engine relies on that to find
+//! mismatched calls, to bound unexpected messages and to reuse shared space two calls later.
 
 use std::ops::{Add, Range};
 
@@ -21,7 +21,7 @@ pub enum Space {
     Output,
     /// Private to the rank, and undefined when the call starts.
     Scratch,
-    /// Common to the group's ranks on one node, and undefined when the call starts.
+    /// Common to the communicator's ranks on one node, and undefined when the call starts.
     Shared,
 }
 
@@ -35,7 +35,7 @@ pub struct BufferOffset {
 }
 
 impl Space {
-    /// The place `offset` bytes into this space.
+    /// The address `offset` bytes into this space.
     pub const fn at(self, offset: usize) -> BufferOffset {
         BufferOffset { space: self, offset }
     }
@@ -49,7 +49,7 @@ impl Add<usize> for BufferOffset {
     }
 }
 
-/// Places at a fixed distance from each other.
+/// Addresses at a fixed distance from each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rows {
     /// The first row.
@@ -66,7 +66,7 @@ impl BufferOffset {
 }
 
 impl Rows {
-    /// The place of one row.
+    /// The address of one row.
     pub fn row(self, index: usize) -> BufferOffset {
         self.first + index * self.stride
     }
@@ -88,11 +88,11 @@ pub enum Step {
     Signal { mark: usize },
     /// Waits until the counter of `strand` has reached `mark` on each of the node's ranks in `locals`.
     Await { locals: Range<usize>, strand: usize, mark: usize },
-    /// Lets the node's ranks read this part of the input or output. A rank lends at most once in a call, and must
-    /// neither write the part afterwards nor finish before its readers are done.
+    /// Lets the node's ranks read this part of the input or output. A rank exposes a buffer at most once in a call, and
+    /// must neither write the part afterwards nor finish before its readers are done.
     Expose { from: BufferOffset, bytes: usize },
-    /// Copies from `offset` bytes into what another of the node's ranks has lent. Counters must order it after the
-    /// loan, like any other read after a write.
+    /// Copies from `offset` bytes into what another of the node's ranks has exposed. Counters must order it after the
+    /// `Expose`, like any other read after a write.
     Fetch { local: usize, offset: usize, to: BufferOffset, bytes: usize },
     /// Waits like `Await`, but only to keep a link's queue short for the sake of other traffic. It orders nothing, and
     /// a rank that expects no other traffic passes it at once.
@@ -111,8 +111,8 @@ pub enum Step {
     Verify { from: Rank, at: BufferOffset, digest: u64 },
 }
 
-/// The two classes of traffic. Each has its own connections, and each group runs one call at a time on
-/// each, so a small call overtakes a large one.
+/// The two classes of traffic. Each has its own connections, and each communicator runs one call at a time on each, so
+/// a small call overtakes a large one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum Lane {
     /// Whatever is short and urgent, including every empty message.
@@ -148,8 +148,8 @@ impl Strand {
         Self { rounds: usize::from(!steps.is_empty()), source: Source::List(steps) }
     }
 
-    /// Gives up the steps of a strand that was made by [`once`](Self::once), which can be as many as the group has ranks.
-    /// Any other is given back.
+    /// Gives up the steps of a strand that was made by [`once`](Self::once), which can be as many as the communicator
+    /// has ranks. Any other is given back.
     pub fn into_steps(self) -> Result<Vec<Step>, Self> {
         match self.source {
             Source::List(steps) => Ok(steps),
@@ -174,7 +174,7 @@ impl Strand {
 
 /// One rank's part in one call. It is complete when all its strands are.
 pub struct Plan {
-    /// The same on every rank.
+    /// The call's lane, which is the same on every rank.
     pub lane: Lane,
     /// A strand's position here is its number in [`Step::Await`].
     pub strands: Vec<Strand>,

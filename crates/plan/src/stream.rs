@@ -4,9 +4,9 @@
 //! next node, then the one after. So at any moment every link has about one sender, and because every pair
 //! moves the same fraction of its data in a round, the largest node's link is never idle on uneven layouts.
 //!
-//! Slabs are numbered by their *turn*, which is the same at both ends. The first few turns are free. Each later
-//! slab is granted when the one a window before it has arrived, which bounds the queue at the receiver's
-//! switch port whoever the senders are. Turns are dealt among a node's ranks, so no one core is its limit.
+//! Each slab has a *slab index*, which is the same at both ends. The first few slabs need no credit. Each later slab is
+//! granted when the one a window before it has arrived, which bounds the queue at the receiver's switch port whoever
+//! the senders are. Slabs are dealt among a node's ranks, so no one core is its limit.
 
 use std::sync::Arc;
 
@@ -119,7 +119,7 @@ impl Stream {
         Self { spread: self.spread.max(spread), ..self }
     }
 
-    /// The number of turns, whether or not this node has a slab in each.
+    /// The number of slab indices, whether or not this node has a slab at each.
     pub fn slab_count(&self) -> usize {
         self.rounds * self.peers()
     }
@@ -143,7 +143,7 @@ impl Stream {
         self.source_shifts.iter().map(move |shift| self.incoming_at(round * self.peers() + shift - 1))
     }
 
-    /// Waits until an outgoing slab's place may be used again.
+    /// Waits until an outgoing slab's memory may be used again.
     pub fn await_sent(&self, slab: Slab) -> Step {
         await_one(self.leader(self.node, slab), self.first_strand, slab.slab_index + 1)
     }
@@ -158,7 +158,7 @@ impl Stream {
         }
     }
 
-    /// Waits until an incoming slab is in its berth.
+    /// Waits until an incoming slab is in its receive slot.
     pub fn await_received(&self, slab: Slab) -> Step {
         await_one(self.leader(self.node, slab), self.first_strand + 1, slab.slab_index + 1)
     }
@@ -226,7 +226,7 @@ impl Stream {
         }
     }
 
-    /// The last incoming slab whose turn is no later than `turn`.
+    /// The last incoming slab whose index is at most `slab_index`.
     fn incoming_up_to(&self, slab_index: usize) -> Option<Slab> {
         let round = slab_index / self.peers();
         let earlier = self.source_shifts.partition_point(|&shift| shift <= slab_index % self.peers() + 1);

@@ -105,7 +105,7 @@ enum Move {
 struct Itinerary {
     size: usize,
     rank: Rank,
-    /// Counts those of all ranks.
+    /// The number of hops, counted over all ranks.
     hops: usize,
     moves: Vec<Move>,
     result: Hand,
@@ -180,7 +180,7 @@ struct Climber {
     shape: Shape,
     itinerary: Itinerary,
     hands: Rows,
-    /// One for each of the node's ranks to give from.
+    /// A shared slot for each of the node's ranks to give from.
     slots: Rows,
 }
 

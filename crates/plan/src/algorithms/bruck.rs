@@ -59,7 +59,7 @@ impl Algorithm for Bruck {
 struct Digits {
     nodes: usize,
     radix: usize,
-    /// On nodes that have as many ranks.
+    /// The number of leaders, on nodes that have as many ranks.
     leaders: usize,
 }
 
@@ -178,7 +178,7 @@ impl Digits {
         steps.push(Step::Send { to, tag: TAG, from, bytes });
     }
 
-    /// The bundles stay where they arrive, which every rank of the node notes.
+    /// Receives one digit's bundles. They stay where they arrive, which every rank of the node notes.
     fn receive(
         self,
         builder: &mut PlanBuilder,

@@ -1,10 +1,10 @@
 //! Allreduce as reduce-scatter by recursive halving and allgather by recursive doubling (Rabenseifner and Traeff,
 //! EuroPVM/MPI 2004), at any radix, for middling data on many nodes.
 //!
-//! The nodes are cut into ranges as in an [exchange](super::exchange). The nodes of a range each hold one *segment*
-//! of the buffer, reduced over the range as far as the [order](crate::order) allows. A round joins `radix` ranges,
-//! whose nodes take their seats in the new one in turn, so a node's new segment lies in or beside its old one. Then
-//! the results go back the same way. Five nodes at radix 3x2 are cut into `{0 1} {2 3} {4}`:
+//! The nodes are cut into ranges as in an [exchange](super::exchange). The nodes of a range each hold one *segment* of
+//! the buffer, reduced over the range as far as the [order](crate::order) allows. A round joins `radix` ranges, whose
+//! nodes are interleaved in the new one, so a node's new segment lies in or beside its old one. Then the results go
+//! back the same way. Five nodes at radix 3x2 are cut into `{0 1} {2 3} {4}`:
 //!
 //! ```text
 //! after round 1   halves on 0 1      halves on 2 3      the whole on 4
@@ -61,7 +61,8 @@ impl Algorithm for Halving {
     }
 }
 
-/// The dearer of the first node, whose ranges are the largest, and the last, whose ranks are the least aligned.
+/// The cost on the dearer of the first node, whose ranges are the largest, and the last, whose ranks are the least
+/// aligned.
 fn cost(problem: &Problem, reduction: Reduction, radices: &[usize]) -> Cost {
     let [first, last] =
         [0, problem.layout.nodes() - 1].map(|node| cost_along(node, problem, reduction, radices));
@@ -78,11 +79,12 @@ fn cost_along(
     let ends_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     let mut cost = Cost { time_ns: ends_ns + 3 * machine.node_barrier_ns(locals - 1), ..Cost::default() };
     for team in Team::around(layout.nodes(), radices, node) {
-        let (seats, count) = (team.nodes.len(), team.parts().count());
+        let (segments, count) = (team.nodes.len(), team.parts().count());
         let rows: Vec<_> = team.parts().map(|part| count_values(layout, part.nodes, reduction)).collect();
         // Where parts are uneven, the smallest has the longest segments, and they may lie beside the new ones.
-        let (held_bytes, is_even) = (call.bytes / (seats / count), seats.is_multiple_of(count));
-        let moved_bytes = held_bytes - if is_even || seats < 2 * count { call.bytes / seats } else { 0 };
+        let (held_bytes, is_even) = (call.bytes / (segments / count), segments.is_multiple_of(count));
+        let moved_bytes =
+            held_bytes - if is_even || segments < 2 * count { call.bytes / segments } else { 0 };
         let peers = if is_even { count - 1 } else { 2 * count - 1 };
         let most_rows = rows.into_iter().max().unwrap_or(1);
         for bytes in [most_rows * moved_bytes, moved_bytes] {
@@ -120,20 +122,20 @@ impl<'a> Team<'a> {
             .expect("the node is in the team")
     }
 
-    fn seat_of(&self, node: Node) -> usize {
+    fn position_of(&self, node: Node) -> usize {
         if self.nodes.len() == 1 {
             return 0;
         }
         let (index, part) = self.part_of(node);
-        part.seat_of(node) * self.parts().count() + index
+        part.position_of(node) * self.parts().count() + index
     }
 
-    fn node_in(&self, seat: usize) -> Node {
+    fn node_in(&self, position: usize) -> Node {
         if self.nodes.len() == 1 {
             return self.nodes.start;
         }
         let count = self.parts().count();
-        self.parts().nth(seat % count).expect("there are so many").node_in(seat / count)
+        self.parts().nth(position % count).expect("there are so many").node_in(position / count)
     }
 }
 
@@ -259,7 +261,7 @@ impl<'a> Halver<'a> {
         new
     }
 
-    /// The way back: results go to the nodes that their values came from.
+    /// The allgather: results go back to the nodes that their values came from.
     fn gather(&mut self, team: &Team, result: BufferOffset) {
         let node = self.builder.node;
         let (new, old) = (self.segment_of(team, node), self.segment_of(&team.part_of(node).1, node));
@@ -280,25 +282,25 @@ impl<'a> Halver<'a> {
         await_posted(&mut self.steps);
     }
 
-    /// Edges are proportional, so that the segments of even parts nest exactly.
-    fn segment(&self, seats: usize, seat: usize) -> Range<usize> {
+    /// The segment at `position` among `segments`. Edges are proportional, so that the segments of even parts nest exactly.
+    fn segment(&self, segments: usize, position: usize) -> Range<usize> {
         let element_bytes = self.reduction.element_bytes;
-        let edge = |seat| self.builder.call.bytes / element_bytes * seat / seats * element_bytes;
-        edge(seat)..edge(seat + 1)
+        let edge = |position| self.builder.call.bytes / element_bytes * position / segments * element_bytes;
+        edge(position)..edge(position + 1)
     }
 
     fn segment_of(&self, team: &Team, node: Node) -> Range<usize> {
-        self.segment(team.nodes.len(), team.seat_of(node))
+        self.segment(team.nodes.len(), team.position_of(node))
     }
 
     /// The nodes of `among` that hold some of `bytes`, and which, if this rank deals with them in `team`'s round.
     fn holders(&self, team: &Team, among: &Team, bytes: &Range<usize>) -> Vec<(Node, Range<usize>)> {
-        let seats = among.nodes.len();
-        (bytes.start * seats / self.builder.call.bytes..seats)
-            .map(|seat| (seat, self.segment(seats, seat)))
+        let segments = among.nodes.len();
+        (bytes.start * segments / self.builder.call.bytes..segments)
+            .map(|position| (position, self.segment(segments, position)))
             .take_while(|(_, segment)| segment.start < bytes.end)
-            .map(|(seat, segment)| {
-                (among.node_in(seat), segment.start.max(bytes.start)..segment.end.min(bytes.end))
+            .map(|(position, segment)| {
+                (among.node_in(position), segment.start.max(bytes.start)..segment.end.min(bytes.end))
             })
             .filter(|(peer, overlap)| {
                 !overlap.is_empty() && self.leader(team, self.builder.node, *peer) == self.builder.rank

@@ -1,4 +1,5 @@
-//! Reduce-scatter as a [collation](crate::reduce_scatter_phase) in which each node owns its own ranks' blocks.
+//! Reduce-scatter as a [reduce-scatter phase](crate::reduce_scatter_phase) in which each node owns its own ranks'
+//! blocks.
 //!
 //! For 7 ranks on nodes `{0 1 2} {3 4 5} {6}`, and a [part](crate::portions) of the blocks of ranks 3, 4 and 5:
 //!

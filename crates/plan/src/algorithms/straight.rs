@@ -1,8 +1,8 @@
 //! Gather, scatter and allgatherv as a [stream](crate::stream) that takes each node's [run](crate::portions) straight
 //! to where it is wanted, or from the root straight to it.
 //!
-//! A node stages the parts of its own run in one ring, by round, and those of other nodes' runs in another, by turn.
-//! Every rank copies its own block; the root copies all. A gather from nodes `{a b} {c}` to `c`:
+//! A node stages the parts of its own run in one ring, by round, and those of other nodes' runs in another, by slab
+//! index. Every rank copies its own block; the root copies all. A gather from nodes `{a b} {c}` to `c`:
 //!
 //! ```text
 //! round 0   a packs [aaa], which is sent        c unpacks it
@@ -27,7 +27,7 @@ use crate::{
 
 const PACK_OWN: usize = 0;
 const UNPACK_OWN: usize = 1;
-/// Unpacks the other nodes' parts, or in a scatter packs them.
+/// The strand that unpacks the other nodes' parts, or in a scatter packs them.
 const OTHERS: usize = 2;
 const STREAM: usize = 3;
 const BARRIER: usize = STREAM + STREAM_STRANDS;
@@ -87,7 +87,7 @@ fn cost(Problem { layout, call, machine }: &Problem, portions: &Portions) -> Cos
 /// Appends the steps of one round of a strand.
 type Write<T> = fn(&T, usize, &mut Vec<Step>);
 
-/// What both directions have in common.
+/// The rings and the stream, which gathers and scatters both use.
 struct Staging {
     builder: PlanBuilder,
     portions: Portions,
@@ -134,7 +134,7 @@ impl Staging {
         self.portions.part(slab.round, node).len()
     }
 
-    /// Lets earlier slabs go first, on a node that sends in every turn.
+    /// Lets earlier slabs go first, on a node that sends at every slab index.
     fn pace(&self, slab: Slab, steps: &mut Vec<Step>) {
         let earlier =
             slab.slab_index.checked_sub(self.writers).map(|slab_index| self.stream.outgoing_at(slab_index));
@@ -184,7 +184,8 @@ impl Collector {
         }
     }
 
-    /// Its counter also vouches that the node is done with the slot, for which the first rank answers.
+    /// Unpacks the node's own part. This strand's counter also shows that the node is done with the slot, for which the
+    /// first rank answers.
     fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
         let Staging { builder, stream, own, .. } = &self.0;
         if self.0.holds_whole() {

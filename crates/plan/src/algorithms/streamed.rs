@@ -32,7 +32,7 @@ const PACK: usize = LOCAL_STRANDS;
 const STREAM: usize = 3;
 const UNPACK: usize = STREAM + STREAM_STRANDS;
 
-/// What a rank writes for its own node in a round: enough to amortise a meeting, and still in its cache.
+/// What a rank writes for its own node in a round: enough to amortise a node barrier, and still in its cache.
 const LOCAL_ROUND_BYTES: usize = 128 << 10;
 const LOCAL_DEPTH: usize = 3;
 
@@ -74,7 +74,7 @@ pub(super) struct Shape {
     window_slabs: usize,
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
-    /// How many of its ranks share them, at least.
+    /// The fewest ranks of a node that share its slabs.
     carriers: usize,
 }
 
@@ -110,14 +110,14 @@ impl Shape {
         let locals = layout.most_locals();
         let blocks_ns = |blocks: usize| machine.together_ns(locals, machine.copy_ns(blocks * call.bytes));
         let direct = single_copy::time_ns(machine, locals, locals - 1, call.bytes);
-        let later_meetings_ns =
+        let later_barriers_ns =
             (self.local_rounds(locals, call.bytes) - 1) * machine.node_barrier_ns(locals - 1);
         // Packing has to take each line back from the core that read it last.
-        let staged_ns = blocks_ns(locals) + blocks_ns(self.blocks(locals)) * 3 / 2 + later_meetings_ns;
+        let staged_ns = blocks_ns(locals) + blocks_ns(self.blocks(locals)) * 3 / 2 + later_barriers_ns;
         [(2, staged_ns)].into_iter().chain(direct.map(|others_ns| (1, blocks_ns(1) + others_ns)))
     }
 
-    /// A plan's first strands, which move those blocks.
+    /// A plan's first strands, which move the blocks that stay on their node.
     pub fn local_strands(self, builder: &mut PlanBuilder, copies: usize) -> [Strand; LOCAL_STRANDS] {
         if copies == 1 { single_copy::strands(builder) } else { Local::new(builder, self).strands() }
     }
@@ -127,7 +127,7 @@ impl Shape {
         if self.addressed { locals } else { 1 }
     }
 
-    /// Which of those is meant for `local`.
+    /// Which of a rank's blocks is meant for `local`.
     fn block_for(&self, local: usize) -> usize {
         if self.addressed { local } else { 0 }
     }
@@ -143,7 +143,7 @@ impl Shape {
         builder.input() + self.block_for(rank) * builder.call.bytes
     }
 
-    /// The whole call, of which the blocks that stay on their node take `local_ns`.
+    /// The cost of the whole call, of which the blocks that stay on their node take `local_ns`.
     fn cost(&self, Problem { layout, call, machine }: &Problem, local_ns: usize) -> Cost {
         let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
         let link_bytes = call.bytes * locals * if self.addressed { layout.size() - locals } else { peers };
@@ -302,7 +302,7 @@ impl Remote {
         let (builder, slab) = (&self.builder, self.stream.incoming_at(slab_index));
         let part = self.part(slab);
         let overlap = self.overlap(&part, self.shape.block_for(builder.local));
-        // The first rank sees every slab land, so that its counter orders successive uses of a berth.
+        // The first rank sees every slab land, so that its counter orders successive uses of a receive slot.
         if overlap.is_some() || builder.local == 0 {
             steps.push(self.stream.await_received(slab));
         }

@@ -1,7 +1,8 @@
 //! A scan as two transposes, for large data on one node or on scattered placements.
 //!
-//! In a [collation](crate::reduce_scatter_phase), every rank's slice goes to the slice's owner. The owner's ranks share the work
-//! of scanning the rows, and each row goes back to where it came from. With ranks dealt to two nodes, `{0 2} {1 3}`:
+//! In a [reduce-scatter phase](crate::reduce_scatter_phase), every rank's slice goes to the slice's owner. The owner's
+//! ranks share the work of scanning the rows, and each row goes back to where it came from. With ranks dealt to two
+//! nodes, `{0 2} {1 3}`:
 //!
 //! ```text
 //! node 1 sends   x1, x3                        for a slice that node 0 owns
@@ -64,13 +65,13 @@ fn cost(Problem { layout, call, machine }: &Problem, reduction: Reduction, slice
     Cost { hops, link_bytes, time_ns: start_ns + steady_ns }
 }
 
-/// The way back.
+/// The second transpose, which returns the scanned rows to their ranks.
 struct Scanner {
     builder: PlanBuilder,
     slices: Slices,
     phase: Arc<ReduceScatterPhase>,
     stream: Stream,
-    /// The node's rows from other owners, by turn.
+    /// The node's rows from other owners, by slab index.
     inbox: Ring,
 }
 
@@ -105,7 +106,8 @@ impl Scanner {
         strands
     }
 
-    /// Its counter also vouches that the node is done with the round's rows, for which the first rank answers.
+    /// Unpacks the node's own slice. This strand's counter also shows that the node is done with the round's rows, for
+    /// which the first rank answers.
     fn unpack_own(&self, round: usize, steps: &mut Vec<Step>) {
         let builder = &self.builder;
         steps.push(builder.await_all(FINISH, round + 1));

@@ -1,8 +1,8 @@
-//! How the ranks of a node work out their [ledgers](super::count_table).
+//! How the ranks of a node work out their [count tables](super::count_table).
 //!
 //! Each rank lists the same *entries*: what it expects from each sender, and what it has for each node. Of every entry
 //! it needs the sum over the ranks before it, which is where its bytes start, and the sum over all, which is a length.
-//! The adding is shared out, so the work of a rank is linear in the size of the group.
+//! The adding is shared out, so the work of a rank is linear in the size of the communicator.
 //!
 //! Both ends of a run also sum a digest of each pair's count. Any one count that differs changes it, and several do
 //! so unless their 64-bit hashes happen to cancel.
@@ -16,7 +16,7 @@ use super::single_copy::{self, Reading, SingleCopy};
 use crate::builder::PlanBuilder;
 use crate::{Call, Collective, Lane, Layout, Machine, Node, Plan, Rank};
 
-/// In place of an offset.
+/// Takes the place of an offset, from a rank that does not expose its input.
 const NOT_EXPOSED: u64 = u64::MAX;
 
 /// One rank's part in adding up the counts of its node.
@@ -75,7 +75,8 @@ impl CountExchange {
     }
 
     /// Takes the same slice of the entries from each rank of the node, and gives each a reply. That has two words for
-    /// an entry, its sum over the earlier ranks and over all, and at last a word on this rank's loan.
+    /// an entry, its sum over the earlier ranks and over all, and last of all that rank's offset in this one's exposed
+    /// buffer.
     pub fn add_up(&self, slices: &[u64], may_expose: bool) -> Vec<u64> {
         let words = slices.len() / self.builder.locals;
         let mut replies = vec![0; (2 * words + 1) * self.builder.locals];
@@ -87,9 +88,10 @@ impl CountExchange {
                 (*earlier, *sum) = (*sum, sum.wrapping_add(word));
             }
         }
-        for (reply, offer) in replies.chunks_mut(2 * words + 1).zip(self.offers(may_expose)) {
+        for (reply, exposed_offset) in replies.chunks_mut(2 * words + 1).zip(self.exposed_offsets(may_expose))
+        {
             reply.as_chunks_mut().0.iter_mut().zip(&running).for_each(|([_, all], &sum)| *all = sum);
-            reply[2 * words] = offer;
+            reply[2 * words] = exposed_offset;
         }
         replies
     }
@@ -99,8 +101,8 @@ impl CountExchange {
         let (replies, mut builder) =
             (replies.chunks(replies.len() / self.builder.locals), self.builder.clone());
         let sums: &Vec<[u64; 2]> = &replies.clone().flat_map(|reply| reply.as_chunks().0).copied().collect();
-        let offers: Vec<_> = replies.map(|reply| reply[reply.len() - 1]).collect();
-        let (local, single_copy) = self.local(sums, &offers)?;
+        let exposed_offsets: Vec<_> = replies.map(|reply| reply[reply.len() - 1]).collect();
+        let (local, single_copy) = self.local(sums, &exposed_offsets)?;
         let (node, nodes) = (builder.node, builder.layout.nodes());
         let targets = (1..nodes).map(|shift| (node + shift) % nodes).filter(|to| self.targets.contains(to));
         let sources = (1..nodes).map(|shift| (node + nodes - shift) % nodes);
@@ -148,8 +150,8 @@ impl CountExchange {
         }
     }
 
-    /// `offers` has a word from each rank of the node.
-    fn local(&self, sums: &[[u64; 2]], offers: &[u64]) -> Result<(LocalRuns, SingleCopy), Discord> {
+    /// The blocks that stay on the node. `exposed_offsets` has a word from each rank of the node.
+    fn local(&self, sums: &[[u64; 2]], exposed_offsets: &[u64]) -> Result<(LocalRuns, SingleCopy), Discord> {
         let PlanBuilder { ref layout, rank, node, local, locals, .. } = self.builder;
         if !self.sources.contains(&node) || !self.targets.contains(&node) {
             return Ok(Default::default());
@@ -169,11 +171,11 @@ impl CountExchange {
             return Err(Discord);
         }
         let reading = |sender: usize| {
-            let offset = if sender == local { own[0].start } else { offers[sender] as usize };
+            let offset = if sender == local { own[0].start } else { exposed_offsets[sender] as usize };
             Some(Reading { sender, offset, output: self.received(layout.rank_at(node, sender))? })
         };
         let (senders, exposes) = ((1..=locals).map(|shift| (local + shift) % locals), |sender: usize| {
-            offers[sender] != NOT_EXPOSED
+            exposed_offsets[sender] != NOT_EXPOSED
         });
         let single_copy = SingleCopy {
             exposes: exposes(local),
@@ -191,8 +193,8 @@ impl CountExchange {
         ))
     }
 
-    /// For each rank of the node: where its block lies in this rank's input, if that is to be lent.
-    fn offers(&self, may_expose: bool) -> impl Iterator<Item = u64> {
+    /// For each rank of the node: where its block lies in this rank's input, if that is to be exposed.
+    fn exposed_offsets(&self, may_expose: bool) -> impl Iterator<Item = u64> {
         let PlanBuilder { layout, rank, node, .. } = &self.builder;
         let blocks =
             layout.ranks_on(*node).map(move |to| self.sent(to).filter(|_| to != *rank).unwrap_or_default());
@@ -208,7 +210,7 @@ impl CountExchange {
             .then(|| call.counts.range(to - receivers.start))
     }
 
-    /// Where the block from `from` belongs in its output.
+    /// Where the block from `from` belongs in this rank's output.
     fn received(&self, from: Rank) -> Option<Range<usize>> {
         let PlanBuilder { layout, call, rank, .. } = &self.builder;
         (self.flow.receivers(layout.size()).contains(rank) && self.senders.contains(&from)).then(|| {
@@ -224,7 +226,7 @@ impl CountExchange {
         self.senders.len() + node - self.sources.start
     }
 
-    /// After those, a count and a digest for each target.
+    /// After the sources' digests come a count and a digest for each target.
     fn target_entry(&self, node: Node) -> usize {
         self.source_entry(self.sources.end) + 2 * (node - self.targets.start)
     }

@@ -69,7 +69,7 @@ impl Run {
 #[derive(Default)]
 pub(super) struct LocalRuns {
     pub outgoing: Run,
-    /// From every sender that does not lend, starting after this rank.
+    /// The runs from every sender that does not expose its input, starting after this rank.
     pub incoming: Vec<Run>,
 }
 

@@ -13,7 +13,7 @@ use crate::{BufferOffset, Step, Strand};
 const PACK: usize = LOCAL;
 const UNPACK: usize = LOCAL + 1;
 
-/// Enough to amortise a meeting, and still in the cache when it is read.
+/// The size of a piece: enough to amortise a node barrier, and still in the cache when it is read.
 const PIECE_BYTES: usize = 64 << 10;
 const DEPTH: usize = 4;
 

@@ -1,4 +1,4 @@
-//! Collectives whose counts only the two ends of each pair know: alltoallv, gatherv and scatterv.
+//! The vector collectives, whose counts only the two ends of each pair know: alltoallv, gatherv and scatterv.
 //!
 //! No rank knows enough to choose among algorithms, so there is one, and it follows the data. All that a node has for
 //! another is one *run* of bytes: each sender's blocks in turn. With ranks `a b` sending to `x y z`:
@@ -57,7 +57,7 @@ impl Flow {
         }
     }
 
-    /// The ranks that send, in a group of `size`.
+    /// The ranks that send, in a communicator of `size`.
     pub fn senders(self, size: usize) -> Range<Rank> {
         if let Self::From(root) = self { root..root + 1 } else { 0..size }
     }
@@ -115,7 +115,7 @@ impl Shape {
         ((peer + layout.nodes() - node - 1) % layout.nodes() + index % self.spread) % layout.locals(node)
     }
 
-    /// The rank at the other end of that message.
+    /// The rank at the other end of message `index` of a run.
     fn counterpart(&self, builder: &PlanBuilder, peer: Node, index: usize) -> Rank {
         builder.layout.rank_at(peer, self.leader(&builder.layout, peer, builder.node, index))
     }

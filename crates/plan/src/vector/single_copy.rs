@@ -1,5 +1,5 @@
-//! The blocks that take one copy: a rank's own, and those that their senders [lend](crate::single_copy). Packing for many
-//! readers would leave a rank that holds most of its node's data with all the work.
+//! The blocks that take one copy: a rank's own, and those that their senders [expose](crate::single_copy). Packing for
+//! many readers would leave a rank that holds most of its node's data with all the work.
 
 use std::ops::Range;
 
@@ -16,13 +16,13 @@ const LEAST_EXPOSED_BYTES: usize = 32 << 10;
 
 /// A block that this rank reads where it lies.
 pub(super) struct Reading {
-    /// The local whose input it is in, and where.
+    /// The local rank whose input holds the block, at `offset`.
     pub sender: usize,
     pub offset: usize,
     pub output: Range<usize>,
 }
 
-/// This rank's part in the node's loans.
+/// This rank's part in the node's single copies.
 #[derive(Default)]
 pub(super) struct SingleCopy {
     pub exposes: bool,
@@ -30,8 +30,8 @@ pub(super) struct SingleCopy {
     pub readings: Vec<Reading>,
 }
 
-/// Whether a rank should lend, given the sizes of its blocks for the others of its node. A read is slower than a
-/// copy, so it pays only if several readers share the work about evenly.
+/// Whether a rank should expose its input, given the sizes of its blocks for the others of its node. A read is slower
+/// than a copy, so it pays only if several readers share the work about evenly.
 pub(super) fn pays(sizes: impl Iterator<Item = usize> + Clone) -> bool {
     let (bytes, largest_bytes) = (sizes.clone().sum::<usize>(), sizes.clone().max().unwrap_or(0));
     let mean_bytes = bytes / sizes.filter(|&bytes| bytes > 0).count().max(1);
@@ -42,12 +42,12 @@ pub(super) fn strands(
     builder: &PlanBuilder,
     SingleCopy { exposes, anybody_exposes, readings }: SingleCopy,
 ) -> [Strand; 2] {
-    let exposed_buffer = Step::Expose {
+    let expose = Step::Expose {
         from: Space::Input.at(0),
         bytes: builder.call.input_bytes(builder.rank, builder.layout.size()),
     };
     let exposing = if exposes {
-        vec![exposed_buffer, Step::Signal { mark: 1 }, builder.await_all(FETCH, 1)]
+        vec![expose, Step::Signal { mark: 1 }, builder.await_all(FETCH, 1)]
     } else {
         Vec::new()
     };

@@ -1,8 +1,8 @@
 //! What follows the heads: a [stream](crate::stream) in which every pair of nodes has its own number of slabs.
 //!
-//! Slab `k` of `n` is due at the fraction `k / n` of the call, which both ends know. Each node sends and grants in
-//! that order, and among equals in shifted order. So the heaviest link is busy from start to end, and since the order
-//! is one for all nodes, no two wait for each other. A node's *turns* number its slabs in that order, each way.
+//! Slab `k` of `n` is due at the fraction `k / n` of the call, which both ends know. Each node sends and grants in that
+//! order, and among equals in shifted order. So the heaviest link is busy from start to end, and since the order is one
+//! for all nodes, no two wait for each other. A node's *slab indices* number its slabs in that order, each way.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ struct Slab {
     /// Its number among the messages of its run.
     index: usize,
     part: Range<usize>,
-    /// The bytes of this and all earlier turns.
+    /// The bytes of this and all earlier slabs.
     sum_bytes: usize,
 }
 
@@ -38,9 +38,9 @@ struct Way {
     builder: PlanBuilder,
     shape: Shape,
     runs: Vec<Run>,
-    slab_count: Vec<Slab>,
+    slabs: Vec<Slab>,
     ring: Ring,
-    /// The turns in which this rank has bytes, and those that it leads.
+    /// The indices of the slabs in which this rank has bytes, and those that it leads.
     handled: Vec<usize>,
     led: Vec<usize>,
 }
@@ -65,25 +65,17 @@ type Write = fn(&Way, usize, &mut Vec<Step>);
 
 impl Way {
     fn new(builder: &mut PlanBuilder, shape: Shape, runs: Vec<Run>) -> Self {
-        let slab_count = params(shape, &runs);
-        let slot_bytes = slab_count.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
+        let slabs = slabs_in_order(shape, &runs);
+        let slot_bytes = slabs.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
         let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(RING_BYTES);
         let ring =
-            builder.ring((ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slab_count.len()), slot_bytes);
-        let mut way = Self {
-            builder: builder.clone(),
-            shape,
-            runs,
-            slab_count,
-            ring,
-            handled: Vec::new(),
-            led: Vec::new(),
-        };
+            builder.ring((ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slabs.len()), slot_bytes);
+        let mut way =
+            Self { builder: builder.clone(), shape, runs, slabs, ring, handled: Vec::new(), led: Vec::new() };
         let has_bytes = |slab: &Slab| way.runs[slab.run].touches(slab.part.clone());
-        way.handled =
-            (0..way.slab_count.len()).filter(|&slab_index| has_bytes(&way.slab_count[slab_index])).collect();
+        way.handled = (0..way.slabs.len()).filter(|&slab_index| has_bytes(&way.slabs[slab_index])).collect();
         way.led =
-            (0..way.slab_count.len()).filter(|&slab_index| way.leader(slab_index) == builder.local).collect();
+            (0..way.slabs.len()).filter(|&slab_index| way.leader(slab_index) == builder.local).collect();
         way
     }
 
@@ -92,29 +84,26 @@ impl Way {
         Strand::repeat(self.led.len(), move |round, steps| write(&way, way.led[round], steps))
     }
 
-    /// A strand whose counter is the first turn that it has yet to handle, so nobody waits for it without cause.
+    /// A strand whose counter is the index of the first slab that it has yet to handle, so nobody waits for it without
+    /// cause.
     fn handling(self: &Arc<Self>, write: Write) -> Strand {
-        let (way, rounds) =
-            (self.clone(), if self.slab_count.is_empty() { 0 } else { self.handled.len() + 1 });
+        let (way, rounds) = (self.clone(), if self.slabs.is_empty() { 0 } else { self.handled.len() + 1 });
         Strand::repeat(rounds, move |round, steps| {
             round.checked_sub(1).inspect(|&index| write(&way, way.handled[index], steps));
-            let mark = way.handled.get(round).copied().unwrap_or(way.slab_count.len());
+            let mark = way.handled.get(round).copied().unwrap_or(way.slabs.len());
             steps.extend((mark > 0).then_some(Step::Signal { mark }));
         })
     }
 
     fn pack(&self, slab_index: usize, steps: &mut Vec<Step>) {
         steps.extend(self.ring.predecessor(slab_index).map(|earlier| self.awaiting(SEND, earlier)));
-        let slab = &self.slab_count[slab_index];
+        let slab = &self.slabs[slab_index];
         self.runs[slab.run].pack(slab.part.clone(), self.ring.slot(slab_index), steps);
     }
 
     fn send(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        let (to, from, bytes) = (
-            self.counterpart(slab_index),
-            self.ring.slot(slab_index),
-            self.slab_count[slab_index].part.len(),
-        );
+        let (to, from, bytes) =
+            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
         steps.push(self.builder.await_all(PACK, slab_index + 1));
         steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier)));
         steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
@@ -122,11 +111,8 @@ impl Way {
     }
 
     fn receive(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        let (from, to, bytes) = (
-            self.counterpart(slab_index),
-            self.ring.slot(slab_index),
-            self.slab_count[slab_index].part.len(),
-        );
+        let (from, to, bytes) =
+            (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
         steps.extend(
             self.ring.predecessor(slab_index).map(|earlier| self.builder.await_all(UNPACK, earlier + 1)),
         );
@@ -153,14 +139,14 @@ impl Way {
 
     fn unpack(&self, slab_index: usize, steps: &mut Vec<Step>) {
         steps.push(self.awaiting(RECEIVE, slab_index));
-        let slab = &self.slab_count[slab_index];
+        let slab = &self.slabs[slab_index];
         self.runs[slab.run].unpack(slab.part.clone(), self.ring.slot(slab_index), steps);
     }
 
-    /// The turn that must have arrived, if at most `window_bytes` are to be under way once `turn` is.
+    /// The slab that must have arrived, if at most `window_bytes` are to be under way once slab `slab_index` is.
     fn before(&self, slab_index: usize, window_bytes: usize) -> Option<usize> {
-        let arrived_bytes = self.slab_count[slab_index].sum_bytes.checked_sub(window_bytes + 1)?;
-        Some(self.slab_count.partition_point(|slab| slab.sum_bytes <= arrived_bytes))
+        let arrived_bytes = self.slabs[slab_index].sum_bytes.checked_sub(window_bytes + 1)?;
+        Some(self.slabs.partition_point(|slab| slab.sum_bytes <= arrived_bytes))
             .filter(|&old| old < slab_index)
     }
 
@@ -173,18 +159,18 @@ impl Way {
     }
 
     fn leader(&self, slab_index: usize) -> usize {
-        let Slab { run, index, .. } = self.slab_count[slab_index];
+        let Slab { run, index, .. } = self.slabs[slab_index];
         self.shape.leader(&self.builder.layout, self.builder.node, self.runs[run].peer, index)
     }
 
     fn counterpart(&self, slab_index: usize) -> Rank {
-        let Slab { run, index, .. } = self.slab_count[slab_index];
+        let Slab { run, index, .. } = self.slabs[slab_index];
         self.shape.counterpart(&self.builder, self.runs[run].peer, index)
     }
 }
 
 /// The slabs of all runs, in the order in which they are due.
-fn params(shape: Shape, runs: &[Run]) -> Vec<Slab> {
+fn slabs_in_order(shape: Shape, runs: &[Run]) -> Vec<Slab> {
     let mut slabs = Vec::new();
     for (run, &Run { bytes, .. }) in runs.iter().enumerate() {
         let rest_bytes = bytes.saturating_sub(shape.head_bytes);

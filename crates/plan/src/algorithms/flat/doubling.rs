@@ -40,7 +40,7 @@ fn levels(size: usize) -> u32 {
 /// The two siblings of a round, as one rank under them sees them.
 struct Siblings {
     rank: Rank,
-    /// The first ranks of the left and of the right.
+    /// The first ranks of the left and of the right sibling.
     left: Rank,
     right: Rank,
     right_ranks: usize,
@@ -72,7 +72,7 @@ impl Siblings {
         self.partner().unwrap_or_else(|| self.rank - reach().expect("only the first few have partners"))
     }
 
-    /// To whom this rank passes it on.
+    /// The ranks to which this one passes the other sibling's value.
     fn followers(&self) -> impl Iterator<Item = Rank> {
         let later = self.reaches().filter(|reach| self.rank < self.left + reach);
         later.map(|reach| self.rank + reach).filter(|&follower| follower < self.right)

@@ -42,7 +42,8 @@ const FRAMING_BYTES: usize = 100;
 
 /// Ranks drift out of step, so that at times two nodes send to one. The link is taken to idle for one part in this many.
 const IDLE_ONE_IN: usize = 16;
-/// The same for a link so slow that it sets the size of a piece. Steps beside this route wait twice as long there.
+/// Replaces [`IDLE_ONE_IN`] on a link so slow that it sets the size of a piece. Steps beside this route wait twice as
+/// long there.
 const SLOW_IDLE_ONE_IN: usize = 4;
 
 pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
@@ -62,7 +63,8 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
     shape.local_variants(problem).map(variant).collect()
 }
 
-/// Where a rank would need too many sockets, enough that only a user who asks for this by name gets it.
+/// A cost that is added where a rank would need too many sockets, so that only a user who asks for this algorithm by
+/// name gets it.
 fn handicap_ns(problem: &Problem) -> usize {
     if problem.layout.size() <= DIRECT_PEERS {
         return 0;
@@ -75,10 +77,10 @@ fn handicap_ns(problem: &Problem) -> usize {
 struct Schedule {
     /// How many pieces a block is cut into.
     pieces: usize,
-    slab_count: usize,
+    turns: usize,
     /// How many pieces may be on their way to one node while other calls go on.
     window_pieces: usize,
-    /// How many may be on their way to one rank, which is how many strands it receives with.
+    /// How many pieces may be on their way to one rank, which is how many strands it receives with.
     receivers: usize,
 }
 
@@ -86,17 +88,17 @@ impl Schedule {
     fn new(Problem { layout, call, machine }: &Problem) -> Self {
         let locals = layout.most_locals();
         let pieces = call.bytes.div_ceil(machine.slab_bytes().min(PIECE_BYTES));
-        let slab_count = (layout.nodes() - 1) * locals * pieces;
+        let turns = (layout.nodes() - 1) * locals * pieces;
         let window_bytes = machine.window_bytes().min(TRANSPOSE_WINDOW_BYTES);
         let piece_bytes = call.bytes.div_ceil(pieces);
-        let window_pieces = (window_bytes / piece_bytes).clamp(2, slab_count * locals + 2);
+        let window_pieces = (window_bytes / piece_bytes).clamp(2, turns * locals + 2);
         let receivers = (machine.round_trips_bytes().min(window_bytes) / piece_bytes / locals)
             .clamp(LEAST_RECEIVERS, MOST_RECEIVERS)
-            .min(slab_count);
-        Self { pieces, slab_count, window_pieces, receivers }
+            .min(turns);
+        Self { pieces, turns, window_pieces, receivers }
     }
 
-    /// The whole call, of which the blocks that stay on their node take `local_ns`.
+    /// The cost of the whole call, of which the blocks that stay on their node take `local_ns`.
     fn cost(&self, Problem { layout, call, machine }: &Problem, local_ns: usize) -> Cost {
         let locals = layout.most_locals();
         let messages = locals * (layout.size() - locals) * self.pieces;
@@ -106,8 +108,8 @@ impl Schedule {
         let cores_ns = machine.socket_ns(messages, link_bytes, locals) + grants_ns + local_ns;
         let hops = 1 + 2 * grants.div_ceil(locals * self.receivers);
         // Nodes keep step, so a gap in a turn takes as long as a piece.
-        let slabs_bytes = self.slab_count * locals * call.bytes.div_ceil(self.pieces);
-        let link_ns = machine.shared_link_ns(layout.size() - locals, link_bytes.max(slabs_bytes));
+        let turns_bytes = self.turns * locals * call.bytes.div_ceil(self.pieces);
+        let link_ns = machine.shared_link_ns(layout.size() - locals, link_bytes.max(turns_bytes));
         let steady_ns = link_ns.max(cores_ns).max((hops - 1) * machine.hop_ns);
         let idle_one_in = if machine.slab_bytes() < PIECE_BYTES { SLOW_IDLE_ONE_IN } else { IDLE_ONE_IN };
         let start_ns = machine.hop_ns + machine.node_barrier_ns(locals - 1);
@@ -123,19 +125,18 @@ struct Pairs {
 
 impl Pairs {
     fn strands(self) -> Vec<Strand> {
-        let (Schedule { slab_count, receivers, .. }, sender) = (self.schedule, self.clone());
-        let mut strands =
-            vec![Strand::repeat(slab_count, move |slab_index, steps| sender.send(slab_index, steps))];
+        let (Schedule { turns, receivers, .. }, sender) = (self.schedule, self.clone());
+        let mut strands = vec![Strand::repeat(turns, move |turn, steps| sender.send(turn, steps))];
         strands.extend((0..receivers).map(|first| {
-            let (pairs, rounds) = (self.clone(), (slab_count - first).div_ceil(receivers));
+            let (pairs, rounds) = (self.clone(), (turns - first).div_ceil(receivers));
             Strand::repeat(rounds, move |round, steps| pairs.receive(first + round * receivers, steps))
         }));
         strands
     }
 
     /// How many nodes on, and how many places on within that node, a rank sends in a turn.
-    fn shifts(&self, slab_index: usize) -> (usize, usize) {
-        let (block, places) = (slab_index / self.schedule.pieces, self.builder.layout.most_locals());
+    fn shifts(&self, turn: usize) -> (usize, usize) {
+        let (block, places) = (turn / self.schedule.pieces, self.builder.layout.most_locals());
         (1 + block / places, block % places)
     }
 
@@ -148,30 +149,30 @@ impl Pairs {
     }
 
     /// The part of a block that moves in a turn.
-    fn piece(&self, slab_index: usize) -> Range<usize> {
-        cut(self.builder.call.bytes, self.schedule.pieces, slab_index % self.schedule.pieces)
+    fn piece(&self, turn: usize) -> Range<usize> {
+        cut(self.builder.call.bytes, self.schedule.pieces, turn % self.schedule.pieces)
     }
 
     /// The number of a piece among all that come to its node.
-    fn number(&self, node: Node, local: usize, slab_index: usize) -> usize {
-        slab_index * self.builder.layout.locals(node) + local
+    fn number(&self, node: Node, local: usize, turn: usize) -> usize {
+        turn * self.builder.layout.locals(node) + local
     }
 
     /// The strand that receives in a turn.
-    fn receiver(&self, slab_index: usize) -> usize {
-        FIRST_RECEIVE + slab_index % self.schedule.receivers
+    fn receiver(&self, turn: usize) -> usize {
+        FIRST_RECEIVE + turn % self.schedule.receivers
     }
 
     /// The tags of a turn's piece and of its grant.
-    fn tags(&self, slab_index: usize) -> (u8, u8) {
-        (self.receiver(slab_index) as u8, (STRANDS + self.receiver(slab_index)) as u8)
+    fn tags(&self, turn: usize) -> (u8, u8) {
+        (self.receiver(turn) as u8, (STRANDS + self.receiver(turn)) as u8)
     }
 
-    fn send(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(slab_index));
+    fn send(&self, turn: usize, steps: &mut Vec<Step>) {
+        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(turn));
         let Some(to) = self.rank_at(node_shift, place_shift) else { return };
-        let ((tag, grant_tag), piece) = (self.tags(slab_index), self.piece(slab_index));
-        if self.number(builder.layout.node_of(to), builder.layout.local_of(to), slab_index)
+        let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
+        if self.number(builder.layout.node_of(to), builder.layout.local_of(to), turn)
             >= self.schedule.window_pieces
         {
             steps.extend([
@@ -183,13 +184,13 @@ impl Pairs {
         steps.push(Step::Send { to, tag, from, bytes: piece.len() });
     }
 
-    fn receive(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(slab_index));
+    fn receive(&self, turn: usize, steps: &mut Vec<Step>) {
+        let (builder, (node_shift, place_shift)) = (&self.builder, self.shifts(turn));
         let (nodes, places) = (builder.layout.nodes(), builder.layout.most_locals());
         if let Some(from) = self.rank_at(nodes - node_shift, places - place_shift) {
-            let ((tag, grant_tag), piece) = (self.tags(slab_index), self.piece(slab_index));
+            let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
             let (number, window) =
-                (self.number(builder.node, builder.local, slab_index), self.schedule.window_pieces);
+                (self.number(builder.node, builder.local, turn), self.schedule.window_pieces);
             if let Some(oldest) = number.checked_sub(window) {
                 if let Some(widest) = number.checked_sub(WIDEST_WINDOWS * window) {
                     let (local, strand, mark) = self.arrival(widest);
@@ -202,12 +203,12 @@ impl Pairs {
             let to = Space::Output.at(from * builder.call.bytes + piece.start);
             steps.extend([Step::PostReceive { from, tag, to, bytes: piece.len() }, AWAIT_RECEIVE]);
         }
-        steps.push(Step::Signal { mark: slab_index + 1 });
+        steps.push(Step::Signal { mark: turn + 1 });
     }
 
     /// The rank, strand and mark which show that the node's piece of this number has arrived.
     fn arrival(&self, number: usize) -> (usize, usize, usize) {
-        let slab_index = number / self.builder.locals;
-        (number % self.builder.locals, self.receiver(slab_index), slab_index + 1)
+        let turn = number / self.builder.locals;
+        (number % self.builder.locals, self.receiver(turn), turn + 1)
     }
 }
