@@ -100,8 +100,10 @@ static void collect(int from, unsigned char *scratch) {
         return;
     uint64_t sent = now();
     int to = scratch[LAST_BYTE_OF_DESTINATION] - 1;
-    if (to < 0 || to >= hosts || cut[from][to])
+    if (to < 0 || to >= hosts)
         return;
+    if (cut[from][to])
+        return (void)port->dropped++;
     if (loss > 0 && erand48(port->dice) < loss)
         return (void)port->dropped++;
     /* Checksums are offloaded, so this is damage that TCP does not notice. */
