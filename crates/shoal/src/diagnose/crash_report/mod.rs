@@ -3,7 +3,7 @@
 //! The failing ranks of a node choose a *reporter* in shared memory, which turns to the node's agent. Agents
 //! ask the lowest node that they hear from, the *arbiter*, for the *floor*: the right to report. The first to
 //! ask gets it, and then asks every node's agent what its ranks were doing, and its reporter prints and ends
-//! the job. So each node sends two packets, and gets four. Every right is a [lease](lease) and every wait has
+//! the job. So each node sends two packets, and gets four. Every right is a [lease] and every wait has
 //! an end, so deaths and partitions can add a report but not lose one.
 
 mod collector;
