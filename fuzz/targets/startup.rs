@@ -54,7 +54,7 @@ fuzz_target!(|bytes: &[u8]| {
     assert_eq!(records::open_hello(&secret, bytes), None);
     records::open_hello(&secret, &records::sign_hello(&secret, bytes));
 
-    // Decoded, and as a host gets them from the launcher.
+    // Decoded, and as a node leader gets them from the launcher.
     postcard::from_bytes(bytes).into_iter().for_each(check);
     let reply = |value: &[u8]| format!("cmd=get_result value={}\n", BASE64.encode(value));
     let replies: String = bytes.split(|&byte| byte == b'|').map(reply).collect();
