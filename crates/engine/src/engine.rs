@@ -203,7 +203,7 @@ impl<F: Fabric> Engine<F> {
         self.collective_as(comm, invocation.signature(), invocation)
     }
 
-    /// Like [`collective`](Self::collective), under a [`Purpose`](crate::Purpose)'s signature, from which members must
+    /// Like [`collective`](Self::collective), under a [`Purpose`]'s signature, from which members must
     /// be able to tell the call.
     #[inline(always)]
     pub fn collective_as(

@@ -195,7 +195,7 @@ impl ReduceScatterPhase {
             division.extract(round, owner, builder.input(), row, steps);
         };
         for slab in self.stream.outgoing(round) {
-            // The slot's last user is further back if some turns go to a node that owns nothing.
+            // The slot's last user is further back if some slab indices belong to a node that owns nothing.
             let mut earlier = std::iter::successors(Some(slab.slab_index), |&slab_index| {
                 self.outbox.predecessor(slab_index)
             })

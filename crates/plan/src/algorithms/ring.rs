@@ -42,7 +42,7 @@ impl Algorithm for Ring {
     }
 }
 
-/// Visits go by *convoy*, then by stop, then by the pieces that travel abreast in a convoy.
+/// Visits go by *batch*, then by stop, then by the pieces that travel abreast in a batch.
 struct Laps {
     layout: Arc<Layout>,
     reducing: bool,

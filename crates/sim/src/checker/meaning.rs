@@ -2,8 +2,8 @@
 //! collective from another.
 //!
 //! Both are functions of an offset, and are never stored. Collectives that only move data have a single term: all
-//! inputs end to end. Ranks and their blocks are taken by seat, so that what one node has for another is a few pieces
-//! however the ranks are placed.
+//! inputs end to end. Ranks and their blocks are taken by sorted rank, so that what one node has for another is a few
+//! pieces however the ranks are placed.
 
 use std::sync::Mutex;
 
@@ -18,7 +18,7 @@ use super::{Breach, require};
 pub struct Meaning<'a> {
     pub layout: &'a Layout,
     call: Call,
-    /// Where each rank has counts of its own, it stands in for all that speaks of blocks.
+    /// Set for a vector collective, where each rank has counts of its own. It then replaces the logic of blocks here.
     vector_coll: Option<VectorColl<'a>>,
     sorted_ranks: Vec<usize>,
     terms: Mutex<Terms>,
@@ -31,7 +31,7 @@ pub struct Meaning<'a> {
 impl<'a> Meaning<'a> {
     pub fn new(layout: &'a Layout, calls: &'a [Call]) -> Self {
         let call = calls[0].clone();
-        let uneven = match call.collective {
+        let vector_coll = match call.collective {
             Collective::VectorColl(flow) => Some(VectorColl::new(flow, calls)),
             _ => None,
         };
@@ -40,15 +40,7 @@ impl<'a> Meaning<'a> {
         let scanned = if matches!(call.collective, Collective::Scan { .. }) { layout.size() } else { 0 };
         let prefixes = (0..scanned).map(|rank| terms.reference_tree(0, rank + 1)).collect();
         let sorted_ranks = (0..layout.size()).map(|rank| layout.sorted_rank_of(rank)).collect();
-        Self {
-            layout,
-            call,
-            vector_coll: uneven,
-            sorted_ranks,
-            terms: Mutex::new(terms),
-            reference,
-            prefixes,
-        }
+        Self { layout, call, vector_coll, sorted_ranks, terms: Mutex::new(terms), reference, prefixes }
     }
 
     pub fn algebra(&self) -> Algebra<'_> {
@@ -57,8 +49,8 @@ impl<'a> Meaning<'a> {
 
     /// Part of the data that `rank` brings.
     pub fn contribution(&self, rank: Rank, extent: Extent) -> Value {
-        if let Some(uneven) = &self.vector_coll {
-            return uneven.contribution(rank, extent);
+        if let Some(vector_coll) = &self.vector_coll {
+            return vector_coll.contribution(rank, extent);
         }
         self.by_blocks(extent, |block| match self.call.collective {
             collective if collective.reduction().is_some() => {
@@ -73,8 +65,8 @@ impl<'a> Meaning<'a> {
 
     /// Part of what `rank`'s output must be.
     pub fn result(&self, rank: Rank, extent: Extent) -> Value {
-        if let Some(uneven) = &self.vector_coll {
-            return uneven.result(rank, extent);
+        if let Some(vector_coll) = &self.vector_coll {
+            return vector_coll.result(rank, extent);
         }
         let reduced = |term| Symbol { term, canonical: true, position: 0 };
         match self.call.collective {
@@ -158,8 +150,8 @@ impl<'a> Meaning<'a> {
     }
 
     fn name(&self, symbol: Symbol) -> String {
-        if let Some(uneven) = &self.vector_coll {
-            return uneven.name(symbol);
+        if let Some(vector_coll) = &self.vector_coll {
+            return vector_coll.name(symbol);
         }
         if self.call.collective.reduction().is_some() {
             return self.algebra().name(symbol);

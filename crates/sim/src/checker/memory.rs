@@ -53,7 +53,7 @@ impl Cell {
 
 pub struct Memory {
     pub size_bytes: usize,
-    /// By their first offsets. The gaps between them are undefined.
+    /// The cells, by their first offsets. The gaps between them are undefined.
     cells: BTreeMap<usize, Box<Cell>>,
 }
 
@@ -79,7 +79,7 @@ impl Memory {
         last.is_some_and(|(start, cell)| start + cell.value.bytes() > range.start)
     }
 
-    /// Returns the rows end to end. Takes one turn for each cell, however many rows lie in it.
+    /// Returns the rows end to end. Takes one iteration for each cell, however many rows lie in it.
     pub fn read(&mut self, extent: Extent, clock: &Clock) -> Result<Value, Refusal> {
         extent.bound(self.size_bytes)?;
         let (mut value, mut index, mut row) = (Value::with_capacity(extent.count), 0, extent.row(0));

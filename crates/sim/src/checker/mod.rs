@@ -23,8 +23,8 @@ use std::fmt;
 
 use shoal_plan::{Call, Layout, Plan, Rank, Step};
 
-/// Checks the plans of all ranks against their calls, which may differ only in `in_place`, and in the
-/// counts of an uneven call.
+/// Checks the plans of all ranks against their calls, which may differ only in `in_place`, and in the counts of a
+/// vector collective.
 pub fn check(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
     assert_eq!((calls.len(), plans.len()), (layout.size(), layout.size()), "one call and one plan a rank");
     run::prove(layout, calls, plans)
@@ -104,7 +104,7 @@ impl fmt::Display for Flaw {
 
 impl std::error::Error for Flaw {}
 
-/// A flaw, before it is known where.
+/// A flaw whose rank and step are not known yet.
 struct Breach(Rule, String);
 
 impl Breach {

@@ -28,7 +28,7 @@ struct Runner<'a> {
     steps: Vec<Step>,
     index: usize,
     clock: Clock,
-    /// Its receives that have not had their messages, oldest first.
+    /// The strand's receives that have not had their messages, oldest first.
     posted: VecDeque<Posted>,
     /// At an `AwaitReceive`: how many of its messages have come.
     arrived: usize,
@@ -71,7 +71,7 @@ fn buffer_key(local: usize, BufferOffset { space, offset }: BufferOffset) -> (us
 struct RankState<'a> {
     rank: Rank,
     input_bytes: usize,
-    /// What its plan claims of shared space. The engine maps no more.
+    /// What the rank's plan claims of shared space. The engine maps no more.
     shared_bytes: usize,
     output: Output<'a>,
     scratch: Memory,
@@ -195,7 +195,7 @@ impl<'a> NodeRun<'a> {
         Ok(())
     }
 
-    /// False if the step has to wait.
+    /// Takes a step. False if the step has to wait.
     fn take(&mut self, runner: usize, step: Step) -> Result<bool, Breach> {
         let Runner { rank, local, ref mut clock, .. } = self.runners[runner];
         match step {
@@ -221,7 +221,7 @@ impl<'a> NodeRun<'a> {
             Step::Await { locals, strand, mark } => {
                 return self.counters.acquire(clock, runner, (&locals, strand, mark));
             }
-            // It may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
+            // A `Pace` may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
             Step::Pace { local, strand, mark } => {
                 return self.counters.wait(runner, (&(local..local + 1), strand, mark));
             }

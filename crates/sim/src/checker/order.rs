@@ -14,7 +14,7 @@ use smallvec::{SmallVec, smallvec};
 use super::started::Started;
 use super::{Breach, require};
 
-/// The signals of so many pasts are remembered on each counter however old they are: more than a conveyor has slots.
+/// The signals of so many pasts are remembered on each counter however old they are: more than a pipeline has slots.
 const KEPT_PASTS: usize = 16;
 
 /// One strand, between two of its signals.
@@ -70,7 +70,7 @@ impl Clock {
         epoch.counter == self.now.counter || epoch.time <= self.past.times[epoch.counter as usize]
     }
 
-    /// It need not include the strand's own rank.
+    /// The ranks that are known to have started. They need not include the strand's own rank.
     pub fn started(&self) -> &Started {
         &self.past.started
     }
@@ -105,7 +105,8 @@ impl Counter {
         (mark > self.forgotten_mark).then_some((time, &signals.past))
     }
 
-    /// Pasts are counted and not signals: a strand that awaits nothing runs far ahead, but at no cost in clocks.
+    /// Forgets all but the signals of the latest pasts. Pasts are counted and not signals: a strand that awaits nothing
+    /// runs far ahead, but at no cost in clocks.
     fn forget_stale_signals(&mut self) {
         let has_news =
             |&index: &usize| !Arc::ptr_eq(&self.signals[index - 1].past, &self.signals[index].past);
@@ -136,7 +137,7 @@ pub struct Counters {
 }
 
 impl Counters {
-    /// For a node that has these seats.
+    /// The counters of a node that has these sorted ranks.
     pub fn new(sorted_ranks: Range<usize>, strands: usize, recall: usize) -> Self {
         let counters: Vec<_> = (0..sorted_ranks.len() * strands).map(|_| Counter::default()).collect();
         let blank =

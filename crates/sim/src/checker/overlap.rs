@@ -31,8 +31,8 @@ pub fn check(step: &Step) -> Result<(), Breach> {
     Ok(())
 }
 
-/// Whether a range of shared space includes a counter or a loan, even one that this plan leaves alone: a later call in the same space
-/// would take the data for a mark.
+/// Whether a range of shared space includes a counter or an exposed buffer's posting, even one that this plan leaves
+/// alone: a later call in the same space would take the data for a mark.
 pub fn covers_a_counter(range: Range<usize>, locals: usize) -> bool {
     let counters = Space::Shared.at(0).every(COUNTER_STRIDE_BYTES);
     Extent::rows(counters, (STRANDS + 1) * locals, COUNTER_BYTES).touches(&range)

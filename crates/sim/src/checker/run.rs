@@ -12,7 +12,7 @@ use super::{Breach, Flaw, Proof, Rule, require};
 const FIRST_RECALL: usize = 2048;
 const RECALL_GROWTH: usize = 4;
 
-/// In a smaller group, a node's turn is too short to be worth handing to another thread.
+/// In a smaller communicator, a node's share of the work is too short to be worth handing to another thread.
 const PARALLEL_RANKS: usize = 1024;
 
 pub fn prove(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
@@ -68,7 +68,7 @@ impl<'a> Run<'a> {
         self.nodes.par_iter_mut().find_map_first(|node| work(node).err()).map_or(Ok(()), Err)
     }
 
-    /// Returns how many there were.
+    /// Carries the sent messages to their nodes, and returns how many there were.
     fn carry_messages(&mut self) -> usize {
         let mut carried = 0;
         for from in 0..self.nodes.len() {

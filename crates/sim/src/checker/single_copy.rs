@@ -1,4 +1,4 @@
-//! What one rank has lent, and who has read it.
+//! The buffer that one rank has exposed for single copy, and who has read it.
 
 use shoal_plan::{BufferOffset, Space};
 
@@ -24,7 +24,7 @@ impl ExposedBuffer {
         Ok(())
     }
 
-    /// [`Step::Fetch`](shoal_plan::Step::Fetch). Returns the place in the lender's memory.
+    /// [`Step::Fetch`](shoal_plan::Step::Fetch). Returns the address in the owner's memory.
     pub fn fetch(&mut self, offset: usize, bytes: usize, clock: &Clock) -> Result<BufferOffset, Breach> {
         let Some((from, exposed_bytes, _)) = self.terms.filter(|&(.., made)| clock.has_seen(made)) else {
             return Err(Breach(Rule::Race, "the loan may not have been made yet".to_owned()));
@@ -34,7 +34,7 @@ impl ExposedBuffer {
         Ok(from + offset)
     }
 
-    /// Once the lender's strands have ended, at these clocks, its caller may write over the buffer.
+    /// Once the owner's strands have ended, at these clocks, its caller may write over the buffer.
     pub fn settle<'a>(&self, clocks: impl Iterator<Item = &'a Clock> + Clone) -> Result<(), Breach> {
         let is_over = |&fetch: &Epoch| clocks.clone().any(|clock| clock.has_seen(fetch));
         require!(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-/// Runs of seats, ascending and apart. News spreads node by node, so there are few of them.
+/// Runs of sorted ranks, ascending and apart. News spreads node by node, so there are few of them.
 #[derive(Clone, Default)]
 pub struct Started(Arc<Vec<Range<usize>>>);
 
@@ -27,7 +27,7 @@ impl Started {
         }
     }
 
-    /// The first seat that may not have started.
+    /// The first sorted rank that may not have started.
     pub fn first_missing(&self) -> usize {
         self.0.first().filter(|run| run.start == 0).map_or(0, |run| run.end)
     }

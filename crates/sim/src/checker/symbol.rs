@@ -63,8 +63,8 @@ impl Value {
         self.append_near(other, part, &mut 0);
     }
 
-    /// The same, for a series of parts. `index` is the piece of `other` after the last part, where the next is likely
-    /// to lie.
+    /// Like [`append`](Self::append), for a series of parts. `index` is the piece of `other` after the last part, where
+    /// the next is likely to lie.
     #[inline]
     pub fn append_near(&mut self, other: &Self, mut part: Range<usize>, index: &mut usize) {
         let pieces = other.pieces.as_slice();
