@@ -580,3 +580,27 @@ Without `nohup` each was run once, and held.
 | P60 | `shoal status` is slow among many descriptors, and the report can miss a late rank in a short run |
 
 P48 has joined the last count's 26, for a known issue that the README has gained since. None has left. P57 counts among the 33, but is only simulated, and was not run here.
+
+## Posted receives and files, at 816202d
+
+Two paths are new: large messages of collectives are read from the socket straight into their buffers (P1 to P3, P10 to P14, P18 to P21, P29, P35, P38 to P40), and MPI-IO.
+For files the promises are that a confirmed write is in the file, that a collective call fails on all ranks or none, that a file is usable after a full disk, and that a rank which was left out starts no new write.
+All runs used the kernel's TCP, and shared 32 cores with other work at a load of 140 to 640.
+
+| Check | Held | Slowest error |
+|---|---|---|
+| The history check, 1.45 million calls | 72 of 73 | 10.7 s |
+| Large collectives: ten kinds, three modes, in place, strided, four communicators at once beside long sends, and each of 11 forced algorithms. Under resets, flipped bytes, loss, kills, pauses, cuts, revocations and exits, with buffers poisoned or unmapped on return | 49 of 49 | 7.5 s |
+| Collective writes and reads under damage, kills, pauses, cuts and a full disk | 14 of 14 | 7.3 s |
+| A node is paused while it writes the file, with mixed runs and aggregators | 12 of 12 | 7.2 s |
+| The same, where ranks write runs of 128 bytes themselves | **10 of 12** | 7.3 s |
+
+**A rank that was left out can overwrite synced data.** A node's four ranks were stopped in a write. The others shrank, wrote the same file again, synced and closed it. When the four woke, one run of 128 bytes changed, and every launcher's status was 0.
+A rank checks its membership and then calls `pwrite`, so a pause between the two lets one stale write through. That cause was read from the code and not traced. An aggregator has the same gap, for up to a block.
+No check within the process can close it. Eight earlier runs missed it: they paused at the start of the call, and did not wait to see the victim write.
+
+**The late error is not new.** In `bridge_with_late_leader`, `MPI_Intercomm_create` failed after 10.7 s. In five more runs each, this build and 831c106 both did so once, after 10.6 s.
+
+**A write-protected output kills the rank,** even if the program's handler of SIGSEGV would unprotect it. 831c106 does the same.
+
+The sums had the same bits on all layouts that finished. The sweep on 13 nodes of one rank counts as missed.
