@@ -48,17 +48,18 @@ put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
 
 VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 # These flags come after the user's -L, so they name the library as no other MPI does.
-pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/' crates/mpi/shoal.pc.in
+pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/; s|@FLAGS@|$(2)|' crates/mpi/shoal.pc.in
 
 FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod
-# mpifort picks these for a program that is compiled with such a flag. Only their constants differ.
+# gfortran.specs picks these for a program that is compiled with such a flag. Only their constants differ.
 PROMOTIONS := default-real-8 real-4-real-8
 PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
+FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs
 endif
 
 define install_tree
@@ -70,13 +71,15 @@ define install_tree
 	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
-	@mkdir -p "$(1)/include/shoal/nonblocking" "$(1)/include/shoal/buffers" $(PROMOTIONS:%="$(1)/include/shoal/%")
+	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain nonblocking buffers $(PROMOTIONS))
+	@$(call put,crates/mpi/fortran/gfortran.specs,"$(1)/include/shoal/gfortran.specs")
+	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@for name in nonblocking buffers; do $(call put,build/fortran/$$name.h,"$(1)/include/shoal/$$name/mpif.h"); done
 	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
 	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
-	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ) > "$(1)/lib/pkgconfig/$$name.pc"; done
+	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ,$(FORTRAN_FLAGS) ) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@for name in mpi_abi mpi shoal_mpi; do ln -sf libmpi_abi.so.1 "$(1)/lib/lib$$name.so"; done
 	@for name in libmpi.so libmpi_abi.so libmpi_abi.so.1 libmpi_fortran.so $(FORTRAN_LIBRARY); do ln -sf ../$$name "$(1)/lib/shoal/$$name"; done
 	@$(RELEASE)/shoal share "$(1)/share"

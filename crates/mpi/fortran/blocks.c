@@ -2,6 +2,7 @@
  * See src/sentinel.rs. Its one global name is weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
+void mpi_shoal_note_flags(const void *address);
 
 #define NOTE(block) \
     extern char block[]; \
@@ -20,6 +21,9 @@ __attribute__((constructor(101))) static void note_blocks(void) {
     NOTE(mpi_fortran_statuses_ignore_);
     NOTE(mpi_f08_status_ignore_);
     NOTE(mpi_f08_statuses_ignore_);
+
+    static const char here;
+    mpi_shoal_note_flags(&here);
 }
 
 /* With -static-libgfortran, the code that follows this is the runtime's. See crates/os/src/exit/fortran.rs. */

@@ -6,10 +6,19 @@ use crate::table::{Constant, Table, prefixed};
 /// Added to the handle of a datatype whose Fortran type a compiler's flag has widened. See `src/kinds.rs`.
 pub const PROMOTED: i32 = 0x100;
 
-/// A constant that is 0 or `PROMOTED`, the literal whose kind decides that, and the datatypes that it is added to.
-const PROMOTIONS: [(&str, &str, &[&str]); 2] = [
-    ("MPI_SHOAL_REAL", "1.", &["REAL", "2REAL", "COMPLEX"]),
-    ("MPI_SHOAL_REAL4", "1._4", &["REAL4", "COMPLEX8"]),
+/// A constant that is 0 or `PROMOTED`, by how much a flag has widened the kind, and the datatypes that it is added to.
+type Promotion = (&'static str, &'static str, &'static [&'static str]);
+
+pub const PROMOTIONS: &[Promotion] = &[
+    ("MPI_SHOAL_REAL", "kind(1.)-4", &["REAL", "2REAL", "COMPLEX"]),
+    ("MPI_SHOAL_REAL4", "kind(1._4)-4", &["REAL4", "COMPLEX8"]),
+];
+
+/// Without descriptors, a `double precision` of 16 bytes cannot be told from a `real(8)` either.
+pub const PROMOTIONS_WITHOUT_DESCRIPTORS: &[Promotion] = &[
+    PROMOTIONS[0],
+    PROMOTIONS[1],
+    ("MPI_SHOAL_DBLE", "kind(1d0)-8", &["DOUBLE_PRECISION", "2DOUBLE_PRECISION", "DOUBLE_COMPLEX"]),
 ];
 
 const FORTRAN_INTEGERS: [(&str, i32); 8] = [
@@ -46,7 +55,7 @@ const SENTINELS: [(&str, &str, &str); 8] = [
 ];
 
 /// What is the same in every binding.
-pub fn common(table: &Table, is_module: bool) -> Vec<String> {
+pub fn common(table: &Table, is_module: bool, promotions: &[Promotion]) -> Vec<String> {
     let is_fortran = |each: &&Constant| !each.name.starts_with("T_") && !each.name.starts_with("F_");
     let from_c = table.integers.iter().filter(is_fortran).map(|each| {
         // Fortran's strings have no terminator.
@@ -54,8 +63,8 @@ pub fn common(table: &Table, is_module: bool) -> Vec<String> {
     });
     let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
     lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
-    for (name, literal, _) in PROMOTIONS {
-        lines.push(format!("integer, parameter :: {name} = {PROMOTED}*min(1,kind({literal})-4)"));
+    for (name, widening, _) in promotions {
+        lines.push(format!("integer, parameter :: {name} = {PROMOTED}*min(1,{widening})"));
     }
     for (kind, name, shape) in SENTINELS {
         // Whoever uses a common block may get a private copy. A module's variable has only its one definition, and
@@ -72,13 +81,13 @@ pub fn common(table: &Table, is_module: bool) -> Vec<String> {
 }
 
 /// What differs between `mpi_f08` and the other two.
-pub fn particular(table: &Table, binding: Binding) -> Vec<String> {
+pub fn particular(table: &Table, binding: Binding, promotions: &[Promotion]) -> Vec<String> {
     let is_f08 = binding == Binding::F08;
     let mut lines = Vec::new();
     for handle in table.handles.iter().filter(|handle| !handle.name.starts_with("T_")) {
         for Constant { name, value } in &handle.predefined {
             let mut value = number(value).to_string();
-            if let Some((promotion, ..)) = PROMOTIONS.iter().find(|(.., datatypes)| datatypes.contains(name))
+            if let Some((promotion, ..)) = promotions.iter().find(|(.., datatypes)| datatypes.contains(name))
             {
                 value += &format!(" + {promotion}");
             }

@@ -127,11 +127,14 @@ impl Body {
 
     fn buffer(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         let root = procedure.parameter("root").map_or("None", |_| "Some(read(root))");
-        // A descriptor starts with the address.
-        let first = if procedure.takes_descriptors() { format!("read({name})") } else { (*name).to_owned() };
+        let first = address_of(procedure, name);
         let checked = check_for_bottom(procedure, name, &first);
         if procedure.takes_descriptors() {
-            self.before += &format!("section::check({name}, {});", procedure.keeps_addresses());
+            self.before += &format!(
+                "let {name}_is_used = {}; if {name}_is_used {{ section::check({name}, {}); }}",
+                is_used(procedure, name),
+                procedure.keeps_addresses()
+            );
         }
         if checked != first {
             self.checks += &format!("{checked};");
@@ -148,7 +151,10 @@ impl Body {
             false => format!("sentinel::buffer({name})"),
             true if procedure.parameter("size").is_some() => format!("section::contiguous({name})"),
             true if !procedure.has("Datatype") => format!("section::first({name})"),
-            true => format!("sections.stage({name}, {})", kind.direction != Direction::In),
+            true => format!(
+                "if {name}_is_used {{ sections.stage({name}, {}) }} else {{ section::first({name}) }}",
+                kind.direction != Direction::In
+            ),
         };
         let Some([_, count, datatype]) = procedure.in_place_block().filter(|[buffer, ..]| buffer == name)
         else {
@@ -164,13 +170,19 @@ impl Body {
     fn fit_datatypes(&mut self, procedure: &Procedure) {
         let is_input = |it: &&Parameter| it.kind.base == "Datatype" && it.kind.direction == Direction::In;
         for Parameter { name, .. } in procedure.arguments().filter(is_input) {
-            if procedure.takes_descriptors() {
-                self.checks += &fit(procedure, name);
-            }
-            self.checks += &format!("kinds::refuse_promoted(&{name}_c);");
-            if procedure.parameter("newtype").is_some() {
-                self.after += &format!("if code == 0 {{ kinds::derive(newtype_c[0], &{name}_c); }}");
-            }
+            self.checks += &format!("kinds::promote(&mut {name}_c);");
+            self.checks += &match procedure.name().trim_end_matches("_c") {
+                _ if procedure.parameter("newtype").is_some() => {
+                    self.after += "if code == 0 { parts.remember(newtype_c[0]); }";
+                    format!("let parts = kinds::Parts::of(&mut {name}_c);")
+                }
+                "Get_count" | "Get_elements" | "Get_elements_x" => {
+                    format!("kinds::fit_to_past_buffers(&mut {name}_c[0]);")
+                }
+                "Pack_size" => format!("kinds::widen(&mut {name}_c[0]);"),
+                call if call.starts_with("Type_") => format!("kinds::refuse_promoted({name}_c[0]);"),
+                _ => fit(procedure, name).unwrap_or_else(|| format!("kinds::refuse_unsure(&{name}_c);")),
+            };
         }
         if procedure.name() == "Type_free" {
             self.checks += "kinds::forget(datatype_c[0]);";
@@ -187,8 +199,12 @@ impl Body {
         if let Some(at) = parameters.windows(3).position(is_message).filter(|_| !procedure.has("File")) {
             let [count, datatype] = [1, 2].map(|offset| self.arguments[at + offset].clone());
             let (name, is_written) = (parameters[at].name, parameters[at].kind.direction != Direction::In);
-            self.checks +=
-                &format!("let data = sections.describe({name}, {is_written}, {count}, {datatype});");
+            let is_receive = parameters[at].kind.direction == Direction::Out;
+            self.checks += &format!(
+                "let data = if {name}_is_used {{ \
+                 sections.describe({name}, {is_written}, {is_receive}, {count}, {datatype}) \
+                 }} else {{ (section::first({name}), {count}, {datatype}) }};"
+            );
             self.arguments.splice(at..at + 3, ["data.0", "data.1", "data.2"].map(String::from));
         }
         self.after += "sections.finish();";
@@ -258,48 +274,57 @@ impl Body {
     }
 }
 
-/// The statements that fit one datatype, or an array of them, to its buffers.
-fn fit(procedure: &Procedure, datatype: &str) -> String {
+/// The statements that fit one datatype, or an array of them, to its buffers. None if the call sees none.
+fn fit(procedure: &Procedure, datatype: &str) -> Option<String> {
+    if !procedure.takes_descriptors() {
+        return None;
+    }
     if let Some(side) = datatype.strip_suffix("types") {
-        let counts = procedure.parameter(&format!("{side}counts")).expect("each datatype has a count");
-        let width = if counts.kind.base == "Count" { "i64" } else { "c_int" };
-        return format!(
+        let width = count_type(procedure.count_of(&format!("{side}buf")).expect("each datatype has a count"));
+        return Some(format!(
             "for (peer, each) in {datatype}_c.iter_mut().enumerate() {{ \
-             kinds::fit(each, &[{side}buf], &|_| *{side}counts.cast::<{width}>().add(peer) > 0); }}"
-        );
+             kinds::fit(each, &[({side}buf, *{side}counts.cast::<{width}>().add(peer) > 0)], None); }}"
+        ));
     }
-    let buffers = procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype));
-    let (names, are_used): (Vec<_>, Vec<_>) =
-        buffers.map(|it| (it.name, is_used(procedure, it.name))).unzip();
-    if names.is_empty() {
-        return String::new();
-    }
-    let fit = format!(
-        "kinds::fit(&mut {datatype}_c[0], &[{}], &|index| [{}][index]);",
-        names.join(", "),
-        are_used.join(", ")
-    );
-    match procedure.parameter("op") {
+    let is_described = |name: &&str| procedure.datatype_of(name) == Some(datatype);
+    let names: Vec<&str> = procedure.buffers().map(|it| it.name).filter(is_described).collect();
+    let count = match procedure.count_of(names.first()?).filter(|it| it.kind.shape == Shape::Scalar) {
+        Some(count) => format!("Some(read::<{}>({}).into())", count_type(count), count.name),
+        None => "None".to_owned(),
+    };
+    let buffers: Vec<String> = names.iter().map(|name| format!("({name}, {name}_is_used)")).collect();
+    let fit = format!("kinds::fit(&mut {datatype}_c[0], &[{}], {count});", buffers.join(", "));
+    Some(match procedure.parameter("op") {
         // The program's own operation would be given a datatype that is not equal to its `MPI_REAL`.
         Some(_) => {
-            format!("if op_c[0] >= handle::FIRST_MADE {{ kinds::refuse_promoted(&{datatype}_c); }} {fit}")
+            format!("if op_c[0] >= handle::FIRST_MADE {{ kinds::refuse_promoted({datatype}_c[0]); }} {fit}")
         }
         None => fit,
+    })
+}
+
+/// An expression for the address that the program has passed. A descriptor starts with it.
+fn address_of(procedure: &Procedure, buffer: &str) -> String {
+    if procedure.takes_descriptors() { format!("read({buffer})") } else { buffer.to_owned() }
+}
+
+/// An expression for the number of ranks that have a block in this buffer.
+fn peers(procedure: &Procedure, buffer: &str) -> String {
+    match (buffer, procedure.name().to_lowercase().contains("neighbor")) {
+        ("sendbuf", true) => "handle::degrees(read(comm)).1".to_owned(),
+        (_, true) => "handle::degrees(read(comm)).0".to_owned(),
+        ("sendbuf", false) => format!(
+            "if sentinel::buffer({}) == sentinel::IN_PLACE {{ 0 }} else {{ handle::peers(read(comm)) }}",
+            address_of(procedure, buffer)
+        ),
+        (_, false) => "handle::peers(read(comm))".to_owned(),
     }
 }
 
 fn array_length(procedure: &Procedure, name: &str, shape: Shape) -> String {
-    let is_neighbourly = procedure.name().to_lowercase().contains("neighbor");
     let length = match (name, shape) {
-        ("sendtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).1".to_owned(),
-        ("recvtypes", _) if is_neighbourly => return "handle::degrees(read(comm)).0".to_owned(),
-        ("sendtypes", _) => {
-            let sendbuf = if procedure.takes_descriptors() { "section::first" } else { "sentinel::buffer" };
-            return format!(
-                "if {sendbuf}(sendbuf) == sentinel::IN_PLACE {{ 0 }} else {{ handle::peers(read(comm)) }}"
-            );
-        }
-        ("recvtypes", _) => return "handle::peers(read(comm))".to_owned(),
+        ("sendtypes", _) => return peers(procedure, "sendbuf"),
+        ("recvtypes", _) => return peers(procedure, "recvbuf"),
         ("array_of_datatypes", _) => "max_datatypes",
         (_, Shape::Array(Some(length))) => length,
         _ => panic!("the ABI's table: {} does not say how long {name} is", procedure.name()),
@@ -341,8 +366,12 @@ fn c_type(table: &Table, kind: &Kind) -> String {
     format!("{}{base}", if kind.is_indirect() { "*mut " } else { "" })
 }
 
+fn count_type(count: &Parameter) -> &'static str {
+    if count.kind.base == "Count" { "i64" } else { "c_int" }
+}
+
 fn is_positive(count: &Parameter) -> String {
-    format!("read::<{}>({}) > 0", if count.kind.base == "Count" { "i64" } else { "c_int" }, count.name)
+    format!("read::<{}>({}) > 0", count_type(count), count.name)
 }
 
 /// An expression that gives `address`, unless the data of this buffer show it to be an `MPI_BOTTOM` that is not known.
@@ -365,15 +394,37 @@ fn check_for_bottom(procedure: &Procedure, buffer: &str, address: &str) -> Strin
     }
 }
 
-/// An expression that is false if a call ignores this buffer, since it is empty or only the root's counts.
+/// An expression that is false if a call ignores this buffer: it is empty, has no peer, or only the root's counts.
+/// Such a buffer may have any type, or be a pointer that was never set.
 fn is_used(procedure: &Procedure, buffer: &str) -> String {
-    let mut conditions = Vec::from_iter(procedure.count_of(buffer).map(is_positive));
+    let mut conditions = Vec::new();
     if procedure.parameter("root").is_some() {
         conditions.push(match procedure.in_place_buffer() {
             Some(everyones) if everyones == buffer => "read::<c_int>(root) >= 0".to_owned(),
             Some(_) => "handle::is_root(read(comm), read(root))".to_owned(),
             None => "read::<c_int>(root) != c::PROC_NULL".to_owned(),
         });
+    }
+    let mut has_peer = Vec::new();
+    for (peer, its_buffer) in [("dest", "sendbuf"), ("source", "recvbuf")] {
+        if procedure.parameter(peer).is_some() && ["buf", its_buffer].contains(&buffer) {
+            has_peer.push(format!("read::<c_int>({peer}) != c::PROC_NULL"));
+        }
+    }
+    if !has_peer.is_empty() {
+        conditions.push(format!("({})", has_peer.join(" || ")));
+    }
+    // This comes last, since only the root need have a list of counts.
+    match procedure.count_of(buffer) {
+        Some(count) if count.kind.shape == Shape::Scalar => conditions.push(is_positive(count)),
+        // The list of a reduce-scatter is not one of peers.
+        Some(counts) if procedure.parameter("op").is_none() => conditions.push(format!(
+            "array({}.cast::<{}>(), {}).iter().any(|&count| count > 0)",
+            counts.name,
+            count_type(counts),
+            peers(procedure, buffer)
+        )),
+        _ => {}
     }
     if conditions.is_empty() { "true".to_owned() } else { conditions.join(" && ") }
 }

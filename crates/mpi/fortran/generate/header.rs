@@ -1,9 +1,9 @@
 //! Writes `mpif.h`, in three forms. The plain one has no interfaces, and suits any compiler and any `-std`.
-//! `mpifort` picks one with interfaces if it can, so that buffers come with descriptors.
+//! `gfortran.specs` picks one with interfaces if it can, so that buffers come with descriptors.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
 
-use crate::constants::{common, particular};
+use crate::constants::{PROMOTIONS, PROMOTIONS_WITHOUT_DESCRIPTORS, common, particular};
 use crate::module::choice_buffer;
 use crate::procedure::{Binding, Procedure, procedures};
 use crate::table::{Table, prefixed};
@@ -25,14 +25,14 @@ const REQUIREMENTS: [&str; 2] = [
 ];
 
 pub fn mpif_h(table: &Table, has_interface: fn(&Procedure) -> bool) -> String {
+    let (declared, implicit): (Vec<_>, Vec<_>) =
+        procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors).partition(has_interface);
+    let promotions = if implicit.is_empty() { PROMOTIONS } else { PROMOTIONS_WITHOUT_DESCRIPTORS };
     let mut statements = Vec::from(REQUIREMENTS.map(String::from));
-    statements.extend(common(table, false));
-    statements.extend(particular(table, Binding::Mpi));
+    statements.extend(common(table, false, promotions));
+    statements.extend(particular(table, Binding::Mpi, promotions));
     statements.extend(MPIF_FUNCTIONS.map(String::from));
-    for procedure in procedures(table, Binding::Mpi).filter(|it| it.takes_descriptors() && has_interface(it))
-    {
-        statements.extend(interface(&procedure));
-    }
+    statements.extend(declared.iter().flat_map(interface));
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();
     assert_eq!(lines.lines().find(|line| line.len() > LAST_COLUMN), None, "a line of mpif.h is too long");

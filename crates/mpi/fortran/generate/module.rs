@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::constants;
+use crate::constants::{self, PROMOTIONS};
 use crate::procedure::{Binding, Procedure, handle_types, is_handle, procedures};
 use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
@@ -21,7 +21,7 @@ pub fn modules(table: &Table) -> String {
             let callbacks = table.callbacks.iter().filter(|callback| is_f08_callback(&callback.name));
             lines.extend(callbacks.map(|callback| abstract_interface(table, callback)));
         }
-        lines.extend(constants::particular(table, binding));
+        lines.extend(constants::particular(table, binding, PROMOTIONS));
         lines.extend(["", "P"].into_iter().flat_map(|profiling| interfaces(table, binding, profiling)));
         lines.push("end module\n".to_owned());
     }
@@ -34,7 +34,7 @@ pub fn is_f08_callback(name: &str) -> bool {
 
 fn common_module(table: &Table) -> Vec<String> {
     let mut lines = vec!["module mpi_shoal_common\nimplicit none".to_owned()];
-    lines.extend(constants::common(table, true));
+    lines.extend(constants::common(table, true, PROMOTIONS));
     lines.push(COMMON.to_owned());
     let mut functions = vec!["contains".to_owned()];
     for name in handle_types(table) {

@@ -123,10 +123,10 @@ impl Procedure<'_> {
         (datatype.kind.shape == Shape::Scalar && !is_packed).then_some(datatype.name)
     }
 
-    /// The one count that follows this buffer, if there is one.
+    /// The count of this buffer's elements, or the list of them.
     pub fn count_of(&self, buffer: &str) -> Option<&Parameter> {
         let mut rest = self.signature().parameters.iter().skip_while(|it| it.name != buffer);
-        rest.nth(1).filter(|it| it.name.ends_with("count") && it.kind.shape == Shape::Scalar)
+        rest.find(|it| it.name.trim_end_matches('s').ends_with("count"))
     }
 
     /// The name of a collective's buffer that may be in place.

@@ -16,6 +16,7 @@ mod handle;
 mod intrinsic;
 mod kinds;
 mod list;
+mod object;
 mod removed;
 mod section;
 #[path = "../../src/section_address.rs"]

@@ -125,6 +125,18 @@ pub unsafe fn has_assumed_size(descriptor: Ref) -> bool {
     unsafe { parts(descriptor) }.1.last().is_some_and(|last| last.upper == -1)
 }
 
+/// None for an array of unknown size, and for a scalar, which may stand for the elements from there on.
+pub unsafe fn array_bytes(descriptor: Ref) -> Option<i64> {
+    // SAFETY: the caller's contract.
+    let (head, dimensions) = unsafe { parts(descriptor) };
+    if dimensions.is_empty() || dimensions.iter().any(|each| each.extent() < 1 || each.upper == -1) {
+        return None;
+    }
+    dimensions
+        .iter()
+        .try_fold(head.element_bytes() as i64, |bytes, each| bytes.checked_mul(each.extent() as i64))
+}
+
 /// A section with gaps: runs of bytes, repeated along each axis, the first fastest.
 pub struct Section {
     pub first: *mut u8,

@@ -82,11 +82,12 @@ impl Sections {
         datatype
     }
 
-    /// The address, count and datatype for C to use.
+    /// The address, count and datatype for C to use. The count of a receive is only a limit, and is cut to the section.
     pub unsafe fn describe<C: Copy + Into<i64> + From<c_int>>(
         &mut self,
         descriptor: Ref,
         is_written: bool,
+        is_receive: bool,
         count: C,
         datatype: Handle,
     ) -> (Ref, C, Handle) {
@@ -98,12 +99,12 @@ impl Sections {
             let Some(element_bytes) = dense_bytes(datatype) else {
                 return (self.stage(descriptor, is_written), count, datatype);
             };
-            match (count.into() as usize).checked_mul(element_bytes).filter(|&bytes| bytes <= section.bytes())
-            {
-                Some(bytes) => (section.first.cast(), 1.into(), self.keep(section.datatype(0, bytes))),
-                // The section is too small, and C reports a bad count.
-                None => (section.first.cast(), (-1).into(), datatype),
+            let bytes = (count.into() as usize).saturating_mul(element_bytes);
+            if bytes > section.bytes() && !is_receive {
+                // C reports a bad count.
+                return (section.first.cast(), (-1).into(), datatype);
             }
+            (section.first.cast(), 1.into(), self.keep(section.datatype(0, bytes.min(section.bytes()))))
         }
     }
 

@@ -4,27 +4,20 @@
 //! examined when an argument first lies in it, and all are at `MPI_Init`. Its table of symbols gives the addresses.
 //! If that has been stripped, a zeroed array of statuses or weights, or a send buffer, may be a sentinel, and passing one ends the job.
 
-use std::ffi::{CStr, CString, OsStr, c_int, c_void};
-use std::fs::File;
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 use std::{mem, ptr, slice};
 
-use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Shdr, Elf64_Sym, RTLD_LAZY, RTLD_NOLOAD};
+use libc::{RTLD_LAZY, RTLD_NOLOAD};
 
 use crate::list::List;
+use crate::object::Object;
 use crate::{Ref, refuse, sentinel};
 
-const DT_STRTAB: usize = 5;
-const DT_STRSZ: usize = 10;
-const SHT_SYMTAB: u32 = 2;
 const LOCAL_VARIABLE: u8 = 1;
 /// Every binding declares this block, and gfortran emits it even if it is not used.
 const ANY_BINDINGS: &[u8] = b"mpi_fortran_unweighted_";
-/// The start of a file, which has its headers and its build's identifier.
-const HEAD_BYTES: usize = 1024;
 
 pub const REMEDY: &str = "link it with mpifort or -lmpi_fortran";
 
@@ -35,14 +28,6 @@ pub struct Examined {
     name: CString,
     /// Its zeroed variables, if there may be unknown blocks among them.
     doubtful: Range<usize>,
-}
-
-/// The executable or a shared library, while it stays loaded.
-struct Object<'a> {
-    base: usize,
-    /// Empty for the executable.
-    name: &'a CStr,
-    headers: &'a [Elf64_Phdr],
 }
 
 /// Notes the sentinels of the object that has this address. Returns that object if one that is not known may be there.
@@ -149,33 +134,7 @@ fn owner_of<'a>(address: Ref) -> Option<(usize, &'a CStr)> {
     }
 }
 
-impl<'a> Object<'a> {
-    /// # Safety
-    /// The description must be the loader's.
-    unsafe fn of(info: &libc::dl_phdr_info) -> Self {
-        // SAFETY: the caller's promise.
-        let (name, headers) = unsafe {
-            (CStr::from_ptr(info.dlpi_name), slice::from_raw_parts(info.dlpi_phdr, info.dlpi_phnum.into()))
-        };
-        Self { base: info.dlpi_addr as usize, name, headers }
-    }
-
-    fn at(address: Ref) -> Option<Self> {
-        unsafe extern "C" fn visit(info: *mut libc::dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
-            // SAFETY: the loader passes a description, and the pointer that it was given below.
-            unsafe {
-                let (object, (address, found)) =
-                    (Object::of(&*info), &mut *search.cast::<(usize, Option<Object>)>());
-                *found = object.has(*address).then_some(object);
-                found.is_some().into()
-            }
-        }
-        let mut search: (usize, Option<Self>) = (address.addr(), None);
-        // SAFETY: `search` outlives the call.
-        unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-        search.1
-    }
-
+impl Object<'_> {
     /// Notes the blocks that it can find. Returns its zeroed variables, if others may be among them.
     fn search(&self) -> Option<Range<usize>> {
         if sentinel::has_reported_blocks(|address| self.has(address)) {
@@ -202,30 +161,9 @@ impl<'a> Object<'a> {
     /// Whether the file's full table of symbols has any, or would have, since it has other local variables.
     /// `None` if there is no table, or the file has been replaced.
     fn note_local_blocks(&self) -> Option<bool> {
-        let path = if self.name.is_empty() { c"/proc/self/exe" } else { self.name };
-        let file = File::open(OsStr::from_bytes(path.to_bytes())).ok()?;
-        let read = |offset: u64, bytes: u64| {
-            let mut contents = vec![0u8; bytes as usize];
-            file.read_exact_at(&mut contents, offset).ok().map(|()| contents)
-        };
-        let head = read(0, HEAD_BYTES as u64)?;
-        let (_, first) = self.segments(libc::PT_LOAD).find(|(header, _)| header.p_offset == 0)?;
-        // SAFETY: at least a page is mapped there.
-        let loaded = unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(first.start), HEAD_BYTES) };
-        if head.as_slice() != loaded {
-            return None;
-        }
-        // SAFETY: any bytes are valid for these records.
-        let (symbols, names) = unsafe {
-            let header = records::<Elf64_Ehdr>(&head).next()?;
-            let table = read(header.e_shoff, u64::from(header.e_shnum) * size_of::<Elf64_Shdr>() as u64)?;
-            let symbols = records::<Elf64_Shdr>(&table).find(|section| section.sh_type == SHT_SYMTAB)?;
-            let names = records::<Elf64_Shdr>(&table).nth(symbols.sh_link as usize)?;
-            (read(symbols.sh_offset, symbols.sh_size)?, read(names.sh_offset, names.sh_size)?)
-        };
+        let (symbols, names) = self.file()?.symbols()?;
         let mut has_any = false;
-        // SAFETY: as above.
-        for symbol in unsafe { records::<Elf64_Sym>(&symbols) }.filter(|symbol| symbol.st_shndx != 0) {
+        for symbol in symbols.iter().filter(|symbol| symbol.st_shndx != 0) {
             // Optimising at link time may add a suffix.
             let name = names.get(symbol.st_name as usize..)?.split(|byte| b"\0.".contains(byte)).next()?;
             let address = self.base.wrapping_add(symbol.st_value as usize);
@@ -234,40 +172,6 @@ impl<'a> Object<'a> {
             has_any |= symbol.st_info == LOCAL_VARIABLE;
         }
         Some(has_any)
-    }
-
-    /// Those of the symbols that it imports or exports.
-    fn dynamic_names(&self) -> impl Iterator<Item = &'a CStr> {
-        let entry = |wanted: usize| {
-            let (_, section) = self.segments(libc::PT_DYNAMIC).next()?;
-            let first = ptr::with_exposed_provenance::<[usize; 2]>(section.start);
-            // SAFETY: the section is pairs of a tag and a value.
-            let entries = unsafe { slice::from_raw_parts(first, section.len() / size_of::<[usize; 2]>()) };
-            entries.iter().find(|&&[tag, _]| tag == wanted).map(|&[_, value]| value)
-        };
-        let table = entry(DT_STRTAB).zip(entry(DT_STRSZ)).map_or(&[][..], |(start, bytes)| {
-            // The loader has added the base, unless the section is read-only.
-            let start = if self.has(start) { start } else { self.base.wrapping_add(start) };
-            // SAFETY: the table is mapped, and does not change.
-            unsafe { slice::from_raw_parts(ptr::with_exposed_provenance::<u8>(start), bytes) }
-        });
-        table.split_inclusive(|&byte| byte == 0).filter_map(|name| CStr::from_bytes_with_nul(name).ok())
-    }
-
-    fn has(&self, address: usize) -> bool {
-        self.segments(libc::PT_LOAD).any(|(_, span)| span.contains(&address))
-    }
-
-    fn can_write(&self, address: usize) -> bool {
-        self.segments(libc::PT_LOAD)
-            .any(|(header, span)| header.p_flags & libc::PF_W != 0 && span.contains(&address))
-    }
-
-    fn segments(&self, kind: u32) -> impl Iterator<Item = (&Elf64_Phdr, Range<usize>)> {
-        self.headers.iter().filter(move |header| header.p_type == kind).map(|header| {
-            let start = self.base.wrapping_add(header.p_vaddr as usize);
-            (header, start..start + header.p_memsz as usize)
-        })
     }
 }
 
@@ -280,11 +184,4 @@ fn symbol_in(library: &CStr, name: &CStr) -> Option<usize> {
         libc::dlclose(handle);
         (!address.is_null()).then_some(address.addr())
     }
-}
-
-/// # Safety
-/// Any bytes must be a valid `T`.
-unsafe fn records<T>(bytes: &[u8]) -> impl Iterator<Item = T> {
-    // SAFETY: the caller's promise, and each piece has the size of one.
-    bytes.chunks_exact(size_of::<T>()).map(|record| unsafe { record.as_ptr().cast::<T>().read_unaligned() })
 }
