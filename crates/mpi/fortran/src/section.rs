@@ -141,6 +141,7 @@ pub unsafe fn array_bytes(descriptor: Ref) -> Option<i64> {
 pub struct Section {
     pub first: *mut u8,
     run_bytes: usize,
+    number_bytes: usize,
     axes: Vec<Axis>,
 }
 
@@ -159,7 +160,13 @@ impl Section {
         if head.first.is_null() || element_bytes == 0 || dimensions.iter().any(|each| each.extent() < 1) {
             return None;
         }
-        let mut section = Self { first: head.first.cast(), run_bytes: element_bytes, axes: Vec::new() };
+        // SAFETY: the caller's contract.
+        let number_bytes = match unsafe { number(descriptor) } {
+            Some(Number::Integer(bytes) | Number::Real(bytes)) => bytes,
+            None => 1,
+        };
+        let mut section =
+            Self { first: head.first.cast(), run_bytes: element_bytes, number_bytes, axes: Vec::new() };
         for dimension in dimensions.iter().filter(|each| each.extent() > 1) {
             let stride_bytes = dimension.stride * element_bytes as isize;
             let axis = Axis { count: dimension.extent() as usize, stride_bytes };
@@ -182,13 +189,26 @@ impl Section {
         self.axes.iter().map(|axis| axis.count).product::<usize>() * self.run_bytes
     }
 
-    /// Where the run of this index starts.
-    pub fn run(&self, mut index: usize) -> *mut u8 {
-        self.axes.iter().fold(self.first, |start, axis| {
-            let step = index % axis.count;
-            index /= axis.count;
-            start.wrapping_offset(step as isize * axis.stride_bytes)
-        })
+    /// The size of the numbers, or 1 if the elements are none.
+    pub fn number_bytes(&self) -> usize {
+        self.number_bytes
+    }
+
+    /// Visits the start of each run, in order.
+    #[inline(always)]
+    pub fn for_each_run(&self, mut visit: impl FnMut(*mut u8)) {
+        let (row, others) = self.axes.split_first().expect("a section with gaps has an axis");
+        for mut index in 0..others.iter().map(|axis| axis.count).product::<usize>() {
+            let mut start = self.first;
+            for axis in others {
+                start = start.wrapping_offset((index % axis.count) as isize * axis.stride_bytes);
+                index /= axis.count;
+            }
+            for _ in 0..row.count {
+                visit(start);
+                start = start.wrapping_offset(row.stride_bytes);
+            }
+        }
     }
 
     /// A committed datatype for the section's first `bytes`, which may end anywhere: so many whole planes, then

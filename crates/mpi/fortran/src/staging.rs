@@ -1,6 +1,6 @@
 //! How sections with gaps reach C, which knows only an address and a datatype.
 //!
-//! A message of a predefined type gets a datatype that describes the section. That cannot serve a reduction, whose two
+//! A long or nonblocking message of a predefined type gets a datatype that describes the section. That cannot serve a reduction, whose two
 //! buffers share a datatype, nor displacements or a derived type, which count as if there were no gaps. For those a
 //! blocking call works on a contiguous copy. A call that makes a request must not, since the request may be started,
 //! completed or freed anywhere: it passes a [section address](crate::section_address).
@@ -12,40 +12,77 @@ use crate::handle::{Handle, PREDEFINED_TYPES};
 use crate::section::{self, Section};
 use crate::{Ref, c, section_address};
 
+/// A blocking call copies a section of up to this size, which takes less than the 3 us of making a datatype.
+const MOST_COPIED_BYTES: usize = 16 << 10;
+
 /// A section, and its elements end to end.
 struct Staged {
     section: Section,
     /// What C works on.
     bytes: Vec<u8>,
-    /// What they were at first; empty if C only reads them. Only those that differ are copied out, since the rest of
+    /// What they were at first; empty if C only reads them. Only numbers that differ are copied out, since the rest of
     /// the section may be another thread's or a request's to change.
     known: Vec<u8>,
 }
 
 impl Staged {
     unsafe fn new(section: Section, is_written: bool) -> Self {
-        let mut bytes = vec![0; section.bytes()];
-        for (run, copy) in bytes.chunks_mut(section.run_bytes()).enumerate() {
-            // SAFETY: by the caller's contract the section is there.
-            unsafe { ptr::copy_nonoverlapping(section.run(run), copy.as_mut_ptr(), copy.len()) };
-        }
+        // SAFETY: the caller's contract. A short run of a known length is copied without a call.
+        let bytes = unsafe {
+            match section.run_bytes() {
+                4 => gather(&section, 4),
+                8 => gather(&section, 8),
+                16 => gather(&section, 16),
+                other => gather(&section, other),
+            }
+        };
         Self { known: if is_written { bytes.clone() } else { Vec::new() }, section, bytes }
     }
 
     unsafe fn copy_out(&self) {
-        let run_bytes = self.section.run_bytes();
-        for (run, (known, bytes)) in
-            self.known.chunks(run_bytes).zip(self.bytes.chunks(run_bytes)).enumerate()
-        {
-            let start = self.section.run(run);
-            for (offset, (_, &byte)) in
-                known.iter().zip(bytes).enumerate().filter(|(_, (old, new))| old != new)
-            {
-                // SAFETY: the caller's contract.
-                unsafe { start.add(offset).write(byte) };
+        // SAFETY: the caller's contract.
+        unsafe {
+            match (self.section.number_bytes(), self.section.run_bytes()) {
+                _ if self.known.is_empty() => {}
+                (8, 8) => self.scatter::<u64>(8),
+                (8, run_bytes) => self.scatter::<u64>(run_bytes),
+                (4, run_bytes) => self.scatter::<u32>(run_bytes),
+                (_, run_bytes) => self.scatter::<u8>(run_bytes),
             }
         }
     }
+
+    #[inline(always)]
+    unsafe fn scatter<Word: PartialEq>(&self, run_bytes: usize) {
+        let (mut old, mut new) = (self.known.as_ptr().cast::<Word>(), self.bytes.as_ptr().cast::<Word>());
+        self.section.for_each_run(|start| {
+            for offset in 0..run_bytes / size_of::<Word>() {
+                // SAFETY: by the caller's contract the section is there, and both copies are as long.
+                unsafe {
+                    let word = new.read_unaligned();
+                    if word != old.read_unaligned() {
+                        start.cast::<Word>().add(offset).write_unaligned(word);
+                    }
+                    (old, new) = (old.add(1), new.add(1));
+                }
+            }
+        });
+    }
+}
+
+#[inline(always)]
+unsafe fn gather(section: &Section, run_bytes: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(section.bytes());
+    let mut end = bytes.as_mut_ptr();
+    // SAFETY: by the caller's contract the section is there, and its runs fill the copy.
+    unsafe {
+        section.for_each_run(|start| {
+            ptr::copy_nonoverlapping(start, end, run_bytes);
+            end = end.add(run_bytes);
+        });
+        bytes.set_len(section.bytes());
+    }
+    bytes
 }
 
 /// What one call has made for its buffers.
@@ -70,11 +107,16 @@ impl Sections {
                     self.keep(section.datatype(section.first.expose_provenance() as isize, section.bytes()));
                 return ptr::without_provenance_mut(section_address::encode(datatype));
             }
-            let mut staged = Staged::new(section, is_written);
-            let address = staged.bytes.as_mut_ptr();
-            self.copies.push(staged);
-            address.cast()
+            self.copy(section, is_written)
         }
+    }
+
+    unsafe fn copy(&mut self, section: Section, is_written: bool) -> Ref {
+        // SAFETY: the caller's contract.
+        let mut staged = unsafe { Staged::new(section, is_written) };
+        let address = staged.bytes.as_mut_ptr();
+        self.copies.push(staged);
+        address.cast()
     }
 
     fn keep(&mut self, datatype: Handle) -> Handle {
@@ -103,6 +145,9 @@ impl Sections {
             if bytes > section.bytes() && !is_receive {
                 // C reports a bad count.
                 return (section.first.cast(), (-1).into(), datatype);
+            }
+            if !self.makes_request && (bytes..=MOST_COPIED_BYTES).contains(&section.bytes()) {
+                return (self.copy(section, is_written), count, datatype);
             }
             (section.first.cast(), 1.into(), self.keep(section.datatype(0, bytes.min(section.bytes()))))
         }
