@@ -62,3 +62,11 @@ subroutine wait_for_many(statuses)
   requests = MPI_REQUEST_NULL
   call MPI_Waitall(4, requests, statuses, error)
 end subroutine
+
+subroutine attach(buffer)
+  use state
+  integer :: buffer(*)
+  call MPI_Buffer_attach(buffer, 0, error)
+  call MPI_Bsend([5, 6], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, error)
+  call MPI_Recv(x, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
+end subroutine

@@ -8,6 +8,8 @@ subroutine hand_on(what)
     call gather_from(MPI_BOTTOM)
   case ('statuses')
     call wait_for_many(MPI_STATUSES_IGNORE)
+  case ('automatic')
+    call attach(MPI_BUFFER_AUTOMATIC)
   case ('own')
     call work_with(own, 'first')
   case default

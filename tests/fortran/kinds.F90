@@ -3,13 +3,26 @@ program kinds
 #include "binding.inc"
   HANDLE(MPI_Comm), parameter :: world = MPI_COMM_WORLD
   HANDLE(MPI_Datatype) :: pair
+  type point
+    real :: x, y
+  end type
+  type narrow_point
+    real(4) :: x, y
+  end type
+  type(point) :: points(2) = point(1, 2)
+  type(narrow_point) :: narrow_points(2)
+#ifdef TYPED
+  type(MPI_Status) :: status
+#else
+  integer :: status(MPI_STATUS_SIZE)
+#endif
   real :: steps(2)
   real(4) :: narrow(2)
   complex :: wave
   double precision :: wide(2)
   integer(8) :: counts(2) = 1
   character(20) :: what
-  integer :: error, rank, ranks
+  integer :: error, rank, ranks, length
 
   call MPI_Init(error)
   call MPI_Comm_rank(world, rank, error)
@@ -39,6 +52,31 @@ program kinds
     call MPI_Type_contiguous(2, MPI_REAL, pair, error)
     call MPI_Type_commit(pair, error)
     call MPI_Bcast(steps, 1, pair, 0, world, error)
+  case ('narrow')
+    call MPI_Type_contiguous(2, MPI_REAL, pair, error)
+    call MPI_Type_commit(pair, error)
+    call MPI_Bcast(narrow(1), 1, pair, 0, world, error)
+    call check(all(narrow == [1, 2]), 'a derived datatype for reals of kind 4')
+    narrow_points = narrow_point(rank, rank + 1)
+    call MPI_Bcast(narrow_points, 4, MPI_REAL, 0, world, error)
+    call check(all(narrow_points%x == 0 .and. narrow_points%y == 1), 'a derived type of them')
+    call MPI_Sendrecv_replace(narrow, 2, MPI_REAL, rank, 0, rank, 0, world, status, error)
+    call MPI_Get_count(status, MPI_REAL, length, error)
+    call check(length == 2, 'a count of them')
+  case ('counted', 'both')
+    call MPI_Pack_size(2, MPI_REAL, world, length, error)
+    call check(length >= 16, 'room for default reals')
+    call MPI_Sendrecv_replace(steps, 2, MPI_REAL, rank, 0, rank, 0, world, status, error)
+    call MPI_Get_count(status, MPI_REAL, length, error)
+    call check(length == 2, 'a count of default reals')
+    if (what == 'both') call MPI_Bcast(narrow, 2, MPI_REAL, 0, world, error)
+  case ('points')
+    call MPI_Bcast(points, 4, MPI_REAL, 0, world, error)
+  case ('size')
+    call MPI_Type_size(MPI_REAL, length, error)
+  case ('named')
+    call MPI_Allreduce(MPI_IN_PLACE, steps, 2, MPI_REAL8, MPI_MIN, world, error)
+    call check(all(steps == [0.1, 0.2]), 'MPI_REAL8')
   case ('double')
     call MPI_Bcast(wide, 2, MPI_DOUBLE_PRECISION, 0, world, error)
   case ('integer')

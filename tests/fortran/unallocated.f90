@@ -12,6 +12,7 @@ program unallocated
   integer :: error
   call MPI_Init(error)
   call MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN, error)
+  call MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN, error)
   call add_up(x)
   call MPI_Allreduce(forgotten, x, 1, MPI_DOUBLE_PRECISION, MPI_SUM, MPI_COMM_SELF, error)
   print '(i0, 1x, a)', nint(x), trim(merge('accepted', 'refused ', error == MPI_SUCCESS))

@@ -72,41 +72,84 @@ fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
 }
 
 #[test]
-fn mpi_real_takes_the_size_of_its_buffer_when_mpifort_widens_reals() {
-    let widenings = ["-fdefault-real-8", "-fdefault-real-8 -fdefault-double-8", "-freal-4-real-8"];
+fn in_every_binding_a_loosely_described_buffer_works_if_its_data_are_not_in_doubt() {
     for (name, binding) in BINDINGS {
-        for (index, flags) in widenings.into_iter().enumerate() {
-            let program =
-                program(&format!("kinds-{name}{index}"), &format!("{binding} {flags}"), "kinds.F90");
-            let run = |case| program.job(case).layout("1x2").run();
-            run("default").assert_passed();
-            run("sized").assert_passed();
-            assert_refused(&run("derived"), UNKNOWN_SIZE);
-            if flags == "-fdefault-real-8" {
-                assert_refused(&run("double"), OTHER_SIZE);
-                assert_refused(&run("integer"), OTHER_SIZE);
-            }
+        passes(&format!("loose-{name}"), binding, "loose.F90");
+    }
+}
+
+/// Builds `kinds.F90` by a line of shell, in which `"$@"` has the sources and flags. Returns a function that runs one case.
+fn kinds(compile: &str, flags: &str) -> impl Fn(&str) -> Run + use<> {
+    let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));
+    let sources = ["check.f90", "kinds.F90"].map(|file| repository().join("tests/fortran").join(file));
+    let mut shell = Command::new("sh");
+    shell.current_dir(&folder).env("PKG_CONFIG_PATH", prefix.join("lib/pkgconfig")).env("PREFIX", prefix);
+    crate::output(shell.args(["-ec", compile, "sh"]).args(flags.split(' ')).args(sources));
+    move |case| Program::at(folder.path().join("a.out")).job(case).layout("1x2").run()
+}
+
+const MPIFORT: &str = r#""$PREFIX/bin/mpifort" "$@""#;
+
+#[track_caller]
+fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
+    for (_, binding) in BINDINGS {
+        let run = kinds(compile, &format!("{binding} {flags}"));
+        for case in ["default", "sized", "counted"] {
+            run(case).assert_passed();
+        }
+        for case in ["derived", "points", "size"] {
+            assert_refused(&run(case), UNKNOWN_SIZE);
+        }
+        if flags == "-fdefault-real-8" {
+            run("narrow").assert_passed();
+            assert_refused(&run("both"), UNKNOWN_SIZE);
+            assert_refused(&run("double"), OTHER_SIZE);
+            assert_refused(&run("integer"), OTHER_SIZE);
         }
     }
 }
 
-/// With the flags of a bare `-show`, which are what CMake uses.
 #[test]
-fn a_widened_mpi_real_is_refused_when_mpifort_does_not_see_the_flag() {
-    let folder = tempfile::tempdir().unwrap();
-    for (name, binding) in BINDINGS {
-        let script =
-            format!(r#"eval "$("$0" -show | sed 's/ / "$@" /') {binding} -fdefault-real-8 -o {name}""#);
-        let sources = ["check.f90", "kinds.F90"].map(|file| repository().join("tests/fortran").join(file));
-        let mut shell = Command::new("sh");
-        shell.current_dir(&folder).args(["-ec", &script]).arg(built("prefix/bin/mpifort", "make"));
-        crate::output(shell.args(sources));
-        let run = |case| Program::at(folder.path().join(name)).job(case).layout("1x2").run();
+fn mpi_real_takes_the_size_of_its_buffer_when_mpifort_widens_reals() {
+    for flags in ["-fdefault-real-8", "-fdefault-real-8 -fdefault-double-8", "-freal-4-real-8"] {
+        assert_widened_reals_are_right_or_refused(MPIFORT, flags);
+    }
+}
+
+#[test]
+fn so_it_does_with_the_flags_of_pkg_config() {
+    let compile = r#"gfortran "$@" $(pkg-config --cflags --libs mpi-fort) -fallow-argument-mismatch"#;
+    assert_widened_reals_are_right_or_refused(compile, "-fdefault-real-8");
+}
+
+#[test]
+fn so_it_does_with_the_flags_that_cmake_keeps() {
+    let compile = r#"eval "$("$PREFIX/bin/mpifort" -show | sed -E 's/ -(B|specs)[^ ]*//g; s/ / "$@" /')""#;
+    for flags in ["-fdefault-real-8", "-freal-4-real-8 -s"] {
+        assert_widened_reals_are_right_or_refused(compile, flags);
+    }
+}
+
+#[test]
+fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
+    let compile = r#"gfortran "$@" -I"$PREFIX/include" $(pkg-config --libs mpi-fort)"#;
+    for (_, binding) in &BINDINGS[1..] {
+        let run = kinds(compile, &format!("{binding} -fdefault-real-8"));
         run("sized").assert_passed();
         for case in ["default", "derived"] {
-            assert_refused(&run(case), if name == "header" { UNKNOWN_SIZE } else { OTHER_SIZE });
+            assert_refused(&run(case), OTHER_SIZE);
         }
     }
+}
+
+#[test]
+fn without_interfaces_mpif_h_refuses_every_datatype_that_is_widened() {
+    let run = kinds(MPIFORT, "-std=f2008 -fdefault-real-8");
+    run("named").assert_passed();
+    for case in ["default", "derived", "double"] {
+        assert_refused(&run(case), UNKNOWN_SIZE);
+    }
+    kinds(MPIFORT, "-std=f2008 -fdefault-real-8 -fdefault-double-8")("sized").assert_passed();
 }
 
 #[test]
@@ -272,10 +315,11 @@ fn a_private_mpi_in_place_is_found_in_a_library_that_was_linked_without_mpi() {
 
 /// It is loaded after `MPI_Init`, so its `MPI_IN_PLACE` is null, as an array is that was never allocated.
 #[test]
-fn a_plug_in_that_keeps_its_mpi_in_place_to_itself_is_refused() {
+fn a_plug_in_that_keeps_its_mpi_in_place_to_itself_is_refused_unless_it_uses_a_module() {
     let optimised = format!("{HIDDEN} -O2 -flto -fuse-ld=gold");
     for flags in [HIDDEN, &optimised, "-Wl,-Bsymbolic -s", &format!("{HIDDEN} -s")] {
         assert_refused(&run_unlinked(flags), LINK_IT);
+        run_plugin("tests/fortran/modules_only.f90", flags).assert_passed();
     }
 }
 
@@ -334,8 +378,8 @@ fn hand_on<const CASES: usize>(name: &str, flags: &str, cases: [&str; CASES]) ->
 
 #[test]
 fn no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls_no_mpi() {
-    let cases = ["allreduce", "allgather", "gatherv", "scatter", "bottom", "own", "statuses"];
-    let [in_place @ .., bottom, own, statuses] = hand_on("handed_on_stripped", "-s", cases);
+    let cases = ["allreduce", "allgather", "gatherv", "scatter", "bottom", "own", "statuses", "automatic"];
+    let [in_place @ .., bottom, own, statuses, automatic] = hand_on("handed_on_stripped", "-s", cases);
     for run in &in_place {
         assert!(run.stdout == "an error\n", "{run}");
     }
@@ -343,12 +387,14 @@ fn no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls
     assert!(in_place[0].stderr.contains(LINK_IT), "{}", in_place[0]);
     assert_refused(&own, "a hidden MPI_IN_PLACE; link it with");
     assert_refused(&statuses, LINK_IT);
+    assert_refused(&automatic, "a hidden MPI_BUFFER_AUTOMATIC; link it with");
 }
 
 #[test]
 fn with_its_symbols_such_a_library_gets_the_right_results() {
-    let cases = ["allreduce", "allgather", "gatherv", "scatter", "bottom", "statuses", "nothing"];
-    let results = ["12 14\n", "1 12\n", "1 11\n", "1 2\n", "7 8\n", "1 2\n", "1 2\n"];
+    let cases =
+        ["allreduce", "allgather", "gatherv", "scatter", "bottom", "statuses", "nothing", "automatic"];
+    let results = ["12 14\n", "1 12\n", "1 11\n", "1 2\n", "7 8\n", "1 2\n", "1 2\n", "5 6\n"];
     for (run, result) in hand_on("handed_on_hidden", "-O2", cases).iter().zip(results) {
         assert!(run.stdout == result, "{run}");
     }
@@ -362,18 +408,24 @@ fn run_with_hidden_sum(name: &str, flags: &str) -> Run {
     Program::fortran(name, &arguments).job("").layout("1x2").run()
 }
 
+#[track_caller]
+fn assert_both_sums_are_refused(name: &str, flags: &str) {
+    let run = run_with_hidden_sum(name, flags);
+    assert!(run.stdout == "1 refused\n1 refused\n" && run.stderr.contains(LINK_IT), "{run}");
+}
+
 #[test]
 fn a_hidden_library_does_not_make_the_programs_unallocated_buffer_pass_for_mpi_in_place() {
     let run = run_with_hidden_sum("unallocated0", "-O0");
     assert!(run.stdout == "2 refused\n2 refused\n", "{run}");
-    assert_refused(&run_with_hidden_sum("unallocated1", "-s"), LINK_IT);
-    assert_refused(&run_with_hidden_sum("unallocated2", "-O2 -flto"), LINK_IT);
+    assert_both_sums_are_refused("unallocated1", "-s");
+    assert_both_sums_are_refused("unallocated2", "-O2 -flto");
 }
 
 /// A large library is optimised in parts, as this one is told to be. The pointer that they share is then a constant.
 #[test]
 fn a_pointer_to_mpi_in_place_that_cannot_be_written_is_left_alone() {
-    assert_refused(&run_with_hidden_sum("constant_pointer", "-O2 -flto -flto-partition=max"), LINK_IT);
+    assert_both_sums_are_refused("constant_pointer", "-O2 -flto -flto-partition=max");
 }
 
 /// In a program that is not position-independent, an address is so small that it could be an offset among the library's variables.
