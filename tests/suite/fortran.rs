@@ -180,6 +180,13 @@ fn the_bindings_mix_across_a_shared_library_and_a_c_profiler_sees_each_call_once
     passes("mixed", &others, "mixed.f90");
 }
 
+#[test]
+fn a_profiler_in_fortran_sees_the_calls_that_have_descriptors() {
+    for (name, binding) in &BINDINGS[..2] {
+        passes(&format!("profiled-{name}"), binding, "profiled.F90");
+    }
+}
+
 /// The run lasts at least three seconds, so the fault falls inside it.
 #[test]
 fn the_example_loses_a_node_and_keeps_its_total() {

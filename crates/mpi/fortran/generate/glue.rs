@@ -50,7 +50,11 @@ fn entry_point(table: &Table, procedure: &Procedure) -> String {
             None => format!("c::{}{}", profiling.to_uppercase(), prefixed(procedure.name())),
         };
         let head = format!("unsafe extern \"C\" fn {profiling}{name}{form}_({parameters}) -> {result}");
-        format!("#[unsafe(no_mangle)]\n{head} {{ unsafe {{\n{}\n}} }}\n", body.around(procedure, &callee))
+        let has_twin = procedure.binding == Binding::Mpi && procedure.takes_descriptors();
+        let detour =
+            if has_twin && profiling.is_empty() { body.through_profiler(procedure) } else { String::new() };
+        let statements = body.around(procedure, &detour, &callee);
+        format!("#[unsafe(no_mangle)]\n{head} {{ unsafe {{\n{statements}\n}} }}\n")
     };
     forms.iter().flat_map(|form| [door("", form), door("p", form)]).collect()
 }
@@ -84,18 +88,46 @@ impl Body {
         body
     }
 
-    fn around(&self, procedure: &Procedure, callee: &str) -> String {
+    fn around(&self, procedure: &Procedure, detour: &str, callee: &str) -> String {
         let ending = match procedure.signature().result {
             Some(_) => "code",
             None if procedure.has_ierror() => "report(ierror, code)",
             None => "",
         };
         format!(
-            "{}{}\nlet code = {callee}({});\n{}{ending}",
+            "{}{}{detour}\nlet code = {callee}({});\n{}{ending}",
             self.before,
             self.checks,
             self.arguments.join(", "),
             self.after
+        )
+    }
+
+    /// The statement that makes the call through a profiler, if there is one. See `src/profiler.rs`.
+    fn through_profiler(&self, procedure: &Procedure) -> String {
+        let pass = |(Parameter { name, kind }, for_c): (&Parameter, &String)| match &*kind.base {
+            "buffer" => for_c.clone(),
+            "Datatype" if kind.shape != Shape::Scalar => {
+                format!("handle::narrowed(&{name}_c).as_mut_ptr().cast()")
+            }
+            base if base == "Datatype" || for_c == "data.1" => format!("[{for_c}].as_mut_ptr().cast()"),
+            _ => (*name).to_owned(),
+        };
+        let mut arguments: Vec<String> = procedure.arguments().zip(&self.arguments).map(pass).collect();
+        arguments.push("ierror".to_owned());
+        let mut types = vec!["Ref"; arguments.len()];
+        for string in procedure.arguments().filter(|each| each.kind.base == "string") {
+            arguments.push(format!("{}_length", string.name));
+            types.push("usize");
+        }
+        format!(
+            "static WRAPPER: profiler::Wrapper = profiler::Wrapper::new(c\"{}_\"); \
+             if let Some(wrapper) = WRAPPER.find() {{ \
+             std::mem::transmute::<Ref, unsafe extern \"C\" fn({})>(wrapper)({}); {} return; }}",
+            prefixed(procedure.name()).to_lowercase(),
+            types.join(", "),
+            arguments.join(", "),
+            if procedure.has("Datatype") { "sections.finish();" } else { "" }
         )
     }
 
@@ -199,9 +231,10 @@ impl Body {
         if let Some(at) = parameters.windows(3).position(is_message).filter(|_| !procedure.has("File")) {
             let [count, datatype] = [1, 2].map(|offset| self.arguments[at + offset].clone());
             let (name, is_written) = (parameters[at].name, parameters[at].kind.direction != Direction::In);
+            let width = count_type(&parameters[at + 1]);
             let is_receive = parameters[at].kind.direction == Direction::Out;
             self.checks += &format!(
-                "let data = if {name}_is_used {{ \
+                "let data: (Ref, {width}, _) = if {name}_is_used {{ \
                  sections.describe({name}, {is_written}, {is_receive}, {count}, {datatype}) \
                  }} else {{ (section::first({name}), {count}, {datatype}) }};"
             );

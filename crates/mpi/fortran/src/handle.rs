@@ -49,6 +49,10 @@ pub unsafe fn widen_all(handles: *const c_int, length: i64) -> Vec<Handle> {
     unsafe { array(handles, length) }.iter().copied().map(widen).collect()
 }
 
+pub fn narrowed(handles: &[Handle]) -> Vec<c_int> {
+    handles.iter().map(|&handle| handle as c_int).collect()
+}
+
 /// Stores those that have changed. The others may be constants, as in `MPI_Wait(MPI_REQUEST_NULL, ...)`.
 pub unsafe fn narrow_all(handles: &[Handle], places: *mut c_int) {
     for (index, &handle) in handles.iter().enumerate() {
