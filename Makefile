@@ -71,10 +71,10 @@ define install_tree
 	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
-	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain nonblocking buffers $(PROMOTIONS))
+	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(PROMOTIONS))
 	@$(call put,crates/mpi/fortran/gfortran.specs,"$(1)/include/shoal/gfortran.specs")
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
-	@for name in nonblocking buffers; do $(call put,build/fortran/$$name.h,"$(1)/include/shoal/$$name/mpif.h"); done
+	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
 	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done

@@ -35,7 +35,7 @@ program components
     call MPI_Recv_init(depths(2:3), 2, MPI_REAL8, left, 0, world, requests(1), error)
   case ('address')
     call MPI_Get_address(cells%salt, place, error)
-  case ('dummy')
+  case ('dummy', 'blocking')
     call through(depths)
   case ('c_ptr')
     call MPI_Ibcast(address, 8, MPI_BYTE, 0, world, requests(1), error)
@@ -51,7 +51,8 @@ contains
 
   subroutine through(dummy)
     real(8), pointer :: dummy(:)
-    call MPI_Ibcast(dummy(2:3), 2, MPI_REAL8, 0, world, requests(1), error)
+    if (what == 'blocking') call MPI_Bcast(dummy, 4, MPI_REAL8, 0, world, error)
+    if (what == 'dummy') call MPI_Ibcast(dummy(2:3), 2, MPI_REAL8, 0, world, requests(1), error)
   end subroutine
 
   subroutine blocking
@@ -63,6 +64,9 @@ contains
     u(:, 1) = [10, 20, 30, 40]
     call MPI_Allreduce(u(picks, 1), got, 2, MPI_REAL8, MPI_MAX, world, error)
     call check(all(got == [40, 20]), 'a vector subscript')
+#ifdef RECEIVES_INTO_PICKS
+    call MPI_Allreduce(got, u(picks, 1), 2, MPI_REAL8, MPI_MAX, world, error)
+#endif
   end subroutine
 
   subroutine halos

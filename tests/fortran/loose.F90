@@ -4,6 +4,9 @@ program loose
   HANDLE(MPI_Comm), parameter :: world = MPI_COMM_WORLD, self = MPI_COMM_SELF
   HANDLE(MPI_Request) :: request
   integer :: error, rank, ranks
+#ifndef BINDING
+  external MPI_Send, MPI_Irecv
+#endif
 
   call MPI_Init(error)
   call MPI_Comm_rank(world, rank, error)

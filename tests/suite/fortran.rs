@@ -63,11 +63,24 @@ fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
             ("section", "a temporary copy"),
             ("address", "a temporary copy"),
             ("dummy", "a part of each element"),
+            ("blocking", "MPI_Bcast: gfortran may give a wrong address"),
             ("c_ptr", "type(c_ptr)"),
             ("attach", "a section with gaps"),
         ] {
             assert_refused(&program.job(case).layout("1x1").run(), cause);
         }
+    }
+}
+
+#[test]
+fn in_no_binding_does_a_receive_buffer_with_a_vector_subscript_compile() {
+    for (_, binding) in BINDINGS {
+        let compiles = |choice| {
+            let mut mpifort = Command::new(built("prefix/bin/mpifort", "make"));
+            mpifort.current_dir(repository()).args(["-fsyntax-only", "tests/fortran/components.F90", choice]);
+            mpifort.args(binding.split(' ')).output().unwrap().status.success()
+        };
+        assert!(compiles("-URECEIVES_INTO_PICKS") && !compiles("-DRECEIVES_INTO_PICKS"), "{binding}");
     }
 }
 

@@ -75,6 +75,9 @@ impl Body {
         if ["Init", "Init_thread"].contains(&procedure.name()) {
             body.before += "unlinked::examine_all();";
         }
+        if ["buffer", "Datatype"].iter().any(|base| procedure.has(base)) {
+            body.before += &format!("let _call = NamedCall::enter({:?});", prefixed(procedure.name()) + ": ");
+        }
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
             body.before += &format!("let mut sections = Sections::new({});", procedure.is_nonblocking());

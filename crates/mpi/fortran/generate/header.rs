@@ -1,5 +1,5 @@
-//! Writes `mpif.h`, in three forms. The plain one has no interfaces, and suits any compiler and any `-std`.
-//! `gfortran.specs` picks one with interfaces if it can, so that buffers come with descriptors.
+//! Writes `mpif.h`, in two forms. The plain one has no interfaces, and suits any compiler and any `-std`.
+//! `gfortran.specs` picks the one with interfaces if it can, so that buffers come with descriptors.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
 
@@ -24,15 +24,17 @@ const REQUIREMENTS: [&str; 2] = [
     "integer(4-9*abs(kind(1._8)-8)), parameter :: MPI_NEEDS_REAL_8 = 0",
 ];
 
-pub fn mpif_h(table: &Table, has_interface: fn(&Procedure) -> bool) -> String {
-    let (declared, implicit): (Vec<_>, Vec<_>) =
-        procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors).partition(has_interface);
-    let promotions = if implicit.is_empty() { PROMOTIONS } else { PROMOTIONS_WITHOUT_DESCRIPTORS };
+pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
+    let promotions = if has_interfaces { PROMOTIONS } else { PROMOTIONS_WITHOUT_DESCRIPTORS };
     let mut statements = Vec::from(REQUIREMENTS.map(String::from));
     statements.extend(common(table, false, promotions));
     statements.extend(particular(table, Binding::Mpi, promotions));
     statements.extend(MPIF_FUNCTIONS.map(String::from));
-    statements.extend(declared.iter().flat_map(interface));
+    if has_interfaces {
+        // Each one slows the compilation of every routine that includes the file.
+        let needs_one = |it: &Procedure| it.takes_descriptors() && it.call.function.is_some();
+        statements.extend(procedures(table, Binding::Mpi).filter(needs_one).flat_map(|it| interface(&it)));
+    }
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();
     assert_eq!(lines.lines().find(|line| line.len() > LAST_COLUMN), None, "a line of mpif.h is too long");

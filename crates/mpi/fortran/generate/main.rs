@@ -18,9 +18,8 @@ fn main() -> io::Result<()> {
     let own = include_str!("../fortran.table");
     let table = table::Table::parse([table::ABI, own].concat().leak());
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
-    fs::write(out.join("mpif.h"), header::mpif_h(&table, |_| false))?;
-    fs::write(out.join("nonblocking.h"), header::mpif_h(&table, |procedure| procedure.keeps_addresses()))?;
-    fs::write(out.join("buffers.h"), header::mpif_h(&table, |_| true))?;
+    fs::write(out.join("mpif.h"), header::mpif_h(&table, false))?;
+    fs::write(out.join("buffers.h"), header::mpif_h(&table, true))?;
     fs::write(out.join("mpi.f90"), module::modules(&table))?;
     fs::write(out.join("c.rs"), glue::c_declarations(&table))?;
     fs::write(out.join("entry.rs"), glue::entry_points(&table))

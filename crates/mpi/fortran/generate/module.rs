@@ -159,7 +159,9 @@ pub fn choice_buffer(procedure: &Procedure, name: &str, kind: &Kind) -> String {
     }
     let is_read = kind.direction == Direction::In && procedure.parameter("location").is_none();
     let intent = if is_read { ", intent(in)" } else { "" };
-    let asynchronous = if procedure.has("Request") { ", asynchronous" } else { "" };
+    // This also keeps a buffer with a vector subscript from compiling. Its copy would not be copied back.
+    let is_asynchronous = procedure.has("Request") || kind.direction == Direction::Out;
+    let asynchronous = if is_asynchronous { ", asynchronous" } else { "" };
     format!("{CHOICE}, target{intent}{asynchronous} :: {name}(..)")
 }
 

@@ -28,6 +28,7 @@ mod staging;
 mod text;
 mod unlinked;
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 
 /// An argument passed by reference.
@@ -54,11 +55,31 @@ unsafe fn report(ierror: Ref, code: c_int) {
     }
 }
 
+thread_local! {
+    /// What a refusal starts with, such as `MPI_Send: `.
+    static CALL: Cell<&'static str> = const { Cell::new("") };
+}
+
+/// Names this thread's call until it is dropped. It holds the name from before, since a callback may make calls.
+struct NamedCall(&'static str);
+
+impl NamedCall {
+    fn enter(name: &'static str) -> Self {
+        Self(CALL.replace(name))
+    }
+}
+
+impl Drop for NamedCall {
+    fn drop(&mut self) {
+        CALL.set(self.0);
+    }
+}
+
 /// Ends the job for a call that cannot be made safely. The cause is in how the program was written or built, so no handler could help.
 #[cold]
 fn refuse(cause: &str) -> ! {
     // In one piece, since every rank may be saying the same.
-    let line = format!("shoal: {cause}\n");
+    let line = format!("shoal: {}{cause}\n", CALL.get());
     eprint!("{line}");
     // SAFETY: it takes no pointer.
     unsafe { c::PMPI_Abort(c::COMM_WORLD, c::ERR_ARG) };

@@ -3,9 +3,8 @@
 use std::path::PathBuf;
 use std::{env, fs, io};
 
-const FILES: [(&str, &str); 4] = [
+const FILES: [(&str, &str); 3] = [
     ("mpif.h", include_str!(concat!(env!("OUT_DIR"), "/mpif.h"))),
-    ("nonblocking.h", include_str!(concat!(env!("OUT_DIR"), "/nonblocking.h"))),
     ("buffers.h", include_str!(concat!(env!("OUT_DIR"), "/buffers.h"))),
     ("mpi.f90", include_str!(concat!(env!("OUT_DIR"), "/mpi.f90"))),
 ];
