@@ -31,7 +31,28 @@ No dummy that we tried gets the right address for `names(2:3)` of an array of de
 Letting it follow `kind(1.0)` would break a model that uses it for `real(4)` under `-fdefault-real-8`, as the first release's manual allowed. So it becomes a handle that a buffer's descriptor resolves.
 Adding `-fdefault-double-8` in the wrapper was rejected: it changes the program's arithmetic.
 
-`mpif.h` cannot always have interfaces, since they are Fortran 2018 and assume gfortran. So `mpifort` picks the form, and gives blocking calls interfaces only when reals are widened.
+`mpif.h` cannot always have interfaces, since they are Fortran 2018 and assume gfortran. At first `mpifort` picked among three forms, and gave blocking calls interfaces only when reals were widened.
+That left the fourth row wrong in valid programs, so the form with interfaces now has them all. That costs 23 ms for each routine that includes it, against 10 ms. MITgcm took 38 s of processor time to build, as before.
+
+## Telling the flags without `mpifort`
+
+| Way | Result |
+|---|---|
+| A specs file, by which gfortran itself picks the folders | Chosen. It replaces the wrapper's own reading of the flags, and pkg-config carries it |
+| The same for CMake | `FindMPI` keeps only `-f`, `-D` and `-I` |
+| `-frecord-gcc-switches`, read from the program's file as it is loaded | Chosen for CMake. It cannot tell one source file from another |
+| The plain `mpif.h` for CMake | It refused every `MPI_REAL` of a widened model. The one with interfaces fails only under an old `-std`, and as it compiles |
+
+## What the first version broke
+
+A second reader ran programs in the styles of ocean models on the first release and on this design.
+
+- Mended: ignored buffers of another type, `MPI_REAL` for `real(4)` in constructors and in `MPI_Get_count`, a receive whose count exceeds its section, and profilers that wrap `mpi_send_`, which were silently passed by.
+- `MPI_Type_size(MPI_REAL)` stays refused. A program may size memory by it, and no later buffer would show a wrong guess.
+- Not mended, since an interface causes them: `z%re`, which crashes gfortran under every attribute that we tried; a scalar of `class(*)`, whose descriptor is that of a `c_ptr`; and two modules that export `mpif.h`.
+- A wrong guess: `external MPI_Irecv` beside the generic interface compiles, and gets the descriptors.
+
+MITgcm's baroclinic gyre prints the same 645 monitor lines on four ranks with both. Eight of FMS's `mpp` tests pass with both under `-fdefault-real-8`, as do the same 47 of 54 files of MPICH's Fortran 77 tests.
 
 ## Measured
 
@@ -45,3 +66,16 @@ On a busy machine, with `use mpi` on one rank, two runs of the best of 7:
 | Compiling 200 routines that include `mpif.h`, once | 1.3 s | 4.8 s |
 
 Of 137 source files of MPICH's Fortran tests, each built as a program and run on two ranks, the same 122 pass before and after.
+
+Strided blocking calls were then made faster in two ways. A short message is copied and gets no datatype, which is the first row.
+Copies move whole numbers along rows, where they had divided for each run and compared each byte, which is the next three.
+In microseconds, at `-O2` on one rank of a busy machine, the best of 300:
+
+| | First release | Descriptors | Now |
+|---|---|---|---|
+| Send and receive of 8 strided doubles | 0.34 | 4.4 | 0.51 |
+| Sendrecv of 8 strided doubles | 0.20 | 0.39 | 0.28 |
+| Sendrecv of 16,384 strided doubles | 45 | 154 | 35 |
+| Sendrecv of a face of 2 x 62 x 50 doubles | 21 | 48 | 9.2 |
+| Isend, Irecv and Waitall of 8 contiguous doubles | 0.20 | 0.25 | 0.30 |
+| Allreduce of 8 bytes | 0.18 | 0.22 | 0.23 |
