@@ -18,6 +18,8 @@ What went wrong on the way:
   lacks a majority is out without anybody having voted. It became `excluded`.
 - A renamed local can capture another in silence. The script looked for both names in one function, and gave such a local another name or left it.
 - A table of words also hits plain English. `position` in the executor became `sorted_index`, until reading the result showed it.
+  Rewriting the comments found a dozen more, such as `Phase::Working` turned into `ActiveComms`. The table below still has those rows.
+- The script that moved modules also changed a string, `startup::a_process_joins...`, by which the launcher's tests start themselves. Those tests then failed.
 - The index does not cover `fuzz/`, whose targets turned out not to compile even before. `make lint` now checks them.
 
 ## Evidence that nothing else changed

@@ -12,7 +12,7 @@ use shoal::init::settings::Settings;
 use crate::support::{Outcome, SHOAL, run, shell};
 
 const MEMBER: [&str; 4] =
-    ["--exact", "init::a_process_joins_its_job_or_is_a_job_of_one", "--nocapture", "-q"];
+    ["--exact", "startup::a_process_joins_its_job_or_is_a_job_of_one", "--nocapture", "-q"];
 
 /// Runs `script` for each rank, with `"$@"` as the program that joins.
 pub fn members(options: &str, script: &str) -> Command {
