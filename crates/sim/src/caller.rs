@@ -26,6 +26,7 @@ struct Inner {
     away_until: Cell<Duration>,
     /// Whether a wait has ended since the simulation last asked, so that the program may have started something.
     has_acted: Cell<bool>,
+    ends_abruptly: Cell<bool>,
 }
 
 /// A request, and the buffers that the engine may use until it completes.
@@ -55,7 +56,14 @@ impl Pending {
 impl Caller {
     pub(crate) fn new(me: Process, engine: Engine<Port>, world: Rc<RefCell<World>>) -> Self {
         let engine = RefCell::new(engine);
-        Self(Rc::new(Inner { me, engine, world, away_until: Cell::default(), has_acted: Cell::new(true) }))
+        Self(Rc::new(Inner {
+            me,
+            engine,
+            world,
+            away_until: Cell::default(),
+            has_acted: Cell::new(true),
+            ends_abruptly: Cell::new(false),
+        }))
     }
 
     /// This process.
@@ -213,6 +221,15 @@ impl Caller {
 
     pub(crate) fn away_until(&self) -> Option<Duration> {
         Some(self.0.away_until.get()).filter(|&until| until > self.now())
+    }
+
+    /// Says whether the process will exit as soon as its program ends, as one that has not finalized does.
+    pub fn set_abrupt_end(&self, is_abrupt: bool) {
+        self.0.ends_abruptly.set(is_abrupt);
+    }
+
+    pub(crate) fn ends_abruptly(&self) -> bool {
+        self.0.ends_abruptly.get()
     }
 
     pub(crate) fn has_acted(&self) -> bool {

@@ -11,10 +11,9 @@ use shoal_engine::{AsyncEvent, Engine, Group, JobConfig, Process, Sources, Trans
 use shoal_plan::{Layout, Machine};
 
 use crate::caller::Caller;
-use crate::fabric::{BUDGET_SECONDS, Damage, Hardware, Host, PacketCounts, Packets, Port, World};
-
-/// How long the service thread takes to notice work while the caller computes.
-const SERVICE_REACTION: Duration = Duration::from_micros(500);
+use crate::fabric::{
+    BUDGET_SECONDS, Damage, Hardware, Host, PacketCounts, Packets, Port, SERVICE_REACTION, World,
+};
 
 /// What a pass of the engine costs, apart from the frames and bytes that it handles.
 const PASS_COST: Duration = Duration::from_nanos(50);
@@ -87,6 +86,8 @@ struct Actor<'a> {
     /// When the engine has asked to be ticked.
     tick_due: Option<Duration>,
     warnings: Vec<String>,
+    /// When its program ended. The process then only winds down its channels.
+    finished_at: Option<Duration>,
 }
 
 /// What a process does after a turn.
@@ -98,6 +99,9 @@ enum Next {
 
 impl Actor<'_> {
     fn turn(&mut self) -> Next {
+        if self.finished_at.is_some() {
+            return self.wind_down();
+        }
         let (now, is_away) = (self.caller.now(), self.caller.away_until().is_some());
         let mut moved = self.caller.with(|engine| engine.progress(Sources::All));
         if is_away || now >= self.next_tick(now) {
@@ -111,9 +115,15 @@ impl Actor<'_> {
             self.warnings.push(text);
         }
         if self.program.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
-            return Next::Exit;
+            self.finished_at = Some(self.caller.now());
+            return if self.caller.ends_abruptly() { Next::Exit } else { self.wind_down() };
         }
         if self.caller.has_acted() || moved { Next::Continue } else { Next::Sleep }
+    }
+
+    fn wind_down(&mut self) -> Next {
+        (self.ticked_at, self.tick_due) = (self.caller.now(), None);
+        if self.caller.with(|engine| engine.fabric().wind_down()) { Next::Exit } else { Next::Sleep }
     }
 
     fn next_tick(&self, now: Duration) -> Duration {
@@ -130,7 +140,7 @@ pub struct Simulation<'a> {
 }
 
 impl<'a> Simulation<'a> {
-    /// Starts `program` in every process. A process exits when its program ends.
+    /// Starts `program` in every process. A process exits when its program has ended and its last frames have left.
     pub fn new<F: Future<Output = ()> + 'a>(setup: &Setup, program: impl Fn(Caller) -> F) -> Self {
         let mut world = World::new(&setup.nodes, setup.spares, setup.hardware.clone(), setup.seed);
         world.tracing = setup.tracing;
@@ -153,18 +163,20 @@ impl<'a> Simulation<'a> {
                 ticked_at: Duration::ZERO,
                 tick_due: Some(Duration::ZERO),
                 warnings: Vec::new(),
+                finished_at: None,
             }
         };
         let actors = (0..setup.nodes.len()).map(start).collect();
         Self { world, actors, restless_turns: 0 }
     }
 
-    /// Runs until every process has exited, and says when that was. Panics if some have not by `limit`.
+    /// Runs until every process has exited, and says when the last program ended. Panics if some have not by `limit`.
     pub fn run(mut self, limit: Duration) -> Duration {
         while self.step(limit) {}
         let world = self.world.borrow();
         let end = |(process, host): (Process, &Host)| {
-            host.ended_at.unwrap_or_else(|| panic!("process {process} hangs"))
+            let ended_at = host.ended_at.unwrap_or_else(|| panic!("process {process} hangs"));
+            self.actors[process].finished_at.unwrap_or(ended_at)
         };
         world.hosts.iter().enumerate().map(end).max().unwrap_or_default()
     }
@@ -233,7 +245,8 @@ impl<'a> Simulation<'a> {
 
     /// How many channels have been used, counting each way and each lane.
     pub fn channels(&self) -> usize {
-        self.world.borrow().channels.len()
+        let world = self.world.borrow();
+        world.rings.len() + world.transits.len()
     }
 
     /// Lets nothing more pass from one node to another.
@@ -258,9 +271,9 @@ impl<'a> Simulation<'a> {
         let (now, is_away) = (actor.caller.now(), actor.caller.away_until().is_some());
         let next_tick = actor.next_tick(now);
         let mut awaited = Vec::new();
-        let (is_busy, has_backlog) = actor.caller.with(|engine| {
+        let (is_busy, has_backlog, has_work_due) = actor.caller.with(|engine| {
             engine.awaited(|process| awaited.push(process));
-            (engine.is_busy(), engine.fabric().has_backlog())
+            (engine.is_busy(), engine.fabric().has_backlog(), engine.fabric().has_work_due())
         });
         assert!(
             is_busy || !has_backlog,
@@ -271,12 +284,12 @@ impl<'a> Simulation<'a> {
         host.clock += PASS_COST;
         host.awaited = awaited;
         host.reaction = if is_away { is_busy.then_some(SERVICE_REACTION) } else { Some(Duration::ZERO) };
-        let has_mail = host.inboxes.iter().any(|inbox| !inbox.is_empty());
+        let has_mail = has_work_due || !host.inbox.is_empty() && actor.finished_at.is_none();
         match next {
             Next::Exit => return world.end(process, now),
             Next::Sleep if !has_mail => {}
             Next::Sleep | Next::Continue => world.nudge(process, now),
         }
-        world.wake(process, next_tick);
+        world.plan_poll(process, next_tick);
     }
 }

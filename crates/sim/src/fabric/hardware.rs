@@ -22,7 +22,7 @@ pub struct Hardware {
     pub network_frame_bytes: usize,
     /// The frame size within a node.
     pub node_frame_bytes: usize,
-    /// What a connection takes before the sender has to queue. It always takes one frame.
+    /// The size of a ring, and of a socket's send buffer and receive window. Each always takes one frame.
     pub connection_bytes: usize,
     /// The chance that a datagram or a probe is lost. The chance of an extra copy is the same.
     pub datagram_loss: f64,
@@ -36,7 +36,8 @@ pub struct Hardware {
     pub single_copy: bool,
     /// Whether such reads fail all the same, as in a sandbox that came after start-up.
     pub refuses_reads: bool,
-    /// Without any, frames cross whole, nothing of TCP's is lost, no queue fills, and datagrams pass every queue.
+    /// Without any, data crosses in long bursts, nothing of TCP's is lost, no queue fills, and
+    /// datagrams pass every queue.
     pub weather: Option<Weather>,
     /// The nodes whose processes and link are slower than the rest, each with how many times.
     pub slow_nodes: Vec<(usize, u32)>,

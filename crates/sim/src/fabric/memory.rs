@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 const PAGE_BYTES: usize = 1024;
 
 /// What fresh private memory holds. Zeros would let too many reads of it pass.
-const RUBBISH: u8 = 0xa5;
+pub const RUBBISH: u8 = 0xa5;
 
 /// A handle to some bytes.
 #[derive(Clone)]

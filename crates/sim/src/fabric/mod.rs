@@ -2,16 +2,27 @@
 //!
 //! It holds the engine to the letter of [`Fabric`](shoal_engine::Fabric)'s contract, and panics where production would quietly
 //! misbehave: on overlapping copies, oversized frames, and memory that is used after its time.
+//!
+//! Frames between nodes go through the production channels. Only what is below those is simulated:
+//!
+//! ```text
+//! Port -> Channels -> link -> sockets -> tcp, network
+//!      -> rings
+//! ```
 
 mod agenda;
 mod agents;
+mod channels;
 mod hardware;
+mod link;
 mod memory;
 mod network;
-mod packets;
+mod rings;
+mod sockets;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod wiretap;
 mod world;
 
 use std::cell::RefCell;
@@ -23,44 +34,133 @@ use shoal_engine::wire::{self, Header};
 use shoal_engine::{
     At, Control, Counter, Event, ExposedBuffer, Process, SharedMemory, Sources, Transfer, Transport,
 };
+use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_BYTES, MESSAGE_BYTES};
+use shoal_transport::channel::{self, Arrival};
+use shoal_transport::link::Span;
 
 pub(crate) use agenda::Agenda;
 pub use agents::{BUDGET_SECONDS, PacketCounts};
+use channels::Channels;
 pub(crate) use hardware::pick;
 pub use hardware::{Hardware, Weather};
 pub use memory::Memory;
-use network::{Frame, Route};
-pub use packets::Packets;
+use memory::RUBBISH;
+pub use network::Packets;
+use network::Route;
+use rings::Frame;
 pub use world::Damage;
 use world::{Happening, SharedSegment};
-pub(crate) use world::{Host, World};
+pub(crate) use world::{Host, SERVICE_REACTION, World};
 
 use crate::reference::Operator;
 
-/// The most frames that one `gather` takes from each inbox.
+/// The most frames that one `gather` takes from the rings.
 const GATHERED_FRAMES: usize = 16;
 
 /// One process's access to the simulated world.
 pub struct Port {
     me: Process,
     world: Rc<RefCell<World>>,
+    channels: Channels,
     gathered: VecDeque<Event<Memory>>,
     /// The payload of the latest frame, which is good only until the next.
     on_show: Option<Memory>,
     /// The payloads that the engine has promised to leave as they are, with their offsets and headers.
     unreleased: BTreeMap<[u64; 2], (Memory, usize, Header)>,
+    /// The buffer and offset of each posted receive, and the real memory that the channels fill in its place.
+    posted: BTreeMap<[u64; 2], (Memory, usize, Region)>,
 }
 
 impl Port {
     pub(crate) fn new(me: Process, world: Rc<RefCell<World>>) -> Self {
-        Self { me, world, gathered: VecDeque::new(), on_show: None, unreleased: BTreeMap::new() }
+        Self {
+            me,
+            channels: channels::open(me, &world),
+            world,
+            gathered: VecDeque::new(),
+            on_show: None,
+            unreleased: BTreeMap::new(),
+            posted: BTreeMap::new(),
+        }
     }
 
     /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
     pub(crate) fn holds_payload_in(&self, memory: &Memory) -> bool {
         self.unreleased.values().any(|(held, ..)| held.is(memory))
+    }
+
+    /// Whether the channels have work that no socket or alarm will announce.
+    pub(crate) fn has_work_due(&self) -> bool {
+        self.channels.next_due().is_some()
+    }
+
+    /// One pass of a process that is ending in order. True once its peers' kernels have taken all that they will.
+    pub(crate) fn wind_down(&mut self) -> bool {
+        self.channels.gather();
+        while self.channels.next_arrival().is_some() {}
+        let is_over = self.channels.wind_down(true);
+        if is_over {
+            self.channels.close();
+        }
+        is_over
+    }
+
+    fn is_local(&self, peer: Process) -> bool {
+        self.world.borrow().is_local(self.me, peer)
+    }
+
+    /// Checks a frame, and sends it if it stays in the node. If not, returns its payload in real memory, for a channel.
+    fn stage(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) -> Option<Region> {
+        assert_ne!(to, self.me, "frames go to other processes");
+        let most = if self.is_local(to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
+        assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
+        self.handle(to, header.length());
+        let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
+        let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
+        assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
+        world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
+        let route = Route { from: self.me, to, lane };
+        if world.is_local(self.me, to) {
+            world.send_in_node(route, Frame { header: *header, payload });
+            return None;
+        }
+        world.note_frame(route, header);
+        let region = Region::zeroed(payload.len());
+        region.write(0, &payload);
+        Some(region)
+    }
+
+    /// Returns whether the source was still held.
+    fn let_go_of_source(&mut self, transfer: Transfer) -> bool {
+        let Some((memory, offset, header)) = self.unreleased.remove(&transfer.id) else { return false };
+        let checksum = wire::checksum(&memory.read(offset, header.length()));
+        assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
+        true
+    }
+
+    fn next_from_network(&mut self) -> Option<Event<Memory>> {
+        Some(match self.channels.next_arrival()? {
+            Arrival::Received(transfer, header) => {
+                let (memory, offset, region) =
+                    self.posted.remove(&transfer.id).expect("the receive is still posted");
+                self.handle(transfer.peer, header.length());
+                memory.write(offset, &region.to_vec(0, header.length()));
+                Event::Received(transfer, header)
+            }
+            Arrival::Sent(transfer) => {
+                self.let_go_of_source(transfer);
+                Event::Sent(transfer)
+            }
+            Arrival::Frame(channel::Route { peer, lane }, record) => {
+                let header = record.prefix.header;
+                self.handle(peer, header.length());
+                let payload = record.buffer.to_vec(record.offset, header.length());
+                Event::Frame { from: peer, lane, header, payload: (payload.into(), 0) }
+            }
+            Arrival::Broken { peer, comms, is_damaged } => Event::Broken { peer, comms, is_damaged },
+        })
     }
 
     /// Spends the time that it takes to pass over some memory.
@@ -78,10 +178,9 @@ impl Port {
         }
     }
 
-    fn take_frames(&mut self, inbox: usize) {
+    fn take_frames(&mut self) {
         for _ in 0..GATHERED_FRAMES {
-            let Some((route, frame)) = self.world.borrow_mut().hosts[self.me].inboxes[inbox].pop_front()
-            else {
+            let Some((route, frame)) = self.world.borrow_mut().hosts[self.me].inbox.pop_front() else {
                 return;
             };
             self.take_frame(route, frame);
@@ -102,9 +201,9 @@ impl Port {
             return;
         }
         let view = world.agencies[world.hosts[self.me].node].view.clone();
-        let frames = std::mem::take(&mut world.hosts[self.me].inboxes[0]).into_iter();
+        let frames = std::mem::take(&mut world.hosts[self.me].inbox).into_iter();
         let (last_words, others) = frames.partition(|(route, _)| world.hosts[route.from].ended_at.is_some());
-        world.hosts[self.me].inboxes[0] = others;
+        world.hosts[self.me].inbox = others;
         drop(world);
         for (route, frame) in last_words {
             self.take_frame(route, frame);
@@ -242,22 +341,20 @@ impl Transport<Memory> for Port {
 
     fn is_congested(&mut self, to: Process, lane: Lane) -> bool {
         self.world.borrow().hosts[self.me].backlogged.contains(&Route { from: self.me, to, lane })
+            || self.channels.is_congested(channel::Route { peer: to, lane })
     }
 
     fn send(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) {
-        assert_ne!(to, self.me, "frames go to other processes");
-        let most =
-            if self.world.borrow().is_local(self.me, to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
-        assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
-        self.handle(to, header.length());
-        let (payload, mut world) = (payload.0.read(payload.1, header.length()), self.world.borrow_mut());
-        let is_sealed = || payload.is_empty() || header.payload_checksum == wire::checksum(&payload);
-        assert!(world.is_local(self.me, to) || is_sealed(), "a frame leaves its node with a wrong checksum");
-        world.trace(self.me, format_args!("sends to {to} on {lane:?} {header:x?}"));
-        world.send(Route { from: self.me, to, lane }, *header, payload);
+        if let Some(region) = &self.stage(to, lane, header, payload) {
+            self.channels.send(
+                channel::Route { peer: to, lane },
+                header,
+                Span { region, offset: 0, bytes: region.len() },
+            );
+        }
     }
 
-    /// It holds every source for as long as it may, and checks it at the end.
+    /// It holds every source for as long as it may, even if the channel has made a copy, and checks it at the end.
     fn send_in_place(
         &mut self,
         transfer: Transfer,
@@ -265,19 +362,39 @@ impl Transport<Memory> for Port {
         payload: At<Memory>,
         source: At<Memory>,
     ) -> bool {
-        self.send(transfer.peer, transfer.lane, header, payload);
+        if let Some(region) = &self.stage(transfer.peer, transfer.lane, header, payload) {
+            self.channels.send_in_place(transfer, header, At(region, 0), At(region, 0));
+        }
         self.unreleased.insert(transfer.id, (source.0.clone(), source.1, *header));
         true
     }
 
     fn release(&mut self, transfer: Transfer) {
-        let (memory, offset, header) = self.unreleased.remove(&transfer.id).expect("it is released once");
-        let checksum = wire::checksum(&memory.read(offset, header.length()));
-        assert_eq!(checksum, header.payload_checksum, "a payload has changed before its release");
+        self.channels.release(transfer);
+        assert!(self.let_go_of_source(transfer), "a source is released once");
+    }
+
+    fn post(&mut self, transfer: Transfer, header: &Header, At(memory, offset): At<Memory>) -> bool {
+        if self.is_local(transfer.peer) {
+            return false;
+        }
+        let region = Region::zeroed(header.length());
+        let is_taken = self.channels.post(transfer, header, At(&region, 0));
+        if is_taken {
+            memory.write(offset, &vec![RUBBISH; header.length()]);
+            self.posted.insert(transfer.id, (memory.clone(), offset, region));
+        }
+        is_taken
+    }
+
+    fn cancel(&mut self, transfer: Transfer) {
+        self.channels.cancel(transfer);
+        self.posted.remove(&transfer.id);
     }
 
     fn forget(&mut self, process: Process) {
-        self.world.borrow_mut().forget(self.me, process);
+        self.world.borrow_mut().drop_backlog(self.me, process);
+        self.channels.forget(process);
     }
 
     fn gather(&mut self, sources: Sources) {
@@ -288,18 +405,19 @@ impl Transport<Memory> for Port {
         }
         drop(world);
         self.take_view();
-        self.take_frames(0);
-        if sources >= Sources::Network {
-            self.take_frames(1);
+        self.take_frames();
+        if sources >= Sources::Network || self.channels.has_backlog() {
+            self.channels.gather();
         }
-        if sources == Sources::All {
-            self.gathered.append(&mut self.world.borrow_mut().hosts[self.me].news);
-        }
+    }
+
+    fn hold_bulk(&mut self) {
+        self.channels.hold_bulk();
     }
 
     fn next_event(&mut self) -> Option<Event<Memory>> {
         self.on_show.take().map(Memory::withdraw);
-        let event = self.gathered.pop_front()?;
+        let event = self.gathered.pop_front().or_else(|| self.next_from_network())?;
         match &event {
             Event::Frame { payload, .. } => self.on_show = Some(payload.0.clone()),
             Event::View(_) | Event::Received(..) | Event::Sent(_) => {}
@@ -312,11 +430,11 @@ impl Transport<Memory> for Port {
     }
 
     fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        self.world.borrow().stuck_peers(self.me)
+        self.channels.stuck_peers()
     }
 
     fn has_backlog(&self) -> bool {
-        !self.world.borrow().hosts[self.me].backlogged.is_empty()
+        !self.world.borrow().hosts[self.me].backlogged.is_empty() || self.channels.has_backlog()
     }
 }
 

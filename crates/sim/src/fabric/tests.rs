@@ -1,65 +1,101 @@
-//! The simulated world keeps the contract of channels and of the lease. No engine takes part.
+//! The channels keep their contract in the simulated world, and so does the lease. No engine takes part.
 
+use std::cell::{RefCell, RefMut};
+use std::rc::Rc;
 use std::time::Duration;
 
 use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE, LINK_TIMEOUT};
 use shoal_engine::wire::Header;
-use shoal_engine::{CommId, Event};
+use shoal_engine::{At, CommId, Event, Sources, Transport};
 use shoal_plan::Lane;
+use shoal_transport::channel::limits::{LONGEST_STANDBY_DELAY, LONGEST_TICK, TICK};
 
 use super::agents::Holder;
-use super::network::Route;
-use super::{Damage, Hardware, Weather, World};
+use super::{Damage, Hardware, Port, Weather, World};
 
-const ROUTE: Route = Route { from: 0, to: 1, lane: Lane::Bulk };
 const SECOND: Duration = Duration::from_secs(1);
 const MOMENT: Duration = Duration::from_millis(10);
+static PAYLOAD: [u8; 20_000] = [7; _];
 
-/// Two nodes of one process, without weather and with it.
-fn worlds(loss: f64, seed: u64) -> [World; 2] {
+/// Two nodes of one process. The first sends to the second.
+struct Pair {
+    world: Rc<RefCell<World>>,
+    ports: [Port; 2],
+    /// The communicator of each frame.
+    arrived: Vec<u64>,
+    complaints: Vec<(Vec<CommId>, bool)>,
+}
+
+/// One without weather, and one with it.
+fn pairs(loss: f64, seed: u64) -> [Pair; 2] {
     let weather = Weather { packets_per_second: 1500.0, queue: 10 * MOMENT, loss };
-    [None, Some(weather)]
-        .map(|weather| World::new(&[0, 1], 0, Hardware { weather, ..Hardware::default() }, seed))
+    [None, Some(weather)].map(|weather| {
+        let world =
+            Rc::new(RefCell::new(World::new(&[0, 1], 0, Hardware { weather, ..Hardware::default() }, seed)));
+        let ports = [0, 1].map(|me| Port::new(me, world.clone()));
+        world.borrow_mut().hosts.iter_mut().for_each(|host| host.reaction = Some(Duration::ZERO));
+        Pair { world, ports, arrived: Vec::new(), complaints: Vec::new() }
+    })
 }
 
-fn run_for(world: &mut World, time: Duration) {
-    let end = world.agenda.now() + time;
-    while world.next_turn(end).is_some() {}
-    world.hosts.iter_mut().for_each(|host| host.clock = end);
-}
+impl Pair {
+    fn world(&self) -> RefMut<'_, World> {
+        self.world.borrow_mut()
+    }
 
-fn send(world: &mut World, comm: u64) {
-    let mut header = Header::default();
-    header.comm = comm;
-    world.send(ROUTE, header, vec![0; 20_000]);
-}
+    fn send(&mut self, comm: u64) {
+        let header = Header::bare_for(&PAYLOAD, comm, 0);
+        self.ports[0].send(1, Lane::Bulk, &header, At(&PAYLOAD.to_vec().into(), 0));
+        self.world().wake(0, Duration::ZERO);
+    }
 
-fn arrived(world: &World) -> Vec<u64> {
-    world.hosts[1].inboxes[1].iter().map(|(_, frame)| frame.header.comm).collect()
-}
+    fn run_for(&mut self, time: Duration) {
+        let end = self.world().agenda.now() + time;
+        loop {
+            let Some(process) = self.world().next_turn(end) else { break };
+            self.take_turn(process);
+        }
+        self.world().hosts.iter_mut().for_each(|host| host.clock = host.clock.max(end));
+    }
 
-fn complaints(world: &mut World) -> Vec<(Vec<CommId>, bool)> {
-    let complaint = |event| match event {
-        Event::Broken { peer: 1, comms, is_damaged } => (comms, is_damaged),
-        _ => panic!("only a broken link to process 1 can be news"),
-    };
-    world.hosts[0].news.drain(..).map(complaint).collect()
+    fn take_turn(&mut self, process: usize) {
+        let port = &mut self.ports[process];
+        port.gather(Sources::All);
+        while let Some(event) = port.next_event() {
+            match event {
+                Event::Frame { from: 0, header, payload: (memory, offset), .. } => {
+                    assert!(memory.read(offset, header.length()) == PAYLOAD, "damage was delivered");
+                    self.arrived.push(header.comm);
+                }
+                Event::Broken { peer: 1, comms, is_damaged } => self.complaints.push((comms, is_damaged)),
+                Event::View(_) => {}
+                _ => panic!("no other event is expected"),
+            }
+        }
+        let pause = if port.has_work_due() { Duration::ZERO } else { SECOND };
+        let now = self.world().hosts[process].clock;
+        self.world().plan_poll(process, now + pause);
+    }
+
+    fn complaints(&mut self) -> Vec<(Vec<CommId>, bool)> {
+        std::mem::take(&mut self.complaints)
+    }
 }
 
 #[test]
 fn resets_losses_and_a_damaged_frame_only_cost_time() {
-    for mut world in (0..100).flat_map(|seed| worlds(0.1, seed)) {
+    for (seed, mut pair) in (0..100).flat_map(|seed| pairs(0.1, seed).map(|pair| (seed, pair))) {
         for comm in 0..20 {
-            send(&mut world, comm);
-            run_for(&mut world, Duration::from_micros(30) * 2u32.pow(comm as u32 % 10));
+            pair.send(comm);
+            pair.run_for(Duration::from_micros(30) * 2u32.pow(comm as u32 % 10));
             match comm % 3 {
-                0 => world.reset(0, 1),
-                1 => world.set_damage(0, Some(Damage::OneFrame)),
+                0 => pair.world().reset(0, 1),
+                1 => pair.world().set_damage(0, Some(Damage::OneFrame)),
                 _ => {}
             }
         }
-        run_for(&mut world, 60 * SECOND);
-        assert_eq!((arrived(&world), complaints(&mut world)), ((0..20).collect(), Vec::new()));
+        pair.run_for(60 * SECOND);
+        assert_eq!((pair.complaints(), pair.arrived), (Vec::new(), (0..20).collect()), "seed {seed}");
     }
 }
 
@@ -73,57 +109,59 @@ fn a_broken_link_is_reported_while_it_lasts_and_loses_nothing() {
         (|world| world.set_damage(0, Some(Damage::EveryFrame)), |world| world.set_damage(0, None), true),
     ];
     for (inflict, lift, is_damaged) in faults {
-        for mut world in worlds(0.0, 1) {
-            send(&mut world, 0);
-            run_for(&mut world, SECOND);
-            inflict(&mut world);
+        for mut pair in pairs(0.0, 1) {
+            pair.send(0);
+            // Long enough for the channel's acknowledgement.
+            pair.run_for(2 * SECOND);
+            inflict(&mut pair.world());
             for (comm, time) in [(1, 2 * SECOND), (2, LINK_TIMEOUT - 2 * SECOND - MOMENT)] {
-                send(&mut world, comm);
-                run_for(&mut world, time);
+                pair.send(comm);
+                pair.run_for(time);
             }
-            assert_eq!(complaints(&mut world), []);
-            run_for(&mut world, SECOND);
-            assert_eq!(complaints(&mut world), vec![(vec![CommId::from_bits(1)], is_damaged); 2]);
-            lift(&mut world);
-            run_for(&mut world, SECOND + MOMENT);
-            assert_eq!(arrived(&world), [0, 1, 2]);
-            complaints(&mut world);
-            run_for(&mut world, 2 * LINK_TIMEOUT);
-            assert_eq!(complaints(&mut world), []);
+            assert_eq!(pair.complaints(), []);
+            pair.run_for(SECOND);
+            assert_eq!(pair.complaints(), vec![(vec![CommId::from_bits(1)], is_damaged); 2]);
+            lift(&mut pair.world());
+            // A channel that has been reported tries again only this often, and up to half as long again.
+            pair.run_for(LONGEST_STANDBY_DELAY * 3 / 2 + MOMENT);
+            assert_eq!(pair.arrived, [0, 1, 2]);
+            pair.complaints();
+            pair.run_for(2 * LINK_TIMEOUT);
+            assert_eq!(pair.complaints(), []);
         }
     }
 }
 
 #[test]
 fn a_paused_receiver_is_no_broken_link_but_a_dead_one_is_until_it_is_forgotten() {
-    for mut world in worlds(0.0, 1) {
-        world.set_paused(1, true);
-        (0..300).for_each(|comm| send(&mut world, comm));
-        run_for(&mut world, 60 * SECOND);
-        assert_eq!(complaints(&mut world), []);
-        world.end(1, world.agenda.now());
-        run_for(&mut world, LINK_TIMEOUT + MOMENT);
-        assert_eq!(complaints(&mut world).len(), 1);
-        world.forget(0, 1);
-        run_for(&mut world, 2 * LINK_TIMEOUT);
-        assert_eq!(complaints(&mut world), []);
+    for mut pair in pairs(0.0, 1) {
+        pair.world().set_paused(1, true);
+        (0..300).for_each(|comm| pair.send(comm));
+        pair.run_for(60 * SECOND);
+        assert_eq!(pair.complaints(), []);
+        pair.world().end(1, 60 * SECOND);
+        pair.run_for(LINK_TIMEOUT + TICK);
+        assert_eq!(pair.complaints().len(), 1);
+        pair.ports[0].forget(1);
+        pair.run_for(2 * LINK_TIMEOUT);
+        assert_eq!(pair.complaints(), []);
     }
 }
 
 #[test]
-fn a_senders_own_pause_does_not_count_against_a_link() {
-    for mut world in worlds(0.0, 1) {
-        world.cut(0, 1);
-        send(&mut world, 1);
+fn a_senders_own_pause_counts_against_a_link_as_one_long_tick() {
+    for mut pair in pairs(0.0, 1) {
+        pair.world().cut(0, 1);
+        pair.send(1);
         for (is_paused, time) in
-            [(false, SECOND), (true, 60 * SECOND), (false, LINK_TIMEOUT - SECOND - MOMENT)]
+            [(false, SECOND), (true, 60 * SECOND), (false, LINK_TIMEOUT - SECOND - LONGEST_TICK - MOMENT)]
         {
-            world.set_paused(0, is_paused);
-            run_for(&mut world, time);
+            pair.world().set_paused(0, is_paused);
+            pair.run_for(time);
         }
-        assert_eq!(complaints(&mut world), []);
-        run_for(&mut world, SECOND);
-        assert!(!complaints(&mut world).is_empty());
+        assert_eq!(pair.complaints(), []);
+        pair.run_for(SECOND);
+        assert!(!pair.complaints().is_empty());
     }
 }
 
@@ -131,7 +169,8 @@ fn a_senders_own_pause_does_not_count_against_a_link() {
 fn the_lease_passes_after_a_pause_and_after_a_death() {
     let mut world = World::new(&[0, 0, 1], 0, Hardware::default(), 1);
     let holder_after = |world: &mut World, time| {
-        run_for(world, time);
+        let end = world.agenda.now() + time;
+        while world.next_turn(end).is_some() {}
         world.agencies[0].holder
     };
     assert_eq!(holder_after(&mut world, SECOND), Holder::Process(0));

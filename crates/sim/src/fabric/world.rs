@@ -6,36 +6,36 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use rustc_hash::FxHashMap;
-use shoal_engine::{AgentConfig, Event, Group, Process};
+use rustc_hash::{FxHashMap, FxHashSet};
+use shoal_engine::{AgentConfig, Group, Process};
 use shoal_plan::RankMap;
+use shoal_transport::directory::Directory;
 
 use super::agenda::Agenda;
 use super::agents::{Agency, Control};
-use super::network::{Channel, Frame, Link, Route};
-use super::packets::{Packets, Segment};
-use super::{Hardware, Memory};
+use super::network::{Link, Packets, Route};
+use super::rings::{Frame, Ring};
+use super::sockets::{Packet, SocketId, Sockets};
+use super::wiretap::Transit;
+use super::{Hardware, Memory, channels};
 
 /// From a store in shared memory to its sight on another core.
 pub const NODE_LATENCY: Duration = Duration::from_nanos(200);
 
+/// How long the service thread takes to notice work while the caller computes.
+pub const SERVICE_REACTION: Duration = Duration::from_micros(500);
+
 pub enum Happening {
     /// A process gets a turn, unless it has had one since this was planned.
     Turn(Process),
-    /// The head of a frame of this size reaches the queue in front of the receiving node.
-    Switch(Route, usize),
-    /// The oldest frame on a channel arrives.
+    /// The oldest frame in a ring arrives.
     Arrival(Route),
-    /// The receiver of a channel tries again to say what has arrived.
-    Acknowledgement(Route),
-    /// A channel may have gone without progress for too long.
-    Watch(Route),
     /// A packet of this size reaches the queue in front of a node. The last part happens when it is through.
     Queue(usize, usize, Box<Happening>),
-    /// A packet of the stream with this number arrives, at either end of its route.
-    Segment(Route, u64, Segment),
-    /// A stream may have timed out.
-    Deadline(Route),
+    /// A packet of TCP arrives at a socket.
+    Packet(SocketId, Packet),
+    /// A socket may have timed out.
+    Timer(SocketId),
     /// A report reaches the node's shared memory, if its process lived to write it.
     Report(Process, Vec<u8>),
     /// The agent of a node gets a turn, unless it has had one since this was planned.
@@ -63,14 +63,18 @@ pub struct Host {
     next_turn: Option<Duration>,
     /// Its own time, which runs ahead of the agenda's by the work of its latest turn.
     pub clock: Duration,
-    /// Frames that have arrived, from this node and from the network.
-    pub inboxes: [VecDeque<(Route, Frame)>; 2],
-    /// All else that has arrived.
-    pub news: VecDeque<Event<Memory>>,
-    /// The channels on which it has frames queued.
+    /// Frames that have arrived from this node.
+    pub inbox: VecDeque<(Route, Frame)>,
+    /// The rings for which it has frames queued.
     pub backlogged: BTreeSet<Route>,
-    /// All that have ever led to it or from it.
-    pub routes: Vec<Route>,
+    /// The sockets that it has not closed, and those of them that it has yet to accept.
+    pub sockets: FxHashSet<SocketId>,
+    pub accept_queue: VecDeque<SocketId>,
+    pub is_listening: bool,
+    /// Every socket that is ready, and some that were.
+    pub ready: Vec<SocketId>,
+    /// When its channels want to be polled.
+    pub alarm: Option<Duration>,
     /// In weather, when it had packets on their way that then got through. Soundings do not count.
     pub transits: Vec<Range<Duration>>,
     /// When its TCP was waiting out a timeout, for such a packet that was lost at random.
@@ -79,6 +83,13 @@ pub struct Host {
     pub recalls: u64,
     pub has_new_view: bool,
     pub damage: Option<Damage>,
+}
+
+impl Host {
+    /// Whether a poll would say that there is a connection to accept.
+    pub fn has_callers(&self) -> bool {
+        self.is_listening && !self.accept_queue.is_empty()
+    }
 }
 
 /// Which of the frames that a process sends to other nodes are damaged.
@@ -119,10 +130,10 @@ pub struct World {
     pub nodes: Vec<Node>,
     /// By node.
     pub agencies: Vec<Agency>,
-    pub channels: FxHashMap<Route, Channel>,
-    /// Those with frames that a cut holds up.
-    pub held: BTreeSet<Route>,
-    pub streams_opened: u64,
+    pub directories: Vec<Arc<Directory>>,
+    pub rings: FxHashMap<Route, Ring>,
+    pub sockets: Sockets,
+    pub transits: FxHashMap<Route, Transit>,
     pub packets: Packets,
     /// The groups that programs have selected, so that all engines share one copy of each.
     pub selections: FxHashMap<Vec<Process>, Arc<Group>>,
@@ -155,18 +166,18 @@ impl World {
             )
         };
         let agencies = nodes.iter().enumerate().map(agency).collect();
-        let (rng, agenda, (channels, cuts, black_holes)) =
-            (Rng::with_seed(seed), Agenda::new(), Default::default());
+        let (rng, agenda, (cuts, black_holes)) = (Rng::with_seed(seed), Agenda::new(), Default::default());
         let mut world = Self {
             hardware,
             rng,
             agenda,
             hosts,
+            directories: channels::directories(node_of, nodes.len()),
             nodes,
             agencies,
-            channels,
-            held: BTreeSet::new(),
-            streams_opened: 0,
+            rings: FxHashMap::default(),
+            sockets: Sockets::default(),
+            transits: FxHashMap::default(),
             packets: Packets::default(),
             selections: FxHashMap::default(),
             cuts,
@@ -184,13 +195,10 @@ impl World {
             match self.agenda.next(limit)? {
                 Happening::Turn(process) if self.begin_turn(process) => return Some(process),
                 Happening::Turn(_) => {}
-                Happening::Switch(route, bytes) => self.switch(route, bytes),
                 Happening::Arrival(route) => self.arrive(route),
                 Happening::Queue(node, bytes, what) => self.enqueue(node, bytes, *what),
-                Happening::Segment(route, id, segment) => self.receive_segment(route, id, segment),
-                Happening::Deadline(route) => self.check_deadline(route),
-                Happening::Acknowledgement(route) => self.acknowledge(route),
-                Happening::Watch(route) => self.watch(route),
+                Happening::Packet(id, packet) => self.receive_packet(id, packet),
+                Happening::Timer(id) => self.check_timer(id),
                 Happening::Report(process, _) if self.ended_before(process, self.agenda.now()) => {}
                 Happening::Report(process, report) => self.store_report(process, report),
                 Happening::AgentTurn(node) => self.agent_turn(node),
@@ -234,12 +242,13 @@ impl World {
         }
     }
 
-    /// Delivers news, which always gets the service thread's attention.
-    pub fn tell(&mut self, process: Process, event: Event<Memory>) {
-        if self.hosts[process].ended_at.is_none() {
-            self.hosts[process].news.push_back(event);
-            self.wake(process, self.agenda.now());
-        }
+    /// Wakes `process` for something that always gets the service thread's attention.
+    pub fn alert(&mut self, process: Process, at: Duration) {
+        self.wake(process, at + self.hosts[process].reaction.unwrap_or(SERVICE_REACTION));
+    }
+
+    pub fn set_damage(&mut self, process: Process, damage: Option<Damage>) {
+        self.hosts[process].damage = damage;
     }
 
     pub fn set_paused(&mut self, process: Process, paused: bool) {
@@ -266,7 +275,7 @@ impl World {
     pub fn end(&mut self, process: Process, at: Duration) {
         if self.hosts[process].ended_at.is_none() {
             self.hosts[process].ended_at = Some(at);
-            self.close_channels(process, at);
+            self.close_sockets(process, at);
             self.note_change(self.hosts[process].node, at);
         }
     }

@@ -70,6 +70,7 @@ impl<'a> Application<'a> {
     }
 
     pub async fn live(mut self) {
+        self.caller.set_abrupt_end(true);
         let mut whole = self.join().await;
         loop {
             match self.work(&mut whole).await {
@@ -506,6 +507,7 @@ impl<'a> Application<'a> {
             self.observe((seat.id, usize::MAX), Activity::Finalize, self.caller.run(Engine::finalize)).await;
         // The oracles judge an error. There is nothing else to do about it.
         drop(outcome);
+        self.caller.set_abrupt_end(false);
         self.history().finalized_at.insert(self.caller.me(), self.caller.now());
     }
 

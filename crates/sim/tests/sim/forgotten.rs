@@ -279,10 +279,10 @@ fn try_to_miss(frees: usize, cut_at: Duration) -> Option<Vec<Rank>> {
 
 #[test]
 fn a_member_that_missed_a_decision_gets_it_though_the_others_have_forgotten_the_group() {
-    assert_eq!(miss_the_decision(FORGOTTEN), []);
+    assert_eq!(miss_the_decision(FORGOTTEN), Vec::<usize>::new());
 }
 
 #[test]
 fn a_tombstone_saves_running_an_agreement_again_and_so_evicts_nobody() {
-    assert_eq!(miss_the_decision(BURIED), []);
+    assert_eq!(miss_the_decision(BURIED), Vec::<usize>::new());
 }

@@ -18,6 +18,9 @@ const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);
 const SPAN: Duration = Duration::from_micros(400);
 
+/// The most that a call takes longer because it has to open channels, one after another.
+const HANDSHAKES_US: u64 = 800;
+
 type Made = Result<CommId, Error>;
 
 /// All make a group and hold a barrier in it. Those who get no group free nothing, and try again at once, which the
@@ -207,7 +210,10 @@ fn assert_it_is_heard_behind_a_broken_link(others: &[usize]) {
         assert!(!is_divided || has_failed.get(), "the error is late");
         is_divided
     };
-    assert!((0..200).step_by(20).filter(|&us| is_divided(us)).count() > 0, "no cut hit the call");
+    assert!(
+        (0..200 + HANDSHAKES_US).step_by(20).filter(|&us| is_divided(us)).count() > 0,
+        "no cut hit the call"
+    );
 }
 
 #[test]
@@ -263,6 +269,12 @@ fn time_to_hear_from_behind(
         let other = create(&caller, |engine| engine.duplicate(world)).await.unwrap();
         let is_waiting = are_waiting && (1..last).contains(&caller.me());
         let _receive = is_waiting.then(|| caller.receive(other, Some(0), None, 0));
+        if caller.me() <= last {
+            // The same call opens the channels, so that the revocation is aimed at one that needs no handshakes.
+            let group = caller.select(world, 0..=last);
+            let first = create(&caller, |engine| engine.create_from_group(world, group, 1)).await.unwrap();
+            caller.with(|engine| engine.free(first));
+        }
         caller.compute(PROMISED - caller.now()).await;
         if caller.me() <= last {
             let group = caller.select(world, 0..=last);
@@ -357,7 +369,10 @@ fn it_does_so_after_a_long_partition_has_divided_the_call() {
         assert!(!is_divided || has_failed.get(), "the error is late");
         is_divided
     };
-    assert!((0..200).step_by(20).filter(|&us| is_divided(us)).count() > 0, "no cut hit the call");
+    assert!(
+        (0..200 + HANDSHAKES_US).step_by(20).filter(|&us| is_divided(us)).count() > 0,
+        "no cut hit the call"
+    );
 }
 
 /// The same where rank 2's call fails because it revokes the parent, which loses no message.
@@ -385,7 +400,10 @@ fn it_hears_in_ten_seconds_of_a_duplicate_that_a_revocation_divided() {
         assert!(made.get() == 3 || failed.get() == made.get(), "a receive still waits");
         (1..3).contains(&made.get())
     };
-    assert!((0..200).step_by(10).filter(|&us| is_divided(us)).count() > 0, "no revocation hit the call");
+    assert!(
+        (0..200 + HANDSHAKES_US).step_by(10).filter(|&us| is_divided(us)).count() > 0,
+        "no revocation hit the call"
+    );
 }
 
 /// Rank 2 starts another duplication before it has looked at the first, so the second is the first to fail there.
@@ -419,7 +437,10 @@ fn it_does_so_though_a_later_duplication_fails_first() {
         assert!(made.len() == 3 || !is_waiting.get(), "a receive still waits");
         made.len() == 2 && !made.contains(&2)
     };
-    assert!((0..200).step_by(10).filter(|&us| is_divided(us)).count() > 0, "no revocation hit the call");
+    assert!(
+        (0..200 + HANDSHAKES_US).step_by(10).filter(|&us| is_divided(us)).count() > 0,
+        "no revocation hit the call"
+    );
 }
 
 /// Every member has the world, and any group in which a collective has ended.

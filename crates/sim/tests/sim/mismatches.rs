@@ -88,11 +88,16 @@ fn an_exchange_never_takes_the_data_of_a_later_one() {
 
 /// Rank 0 makes another kind of exchange than the rest of a ring, whose edges may go one way only. Whoever succeeds has
 /// the exact data of that call, and all fail in the end. Returns how many calls have succeeded.
-fn successes_in_a_mismatched_ring(is_one_way: bool) -> usize {
+/// Unless the ring `is_connected` beforehand, the news of the mismatch can overtake its handshakes.
+fn successes_in_a_mismatched_ring(is_one_way: bool, is_connected: bool) -> usize {
     let successes = AtomicUsize::new(0);
     simulate(async |caller, world| {
         let around = [(caller.me() + 1) % 6, (caller.me() + 5) % 6];
         let peers = if is_one_way { [&around[..1], &around[1..]] } else { [&around[..]; 2] };
+        if is_connected {
+            exchange(caller, world, 0, 0, peers).await.unwrap();
+            caller.compute(Duration::from_secs(1) - caller.now()).await;
+        }
         for number in 0..6 {
             let (kind, byte) = (u8::from(caller.me() == 0 && number == 0), |rank| 6 * number + rank as u8);
             match exchange(caller, world, kind, byte(caller.me()), peers).await {
@@ -109,7 +114,9 @@ fn successes_in_a_mismatched_ring(is_one_way: bool) -> usize {
 #[test]
 fn an_exchange_that_succeeds_beside_a_mismatch_is_exact() {
     for is_one_way in [false, true] {
-        successes_in_a_mismatched_ring(is_one_way);
+        for is_connected in [false, true] {
+            successes_in_a_mismatched_ring(is_one_way, is_connected);
+        }
     }
 }
 
@@ -117,6 +124,6 @@ fn an_exchange_that_succeeds_beside_a_mismatch_is_exact() {
 #[test]
 #[should_panic(expected = "calls have succeeded")]
 fn a_mismatched_exchange_fails_on_every_rank() {
-    let successes = successes_in_a_mismatched_ring(false);
+    let successes = successes_in_a_mismatched_ring(false, true);
     assert!(successes == 0, "{successes} calls have succeeded");
 }

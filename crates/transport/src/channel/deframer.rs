@@ -25,10 +25,23 @@ pub struct Pool {
     /// Each with how far it has been filled. Only those pages exist.
     buffers: Vec<(Arc<Region>, usize)>,
     touched_bytes: usize,
+    source: Source,
 }
 
-fn fresh_buffer() -> (Arc<Region>, usize) {
-    (Arc::new(Region::sparse(BUFFER_BYTES)), 0)
+/// Makes a buffer of so many bytes.
+#[derive(Clone, Copy)]
+struct Source(fn(usize) -> Region);
+
+impl Default for Source {
+    fn default() -> Self {
+        Self(Region::sparse)
+    }
+}
+
+impl Source {
+    fn fresh_buffer(self) -> (Arc<Region>, usize) {
+        (Arc::new(self.0(BUFFER_BYTES)), 0)
+    }
 }
 
 fn is_free((buffer, _): &(Arc<Region>, usize)) -> bool {
@@ -39,7 +52,15 @@ impl Pool {
     /// A pool that already has the buffers that it keeps, so that the service thread need not map them. See
     /// [`reserve_heap`](shoal_os::process::reserve_heap).
     pub fn stocked() -> Self {
-        Self { buffers: (0..KEPT_BUFFERS).map(|_| fresh_buffer()).collect(), touched_bytes: 0 }
+        Self {
+            buffers: (0..KEPT_BUFFERS).map(|_| Source::default().fresh_buffer()).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// An empty pool that gets its buffers from `allocate`. They need not be zeroed.
+    pub fn drawing_on(allocate: fn(usize) -> Region) -> Self {
+        Self { source: Source(allocate), ..Self::default() }
     }
 
     /// Whether the free buffers take more memory than `bytes`.
@@ -52,7 +73,7 @@ impl Pool {
     /// Replaces the free buffers by ones that have no pages.
     pub fn tidy(&mut self) {
         for buffer in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
-            self.touched_bytes -= std::mem::replace(buffer, fresh_buffer()).1;
+            self.touched_bytes -= std::mem::replace(buffer, self.source.fresh_buffer()).1;
         }
     }
 
@@ -63,7 +84,7 @@ impl Pool {
             self.touched_bytes -= self.buffers.pop().map_or(0, |(_, touched)| touched);
         }
         let index = self.buffers.iter().position(is_free).unwrap_or_else(|| {
-            self.buffers.push(fresh_buffer());
+            self.buffers.push(self.source.fresh_buffer());
             self.buffers.len() - 1
         });
         (self.buffers[index].0.clone(), index)

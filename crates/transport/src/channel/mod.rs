@@ -198,12 +198,25 @@ pub struct Channels<L: Link, C> {
 impl<L: Link, C: Clock> Channels<L, C> {
     /// No connections yet.
     pub fn new(
+        link: L,
+        clock: C,
+        me: Process,
+        directory: Arc<Directory>,
+        secret: Secret,
+        caps: Caps,
+    ) -> io::Result<Self> {
+        Self::with_pool(link, clock, me, directory, secret, caps, Pool::stocked())
+    }
+
+    /// Like [`new`](Self::new), with receive buffers from `pool`.
+    pub fn with_pool(
         mut link: L,
         clock: C,
         me: Process,
         directory: Arc<Directory>,
         secret: Secret,
         caps: Caps,
+        pool: Pool,
     ) -> io::Result<Self> {
         link.listen(true)?;
         let (inbox, store, running, uses) = Default::default();
@@ -215,7 +228,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 directory,
                 secret,
                 inbox,
-                pool: Pool::stocked(),
+                pool,
                 posted: PostedReceives::default(),
                 store,
                 running,

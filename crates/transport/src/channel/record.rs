@@ -47,7 +47,7 @@ impl Prefix {
 
     /// `None` means damage, and the rest of the stream is lost.
     #[inline]
-    pub(super) fn parse(bytes: &[u8]) -> Option<Self> {
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (prefix, _) = Self::read_from_prefix(bytes).ok()?;
         let header = Header::parse(bytes[PREFIX_BYTES - HEADER_BYTES..].first_chunk()?)?;
         (prefix == Self::new(prefix.number, prefix.ack, prefix.flags, header)).then_some(prefix)

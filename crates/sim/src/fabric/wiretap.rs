@@ -1,0 +1,119 @@
+//! Finds the frames in the bytes that sockets carry, in order to damage them and to time them for the oracles.
+//! The channels learn nothing from it.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use shoal_engine::CommId;
+use shoal_engine::wire::Header;
+use shoal_transport::channel::record::{BARE, PREFIX_BYTES, Prefix};
+
+use super::network::Route;
+use super::sockets::SocketId;
+use super::world::{Damage, World};
+
+/// The frames that a socket has begun to send, and that have not arrived whole: their numbers and places in its stream.
+#[derive(Default)]
+pub struct Wiretap(VecDeque<(u32, Range<u64>)>);
+
+impl Wiretap {
+    /// Takes note if `bytes`, which are written at `offset` in the stream, begin a frame.
+    pub fn note_write(&mut self, offset: u64, bytes: &[u8]) {
+        if self.0.back().is_none_or(|(_, last)| last.end <= offset)
+            && let Some(prefix) = Prefix::parse(bytes).filter(|prefix| prefix.flags & BARE == 0)
+        {
+            self.0
+                .push_back((prefix.number, offset..offset + (PREFIX_BYTES + prefix.header.length()) as u64));
+        }
+    }
+}
+
+/// How far the frames of a route between two nodes have come, over all its connections.
+#[derive(Default)]
+pub struct Transit {
+    /// How many the channel has been given: in all, and up to the last that is no sounding.
+    sent: u32,
+    needed: u32,
+    /// How many have reached the receiver's kernel intact.
+    arrived: u32,
+    /// Since when they have waited for the network, by the sender's running time.
+    since: Duration,
+}
+
+impl Transit {
+    fn is_waiting(&self) -> bool {
+        self.arrived < self.needed
+    }
+}
+
+impl World {
+    /// A channel is given a frame.
+    pub fn note_frame(&mut self, route: Route, header: &Header) {
+        let now = self.running_time(route.from);
+        let transit = self.transits.entry(route).or_default();
+        if !transit.is_waiting() {
+            transit.since = now;
+        }
+        transit.sent += 1;
+        if header.comm() != CommId::SOUNDINGS {
+            transit.needed = transit.sent;
+        }
+    }
+
+    /// Looks at the next bytes from `sender` as they arrive. Damage flips a bit in the last byte of a frame.
+    pub fn tap(&mut self, sender: SocketId, data: &mut [u8]) {
+        let socket = &mut self.sockets[sender];
+        let (route, end, frames) = (socket.route, socket.flow.received_bytes, &mut socket.wiretap.0);
+        if data.is_empty() || frames.front().is_none_or(|(_, first)| first.start >= end) {
+            return;
+        }
+        let (to_node, damage) = (self.hosts[route.to].node, &mut self.hosts[route.from].damage);
+        let is_futile = [Some(Damage::EveryFrame), Some(Damage::EveryFrameTo(to_node))].contains(damage);
+        let (mut arrived, mut is_intact) = (0, true);
+        for (number, place) in frames.drain(..frames.partition_point(|(_, place)| place.end <= end)) {
+            if is_futile || damage.take_if(|damage| *damage == Damage::OneFrame).is_some() {
+                data[data.len() - 1 - (end - place.end) as usize] ^= 1 << self.rng.u8(..8);
+                is_intact = false;
+            } else if is_intact {
+                arrived = number + 1;
+            }
+        }
+        if !is_futile && self.hardware.weather.is_some() {
+            self.note_progress(route, arrived);
+        }
+    }
+
+    /// Part of a frame has arrived, so the wait that now ends was the network's doing.
+    fn note_progress(&mut self, route: Route, arrived: u32) {
+        let (now, running) = (self.agenda.now(), self.running_time(route.from));
+        let transit = self.transits.entry(route).or_default();
+        if transit.is_waiting() {
+            add_span(&mut self.hosts[route.from].transits, now - running.saturating_sub(transit.since)..now);
+        }
+        (transit.since, transit.arrived) = (running, transit.arrived.max(arrived));
+    }
+
+    /// The receiver has left bytes unread for some `time`, with none on their way. That was not the network's doing.
+    pub fn note_late_read(&mut self, route: Route, time: Duration) {
+        let running = self.running_time(route.from);
+        if let Some(transit) = self.transits.get_mut(&route) {
+            transit.since = running.min(transit.since + time);
+        }
+    }
+
+    /// TCP has waited out a timeout for a packet that was lost at random.
+    pub fn note_timeout(&mut self, route: Route, span: Range<Duration>) {
+        if self.transits.get(&route).is_some_and(Transit::is_waiting) {
+            add_span(&mut self.hosts[route.from].timeouts, span);
+        }
+    }
+}
+
+/// Adds to disjoint spans one that ends after them all.
+fn add_span(spans: &mut Vec<Range<Duration>>, mut span: Range<Duration>) {
+    while let Some(last) = spans.pop_if(|last| last.end >= span.start) {
+        span.start = span.start.min(last.start);
+    }
+    spans.push(span);
+}
