@@ -74,6 +74,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Checking
 - [checker](checker.md): one schedule, on symbols, proves a plan. [proofs.txt](proofs.txt) has the runs at full size.
 - [simulator](simulator.md): the production engine under seeded faults, in virtual time.
+- [simulated-channels](simulated-channels.md): the real channels over simulated TCP, in place of a model of them.
 - [simulated-weather](simulated-weather.md): queues, loss and hundreds of nodes, which show the first design's collapse.
 - [real-process-tests](real-process-tests.md): how we know that they can fail, and what they found.
 - [quick-tests](quick-tests.md): one scheduler, a quick set and a long one, and where their time goes.
