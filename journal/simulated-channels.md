@@ -53,6 +53,9 @@ the first stuck frame, so the sum can be 10.3 s. It joins the known issue of the
 | Two there with hundreds of nodes | Open their channels first. A longer search found no moment, and took five minutes |
 | The known issue in `mismatches` | Opens its channels first. Its passing twin runs both ways |
 
+**The seeds of known issues run differently.** The one among 397 nodes now keeps within its budget of packets, and its test demands that. The one among 407
+still does not. The long transpose in bad weather ends 49 s after it was due, where it was 35 s. The four slow seeds have calls of 63 to 127 s.
+
 **The tests of the model** (`fabric/tests.rs`) now test the channels, with the times that [channels.md](../docs/design/channels.md) gives.
 A healed link may take 3.6 s to carry frames, where the model took 1 s. A dead peer is reported up to one tick later. A sender's pause counts as 1 s of a stall, and not as none.
 

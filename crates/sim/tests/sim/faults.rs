@@ -195,10 +195,8 @@ fn so_does_one_among_203() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_400_028, 1);
 }
 
-/// The same known issue.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "control packets from")]
 fn and_one_among_397() {
     all_pass(3_000_880_000_004, 1);
 }
