@@ -136,6 +136,30 @@ The last seed also has a node that takes in 375 packets a second, which is slow 
 So the time is what so many round trips cost. Their number is the library's choice, but it is what the seed asks for: its cost model is there to make kilobytes take as many rounds as megabytes do.
 No kernel holds only one frame of 250 bytes. Nothing was changed, and the seeds stay expected to fail, since the limit is the test's.
 
+### The changes since 0.1.0 to endings, launches and handles
+
+Read by somebody who wrote none of them, up to 7ef7137a. The Fortran tests were not read.
+
+| Commit | Change | As strict as before? |
+|---|---|---|
+| 2989c9bd | The oracle allows an error from finalizing | It had to. It allows one only after a fault that struck the caller or the last generation, and now forbids success before every member has come. A fault that has healed still excuses it |
+| 2989c9bd | Simulated and real tests that lose a rank expect that error | Yes. Each demands one outcome, and most the culprit or the class. Limits, seeds and workloads are the same |
+| ab6ccb28, 1f98fec5 | Recovered jobs have status 0, not 137 or 1 | Yes. Each still demands one status. The three jobs with forked children now run out of turn, side by side |
+| ab6ccb28 | The audit takes the status that is due from what `MPI_Finalize` returned | **No.** A false error excused its own status of 1, even with no fault. `finalize_fails_for_a_cause` now forbids that. After a fault, only the simulator and the suite judge whether the error was due |
+| ab6ccb28 | The doctored record in which an emptied machine exits with 0 was replaced by its converse | No. It is back, for a job that failed |
+| 2cd28d15 | A daemon that is killed fails the job | Stricter |
+| ff001550 | Launches have names | Yes. The four ways to miss a job are all still refused, and a fifth. Two tests of jobs with no name went, since those are refused |
+| 44ed9005 | Cases in which ranks went on after a null handle | They had to go. Their ten kinds of call and four agreements must now end the job. mpi4py's two tests are excused on one rank too, where they could pass |
+| 78ce9467, 83abfca1 | Tests of replaced descriptors keep the soft limit at the hard one | Yes. That is where the old check still runs, and six new tests cover the rest. What is left of the race, and unflushed text, moved from the known issues to what is not promised |
+| 99e95d26 | The adopting wrapper's test hides Hydra's option in a file | Yes. The same ending is reached |
+| bc930bf7 | The files' victim dies later | Yes. The same write must fail in the same 10 s |
+| 93bd8161 | Leaks and copies are counted, and not resident size | Nearly. The limits and workloads are the same, and untouched heap now counts. A copy in a mapping that is gone by the end would be missed, where the peak of resident size saw it |
+| 93bd8161 | The report's figures must equal the run's trace, and have no upper bound | Stricter about the arithmetic. A clock that ran fast in both would now pass |
+| 93bd8161 | `shoal status` may name a straggler in a live job that is healthy | **Looser, though the old test was wrong,** since a busy machine makes true stragglers. Recordings of 384 ranks hold the judging. A false lateness of under 50 ms in the measuring would now pass |
+| 7ec46704, ff9434e7, cfd568fc | Linters, the merged simulations, and no core for the launcher | Yes. No assertion changed. The check that each known issue is listed moved to `tests/docs` |
+
+Two checks in `mistakes` of files.c now ask for the class of their errors, since [an unhandled one fails the job](finalizing.md#a-second-trial). They demand what they did.
+
 ## A spoilt collective that may still be exact
 
 Two tests in [exiting.rs](../tests/suite/exiting.rs) demanded an error of a sum whose buffer is spoilt as its rank exits. One was new.

@@ -5,6 +5,7 @@ import math
 import operator
 import re
 from collections import defaultdict
+from collections.abc import Iterator
 
 import reference
 import wide_reference
@@ -436,6 +437,15 @@ def failed_finalizes(history) -> set[int]:
     return failed if all(errors.values()) else failed - history.hit("kill", "pause", "cut")
 
 
+def finalize_fails_for_a_cause(history) -> Iterator[str]:
+    """The status that is due follows MPI_Finalize, so an error of that must not excuse itself."""
+    has_fault = history.faults and not history.scenario.harmless
+    has_error = any(call.error for group in history.groups.values() for call in group.calls)
+    failed = [number for number, process in history.processes.items() for end in process.events["end"] if end["error"]]
+    if failed and not has_fault and not has_error:
+        yield f"MPI_Finalize failed for {failed} in a job that had lost nothing"
+
+
 def due_status(history):
     """Losses are forgiven only if somebody goes on. Nobody can if the last member dies before any rebuild has succeeded."""
     if failed_finalizes(history):
@@ -480,7 +490,7 @@ CHECKS = [
     exact_results, all_entered, mismatches_fail, messages_in_order, errors_in_time, crashes_are_quick, no_false_alarm,
     culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
     failed_ranks_stay_out, job_ends, wrong_lengths_fail, gaps_untouched, operations_run_in_calls, derived_ranks,
-    damage_is_repaired, repairs_in_time, recovery_is_bounded, forged_deaths_make_no_quorum,
+    damage_is_repaired, repairs_in_time, recovery_is_bounded, forged_deaths_make_no_quorum, finalize_fails_for_a_cause,
 ]  # fmt: skip
 
 

@@ -293,5 +293,5 @@ CHECKS = [
     results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
     calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time, wildcards_keep_the_order,
     checks.gaps_untouched, groups_are_as_asked, botched_calls_fail, signals_arrive_once, synchronous_sends_wait,
-    exchanges_miss_nothing, requests_are_reported_once,
+    exchanges_miss_nothing, requests_are_reported_once, checks.finalize_fails_for_a_cause,
 ]  # fmt: skip

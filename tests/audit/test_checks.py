@@ -214,6 +214,18 @@ class DoctoredRecords(Doctored):
         self.history.ending.update(restarted_status=2, restarted_s=30)
         self.objects(checks.job_ends)
 
+    def test_an_error_of_finalize_with_no_fault_and_no_earlier_error(self) -> None:
+        self.history.faults, self.history.groups = [], {}
+        self.history.processes[0].events["end"][0]["error"] = 101
+        self.objects(checks.finalize_fails_for_a_cause)
+
+    def test_status_zero_from_an_emptied_machine_though_the_job_failed(self) -> None:
+        self.history.processes[0].events["end"][0]["error"] = 101
+        self.history.ending["status"] = checks.UNFINALIZED_STATUS
+        self.assertFalse(list(checks.job_ends(self.history)))
+        self.history.ending["emptied_status"] = 0
+        self.objects(checks.job_ends)
+
     def test_the_status_of_a_kill_from_an_emptied_machine_though_others_went_on(self):
         self.history.ending["emptied_status"] = checks.KILLED_STATUS
         self.objects(checks.job_ends)
