@@ -37,4 +37,19 @@ has stopped a tick before the status makes the rank silent, if turns come uneven
 The oracle now demands that every member of the last generation has entered finalize before any succeeds, and allows an error only for a fault that struck that generation or the caller.
 1,000 seeds from each of 0, 10^9, 10^12 and 5 x 10^12 passed.
 
-**Left open.** A program that asks for error codes and ignores that of `MPI_Finalize` still exits as it pleases.
+## A second trial
+
+Somebody who wrote none of this ran 143 cases of one C program under `shoal run`, and most of them under `mpiexec`, Hydra with and without `-disable-auto-cleanup`, and Slurm.
+The soft limit was 1,024 files. Nine mpi4py programs, wrappers, spares and launches on three machines were tried by hand. These lost a result and ended in status 0:
+
+| Case | Mend | Not chosen |
+|---|---|---|
+| An mpi4py job under Slurm or Hydra lost a rank whose status the launcher took for 0. mpi4py ignores the code of `MPI_Finalize` | A rank whose finalize has failed exits with 1 in place of 0 | Aborting would cut short what the program does after the error |
+| Under Slurm, a script with `./model \| cat` hid an abort. The tasks exited before Slurm's kill came | A wrapped rank that aborts waits for the kill, which costs the abort's code | Waiting always would cost every job that code |
+| A freed receive was truncated | It counts as failed | |
+| An unchecked write met a full disk, a missing folder, or a rank that paused for 11 s. So did a freed one | The error is kept, and fails `MPI_Finalize` | Ending the job at once would keep HDF5 and PnetCDF from returning their own errors |
+
+The last mend also fails a program that compares a write's code with `MPI_SUCCESS`, does without that write and finishes. An error is better than a wrong success, and its text names the one line that avoids it.
+
+**Left open.** One recovered job fails. It frees a duplicate without revoking it while buffered sends between survivors still wait there, and then shrinks the parent. Those messages are lost, and the rule above keeps their error.
+A wrapper that hides its program's status still hides a crash after `MPI_Finalize`, and under Slurm and Hydra an ignored error of that call.

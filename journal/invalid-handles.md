@@ -26,7 +26,7 @@ It is now a barrier with a signature of its own. Each such call is a blocking co
 The library cannot see a program compare a code with `MPI_SUCCESS`. So to fail `MPI_Finalize` after any unsupported call would fail those that check and do without.
 It ends the job on the two signs that it can see: the handler is one that the program never chose, or the program uses a handle that it was never given.
 
-**What is left.** A program that asks for error codes and then ignores them can still end with status 0, as it can after any other error.
+**What is left.** A program that asks for error codes and then ignores them can still end with status 0, as it can after any other error that [loses no rank or message](finalizing.md).
 
 ## Tests that were replaced
 Nine cases of `rejections.c` held that ranks go on after such slips, or may leave while the hidden barrier waits. Those in their place demand that the job ends,

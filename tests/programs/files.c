@@ -109,8 +109,8 @@ static void mistakes(void) {
     interleave(file);
     EXPECT(MPI_ERR_TYPE, MPI_File_write(file, numbers, 3, MPI_BYTE, IGNORE));
     EXPECT(MPI_ERR_NOT_SAME, errs ? MPI_File_sync(file) : MPI_File_write_all(file, numbers, 1, MPI_INT, IGNORE));
-    CHECK(MPI_File_sync(file) && ask(MPI_File_get_size, file) == 0, "the ranks went on out of step");
-    CHECK(MPI_File_close(&file) && file == MPI_FILE_NULL, "closing");
+    CHECK(class_of(MPI_File_sync(file)) && ask(MPI_File_get_size, file) == 0, "the ranks went on out of step");
+    CHECK(class_of(MPI_File_close(&file)) && file == MPI_FILE_NULL, "closing");
 
     MPI_Errhandler handler;
     MPI_File_create_errhandler(hear, &handler);
@@ -246,6 +246,35 @@ static void full_disk(void) {
     MPI_File_close(&file);
 }
 
+/* Each rank writes to a file of its own, and looks at no code. */
+static void unchecked(void) {
+    enum { MISSING_FOLDER, FULL_DISK, AWAITED, FREED };
+    MPI_File file;
+    MPI_Request request;
+    MPI_File_open(MPI_COMM_SELF, argument == MISSING_FOLDER ? "none/tide" : "/dev/full", NEW, MPI_INFO_NULL, &file);
+    if (argument < AWAITED)
+        MPI_File_write(file, numbers, 1, MPI_INT, IGNORE);
+    else
+        MPI_File_iwrite(file, numbers, 1, MPI_INT, &request);
+    if (argument == AWAITED)
+        MPI_Waitall(1, &request, MPI_STATUSES_IGNORE);
+    if (argument == FREED)
+        MPI_Request_free(&request);
+    MPI_File_close(&file);
+}
+
+/* Tries what may fail, as HDF5 does, and does without. */
+static void probes(void) {
+    MPI_File file;
+    CHECK(MPI_File_delete("none", MPI_INFO_NULL), "deleting");
+    CHECK(MPI_File_open(WORLD, "none", MPI_MODE_RDWR, MPI_INFO_NULL, &file) && MPI_File_close(&file), "opening");
+    file = open_file("/dev/full", MPI_MODE_WRONLY);
+    CHECK(MPI_File_preallocate(file, 1), "preallocating");
+    MPI_File_set_errhandler(file, MPI_ERRORS_RETURN);
+    CHECK(MPI_File_write(file, numbers, 1, MPI_INT, IGNORE), "writing");
+    OK(MPI_File_close(&file));
+}
+
 /* A write of the last rank's that passes `bytes` is cut short there. The next calls `handler` and fails. */
 static void limit_last_rank(long bytes, void (*handler)(int)) {
     if (rank == size - 1)
@@ -326,6 +355,6 @@ static void left_out(void) {
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
-                                 CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out)};
+                                 CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

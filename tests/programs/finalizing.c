@@ -36,6 +36,17 @@ static void fatal_loss(void) {
         usleep(200000), raise(argument);
 }
 
+/* The launcher sees no failure of the last rank, as when its node is lost. The others ignore the error, as mpi4py does. */
+static void ignored_loss(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    if (rank == size - 1)
+        usleep(200000), _exit(0);
+    MPI_Finalize();
+    printf("unflushed");
+    exit(0);
+}
+
 static void agreed_only(void) {
     int flag = 1;
     unnoticed_death();
@@ -113,6 +124,21 @@ static void freed_receive(void) {
     finalize_class = MPIX_ERR_REVOKED;
 }
 
+/* The argument says whether the message has arrived before the receive is freed. */
+static void truncated_freed_receive(void) {
+    MPI_Comm comm = duplicate();
+    MPI_Request receive;
+    MPI_Irecv(data, 1, MPI_BYTE, (rank + 1) % size, 0, comm, &receive);
+    if (!argument)
+        MPI_Request_free(&receive);
+    MPI_Barrier(comm);
+    MPI_Ssend("tide", 4, MPI_BYTE, (rank + size - 1) % size, 0, comm);
+    MPI_Barrier(comm);
+    if (argument)
+        MPI_Request_free(&receive);
+    finalize_class = MPI_ERR_ARG;
+}
+
 static void unreceived_freed_send(void) {
     MPI_Comm comm = duplicate();
     if (rank == 0)
@@ -155,7 +181,7 @@ int main(int argc, char **argv) {
     static const Case cases[] = {
         CASE(unnoticed_death), CASE(fatal_loss), CASE(agreed_only), CASE(own_handler), CASE(acknowledged_by_one),
         CASE(shrunk_by_others), CASE(death_after_a_shrink), CASE(freed_receive), CASE(unreceived_freed_send),
-        CASE(freed_sends_before_a_shrink), CASE(buffered_sends),
+        CASE(freed_sends_before_a_shrink), CASE(buffered_sends), CASE(ignored_loss), CASE(truncated_freed_receive),
     };
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -46,3 +46,20 @@ fn a_flush_or_a_detach_returns_the_error_of_a_buffered_send() {
         job(case).run().assert_passed_with_status(status);
     }
 }
+
+#[test]
+fn it_fails_if_a_freed_receive_was_too_short_for_its_message() {
+    for case in ["truncated_freed_receive 0", "truncated_freed_receive 1"] {
+        job(case).run().assert_passed_with_status(1);
+    }
+}
+
+#[test]
+fn a_job_that_ignores_the_error_fails_under_hydra_and_slurm_too() {
+    let job = job("ignored_loss");
+    let srun = "srun --mpi=pmi2 --kill-on-bad-exit=0 --wait=0 --nodes=2 --ntasks=4";
+    for run in [job.run_under_tolerant_hydra(4), job.run_under_slurm(srun)] {
+        assert!(run.status.code() == Some(1) && run.stderr.contains("MPI_Finalize failed"), "{run}");
+        assert_eq!(run.stdout.matches("unflushed").count(), 3, "{run}");
+    }
+}

@@ -61,6 +61,16 @@ fn an_abort_ends_every_task_even_one_that_is_stopped() {
 }
 
 #[test]
+fn an_abort_fails_the_job_even_if_a_wrapper_hides_each_status() {
+    let arguments = format!("{} abort_with_code 7", Program::test("errors").path().display());
+    let job = Program::at(shoal_tests::repository().join("tests/programs/pipe.sh")).job(&arguments);
+    for tasks in [1, 2, 4] {
+        let run = job.run_under_slurm(&format!("srun --mpi=pmi2 --ntasks={tasks}"));
+        assert_eq!(run.status.code(), Some(KILLED), "{run}");
+    }
+}
+
+#[test]
 fn srun_without_pmi_is_refused_unless_each_task_asks_to_be_a_job() {
     let job = Program::test("collectives").job("ragged 100");
     let run = job.run_under_slurm("srun --mpi=none --nodes=2 --ntasks=2");

@@ -53,7 +53,7 @@ pub enum ErrorKind {
     Revoked,
     /// Members made different calls.
     Mismatch,
-    /// A member gave a collective invalid arguments.
+    /// A member gave a collective invalid arguments, or a freed receive too little space.
     InvalidArgument,
     /// Data was damaged on the network, or changed in the buffer of a pending send or collective.
     Damaged,

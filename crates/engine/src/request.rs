@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use shoal_plan::Rank;
 
 use crate::losses::{Losses, Unattended};
-use crate::{CommId, Envelope, Error};
+use crate::{CommId, Envelope, Error, ErrorKind};
 
 /// A handle to an operation, whose result is collected once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -138,11 +138,23 @@ impl Requests {
         if slot.detached {
             slot.serial = VACANT;
             self.vacancies.push(request.index);
-            if let Err(error) = result {
-                self.keep_error(request.index, error);
-            }
+            self.keep_any_error(request.index, result);
         } else {
             slot.result = Some(result);
+        }
+    }
+
+    /// For the result of a detached request.
+    #[inline(never)]
+    fn keep_any_error(&mut self, index: usize, result: Result<Outcome, Error>) {
+        match result {
+            Ok(Outcome::Truncated(Envelope { source, bytes, .. })) => {
+                let call = format!("a freed receive from rank {source}");
+                let reason = format!("the message was longer than its {bytes} bytes");
+                self.keep_error(index, Error::new(ErrorKind::InvalidArgument, &call, &reason));
+            }
+            Ok(_) => {}
+            Err(error) => self.keep_error(index, error),
         }
     }
 
@@ -277,8 +289,8 @@ impl Requests {
         }
         let slot = &mut self.slots[request.index];
         (slot.detached, slot.unattended, slot.is_superseded) = (true, unattended, false);
-        if let Some(Err(error)) = self.take(request) {
-            self.keep_error(request.index, error);
+        if let Some(result) = self.take(request) {
+            self.keep_any_error(request.index, result);
         }
     }
 

@@ -117,6 +117,7 @@ fn raise(
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
     listener.end_if_fatal(&error);
+    listener.keep_if_unasked(entry.name, &error);
     // Before the program's handler, which may never return.
     if error.cause() == Cause::Caller && init::get().is_ok() {
         reject();

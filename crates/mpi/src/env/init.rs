@@ -15,6 +15,7 @@ use crate::abi::*;
 use crate::env::abort;
 use crate::error::errhandler;
 use crate::error::{Error, Result, fail};
+use crate::io::unchecked;
 use crate::{attribute, comm, guard, request};
 
 struct Initialized {
@@ -97,17 +98,20 @@ pub fn finalize() -> Result {
     // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.
     let deleted = attribute::delete_all(COMM_SELF).and_then(|()| attribute::delete_all(COMM_WORLD));
     FINALIZED.store(true, Ordering::Relaxed);
-    job.finalize(end_if_fatal)?;
+    job.finalize(|result| {
+        result.map_err(Error::from).and_then(|()| unchecked::check()).map_err(end_if_fatal)
+    })?;
     deleted
 }
 
 /// Once the process has left the job it can tell neither the other ranks nor the launcher, so this cannot wait.
-fn end_if_fatal(failure: &shoal::Failure) {
+fn end_if_fatal(error: Error) -> Error {
     if errhandler::is_fatal(None) {
         FINALIZED.store(false, Ordering::Relaxed);
-        let error = Error::from(failure.clone()).in_call("MPI_Finalize");
+        let error = error.in_call("MPI_Finalize");
         abort::end(&error, abort::status_for(&error));
     }
+    error
 }
 
 pub fn is_finalized() -> bool {

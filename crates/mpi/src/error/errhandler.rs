@@ -184,8 +184,15 @@ impl Listener {
         if self.handler.is_fatal() || error.is_fatal() || may_go_unseen {
             abort::end(error, abort::status_for(error));
         }
-        // MPI has these returned, and libraries count on it. A program that never looks still leaves a trace.
-        if self.handler.is_file_default && matches!(error.class(), ERR_IO | ERR_NO_SPACE | ERR_QUOTA) {
+    }
+
+    /// MPI returns errors on files unasked, and libraries count on it. A program that never looks must still learn of its loss.
+    pub fn keep_if_unasked(&self, call: &str, error: &Error) {
+        if !self.handler.is_file_default {
+            return;
+        }
+        io::unchecked::keep(call, error);
+        if matches!(error.class(), ERR_IO | ERR_NO_SPACE | ERR_QUOTA) {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| init::report(error.text()));
         }

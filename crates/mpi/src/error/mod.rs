@@ -17,7 +17,7 @@ use shoal_os::exit::avoiding_heap;
 use crate::abi::*;
 use crate::comm::Communicator;
 use crate::guard::lock;
-use crate::io::OpenFile;
+use crate::io::{OpenFile, unchecked};
 use crate::limits::{ERROR_CLASS_BITS, ERROR_TEXTS};
 
 pub type Result<T = ()> = std::result::Result<T, Error>;
@@ -277,6 +277,7 @@ pub fn describe(code: c_int) -> Result<String> {
 }
 
 pub fn error_class(code: c_int, class: &Cell<c_int>) -> Result {
+    unchecked::acknowledge(class_bits(code));
     class.set(match added::get(code) {
         Some(added) => added.class,
         None => classify(code)?.0,
@@ -285,6 +286,7 @@ pub fn error_class(code: c_int, class: &Cell<c_int>) -> Result {
 }
 
 pub fn error_string(code: c_int, string: Text, length: &Cell<c_int>) -> Result {
+    unchecked::acknowledge(class_bits(code));
     string.write(&describe(code)?, MAX_ERROR_STRING, length)
 }
 

@@ -79,14 +79,21 @@ impl Immediate for Blocking {
     }
 }
 
+/// The result of a nonblocking read or write, in bytes. It is set before the request completes.
+pub type Moved = Arc<OnceLock<shoal_io::Result<usize>>>;
+
 /// What the request of a nonblocking read or write stands for.
 pub struct FileRequest {
     file: Arc<OpenFile>,
-    /// Set before the request completes.
-    moved: Arc<OnceLock<shoal_io::Result<usize>>>,
+    moved: Moved,
 }
 
 impl FileRequest {
+    #[cold]
+    pub fn free(&self) {
+        super::unchecked::keep_freed(self.moved.clone());
+    }
+
     #[cold]
     pub fn report(&self, status: StatusOut) -> Result {
         let moved = self.moved.get().expect("the request is complete").clone();

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod hints;
+pub mod unchecked;
 pub mod view;
 
 use std::cell::Cell;

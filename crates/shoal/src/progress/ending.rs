@@ -35,6 +35,8 @@ static ABORT: OnceLock<(i32, bool)> = OnceLock::new();
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 /// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
 static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
+/// Finalizing has failed, and only this process's status can tell its launcher so.
+static MUST_EXIT_WITH_FAILURE: AtomicBool = AtomicBool::new(false);
 static ARE_ERRORS_FATAL: AtomicBool = AtomicBool::new(false);
 static HAS_FOREIGN_LAUNCHER: AtomicBool = AtomicBool::new(false);
 
@@ -126,15 +128,20 @@ pub fn set_errors_fatal(are_fatal: bool) {
     exit::hide_crash(!are_fatal);
 }
 
-/// Tells `shoal run` what finalizing has shown, which the ranks' statuses do not: that the job has failed, or which processes it has
+/// False once the program has asked for error codes, on any object.
+pub fn are_errors_fatal() -> bool {
+    ARE_ERRORS_FATAL.load(Relaxed)
+}
+
+/// Tells the launcher what finalizing has shown, which the ranks' statuses do not: that the job has failed, or which processes it has
 /// finished without. A process that was left out cannot speak for the job, and nor can an idle spare.
 pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
-    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal)
-        || runtime.with(|engine| engine.is_evicted() || engine.world().is_none())
-    {
+    if runtime.with(|engine| engine.is_evicted() || engine.world().is_none()) {
         return;
     }
-    if has_succeeded {
+    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal) {
+        MUST_EXIT_WITH_FAILURE.store(!has_succeeded, Relaxed);
+    } else if has_succeeded {
         let excused = runtime.with(|engine| engine.excused());
         runtime.with_launcher(|pmi| pmi.excuse(&excused));
     } else {
@@ -193,6 +200,10 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
             Launcher::Slurm if is_last => {
                 pmi.abort(status);
                 wait_while(|| has_unread_output(&pmi));
+                // A wrapper may hide this process's status, but not Slurm's kill.
+                if env::var("SLURM_TASK_PID").is_ok_and(|task| task != std::process::id().to_string()) {
+                    pmi.await_end();
+                }
             }
             Launcher::Slurm => {}
             Launcher::Other => {
@@ -219,6 +230,10 @@ fn on_exit(status: u8) {
     }
     if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
         leave(0);
+    }
+    if let Some(member) = MEMBER.get().filter(|_| status == 0 && MUST_EXIT_WITH_FAILURE.load(Relaxed)) {
+        report(&format!("MPI_Finalize failed for {}, so the job has failed", member.name));
+        leave(SURVIVOR_STATUS);
     }
 }
 

@@ -275,17 +275,18 @@ impl Job {
 
     /// Leaves the job in good order. Nothing may be started afterwards, even if this fails.
     ///
-    /// It fails if a rank or a message was lost, and the program has not recovered from that. `on_failure` hears of that
-    /// while this process can still [abort](Self::abort) the job.
-    pub fn finalize(&self, on_failure: impl FnOnce(&Failure)) -> Result<()> {
+    /// It fails if a rank or a message was lost, and the program has not recovered from that. `conclude` gets the result
+    /// while this process can still [abort](Self::abort) the job. An error from it fails the job too.
+    pub fn finalize<E>(
+        &self,
+        conclude: impl FnOnce(Result<()>) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
         let result =
             self.runtime.finalizing().lock_engine().carry_out(CallKind::Finalize, RealEngine::finalize);
-        if let Err(failure) = &result {
-            on_failure(failure);
-        }
+        let result = conclude(result.map(drop));
         crate::progress::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
-        result.map(drop)
+        result
     }
 
     /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).

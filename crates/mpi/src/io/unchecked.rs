@@ -1,0 +1,73 @@
+//! Errors on files that the program may never have seen. They fail `MPI_Finalize`, so that lost output cannot end in status 0.
+//!
+//! MPI returns errors on files to a program that has not asked for them. The library cannot see a program compare a code with
+//! `MPI_SUCCESS`. It can see one set a handler for files, or ask for a code's class or text, as HDF5 and PnetCDF do.
+
+use std::ffi::c_int;
+use std::sync::Mutex;
+
+use shoal::progress::ending::are_errors_fatal;
+
+use super::access::Moved;
+use crate::abi::*;
+use crate::error::{Error, Result, fail};
+use crate::guard::lock;
+
+struct Unchecked {
+    /// The class and the text of the first error of each class, oldest first.
+    errors: Vec<(c_int, String)>,
+    /// The text of the last open that failed, which explains a later use of its null handle.
+    failed_open: Option<String>,
+    /// The results of freed requests, unless they are known to have succeeded.
+    freed: Vec<Moved>,
+}
+
+static UNCHECKED: Mutex<Unchecked> =
+    Mutex::new(Unchecked { errors: Vec::new(), failed_open: None, freed: Vec::new() });
+
+/// For an error that `call` returns under the default handler of files.
+pub fn keep(call: &str, error: &Error) {
+    let Unchecked { errors, failed_open, .. } = &mut *lock(&UNCHECKED);
+    match (call, error.class()) {
+        // These lose no data, and libraries use them to probe.
+        ("MPI_File_open", _) => *failed_open = Some(error.text().to_owned()),
+        ("MPI_File_delete" | "MPI_File_preallocate", _) | ("MPI_File_close", ERR_FILE) => {}
+        // A program that handles failures may recover, and write the file again.
+        _ if error.failure().is_some() && !are_errors_fatal() => {}
+        (_, class) if errors.iter().any(|&(known, _)| known == class) => {}
+        (_, class) => {
+            let cause = failed_open.as_deref().filter(|_| class == ERR_FILE);
+            errors.push((class, cause.unwrap_or(error.text()).to_owned()));
+        }
+    }
+}
+
+/// For a read or write whose request the program has freed, under any handler.
+pub fn keep_freed(moved: Moved) {
+    let freed = &mut lock(&UNCHECKED).freed;
+    if freed.len() == freed.capacity() {
+        freed.retain(|moved| !matches!(moved.get(), Some(Ok(_))));
+    }
+    freed.push(moved);
+}
+
+/// The program has looked at an error of this class.
+pub fn acknowledge(class: c_int) {
+    lock(&UNCHECKED).errors.retain(|&(known, _)| known != class);
+}
+
+/// The error for `MPI_Finalize`, if any is left.
+pub fn check() -> Result {
+    let Unchecked { errors, freed, .. } = &*lock(&UNCHECKED);
+    if let Some((class, text)) = errors.first() {
+        fail!(
+            *class,
+            "an error on a file was not handled: {text}; if the program checks such codes, \
+             have it call MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN) first"
+        );
+    }
+    match freed.iter().find_map(|moved| moved.get()?.clone().err()) {
+        Some(error) => Err(Error::from(error).in_call("a freed request")),
+        None => Ok(()),
+    }
+}
