@@ -53,3 +53,10 @@ The last mend also fails a program that compares a write's code with `MPI_SUCCES
 
 **Left open.** One recovered job fails. It frees a duplicate without revoking it while buffered sends between survivors still wait there, and then shrinks the parent. Those messages are lost, and the rule above keeps their error.
 A wrapper that hides its program's status still hides a crash after `MPI_Finalize`, and under Slurm and Hydra an ignored error of that call.
+
+292 seeds of the audit were run at a load of over 200, and 22 had violations. Seven come of the new error:
+
+- `cut_as_the_job_ends`, seeds 17002, 17008, 17010, 17012, 17018 and 17020. The node that is cut off fails a job that the others have finished. That is now a known issue.
+- `letters_outlive_an_outage`, seed 19955. The rank that was cut off for 7.1 s fails its finalize, most likely for a send that had completed. The audit still wants status 0 there.
+
+The other 15 passed when they were run once more, 26 seeds at a time. Most had been late. In 19700 one rank's finalize failed after a suspension of the whole job, and in 18030 a send failed for a third rank's pause. Neither was traced.
