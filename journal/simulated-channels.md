@@ -63,3 +63,11 @@ A healed link may take 3.6 s to carry frames, where the model took 1 s. A dead p
 
 No oracle has changed. The one that times calls in weather needs to know when frames were in transit, which the model used to tell it.
 `wiretap.rs` now finds that out from the bytes that sockets carry. As before, soundings and damaged frames do not count, and nor does a wait for the receiver to read.
+
+The seeds can now find bugs in the channels. These are in `make planted`:
+
+| Planted bug | Of the first 1,000 seeds, fail |
+|---|--:|
+| `no-payload-checksum` | 30 |
+| `duplicate-frames` | 38 |
+| `no-resending` | 111 |
