@@ -1,6 +1,6 @@
 #!/bin/sh
 # install.sh [TARGET...]: installs the Debian packages that these targets of the Makefile need, unless they are there.
-# The default is all of them. Nothing needs configuring.
+# The default is those that CI runs. Nothing needs configuring.
 set -eu
 PATH=$PATH:/usr/sbin:/sbin
 has() { command -v "$1" > /dev/null; }
@@ -20,7 +20,10 @@ for target; do
         test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl ;;
         long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
         lint) need shellcheck:shellcheck ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests and lint" >&2; exit 2 ;;
+        io-tests)
+            need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils
+            [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint and io-tests" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

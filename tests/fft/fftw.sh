@@ -2,19 +2,10 @@
 # fftw.sh PREFIX DIRECTORY: builds Debian's source package of FFTW against an installed Shoal, into DIRECTORY/fftw.
 set -eu
 prefix=$1
-mkdir -p "$2/apt/lists/partial" "$2/apt/sources"
+tests=$(realpath "$(dirname "$0")/..")
+mkdir -p "$2"
 cd "$2"
-
-# The machine's own Debian mirror, asked for sources. Its lists are kept here, so no privilege is needed.
-# shellcheck disable=SC2016 # The variables are apt's.
-apt-get indextargets --format 'deb-src $(REPO_URI) $(RELEASE) $(COMPONENT)' 'Created-By: Packages' 'Label: Debian' |
-    sort -u > apt/sources/debian.list
-apt="apt-get -qq -o Dir::Etc::SourceList=/dev/null -o Dir::Etc::SourceParts=$PWD/apt/sources
-     -o Dir::State::Lists=$PWD/apt/lists -o Dir::Cache=$PWD/apt -o APT::Sandbox::User=$(id -un)"
-$apt update
-$apt source --download-only fftw3
-mkdir -p source
-tar -xf fftw3_*.orig.tar.gz -C source --strip-components 1
+"$tests/debian-source.sh" fftw3 source
 
 # mpi4py-fft tests every precision that it finds.
 for precision in float long-double double; do
