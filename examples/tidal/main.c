@@ -2,14 +2,17 @@
 #include <stdio.h>
 
 #include "forecast.h"
+#include "output.h"
 #include "survive.h"
 
-/* MPI's default handler ends the job at the first error, so there are no codes to look at. */
+/* MPI's default handler ends the job at the first error, so there are no codes to look at. Files must ask for it. */
 static void run(Forecast *forecast, Summary *summary) {
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
     MPI_Barrier(forecast->comm);
     forecast->started_s = MPI_Wtime();
     forecast_advance(forecast, forecast->options.steps);
     forecast_summarise(forecast, summary);
+    output_write(forecast);
     forecast_print(forecast, summary);
 }
 

@@ -11,6 +11,7 @@ static const char USAGE[] =
     "  --transpose-every N   steps from one transpose to the next (500)\n"
     "  --blocking            wait for each transpose instead of stepping through it\n"
     "  --pace N              take at most N steps a second (no limit)\n"
+    "  --output FILE         write the final state of the whole bay to one file\n"
     "  --checkpoints DIR     survive failures, saving to a directory that all nodes share\n"
     "  --checkpoint-every N  steps from one checkpoint to the next (500)\n";
 
@@ -50,6 +51,10 @@ static bool set(Options *options, const char *name, const char *value) {
         return read_number(value, 1, MAX_NUMBER, &options->pace_per_s);
     if (strcmp(name, "--checkpoint-every") == 0)
         return read_number(value, 1, MAX_NUMBER, &options->checkpoint_every);
+    if (strcmp(name, "--output") == 0) {
+        options->output = value;
+        return *value != '\0';
+    }
     if (strcmp(name, "--checkpoints") == 0) {
         options->checkpoints = value;
         return *value != '\0';

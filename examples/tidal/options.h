@@ -13,6 +13,7 @@ typedef struct {
     int64_t pace_per_s;       /* 0 for as fast as it goes */
     const char *checkpoints;  /* a directory, or NULL to end at the first error */
     int64_t checkpoint_every; /* in steps */
+    const char *output;       /* a file for the final state, or NULL */
 } Options;
 
 /* Every rank reads the same words, so on a mistake all of them leave and rank 0 says why. */

@@ -22,6 +22,7 @@
 #include <stdio.h>
 
 #include "checkpoint.h"
+#include "output.h"
 
 /* A rebuild mends nothing but lost ranks. After so many in a row that replaced nobody, the forecast gives up. */
 enum { MOST_IDLE_REBUILDS = 5 };
@@ -87,6 +88,7 @@ static int run_leg(Forecast *f, Survivor *s, Summary *summary) {
     }
     TRY(forecast_advance(f, f->options.steps));
     TRY(forecast_summarise(f, summary));
+    TRY(output_write(f));
     forecast_print(f, summary);
     if (f->rank == 0 && (fflush(stdout) != 0 || ferror(stdout)))
         drop_out("cannot print the result: %s", strerror(errno));
@@ -139,6 +141,7 @@ static void rebuild(Forecast *f, Survivor *s) {
 
 void survive(Forecast *f, Summary *summary) {
     MPI_Comm_set_errhandler(f->comm, MPI_ERRORS_RETURN);
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
     int replacement;
     MPIX_Is_replacement(&replacement);
     Survivor s = {.informed = !replacement, .recovering = replacement, .failed_s = MPI_Wtime()};

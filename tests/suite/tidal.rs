@@ -19,6 +19,29 @@ fn the_digest_depends_on_neither_layout_nor_overlap() {
     assert_ne!(digest(tidal("--steps 601").layout("1x12")), expected);
 }
 
+/// The file that a forecast writes, over a longer one.
+fn output(arguments: &str, options: &str) -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, vec![0xee; 1 << 20]).unwrap();
+    digest(tidal(&format!("{arguments} --output {}", file.path().display())).options(options));
+    std::fs::read(file).unwrap()
+}
+
+#[test]
+fn the_output_has_the_same_bytes_on_any_layout() {
+    // One rank's write is a single run of the file, and the bay is the same however it is cut.
+    let expected = output("--tile 48", "--layout 1x1");
+    assert_eq!(expected.len(), 48 * 48 * 3 * size_of::<f64>());
+    let level_m = f64::from_ne_bytes(expected[..8].try_into().unwrap());
+    assert!((0.1..3.0).contains(&level_m.abs()), "the tide at the mouth is {level_m} m");
+    for options in ["--layout 1x9", "--layout 3x3 --place cyclic", "--layout 5,1,3 --place random:3"] {
+        assert!(output("--tile 16", options) == expected, "{options}");
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let saving = format!("--tile 16 --pace 200 --checkpoints {}", directory.path().display());
+    assert!(output(&saving, "--layout 4,5 --spares 1 --fault kill:rank=5@100ms") == expected);
+}
+
 #[test]
 fn a_transpose_of_48_mebibytes_a_rank_arrives_intact() {
     assert_eq!(digest(tidal("--transpose 48MiB").layout("3,2,2")), digest(tidal("").layout("1x7")));
