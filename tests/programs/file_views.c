@@ -77,9 +77,9 @@ static Pattern draw_pattern(int depth, long unit, bool may_descend) {
     return outer;
 }
 
-static Part draw_part(uint64_t seed, int owner) {
+static Part draw_any_part(uint64_t seed, int owner, bool may_be_illegal) {
     state = mix(seed, 0);
-    bool is_common = below(8) == 0, may_descend = below(16) == 0, is_spread = below(4) == 0;
+    bool is_common = below(8) == 0, may_descend = below(16) == 0 && may_be_illegal, is_spread = below(4) == 0;
     Part part = {.unit = 1 << below(4)};
     state = mix(seed, is_common ? 1 : 1 + owner);
     part.pattern = draw_pattern(below(4), part.unit, may_descend);
@@ -87,6 +87,22 @@ static Part draw_part(uint64_t seed, int owner) {
     long units = part.pattern.bytes / part.unit, most = part.pattern.extent < 50 ? 40 * units : 2 * units;
     part.first = below(units + 1) * part.unit, part.bytes = below(most + 1) * part.unit;
     return part;
+}
+
+static Part draw_part(uint64_t seed, int owner) { return draw_any_part(seed, owner, false); }
+
+/* A view is refused on all ranks if the bytes of any rank's filetype do not ascend. */
+static void check_refusal(MPI_File file, uint64_t seed) {
+    Pattern pattern = draw_any_part(seed, rank, true).pattern;
+    int descends = 0;
+    for (long byte = 1; byte < pattern.bytes; byte++)
+        descends |= pattern.offsets[byte] < pattern.offsets[byte - 1];
+    MPI_Allreduce(MPI_IN_PLACE, &descends, 1, MPI_INT, MPI_LOR, WORLD);
+    MPI_File_set_errhandler(file, MPI_ERRORS_RETURN);
+    int class = class_of(MPI_File_set_view(file, 0, MPI_BYTE, pattern.type, "native", MPI_INFO_NULL));
+    CHECK(class == (descends ? MPI_ERR_IO : MPI_SUCCESS), "seed %lu: class %d", seed, class);
+    MPI_File_set_errhandler(file, MPI_ERRORS_ARE_FATAL);
+    forget(&pattern);
 }
 
 static long offset_of(const Part *part, long byte) {
@@ -191,8 +207,10 @@ static void random_views(void) {
     MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
     MPI_File_open(WORLD, "field", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
     int descriptor = open("field", O_RDWR);
-    for (long number = argument; number < argument + 125; number++)
+    for (long number = argument; number < argument + 125; number++) {
+        check_refusal(file, 2 * number), check_refusal(file, 2 * number + 1);
         check_read(file, check_write(file, descriptor, 2 * number), 2 * number + 1);
+    }
     MPI_File_close(&file);
 }
 

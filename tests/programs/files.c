@@ -105,6 +105,10 @@ static void mistakes(void) {
     EXPECT(MPI_ERR_TYPE, MPI_File_set_view(file, 0, MPI_INT, errs ? MPI_SHORT : MPI_INT, "native", MPI_INFO_NULL));
     EXPECT(MPI_ERR_ARG, MPI_File_write_at_all(file, errs ? -1 : 0, numbers, 1, MPI_INT, IGNORE));
     EXPECT(MPI_ERR_ARG, MPI_File_write_at_all(file, errs ? INT64_MAX - 2 : 0, numbers, 1, MPI_INT, IGNORE));
+    EXPECT(MPI_ERR_ARG, MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, errs ? NULL : &other));
+    MPI_Request request;
+    int started = MPI_File_iwrite_all(file, numbers, 1, MPI_INT, errs ? NULL : &request);
+    expect_text(errs ? started : MPI_Wait(&request, IGNORE), MPI_ERR_ARG, "null pointer", "request");
     EXPECT(MPI_ERR_ARG, MPI_File_seek(file, -1, MPI_SEEK_SET));
     interleave(file);
     EXPECT(MPI_ERR_TYPE, MPI_File_write(file, numbers, 3, MPI_BYTE, IGNORE));
@@ -175,6 +179,16 @@ static void external32(void) {
     CHECK(pread(open("tide", O_RDONLY), bytes, 8, 8 * rank) == 8 && !memcmp(bytes, expected, 8), "the bytes");
     OK(MPI_File_read_at_all(file, 2 * size - 2, values, 3, MPI_LONG, &status));
     CHECK(count_of(&status, MPI_LONG) == 2 && values[1] == -1 - size && values[2] == 7, "read %ld", values[1]);
+
+    static const long TOO_LARGE[] = {INT32_MAX + 1L, INT32_MIN - 1L, 1L << 40};
+    for (size_t index = 0; index < LENGTH(TOO_LARGE); index++) {
+        values[1] = rank == size - 1 ? TOO_LARGE[index] : INT32_MIN;
+        expect_text(MPI_File_write_at_all(file, 99, values, 2, MPI_LONG, IGNORE), MPI_ERR_CONVERSION, "fit", "external32");
+    }
+    CHECK(ask(MPI_File_get_size, file) == 8 * size, "a refused write has changed the file");
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    EXPECT(MPI_ERR_CONVERSION, MPI_Pack_external("external32", TOO_LARGE, 1, MPI_LONG, bytes, 8, &(MPI_Aint){0}));
+    OK(MPI_Pack_external("external32", TOO_LARGE, 1, MPI_UNSIGNED_LONG, bytes, 8, &(MPI_Aint){0}));
     OK(MPI_File_close(&file));
 }
 
@@ -195,6 +209,83 @@ static void nonblocking(void) {
     OK(MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
     OK(MPI_File_read_at_all_c(file, 0, numbers, 3, MPI_INT, IGNORE));
     CHECK(!memcmp(numbers, sent, sizeof sent), "read %d, %d, %d", numbers[0], numbers[1], numbers[2]);
+    OK(MPI_File_close(&file));
+}
+
+/* Sets a view of two blocks of ints, which repeat after `extent` ints. */
+static int view_blocks(MPI_File file, int first, int length, int second, int extent) {
+    MPI_Datatype blocks, spaced;
+    MPI_Type_indexed(2, (int[]){length, 1}, (int[]){first, second}, MPI_INT, &blocks);
+    MPI_Type_create_resized(blocks, 0, extent * sizeof(int), &spaced), MPI_Type_commit(&spaced);
+    int error = MPI_File_set_view(file, 0, MPI_INT, spaced, "native", MPI_INFO_NULL);
+    MPI_Type_free(&blocks), MPI_Type_free(&spaced);
+    return error;
+}
+
+static void illegal_views(void) {
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
+    MPI_File file = open_file("tide", NEW);
+    EXPECT(MPI_ERR_IO, view_blocks(file, -1, 1, 2, 4));
+    EXPECT(MPI_ERR_IO, view_blocks(file, 3, 1, 0, 4));
+    EXPECT(MPI_ERR_IO, view_blocks(file, 0, 3, rank == 0 ? 1 : 3, 4));
+    OK(view_blocks(file, 0, 3, 3, 2));
+    OK(MPI_File_write_at_all(file, 0, ((int[]){1, 2, 3, 4}), 4, MPI_INT, IGNORE));
+    EXPECT(MPI_ERR_IO, MPI_File_write_at_all(file, 0, numbers, 5, MPI_INT, IGNORE));
+    OK(MPI_File_close(&file));
+
+    file = open_file("tide", MPI_MODE_RDONLY);
+    EXPECT(MPI_ERR_IO, view_blocks(file, 3, 1, 0, 4));
+    OK(view_blocks(file, 0, 3, 2, 4));
+    OK(MPI_File_read_at_all(file, 0, numbers, 4, MPI_INT, IGNORE));
+    CHECK(!memcmp(numbers, (int[]){1, 2, 3, 3}, 4 * sizeof(int)), "a read of overlapping runs");
+    OK(MPI_File_close(&file));
+}
+
+/* Leaves a collective write and a slow independent one to MPI_Finalize. The int at index i of the file is to be i. */
+static void unclosed(void) {
+    MPI_File file = open_file("tide", NEW);
+    MPI_Request request;
+    for (int index = 0; index < COUNT; index++)
+        numbers[index] = index * size + rank;
+    interleave(file);
+    OK(MPI_File_iwrite_all(file, numbers, COUNT / 2, MPI_INT, &request));
+    OK(MPI_File_iwrite(file, numbers + COUNT / 2, COUNT / 2, MPI_INT, &request));
+    OK(MPI_Request_free(&request));
+}
+
+static _Thread_local bool is_main_thread;
+
+static void add_on_main_thread(void *in, void *sums, int *count, MPI_Datatype *type) {
+    CHECK(is_main_thread && *type == MPI_INT, "a thread of the library's has run the operation");
+    for (int index = 0; index < *count; index++)
+        ((int *)sums)[index] += ((int *)in)[index];
+}
+
+/* While rank 0 sleeps, its file's thread waits for the others' writes, and their terms of the sum arrive. */
+static void user_operation(void) {
+    MPI_File file = open_file("tide", NEW);
+    MPI_Request requests[2];
+    MPI_Op add;
+    int sum;
+    is_main_thread = true;
+    MPI_Op_create(add_on_main_thread, 1, &add);
+    if (rank != 0)
+        usleep(100000);
+    OK(MPI_Iallreduce(&size, &sum, 1, MPI_INT, add, WORLD, &requests[0]));
+    if (rank != 0)
+        usleep(100000);
+    OK(MPI_File_iwrite_at_all(file, 4 * rank, &rank, 1, MPI_INT, &requests[1]));
+    usleep(400000);
+    OK(MPI_Waitall(2, requests, MPI_STATUSES_IGNORE));
+    CHECK(sum == size * size, "the sum is %d", sum);
+    OK(MPI_File_close(&file));
+}
+
+/* Each rank seems to have a kernel of its own. */
+static void several_machines(void) {
+    MPI_File file;
+    expect_text(MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file), MPI_ERR_UNSUPPORTED_OPERATION, "several machines", "/tide");
+    file = open_file("tide", MPI_MODE_RDONLY);
     OK(MPI_File_close(&file));
 }
 
@@ -354,6 +445,7 @@ static void left_out(void) {
 
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
+                                 CASE(illegal_views), CASE(unclosed), CASE(user_operation), CASE(several_machines),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
                                  CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));

@@ -64,6 +64,34 @@ fn nonblocking_calls_wait_neither_for_other_ranks_nor_for_each_other() {
 }
 
 #[test]
+fn a_view_that_descends_or_would_overwrite_itself_is_refused() {
+    passes("illegal_views", &["1x1", "2,1"]);
+}
+
+#[test]
+fn finalize_waits_for_the_writes_to_a_file_that_was_never_closed() {
+    for layout in ["1x1", "2,1"] {
+        let (job, folder) = job("unclosed", layout);
+        let ints = (job.run().assert_passed() << 18) as i32;
+        let written = std::fs::read(folder.path().join("tide")).unwrap();
+        assert!(written.into_iter().eq((0..ints).flat_map(i32::to_ne_bytes)), "{layout}");
+    }
+}
+
+#[test]
+fn the_thread_of_a_file_runs_no_users_operation() {
+    passes("user_operation", &["1x2", "2x1"]);
+}
+
+#[test]
+fn several_machines_may_only_read_a_file_that_is_not_on_a_parallel_file_system() {
+    let program = Program::test("files");
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/programs/own_boot_id.sh");
+    let arguments = format!("--map-root-user --mount {script} {} several_machines", program.path().display());
+    in_folder(Program::at("unshare").job(&arguments).layout("2x1")).0.run().assert_passed();
+}
+
+#[test]
 fn each_fortran_binding_has_files_and_sections_are_converted() {
     let program = Program::fortran("files-fortran", "tests/fortran/check.f90 tests/fortran/files.f90");
     in_folder(program.job("").layout("2,1")).0.run().assert_passed();

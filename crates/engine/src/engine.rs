@@ -562,8 +562,12 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Work for one of the program's own threads, to be run while others may use the engine.
+    /// `is_program_thread` is asked only if there is some.
     #[inline]
-    pub fn next_upcall(&mut self) -> Option<Arc<Upcall<F::Region>>> {
+    pub fn next_upcall(&mut self, is_program_thread: fn() -> bool) -> Option<Arc<Upcall<F::Region>>> {
+        if self.worker.upcalls.is_empty() || !is_program_thread() {
+            return None;
+        }
         self.worker.upcalls.pop_front()
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use shoal::datatype::Signature;
 use shoal_os::Region;
 
-use crate::error::{Result, fail};
+use crate::error::{Error, ErrorKind, Result, fail};
 use crate::view::{Representation, View};
 
 /// Which way data moves.
@@ -57,12 +57,16 @@ impl Access {
     pub(crate) fn new(view: Arc<View>, start_etypes: u64, buffer: Buffer) -> Result<Self> {
         let bytes = buffer.etypes(&view)? * view.etype_bytes;
         let positions = view.positions(start_etypes, bytes)?;
+        if buffer.direction == Direction::Write {
+            view.check_disjoint(&positions)?;
+        }
         let stored = match view.representation {
             Representation::Native => buffer.region.clone(),
             Representation::External32 => Region::zeroed(bytes as usize),
         };
         if (view.representation, buffer.direction) == (Representation::External32, Direction::Write) {
-            buffer.signature.encode(buffer.count, &buffer.region, &stored);
+            let encoded = buffer.signature.encode(buffer.count, &buffer.region, &stored);
+            encoded.map_err(|cause| Error::File(ErrorKind::Conversion, cause.to_string()))?;
         }
         Ok(Self { view, positions, stored, buffer })
     }

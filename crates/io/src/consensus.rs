@@ -25,7 +25,7 @@ pub struct Consensus<'a> {
 impl<'a> Consensus<'a> {
     /// `call` is a name, with any arguments that must be the same on all ranks.
     pub fn new(comm: &'a Comm, call: impl Hash) -> Self {
-        Self { comm, digest: BuildHasherDefault::<DefaultHasher>::default().hash_one(call) }
+        Self { comm, digest: digest(call) }
     }
 
     /// Gives `own` back, unless any rank has an error.
@@ -79,6 +79,11 @@ impl<'a> Consensus<'a> {
         let (kind, text): (ErrorKind, &str) = postcard::from_bytes(&account).expect("all run one build");
         Ok(Error::File(kind, format!("on rank {root}: {text}")))
     }
+}
+
+/// A hash that is the same on every rank.
+pub fn digest(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(value)
 }
 
 fn reduce<const N: usize>(

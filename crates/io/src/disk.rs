@@ -10,6 +10,7 @@ use rustix::fs::{FallocateFlags, OFlags};
 use shoal_os::Region;
 
 use crate::error::{Error, Result, fail};
+use crate::file_system::FileSystem;
 use crate::lock;
 
 /// How a file is opened.
@@ -29,6 +30,7 @@ pub struct Disk {
     file: fs::File,
     /// Absolute, since the program may change its directory.
     pub path: PathBuf,
+    pub file_system: FileSystem,
     /// Whether this rank has changed the file since its last sync.
     is_dirty: AtomicBool,
     /// Whether this rank may have made the file's name, and has yet to sync the directory.
@@ -59,7 +61,8 @@ impl Disk {
                 return Err(rustix::io::Errno::ISDIR.into());
             }
             let [is_dirty, is_new] = [mode.create; 2].map(AtomicBool::new);
-            Ok(Self { file, path: path::absolute(path)?, is_dirty, is_new, last_sync: Mutex::new(Ok(())) })
+            let (path, file_system) = (path::absolute(path)?, FileSystem::of(&file)?);
+            Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())) })
         };
         open().map_err(|cause| Error::of_system(&cause, "open", path))
     }

@@ -27,6 +27,7 @@ pub enum ErrorKind {
     AccessMode,
     Argument,
     BadFile,
+    Conversion,
     FileExists,
     FileInUse,
     Io,

@@ -1,4 +1,4 @@
-//! Files that the ranks of a communicator share: MPI-IO on any POSIX file system.
+//! Files that the ranks of a communicator share: MPI-IO.
 //!
 //! Each rank sees a [`File`] through a [`View`], as one stream of bytes. A read or write is first
 //! [prepared](File::prepare), which checks it and moves the file pointer. The resulting [`Access`] is then carried out
@@ -13,6 +13,7 @@ mod consensus;
 mod disk;
 mod error;
 mod file;
+mod file_system;
 mod hints;
 mod independent;
 mod limits;

@@ -32,5 +32,5 @@ pub const LOCK_PAUSES: [Duration; 2] = [Duration::from_micros(20), Duration::fro
 /// How long a rank that finds a lock abandoned waits to hear who has failed. It is less than the promised 10 seconds.
 pub const ABANDONED_LOCK_TIMEOUT: Duration = Duration::from_secs(9);
 
-/// The stack of a file's thread. It is as large as a program's, since any thread in a call may run a user's operation.
-pub const STACK_BYTES: usize = 8 << 20;
+/// The stack of a file's thread, which drives the engine in a collective call.
+pub const STACK_BYTES: usize = 2 << 20;

@@ -59,6 +59,8 @@ pub struct View {
     extent_bytes: u64,
     /// From the start of one filetype to the end of its data.
     reach_bytes: u64,
+    /// Whether the data of one filetype reaches beyond the start of the next one's.
+    filetypes_overlap: bool,
     pub(crate) representation: Representation,
 }
 
@@ -66,27 +68,51 @@ pub struct View {
 impl Default for View {
     fn default() -> Self {
         let (shape, representation) = (Shape::dense(1), Representation::Native);
-        Self { displacement: 0, etype_bytes: 1, shape, extent_bytes: 1, reach_bytes: 1, representation }
+        Self {
+            displacement: 0,
+            etype_bytes: 1,
+            shape,
+            extent_bytes: 1,
+            reach_bytes: 1,
+            filetypes_overlap: false,
+            representation,
+        }
     }
 }
 
 impl View {
     /// Checks the arguments of `MPI_File_set_view`.
-    pub fn new(etype: &Typemap, filetype: &Typemap, representation: Representation) -> Result<Self> {
+    pub fn new(
+        etype: &Typemap,
+        filetype: &Typemap,
+        representation: Representation,
+        is_writable: bool,
+    ) -> Result<Self> {
+        check_displacements("etype", etype, is_writable)?;
+        check_displacements("filetype", filetype, is_writable)?;
         let (etype_bytes, (shape, extent)) =
             (representation.bytes_of(etype), representation.lay_out(filetype)?);
         if etype_bytes == 0 || !shape.bytes().is_multiple_of(etype_bytes) {
             fail!(Type, "a filetype of {} bytes is not made of etypes of {etype_bytes}", shape.bytes());
         }
-        if shape.bytes() > 0 && (filetype.true_lower_bound() < 0 || extent < 0) {
-            fail!(Type, "the filetype has a negative displacement or extent");
+        if shape.bytes() > 0 && extent < 0 {
+            fail!(Type, "the filetype has a negative extent");
         }
         let reach_bytes = match shape.is_dense() {
             true => shape.bytes() as u64,
             false => (filetype.true_lower_bound() + filetype.true_extent_bytes()) as u64,
         };
         let (etype_bytes, extent_bytes) = (etype_bytes as u64, extent as u64);
-        Ok(Self { displacement: 0, etype_bytes, shape, extent_bytes, reach_bytes, representation })
+        let filetypes_overlap = filetype.true_extent_bytes() > filetype.extent_bytes();
+        Ok(Self {
+            displacement: 0,
+            etype_bytes,
+            shape,
+            extent_bytes,
+            reach_bytes,
+            filetypes_overlap,
+            representation,
+        })
     }
 
     pub(crate) fn displaced(self, displacement: u64) -> Self {
@@ -110,6 +136,22 @@ impl View {
             fail!(Argument, "the view has no room for {bytes} bytes at offset {etypes}");
         }
         Ok(start..start + bytes)
+    }
+
+    /// Fails if a write of `positions` could meet itself. Programs often give a careless extent to a filetype that they use once.
+    pub(crate) fn check_disjoint(&self, positions: &Range<u64>) -> Result {
+        let filetype_at = |position| position / self.shape.bytes() as u64;
+        if self.filetypes_overlap
+            && !positions.is_empty()
+            && filetype_at(positions.start) != filetype_at(positions.end - 1)
+        {
+            fail!(
+                Io,
+                "the write repeats a filetype whose data is longer than its extent of {} bytes",
+                self.extent_bytes
+            );
+        }
+        Ok(())
     }
 
     /// The offset at which an etype of the stream starts.
@@ -146,4 +188,23 @@ impl View {
         let positions = positions.start as usize..positions.end as usize;
         self.shape.walk_tiled(self.displacement as isize, self.extent_bytes as isize, positions, visit);
     }
+}
+
+/// MPI's rules for the types of a view. The error's class is the one that ROMIO gives.
+fn check_displacements(name: &str, datatype: &Typemap, is_writable: bool) -> Result {
+    // Runs may overlap in a file that is only read, but none may start before the one before it.
+    let least_step = |runs: Runs| if is_writable { runs.bytes as isize } else { 0 };
+    let (shape, mut least_start, mut is_legal) = (datatype.shape(), 0, true);
+    shape.walk_tiled(0, 0, 0..shape.bytes(), |runs| {
+        let first = runs.address as isize;
+        is_legal &= first >= least_start && (runs.count == 1 || runs.stride >= least_step(runs));
+        least_start = first + (runs.count as isize - 1) * runs.stride + least_step(runs);
+    });
+    if !is_legal {
+        fail!(
+            Io,
+            "the {name}'s displacements are negative, decrease, or overlap in a file that is open for writing"
+        );
+    }
+    Ok(())
 }

@@ -19,7 +19,13 @@ pub unsafe fn nullable<'a, T>(pointer: *mut T) -> Option<&'a Cell<T>> {
 #[inline]
 pub unsafe fn required<'a, T>(pointer: *mut T, name: &str) -> Result<&'a Cell<T>> {
     // SAFETY: the module's condition.
-    match unsafe { nullable(pointer) } {
+    present(unsafe { nullable(pointer) }, name)
+}
+
+/// Refuses a null pointer that [`nullable`] has let through.
+#[inline]
+pub fn present<'a, T>(pointer: Option<&'a Cell<T>>, name: &str) -> Result<&'a Cell<T>> {
+    match pointer {
         Some(cell) => Ok(cell),
         None => fail!(ERR_ARG, "{name} is a null pointer"),
     }

@@ -1,5 +1,6 @@
 //! System calls on processes and threads that have no safe wrapper elsewhere.
 
+use std::cell::Cell;
 use std::mem::{self, MaybeUninit};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize};
@@ -12,6 +13,10 @@ use crate::limits::{EXTENDED_WRITER_TIMEOUT, LIBRARY_THREADS};
 /// The kernel's numbers for the library's own threads, with 0 for a free place.
 static THREAD_IDS: [AtomicI32; LIBRARY_THREADS] = [const { AtomicI32::new(0) }; LIBRARY_THREADS];
 static IS_WRITER_TIMEOUT_EXTENDED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_PROGRAM_THREAD: Cell<bool> = const { Cell::new(true) };
+}
 
 /// A range of addresses, laid out as the kernel's `iovec`.
 #[derive(Clone, Copy)]
@@ -104,6 +109,7 @@ pub fn spawn_library_thread(
     let counted = move || {
         let id = rustix::thread::gettid().as_raw_nonzero().get();
         THREAD_IDS.iter().any(|place| place.compare_exchange(0, id, Relaxed, Relaxed).is_ok());
+        IS_PROGRAM_THREAD.set(false);
         body();
         disown_this_thread();
     };
@@ -111,8 +117,14 @@ pub fn spawn_library_thread(
     with_signals_blocked(|| builder.spawn(counted)).map_err(explain_no_thread)
 }
 
+/// Whether the calling thread is the program's, and so may run the program's functions.
+pub fn is_program_thread() -> bool {
+    IS_PROGRAM_THREAD.get()
+}
+
 /// From now on the calling thread counts as the program's.
 pub(crate) fn disown_this_thread() {
+    IS_PROGRAM_THREAD.set(true);
     let id = rustix::thread::gettid().as_raw_nonzero().get();
     if let Some(place) = THREAD_IDS.iter().find(|place| place.load(Relaxed) == id) {
         place.store(0, Relaxed);

@@ -15,6 +15,7 @@ use crate::background::Queue;
 use crate::consensus::{Consensus, NOTHING};
 use crate::disk::{self, Disk, Mode};
 use crate::error::{Error, Result};
+use crate::file_system::check_coherent;
 use crate::hints::{Hints, Tuning};
 use crate::lock;
 use crate::sidecar::{SharedPointer, Sidecar};
@@ -64,6 +65,9 @@ impl File {
         let name = (least_inode != !not_most_inode).then_some(&disk.path);
         let hints = Hints { stripe_bytes: hints.stripe_bytes.or(Some(metadata.blksize())), ..hints };
         let tuning = Tuning::DEFAULT.with(Ok(hints), &Consensus::new(&comm, ("open", name)))?;
+        if mode.write {
+            check_coherent(&consensus, &disk, &metadata)?;
+        }
 
         let pointer = if mode.append { bytes } else { 0 };
         let shared = SharedPointer::new(pointer);
@@ -75,7 +79,7 @@ impl File {
     /// Collective. Syncs the file, or deletes it if its mode says so. Nothing but dropping it may follow.
     pub fn close(&self) -> Result {
         let consensus = self.begin("close");
-        let synced = consensus.check(if self.mode.delete_on_close { Ok(()) } else { self.disk.sync() });
+        let synced = consensus.check(self.flush());
         let removed = self.on_first_rank(&consensus, || {
             self.sidecar.remove();
             if self.mode.delete_on_close { disk::delete(&self.disk.path) } else { Ok(()) }
@@ -86,6 +90,12 @@ impl File {
     /// Collective. What any rank has written survives a loss of power once this has succeeded.
     pub fn sync(&self) -> Result {
         self.begin("sync").check(self.disk.sync())
+    }
+
+    /// This rank's own part of closing: waits for its nonblocking calls, and syncs what it has written.
+    pub fn flush(&self) -> Result {
+        self.drain();
+        if self.mode.delete_on_close { Ok(()) } else { self.disk.sync() }
     }
 
     /// Stands in for any collective call, which then fails on the other ranks with `error`.
@@ -180,9 +190,13 @@ impl File {
 
     /// Begins a blocking collective call, once the nonblocking calls before it have ended.
     fn begin(&self, call: impl std::hash::Hash) -> Consensus<'_> {
+        self.drain();
+        Consensus::new(&self.comm, call)
+    }
+
+    fn drain(&self) {
         self.independent.drain();
         self.collective.drain();
-        Consensus::new(&self.comm, call)
     }
 
     /// Has rank 0 make a change for all.

@@ -24,7 +24,8 @@ pub fn pack<P: Number + TryFrom<usize>>(
 ) -> Result {
     let data = comm::get(comm).and(get(datatype))?.input(input, count)?;
     advance((packed, size, position), data.len(), Address::output, |space| {
-        data.copy_to(0, space, 0, data.len())
+        data.copy_to(0, space, 0, data.len());
+        Ok(())
     })
 }
 
@@ -39,7 +40,8 @@ pub fn unpack<P: Number + TryFrom<usize>>(
 ) -> Result {
     let space = comm::get(comm).and(get(datatype))?.output(output, count)?;
     advance((packed, size, position), space.len(), Address::input, |data| {
-        data.copy_to(0, &space, 0, data.len())
+        data.copy_to(0, &space, 0, data.len());
+        Ok(())
     })
 }
 
@@ -61,7 +63,9 @@ pub fn pack_external<P: Number + TryFrom<usize>>(
     let (data, signature) = (get(datatype)?.input(input, count)?, typemap(datatype)?.signature());
     let (place, bytes) =
         ((packed, size.value() as Count, position), external_bytes(format, count, datatype)?);
-    advance(place, bytes, Address::output, |space| signature.encode(count as usize, &data, space))
+    advance(place, bytes, Address::output, |space| {
+        signature.encode(count as usize, &data, space).or_else(|cause| fail!(ERR_CONVERSION, "{cause}"))
+    })
 }
 
 pub fn unpack_external<P: Number + TryFrom<usize>>(
@@ -76,7 +80,10 @@ pub fn unpack_external<P: Number + TryFrom<usize>>(
     let (space, signature) = (get(datatype)?.output(output, count)?, typemap(datatype)?.signature());
     let (place, bytes) =
         ((packed, size.value() as Count, position), external_bytes(format, count, datatype)?);
-    advance(place, bytes, Address::input, |data| signature.decode(count as usize, data, &space))
+    advance(place, bytes, Address::input, |data| {
+        signature.decode(count as usize, data, &space);
+        Ok(())
+    })
 }
 
 pub fn pack_external_size<S: Span>(format: Text, count: Count, datatype: Datatype, size: &Cell<S>) -> Result {
@@ -96,7 +103,7 @@ fn advance<P: Number + TryFrom<usize>>(
     (packed, size, position): (Address, Count, &Cell<P>),
     bytes: usize,
     region: fn(Address, usize) -> Result<Region>,
-    work: impl FnOnce(&Region),
+    work: impl FnOnce(&Region) -> Result,
 ) -> Result {
     let (Ok(size), Ok(start)) = (usize::try_from(size), usize::try_from(position.get().value())) else {
         fail!(ERR_ARG, "the size or the position is negative");
@@ -104,7 +111,7 @@ fn advance<P: Number + TryFrom<usize>>(
     let Some(end) = P::try_from(start + bytes).ok().filter(|_| start + bytes <= size) else {
         fail!(ERR_TRUNCATE, "{bytes} bytes at position {start} do not fit in a packed buffer of {size}");
     };
-    work(&region(packed, start + bytes)?.slice(start, bytes));
+    work(&region(packed, start + bytes)?.slice(start, bytes))?;
     position.set(end);
     Ok(())
 }

@@ -97,9 +97,10 @@ pub fn finalize() -> Result {
     }
     // Libraries clean up in these callbacks, with all of MPI. The others wait for this rank even if one fails.
     let deleted = attribute::delete_all(COMM_SELF).and_then(|()| attribute::delete_all(COMM_WORLD));
+    let flushed = crate::io::flush_unclosed();
     FINALIZED.store(true, Ordering::Relaxed);
     job.finalize(|result| {
-        result.map_err(Error::from).and_then(|()| unchecked::check()).map_err(end_if_fatal)
+        result.map_err(Error::from).and(flushed).and_then(|()| unchecked::check()).map_err(end_if_fatal)
     })?;
     deleted
 }

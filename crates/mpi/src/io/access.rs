@@ -14,7 +14,7 @@ use crate::error::{Result, fail};
 use crate::guard::lock;
 use crate::p2p::status::StatusOut;
 use crate::request::{self, Blocking, Continuation, Kind};
-use crate::{comm, datatype};
+use crate::{argument, comm, datatype};
 
 /// Who makes a call.
 #[derive(Clone, Copy, PartialEq)]
@@ -101,21 +101,25 @@ impl FileRequest {
     }
 }
 
-impl Completion for &Cell<Request> {
+impl Completion for Option<&Cell<Request>> {
+    fn check(&self, _: &OpenFile) -> Result {
+        argument::present(*self, "request").map(drop)
+    }
+
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result {
         let (job, moved) = (init::get()?, Arc::<OnceLock<_>>::default());
-        let (start_grequest, kind) = (
+        let (pending, kind) = (
             job.start_grequest(),
             Kind::File(Box::new(FileRequest { file: file.clone(), moved: moved.clone() })),
         );
-        let registered =
-            request::register(comm::get(COMM_SELF)?, Some(start_grequest), Continuation::Nothing, kind);
+        let registered = request::register(comm::get(COMM_SELF)?, Some(pending), Continuation::Nothing, kind);
         let result = moved.clone();
         let done = move |moved| {
             result.get_or_init(|| moved);
-            job.fulfil(start_grequest);
+            job.fulfil(pending);
         };
-        self.set(if participants == All { file.or_decline(registered) } else { registered }?);
+        let request = argument::present(self, "request")?;
+        request.set(if participants == All { file.or_decline(registered) } else { registered }?);
         let started = match participants {
             All => file.raw.start_all(access, done.clone()),
             Alone => file.raw.start(access, done.clone()),

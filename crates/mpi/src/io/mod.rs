@@ -20,8 +20,9 @@ use crate::comm::group;
 use crate::env::info;
 use crate::error::errhandler::{Handled, Slot};
 use crate::error::{Error, Result, fail};
+use crate::guard::lock;
 use crate::handle::Table;
-use crate::{comm, guard};
+use crate::{argument, comm, guard};
 
 /// ROMIO takes these before a name as a choice of driver, and programs are written for that.
 const DRIVER_PREFIXES: [&str; 4] = ["ufs:", "nfs:", "lustre:", "gpfs:"];
@@ -37,6 +38,7 @@ pub struct OpenFile {
 }
 
 static FILES: Table<File, Arc<OpenFile>> = Table::new(ERR_FILE);
+static UNCLOSED: Mutex<Vec<Arc<shoal_io::File>>> = Mutex::new(Vec::new());
 
 pub fn get<'call>(file: File) -> Result<&'call Arc<OpenFile>> {
     // SAFETY: by the caller's contract no other thread closes it, and no call keeps the reference.
@@ -58,11 +60,12 @@ impl OpenFile {
     }
 }
 
-const CLASSES: [(ErrorKind, c_int); 15] = [
+const CLASSES: [(ErrorKind, c_int); 16] = [
     (ErrorKind::Access, ERR_ACCESS),
     (ErrorKind::AccessMode, ERR_AMODE),
     (ErrorKind::Argument, ERR_ARG),
     (ErrorKind::BadFile, ERR_BAD_FILE),
+    (ErrorKind::Conversion, ERR_CONVERSION),
     (ErrorKind::FileExists, ERR_FILE_EXISTS),
     (ErrorKind::FileInUse, ERR_FILE_IN_USE),
     (ErrorKind::Io, ERR_IO),
@@ -121,25 +124,45 @@ fn unsigned(number: Offset, name: &str) -> Result<u64> {
     u64::try_from(number).or_else(|_| fail!(ERR_ARG, "the {name} {number} is negative"))
 }
 
-pub fn file_open(comm: Comm, name: Text, access_mode: c_int, info: Info, handle: &Cell<File>) -> Result {
-    handle.set(FILE_NULL);
+pub fn file_open(
+    comm: Comm,
+    name: Text,
+    access_mode: c_int,
+    info: Info,
+    handle: Option<&Cell<File>>,
+) -> Result {
+    if let Some(handle) = handle {
+        handle.set(FILE_NULL);
+    }
     guard::check_communicator(comm)?;
-    let arguments = path(name).and_then(|path| Ok((path, mode(access_mode)?, hints::read(info)?)));
-    let given = arguments.as_ref().map(|(path, mode, hints)| (&**path, *mode, *hints));
+    let arguments = path(name).and_then(|path| {
+        Ok((path, mode(access_mode)?, hints::read(info)?, argument::present(handle, "fh")?))
+    });
+    let given = arguments.as_ref().map(|(path, mode, hints, _)| (&**path, *mode, *hints));
     let opened = shoal_io::File::open(comm::get_intra(comm)?, given.map_err(for_other_ranks));
-    arguments?;
+    let (.., handle) = arguments?;
     let (raw, errhandler) = (Arc::new(opened?), Slot::new(FILE_NULL.slot()?.get()));
     let (view, split) = (Mutex::new(Described::of_new_file()?), Mutex::default());
+    lock(&UNCLOSED).push(raw.clone());
     let make = |handle| Arc::new(OpenFile { raw, handle, errhandler, access_mode, view, split });
     handle.set(FILES.insert_named(make)?);
     Ok(())
 }
 
 /// The handle is freed even if the call fails.
-pub fn file_close(handle: &Cell<File>) -> Result {
+pub fn file_close(handle: Option<&Cell<File>>) -> Result {
+    let handle = argument::present(handle, "fh").map_err(guard::out_of_step)?;
     let file = FILES.remove(handle.get())?;
     handle.set(FILE_NULL);
+    lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
     file.raw.close().map_err(|error| Error::from(error).on_file(file))
+}
+
+/// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.
+pub fn flush_unclosed() -> Result {
+    let files = std::mem::take(&mut *lock(&UNCLOSED));
+    let flushed: Vec<_> = files.iter().map(|file| file.flush()).collect();
+    Ok(flushed.into_iter().collect::<shoal_io::Result>()?)
 }
 
 pub fn file_delete(name: Text, hints: Info) -> Result {

@@ -59,7 +59,9 @@ pub fn file_set_view(
                 "the representation {name:?} is not native, internal or external32"
             );
         };
-        let view = View::new(datatype::typemap(etype)?, datatype::typemap(filetype)?, representation)?;
+        let is_writable = file.access_mode & MODE_RDONLY == 0;
+        let view =
+            View::new(datatype::typemap(etype)?, datatype::typemap(filetype)?, representation, is_writable)?;
         let (etype, filetype) = (Saved::new(etype)?, Saved::new(filetype)?);
         Ok((
             displacement,

@@ -1,5 +1,7 @@
 //! MPI's portable format, external32: big-endian, with sizes that the standard fixes.
 
+use std::cell::Cell;
+
 use shoal_os::Region;
 
 use super::Signature;
@@ -33,6 +35,13 @@ pub enum Encoding {
     Extended,
 }
 
+/// An integer is too large for its size in external32.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "a value does not fit external32, which has 4 bytes for a long and 2 for a wchar_t; use a type such as MPI_INT64_T"
+)]
+pub struct OutOfRange;
+
 impl Scalar {
     /// The native size.
     pub const fn bytes(self) -> usize {
@@ -50,6 +59,17 @@ impl Scalar {
         }
     }
 
+    /// Whether encoding keeps the word's value.
+    fn fits(self, native: &[u8]) -> bool {
+        let (kept, dropped) = native.split_at(self.external_word_bytes());
+        dropped.iter().all(|&byte| byte == self.padding(kept[kept.len() - 1]))
+    }
+
+    /// What extends a word whose most significant byte is `highest`.
+    fn padding(self, highest: u8) -> u8 {
+        if self.encoding == Encoding::SignedHalf && (highest as i8) < 0 { u8::MAX } else { 0 }
+    }
+
     fn encode(self, native: &[u8], external: &mut [u8]) {
         let mut word = [0; WORD_BYTES];
         word[..native.len()].copy_from_slice(native);
@@ -59,8 +79,7 @@ impl Scalar {
     }
 
     fn decode(self, external: &[u8], native: &mut [u8]) {
-        let is_negative = self.encoding == Encoding::SignedHalf && (external[0] as i8) < 0;
-        let mut word = [if is_negative { u8::MAX } else { 0 }; WORD_BYTES];
+        let mut word = [self.padding(external[0]); WORD_BYTES];
         word[WORD_BYTES - external.len()..].copy_from_slice(external);
         let word = u128::from_be_bytes(word);
         let word = if self.encoding == Encoding::Extended { extended(word) } else { word };
@@ -72,9 +91,14 @@ const _: () = assert!(cfg!(target_endian = "little"), "native words are read as 
 
 impl Signature {
     /// Converts `count` of this from packed native data to external32.
-    pub fn encode(&self, count: usize, native: &Region, external: &Region) {
+    pub fn encode(&self, count: usize, native: &Region, external: &Region) -> Result<(), OutOfRange> {
         let sizes = |scalar: Scalar| (scalar.word_bytes, scalar.external_word_bytes());
-        self.convert(count, (native, external), sizes, Scalar::encode);
+        let all_fit = Cell::new(true);
+        self.convert(count, (native, external), sizes, |scalar, native, external| {
+            all_fit.set(all_fit.get() && scalar.fits(native));
+            scalar.encode(native, external);
+        });
+        if all_fit.get() { Ok(()) } else { Err(OutOfRange) }
     }
 
     /// The reverse of [`encode`](Self::encode).

@@ -15,7 +15,7 @@ use std::ops::Range;
 use shoal_os::{Element, Shape, ShapeBuilder};
 
 pub use self::array::{Cut, Dimension};
-pub use self::external::{Encoding, Scalar};
+pub use self::external::{Encoding, OutOfRange, Scalar};
 pub use self::signature::Signature;
 
 /// A datatype.

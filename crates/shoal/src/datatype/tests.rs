@@ -153,7 +153,7 @@ proptest! {
 fn assert_converts(typemap: &Typemap, count: usize, native: &[u8], external: &[u8]) {
     let [first, second, third] = [native, external, native].map(|bytes| Region::zeroed(bytes.len()));
     first.write(0, native);
-    typemap.signature().encode(count, &first, &second);
+    typemap.signature().encode(count, &first, &second).expect("the values fit");
     typemap.signature().decode(count, &second, &third);
     assert_eq!(second.to_vec(0, second.len()), external);
     assert_eq!(third.to_vec(0, third.len()), native);

@@ -150,7 +150,7 @@ impl Runtime {
         state.engine.fabric().recorder().count_poll();
         self.answer_summons(&mut state);
         let should_yield = state.pass(None);
-        if let Some(upcall) = state.engine.next_upcall() {
+        if let Some(upcall) = state.engine.next_upcall(shoal_os::process::is_program_thread) {
             state = self.run_upcall(state, &upcall);
         }
         // Polls may be far apart, so counting passes would not do.
@@ -254,7 +254,7 @@ impl Runtime {
                 State::leave(state);
                 return result;
             }
-            if let Some(upcall) = state.engine.next_upcall() {
+            if let Some(upcall) = state.engine.next_upcall(shoal_os::process::is_program_thread) {
                 state = self.run_upcall(state, &upcall);
                 continue;
             }
