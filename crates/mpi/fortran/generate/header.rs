@@ -2,6 +2,7 @@
 //! `gfortran.specs` picks the one with interfaces if it can, so that buffers come with descriptors.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
+//! No variable can be named after an intrinsic that the header calls, so it avoids `kind`, `min` and `abs` for rarer ones.
 
 use crate::constants::{PROMOTIONS, PROMOTIONS_WITHOUT_DESCRIPTORS, common, particular};
 use crate::module::choice_buffer;
@@ -20,8 +21,8 @@ const MPIF_FUNCTIONS: [&str; 4] = [
 
 /// Under `-fdefault-integer-8`, `-freal-8-real-4` and the like, these have no valid kind, and the compiler's error points at them.
 const REQUIREMENTS: [&str; 2] = [
-    "integer(8-kind(1)), parameter :: MPI_NEEDS_4_BYTE_INTEGERS = 0",
-    "integer(4-9*abs(kind(1._8)-8)), parameter :: MPI_NEEDS_REAL_8 = 0",
+    "integer(36-bit_size(1)), parameter :: MPI_NEEDS_4_BYTE_INTEGERS=0",
+    "integer(maxexponent(1._8)-1020), parameter :: MPI_NEEDS_REAL_8=0",
 ];
 
 pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
