@@ -21,6 +21,7 @@
 # make mpi4py               a Python in build/python, with mpi4py built for this tree
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
+# make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
 # make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
@@ -35,6 +36,7 @@ SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 1
 	18800..18812 18900..18918 19000..19015 19100..19142 19300..19324 19400..19430 19500..19524 19700..19712 19800..19815 \
 	19900..19948 19950..19974 20000..20120 25000..25030 26000..26012 27000..27008 28000..28015 29000..29024
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
+SUITES ?= mpich pnetcdf hdf5 netcdf
 FUZZ_SECONDS ?= 60
 PROOF_GIB ?= 20
 GFORTRAN ?= gfortran
@@ -85,7 +87,7 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls compare compare-messages recorder-cost settings fft-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
+.PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget soak planted proofs forecast endurance fuzz lint clean
 .PHONY: test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
@@ -210,6 +212,17 @@ build/fft/built: | all mpi4py
 
 fft-tests: all build/fft/built
 	tests/fft/check.sh $(abspath $(STAGE) build/fft $(MPI4PY_FFT) build/python)
+
+IO_SUITE := cd build/io && PATH="$(abspath $(STAGE))/bin:$$PATH" ../../tests/io/suite.sh
+build/io/netcdf/built: build/io/hdf5/built build/io/pnetcdf/built
+build/io/%/built: | all
+	tests/install.sh io-tests
+	@mkdir -p build/io
+	$(IO_SUITE) build $*
+	@touch $@
+
+io-tests: all $(SUITES:%=build/io/%/built)
+	for suite in $(SUITES); do ($(IO_SUITE) check $$suite) || exit; done
 
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra

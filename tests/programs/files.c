@@ -284,6 +284,7 @@ static void user_operation(void) {
 /* Each rank seems to have a kernel of its own. */
 static void several_machines(void) {
     MPI_File file;
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN);
     expect_text(MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file), MPI_ERR_UNSUPPORTED_OPERATION, "several machines", "/tide");
     file = open_file("tide", MPI_MODE_RDONLY);
     OK(MPI_File_close(&file));

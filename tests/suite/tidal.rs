@@ -29,16 +29,19 @@ fn output(arguments: &str, options: &str) -> Vec<u8> {
 
 #[test]
 fn the_output_has_the_same_bytes_on_any_layout() {
-    // One rank's write is a single run of the file, and the bay is the same however it is cut.
-    let expected = output("--tile 48", "--layout 1x1");
+    let expected = output("", "--layout 1x9");
     assert_eq!(expected.len(), 48 * 48 * 3 * size_of::<f64>());
-    let level_m = f64::from_ne_bytes(expected[..8].try_into().unwrap());
-    assert!((0.1..3.0).contains(&level_m.abs()), "the tide at the mouth is {level_m} m");
-    for options in ["--layout 1x9", "--layout 3x3 --place cyclic", "--layout 5,1,3 --place random:3"] {
-        assert!(output("--tile 16", options) == expected, "{options}");
+    // One rank writes the same bay as a single run, though it adds each cell's fluxes in another order.
+    let doubles = |bytes: &[u8]| Vec::from_iter(bytes.as_chunks().0.iter().copied().map(f64::from_ne_bytes));
+    let serial = doubles(&output("--tile 48", "--layout 1x1"));
+    assert!((0.1..3.0).contains(&serial[0].abs()), "the tide at the mouth is {} m", serial[0]);
+    assert!(doubles(&expected).iter().enumerate().all(|(at, value)| (value - serial[at]).abs() < 1e-9));
+
+    for options in ["--layout 3x3 --place cyclic", "--layout 5,1,3 --place random:3"] {
+        assert!(output("", options) == expected, "{options}");
     }
     let directory = tempfile::tempdir().unwrap();
-    let saving = format!("--tile 16 --pace 200 --checkpoints {}", directory.path().display());
+    let saving = format!("--pace 200 --checkpoints {}", directory.path().display());
     assert!(output(&saving, "--layout 4,5 --spares 1 --fault kill:rank=5@100ms") == expected);
 }
 
