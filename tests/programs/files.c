@@ -340,7 +340,7 @@ static void full_disk(void) {
 
 /* Each rank writes to a file of its own, and looks at no code. */
 static void unchecked(void) {
-    enum { MISSING_FOLDER, FULL_DISK, AWAITED, FREED };
+    enum { MISSING_FOLDER, FULL_DISK, AWAITED, FREED, FORGOTTEN };
     MPI_File file;
     MPI_Request request;
     MPI_File_open(MPI_COMM_SELF, argument == MISSING_FOLDER ? "none/tide" : "/dev/full", NEW, MPI_INFO_NULL, &file);
@@ -352,7 +352,8 @@ static void unchecked(void) {
         MPI_Waitall(1, &request, MPI_STATUSES_IGNORE);
     if (argument == FREED)
         MPI_Request_free(&request);
-    MPI_File_close(&file);
+    if (argument != FORGOTTEN)
+        MPI_File_close(&file);
 }
 
 /* Tries what may fail, as HDF5 does, and does without. */

@@ -117,7 +117,7 @@ fn a_full_disk_is_an_error_on_every_rank_with_the_file_and_the_cause() {
 
 #[test]
 fn a_lost_write_that_the_program_never_checks_fails_the_job_and_says_why() {
-    for (way, cause) in ["No such file", "No space", "No space", "No space"].iter().enumerate() {
+    for (way, cause) in ["No such file", "No space", "No space", "No space", "No space"].iter().enumerate() {
         let run = job(&format!("unchecked {way}"), "2,1").0.run();
         let says_why = run.stderr.lines().any(|line| line.contains("MPI_Finalize") && line.contains(cause));
         assert!(!run.status.success() && says_why, "{run}");

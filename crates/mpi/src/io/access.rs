@@ -1,6 +1,7 @@
 //! Reads and writes. One function serves the blocking, the nonblocking and the split form of each.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use shoal_io::Direction::{self, Read, Write};
@@ -79,24 +80,25 @@ impl Immediate for Blocking {
     }
 }
 
-/// The result of a nonblocking read or write, in bytes. It is set before the request completes.
-pub type Moved = Arc<OnceLock<shoal_io::Result<usize>>>;
+/// The result of a nonblocking read or write.
+#[derive(Default)]
+pub struct Moved {
+    /// Set before the request completes.
+    pub bytes: OnceLock<shoal_io::Result<usize>>,
+    pub is_reported: AtomicBool,
+}
 
 /// What the request of a nonblocking read or write stands for.
 pub struct FileRequest {
     file: Arc<OpenFile>,
-    moved: Moved,
+    moved: Arc<Moved>,
 }
 
 impl FileRequest {
     #[cold]
-    pub fn free(&self) {
-        super::unchecked::keep_freed(self.moved.clone());
-    }
-
-    #[cold]
     pub fn report(&self, status: StatusOut) -> Result {
-        let moved = self.moved.get().expect("the request is complete").clone();
+        self.moved.is_reported.store(true, Relaxed);
+        let moved = self.moved.bytes.get().expect("the request is complete").clone();
         store(moved, status).map_err(|error| error.on_file(self.file.clone()))
     }
 }
@@ -107,7 +109,8 @@ impl Completion for Option<&Cell<Request>> {
     }
 
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result {
-        let (job, moved) = (init::get()?, Arc::<OnceLock<_>>::default());
+        let (job, moved) = (init::get()?, Arc::<Moved>::default());
+        super::unchecked::watch(moved.clone());
         let (pending, kind) = (
             job.start_grequest(),
             Kind::File(Box::new(FileRequest { file: file.clone(), moved: moved.clone() })),
@@ -115,7 +118,7 @@ impl Completion for Option<&Cell<Request>> {
         let registered = request::register(comm::get(COMM_SELF)?, Some(pending), Continuation::Nothing, kind);
         let result = moved.clone();
         let done = move |moved| {
-            result.get_or_init(|| moved);
+            result.bytes.get_or_init(|| moved);
             job.fulfil(pending);
         };
         let request = argument::present(self, "request")?;

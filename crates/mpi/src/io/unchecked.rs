@@ -4,7 +4,8 @@
 //! `MPI_SUCCESS`. It can see one set a handler for files, or ask for a code's class or text, as HDF5 and PnetCDF do.
 
 use std::ffi::c_int;
-use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use shoal::progress::ending::are_errors_fatal;
 
@@ -18,12 +19,12 @@ struct Unchecked {
     errors: Vec<(c_int, String)>,
     /// The text of the last open that failed, which explains a later use of its null handle.
     failed_open: Option<String>,
-    /// The results of freed requests, unless they are known to have succeeded.
-    freed: Vec<Moved>,
+    /// The results of requests, unless they are known to have succeeded or been reported.
+    requests: Vec<Arc<Moved>>,
 }
 
 static UNCHECKED: Mutex<Unchecked> =
-    Mutex::new(Unchecked { errors: Vec::new(), failed_open: None, freed: Vec::new() });
+    Mutex::new(Unchecked { errors: Vec::new(), failed_open: None, requests: Vec::new() });
 
 /// For an error that `call` returns under the default handler of files.
 pub fn keep(call: &str, error: &Error) {
@@ -42,13 +43,14 @@ pub fn keep(call: &str, error: &Error) {
     }
 }
 
-/// For a read or write whose request the program has freed, under any handler.
-pub fn keep_freed(moved: Moved) {
-    let freed = &mut lock(&UNCHECKED).freed;
-    if freed.len() == freed.capacity() {
-        freed.retain(|moved| !matches!(moved.get(), Some(Ok(_))));
+/// For a nonblocking read or write, under any handler. The program may free its request, or never wait for it.
+pub fn watch(moved: Arc<Moved>) {
+    let requests = &mut lock(&UNCHECKED).requests;
+    if requests.len() == requests.capacity() {
+        requests
+            .retain(|moved| !moved.is_reported.load(Relaxed) && !matches!(moved.bytes.get(), Some(Ok(_))));
     }
-    freed.push(moved);
+    requests.push(moved);
 }
 
 /// The program has looked at an error of this class.
@@ -58,7 +60,7 @@ pub fn acknowledge(class: c_int) {
 
 /// The error for `MPI_Finalize`, if any is left.
 pub fn check() -> Result {
-    let Unchecked { errors, freed, .. } = &*lock(&UNCHECKED);
+    let Unchecked { errors, requests, .. } = &*lock(&UNCHECKED);
     if let Some((class, text)) = errors.first() {
         fail!(
             *class,
@@ -66,8 +68,9 @@ pub fn check() -> Result {
              have it call MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_RETURN) first"
         );
     }
-    match freed.iter().find_map(|moved| moved.get()?.clone().err()) {
-        Some(error) => Err(Error::from(error).in_call("a freed request")),
+    let mut unreported = requests.iter().filter(|moved| !moved.is_reported.load(Relaxed));
+    match unreported.find_map(|moved| moved.bytes.get()?.clone().err()) {
+        Some(error) => Err(Error::from(error).in_call("a freed or forgotten request")),
         None => Ok(()),
     }
 }

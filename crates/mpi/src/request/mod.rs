@@ -325,12 +325,7 @@ pub fn request_free(request: &Cell<Request>) -> Result {
         request.set(REQUEST_NULL);
         return Ok(());
     }
-    let (raw, generalized) = inspect(handle, |pending| {
-        if let Kind::File(access) = &pending.kind {
-            access.free();
-        }
-        (pending.raw, Generalized::of(pending))
-    })?;
+    let (raw, generalized) = inspect(handle, |pending| (pending.raw, Generalized::of(pending)))?;
     raw.inspect(|&raw| job.detach(raw));
     request.set(REQUEST_NULL);
     generalized.map_or_else(|| unregister(handle), |generalized| generalized.abandon(handle))
