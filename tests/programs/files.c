@@ -302,6 +302,34 @@ static void sparse(void) {
     OK(MPI_File_close(&file));
 }
 
+/* Each rank's ints are followed by a hole, so that aggregators write through a mapping. The argument is how many it has. */
+static int write_with_holes(MPI_File file) {
+    for (int index = 0; index < argument; index++)
+        numbers[index] = 2 * (index * size + rank) + 1;
+    view_runs(file, 2 * rank + 1, 1, 2 * size);
+    return MPI_File_write_all(file, numbers, argument, MPI_INT, IGNORE);
+}
+
+static void many_holes(void) {
+    MPI_File file = open_file("tide", MPI_MODE_CREATE | MPI_MODE_WRONLY);
+    int total = 2 * size * argument, old = total / 3;
+    memset(numbers, -1, sizeof numbers);
+    OK(MPI_File_write_at_all(file, 0, numbers, rank == 0 ? old : 0, MPI_INT, IGNORE));
+    OK(write_with_holes(file));
+    OK(MPI_File_close(&file));
+    FILE *stream = fopen("tide", "r");
+    int index = 0;
+    for (int found; fread(&found, sizeof found, 1, stream); index++)
+        CHECK(found == (index % 2 ? index : index < old ? -1 : 0), "int %d is %d", index, found);
+    CHECK(index == total, "the file has %d ints", index);
+}
+
+static void many_holes_fill_the_disk(void) {
+    MPI_File file = open_file("tide", NEW);
+    expect_text(write_with_holes(file), MPI_ERR_NO_SPACE, "No space", "/tide");
+    OK(MPI_File_close(&file));
+}
+
 static long peak_bytes(void) {
     struct rusage usage;
     getrusage(RUSAGE_SELF, &usage);
@@ -447,6 +475,7 @@ static void left_out(void) {
 
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
+                                 CASE(many_holes), CASE(many_holes_fill_the_disk),
                                  CASE(illegal_views), CASE(unclosed), CASE(user_operation), CASE(several_machines),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
                                  CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes)};

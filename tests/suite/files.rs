@@ -1,6 +1,6 @@
 //! Files. Each job runs in a new folder.
 
-use shoal_tests::{Job, Program};
+use shoal_tests::{Job, Program, built};
 use tempfile::TempDir;
 
 use crate::SHAPES;
@@ -127,6 +127,20 @@ fn a_lost_write_that_the_program_never_checks_fails_the_job_and_says_why() {
 #[test]
 fn a_program_may_probe_for_files_or_ask_for_the_codes_of_its_writes() {
     passes("probes", &["2,1"]);
+}
+
+#[test]
+fn a_write_with_many_small_holes_keeps_what_they_hold() {
+    passes("many_holes 70001", &["1x2", "3,2"]);
+}
+
+#[test]
+fn a_write_with_many_small_holes_fails_on_every_rank_when_it_fills_the_disk() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/programs/small_disk.sh");
+    let (shoal, program) = (built("prefix/bin/shoal", "make"), Program::test("files"));
+    let launch = format!("{} run --layout 2,1 -- {}", shoal.display(), program.path().display());
+    let arguments = format!("--map-root-user --mount {script} {launch} many_holes_fill_the_disk 70001");
+    assert_eq!(in_folder(Program::at("unshare").job(&arguments)).0.run_alone().assert_passed(), 3);
 }
 
 #[test]

@@ -2,12 +2,14 @@
 
 use std::fs::{self, Metadata};
 use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::fs::{FallocateFlags, OFlags};
-use shoal_os::Region;
+use shoal_os::{MappedFile, Region};
 
 use crate::error::{Error, Result, fail};
 use crate::file_system::FileSystem;
@@ -80,6 +82,27 @@ impl Disk {
             bytes if bytes < data.len() => self.named("write", Err(io::ErrorKind::WriteZero.into())),
             _ => Ok(()),
         }
+    }
+
+    /// Has `write` change a stretch of the file through a mapping. Returns false if it cannot be mapped, or if `write` does.
+    /// Only a local file is mapped, since any other file system writes whole pages back, holes and all.
+    pub fn write_mapped(
+        &self,
+        offsets: Range<u64>,
+        write: impl FnOnce(&MappedFile) -> Result<bool>,
+    ) -> Result<bool> {
+        if !matches!(self.file_system, FileSystem::Local(_)) || !self.metadata()?.is_file() {
+            return Ok(false);
+        }
+        // The program may have opened it only for writing.
+        let reopened = fs::File::options()
+            .read(true)
+            .write(true)
+            .open(format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+        let Ok(mapped) = reopened.and_then(|file| MappedFile::new(file, offsets)) else { return Ok(false) };
+        let written = write(&mapped);
+        self.is_dirty.store(true, SeqCst);
+        written
     }
 
     /// Fills a dense region, or as much of it as lies before the end of the file. Returns the bytes read.

@@ -26,6 +26,12 @@ pub const SIEVED_HOLE_BYTES: u64 = 8 << 10;
 /// The most runs that one such read serves.
 pub const SIEVED_RUNS: usize = 1 << 16;
 
+/// A block goes through a mapping if it has so many runs, which pay for mapping it.
+pub const MIN_MAPPED_RUNS: usize = 64;
+
+/// Its runs must also start at most this far apart on average, since a page fault costs about as much as a write.
+pub const MAX_MAPPED_STRIDE_BYTES: usize = 2 << 10;
+
 /// The first and the longest pause between two tries for a lock on a file.
 pub const LOCK_PAUSES: [Duration; 2] = [Duration::from_micros(20), Duration::from_millis(10)];
 

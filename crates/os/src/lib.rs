@@ -13,6 +13,7 @@ mod hints;
 pub mod launch;
 pub mod life;
 mod limits;
+mod mapped_file;
 mod mapping;
 pub mod process;
 mod racy;
@@ -30,6 +31,7 @@ pub mod unwinding;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
+pub use mapped_file::MappedFile;
 pub use mapping::drop_with_pages;
 pub use racy::RaceFreedom;
 pub use reduction::{Element, Operation, Operator};

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use shoal_os::{Runs, scope};
+use shoal_os::{MappedFile, Runs, scope};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::check_whole;
 use super::coverage::Coverage;
 use crate::disk::Disk;
 use crate::error::Result;
+use crate::limits::{MAX_MAPPED_STRIDE_BYTES, MIN_MAPPED_RUNS};
 
 /// An entry of a list of runs: `count` runs of `bytes`, `stride` apart, from `start` in a block on.
 #[derive(Clone, Copy, FromBytes, Immutable, IntoBytes)]
@@ -72,12 +73,41 @@ impl Block {
 
     /// Writes what has been unpacked, and nothing between.
     pub fn write(&self, disk: &Disk, may_go_on: &dyn Fn() -> Result) -> Result {
-        scope(|scope| {
-            self.coverage.runs().try_for_each(|run| {
-                may_go_on()?;
-                disk.write(self.offset + run.start as u64, &scope.borrow(&self.bytes[run]))
-            })
-        })
+        let write_run = |run: Range<usize>| {
+            may_go_on()?;
+            scope(|scope| disk.write(self.offset + run.start as u64, &scope.borrow(&self.bytes[run])))
+        };
+        let span_bytes = self.span.len();
+        if self.coverage.runs().nth(MIN_MAPPED_RUNS.max(span_bytes / MAX_MAPPED_STRIDE_BYTES)).is_some() {
+            // A mapping cannot make the file longer. If it fails, the plain writes below find out why.
+            write_run(span_bytes - 1..span_bytes)?;
+            if disk.write_mapped(self.in_file(0..span_bytes), |mapped| self.copy_to(mapped, may_go_on))? {
+                return Ok(());
+            }
+        }
+        self.coverage.runs().try_for_each(write_run)
+    }
+
+    /// Returns whether all runs have been written.
+    fn copy_to(&self, mapped: &MappedFile, may_go_on: &dyn Fn() -> Result) -> Result<bool> {
+        let (mut runs, mut batch, mut packed) = (self.coverage.runs().peekable(), Vec::new(), Vec::new());
+        while runs.peek().is_some() {
+            batch.clear();
+            packed.clear();
+            for run in runs.by_ref().take(MappedFile::MAX_RUNS) {
+                packed.extend_from_slice(&self.bytes[run.clone()]);
+                batch.push(self.in_file(run));
+            }
+            may_go_on()?;
+            if mapped.write(&batch, &packed).is_err() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn in_file(&self, run: Range<usize>) -> Range<u64> {
+        self.offset + run.start as u64..self.offset + run.end as u64
     }
 
     pub fn read(&mut self, disk: &Disk) -> Result {
