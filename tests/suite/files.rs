@@ -158,6 +158,36 @@ fn a_rank_that_is_killed_or_paused_strands_no_lock() {
     loses_a_rank("lost_lock_holder");
 }
 
+/// Runs the cases side by side, since each waits for a silence. Each must leave the survivors' data under `name`.
+fn keeps_fresh_data(cases: &[&str], name: &str) {
+    let program = Program::test("file_fence");
+    let check = |case| {
+        let (job, folder) = in_folder(program.job(case).layout("2,1,1"));
+        job.run().assert_passed();
+        assert_eq!(std::fs::read(folder.path().join(name)).unwrap(), b"fresh", "{case}");
+    };
+    std::thread::scope(|scope| {
+        for &case in cases {
+            scope.spawn(move || check(case));
+        }
+    });
+}
+
+#[test]
+fn a_file_must_be_replaced_if_a_rank_was_left_out_just_before_it_wrote() {
+    keeps_fresh_data(&["writing", "aggregating", "truncating", "without_locks"], "tide");
+}
+
+#[test]
+fn a_name_is_refused_if_a_rank_was_left_out_just_before_it_deleted() {
+    keeps_fresh_data(&["deleting", "closing"], "other");
+}
+
+#[test]
+fn neither_a_rank_left_out_between_writes_nor_the_programs_own_lock_bars_a_file() {
+    keeps_fresh_data(&["idle", "locked_by_program"], "tide");
+}
+
 fn loses_a_rank(case: &str) {
     for signal in [SIGKILL, SIGSTOP] {
         let run = job(&format!("{case} {signal}"), "3,2,1").0.run();

@@ -3,15 +3,17 @@
 use std::fs::{self, Metadata};
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::fs::{FallocateFlags, OFlags};
+use shoal::raw::Comm;
 use shoal_os::{MappedFile, Region};
 
 use crate::error::{Error, Result, fail};
+use crate::fence::{Counters, Fence};
 use crate::file_system::FileSystem;
 use crate::lock;
 
@@ -39,11 +41,7 @@ pub struct Disk {
     is_new: AtomicBool,
     /// The kernel reports a lost write once, and then calls its pages clean. So a failed sync fails all later ones.
     last_sync: Mutex<Result>,
-}
-
-/// Removes a file.
-pub fn delete(path: &Path) -> Result {
-    fs::remove_file(path).map_err(|cause| Error::of_system(&cause, "delete", path))
+    fencing: Counters,
 }
 
 impl Disk {
@@ -64,9 +62,14 @@ impl Disk {
             }
             let [is_dirty, is_new] = [mode.create; 2].map(AtomicBool::new);
             let (path, file_system) = (path::absolute(path)?, FileSystem::of(&file)?);
-            Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())) })
+            let fencing = Counters::new()?;
+            Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())), fencing })
         };
         open().map_err(|cause| Error::of_system(&cause, "open", path))
+    }
+
+    pub fn fence<'a>(&'a self, comm: &'a Comm) -> Fence<'a> {
+        Fence { comm, file: self.file.as_fd(), path: &self.path, counters: &self.fencing }
     }
 
     pub fn metadata(&self) -> Result<Metadata> {

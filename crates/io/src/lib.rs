@@ -12,6 +12,7 @@ mod collective;
 mod consensus;
 mod disk;
 mod error;
+mod fence;
 mod file;
 mod file_system;
 mod hints;
@@ -21,8 +22,9 @@ mod sidecar;
 mod view;
 
 pub use crate::access::{Access, Buffer, Direction};
-pub use crate::disk::{Mode, delete};
+pub use crate::disk::Mode;
 pub use crate::error::{Error, ErrorKind, Result};
+pub use crate::fence::delete;
 pub use crate::file::{File, Position, Whence};
 pub use crate::hints::Hints;
 pub use crate::view::{Representation, View};

@@ -17,6 +17,7 @@ mod mapped_file;
 mod mapping;
 pub mod process;
 mod racy;
+pub mod range_lock;
 mod reduction;
 mod region;
 pub mod room;

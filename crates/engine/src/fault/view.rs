@@ -97,6 +97,23 @@ impl<F: Fabric> Engine<F> {
         self.excluded == Some(Cause::LeftOut)
     }
 
+    /// How many of the job's processes are known here to have failed.
+    pub fn failures(&self) -> usize {
+        self.worker.failed.len()
+    }
+
+    /// Those of them that may still run, in ascending order.
+    pub fn left_out(&self) -> Vec<Process> {
+        let Worker { failed, view, .. } = &self.worker;
+        let may_run = |process: &Process| {
+            failed[process] == Fate::LeftOut
+                && !view.failure_log.dead.contains(self.worker.sorted_index(*process))
+        };
+        let mut processes: Vec<_> = failed.keys().copied().filter(may_run).collect();
+        processes.sort_unstable();
+        processes
+    }
+
     /// If a member of `id` is silent, the error of a call that may be waiting for it outside the engine.
     pub fn check_none_silent(&self, id: CommId, call: &str) -> Result<(), Error> {
         if self.worker.view.silent.is_empty() {

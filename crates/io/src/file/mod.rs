@@ -13,13 +13,13 @@ pub use self::pointers::Whence;
 pub use self::transfers::Position;
 use crate::background::Queue;
 use crate::consensus::{Consensus, NOTHING};
-use crate::disk::{self, Disk, Mode};
+use crate::disk::{Disk, Mode};
 use crate::error::{Error, Result};
 use crate::file_system::check_coherent;
 use crate::hints::{Hints, Tuning};
-use crate::lock;
 use crate::sidecar::{SharedPointer, Sidecar};
 use crate::view::{Representation, View};
+use crate::{fence, lock};
 
 /// A file that all ranks of a communicator have opened together.
 ///
@@ -54,9 +54,15 @@ impl File {
         let consensus = Consensus::new(&comm, ("open", mode));
         let (path, mode, hints) = consensus.check(arguments)?;
         let open = |create| Disk::open(path, Mode { create, ..mode }, hints.permissions.unwrap_or(0o666));
+        let has_existed = comm.rank() == 0 && path.exists();
         let first = consensus.check((comm.rank() == 0).then(|| open(mode.create)).transpose())?;
         let disk = first.map_or_else(|| open(false), Ok);
-        let (metadata, disk) = consensus.check(disk.and_then(|disk| Ok((disk.metadata()?, disk))))?;
+        let (metadata, disk) = consensus.check(disk.and_then(|disk| {
+            if mode.write {
+                disk.fence(&comm).admit(has_existed)?;
+            }
+            Ok((disk.metadata()?, disk))
+        }))?;
 
         let token = getrandom::u64().map_err(|cause| Error::of_system(&cause.into(), "open", path));
         let [token, bytes, least_inode, not_most_inode] =
@@ -82,7 +88,7 @@ impl File {
         let synced = consensus.check(self.flush());
         let removed = self.on_first_rank(&consensus, || {
             self.sidecar.remove();
-            if self.mode.delete_on_close { disk::delete(&self.disk.path) } else { Ok(()) }
+            if self.mode.delete_on_close { fence::delete(&self.comm, &self.disk.path) } else { Ok(()) }
         });
         synced.and(removed)
     }
@@ -131,7 +137,11 @@ impl File {
     fn resize(&self, call: (&str, u64), change: fn(&Disk, u64) -> Result) -> Result {
         let consensus = self.begin(call);
         consensus.check(self.check_writable().and_then(|()| self.check_seekable()))?;
-        self.on_first_rank(&consensus, || change(&self.disk, call.1))
+        self.on_first_rank(&consensus, || {
+            let _lock = self.disk.fence(&self.comm).enter()?;
+            self.check_own_membership()?;
+            change(&self.disk, call.1)
+        })
     }
 
     /// Collective. Sets the view and rewinds both pointers. With no `displacement`, it starts at the shared pointer.

@@ -1,5 +1,6 @@
 //! Reading and writing: where, with whom, and on which thread. Each way gives the bytes of the buffer that it has moved.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use super::File;
@@ -95,7 +96,13 @@ impl File {
         let may_go_on = || Ok(self.comm.check_members(CALL)?);
         let aggregated = match self.tuning() {
             tuning if tuning.aggregates && self.comm.size() > 1 && !self.takes_turns() => {
-                collective::transfer(&consensus, &self.disk, tuning, &access, &may_go_on)?
+                collective::transfer(
+                    &consensus,
+                    &self.disk,
+                    tuning,
+                    &access,
+                    &self.fenced(&access, &may_go_on),
+                )?
             }
             _ => consensus.check(Ok(None))?,
         };
@@ -107,7 +114,18 @@ impl File {
     fn transfer_directly(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> Result<u64> {
         let needs_lock = self.takes_turns() && !access.positions.is_empty();
         let _locked = needs_lock.then(|| self.sidecar.lock(&self.comm)).transpose()?;
-        independent::transfer(&self.disk, access, access.positions.clone(), may_go_on)
+        independent::transfer(&self.disk, access, access.positions.clone(), &self.fenced(access, may_go_on))
+    }
+
+    /// `may_go_on`, behind the fence. Only a rank that comes to write takes the lock, and keeps it until the result is dropped.
+    fn fenced(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> impl Fn() -> Result {
+        let held = OnceCell::new();
+        move || {
+            if access.direction() == Direction::Write && held.get().is_none() {
+                let _ = held.set(self.disk.fence(&self.comm).enter()?);
+            }
+            may_go_on()
+        }
     }
 
     fn takes_turns(&self) -> bool {

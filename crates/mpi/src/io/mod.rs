@@ -168,8 +168,7 @@ pub fn flush_unclosed() -> Result {
 pub fn file_delete(name: Text, hints: Info) -> Result {
     info::check(hints)?;
     let path = path(name)?;
-    comm::get(COMM_SELF)?.check_own_membership("deleting a file")?;
-    Ok(shoal_io::delete(&path)?)
+    Ok(shoal_io::delete(comm::get(COMM_SELF)?, &path)?)
 }
 
 pub fn file_sync(file: File) -> Result {

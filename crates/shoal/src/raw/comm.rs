@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Purpose, Signature, Tag};
+use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Process, Purpose, Signature, Tag};
 use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -250,6 +250,16 @@ impl Comm {
     /// Fails if a member is paused or cut off, which does not yet make it one that has failed.
     pub fn check_none_silent(&self, call: &str) -> Result<()> {
         self.runtime.poll(|engine| engine.check_none_silent(self.comm, call))
+    }
+
+    /// How many processes are known here to have failed, whether or not they are members.
+    pub fn failures_in_job(&self) -> usize {
+        self.runtime.with(|engine| engine.failures())
+    }
+
+    /// Those of them that are not confirmed dead, in ascending order.
+    pub fn left_out_of_job(&self) -> Vec<Process> {
+        self.runtime.with(|engine| engine.left_out())
     }
 
     /// The ranks known here to have failed, in the order of their discovery.
