@@ -21,7 +21,10 @@ ssize_t pwrite(int file, const void *data, size_t bytes, off_t at) { return AFTE
 
 int ftruncate64(int file, off64_t bytes) { return AFTER_STOP(SYS_ftruncate, file, bytes); }
 
-int unlink(const char *name) { return AFTER_STOP(SYS_unlinkat, AT_FDCWD, name, 0); }
+/* Closing first removes the hidden file, which is not the call to stop in. */
+int unlink(const char *name) {
+    return strstr(name, "tide") ? AFTER_STOP(SYS_unlinkat, AT_FDCWD, name, 0) : unlinkat(AT_FDCWD, name, 0);
+}
 
 int fcntl(int file, int command, ...) {
     va_list rest;

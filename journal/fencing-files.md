@@ -1,0 +1,37 @@
+# Fencing files
+
+A check under faults paused a node while it wrote runs of 128 bytes. The survivors shrank, and rewrote, synced and closed the file. The node woke, and in
+2 runs of 12 overwrote their data. Membership was checked before each `pwrite`, but the pause had fallen between the two. `ftruncate`, `fallocate` and
+`unlink` had the same gap. No check in the process can close it: the file system has to take part.
+
+| Option | Verdict |
+|---|---|
+| Refuse every old file once a rank is left out | Safe, but a model could never again append to its output. Kept only where there are no locks |
+| Copy the file to a new inode on reopening | Not built: it takes as long as the file is large, and old handles keep the old inode |
+| Hold a lock from open to close | Not built. It costs nothing per write, but any paused node would bar the file, even while it computes |
+| One shared lock during each call | Not built. A healthy writer looks like the paused one, and a write-only descriptor cannot take a shared lock |
+| `flock` | Not built: HDF5 takes it on the same file |
+| **A lock during each call, on a byte that names the process** | Chosen: [fence.rs](../crates/io/src/fence.rs). Survivors ask only about those who were left out |
+
+Only a rank that comes to write takes the lock, so in a collective call that is the aggregators. It is taken once a call, however many runs there are.
+
+Deleting has locks of its own. A late `unlink` hits whichever file has the name by then, so "delete it and create it again" would be wrong advice.
+The shared pointer needs no fence: each opening has its own hidden file, whose lock is refused once a member has failed.
+
+## Cost
+
+Microseconds of processor time for one `MPI_File_write_at`, by one rank on ext4, on a busy machine. Each range is over three runs, of the best of 15 batches.
+
+| Write | Before | After |
+|---|--:|--:|
+| 8 bytes | 1.1 to 1.5 | 2.8 to 3.0 |
+| 4 KiB | 1.2 to 1.7 | 2.9 to 3.1 |
+| 64 KiB | 3.8 to 4.5 | 5.1 to 5.8 |
+| 1,000 runs of 8 bytes | 890 to 1,120 | 780 to 970 |
+
+On a parallel file system, locking and unlocking each ask a server. That has not been measured. If it hurts, keep the lock until the rank has not written for a second.
+
+## What is left
+
+A node that is cut off cannot know that it was left out, and goes on with the communicators on its own side. So it still writes to a file that it opened on
+one of those. Refusing that would stop both halves of an even split from saving their own data, although nobody was left out.
