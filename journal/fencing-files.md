@@ -18,6 +18,9 @@ Only a rank that comes to write takes the lock, so in a collective call that is 
 Deleting has locks of its own. A late `unlink` hits whichever file has the name by then, so "delete it and create it again" would be wrong advice.
 The shared pointer needs no fence: each opening has its own hidden file, whose lock is refused once a member has failed.
 
+The check's program was then changed to delete the file when it is refused. It read wrong data in 1 run of 18 without the fence, and in none of 24 with it.
+Its disk had to be doubled, since the paused node keeps the deleted file's space. [file_fence.c](../tests/programs/file_fence.c) stops a rank in the gap every time.
+
 ## Cost
 
 Microseconds of processor time for one `MPI_File_write_at`, by one rank on ext4, on a busy machine. Each range is over three runs, of the best of 15 batches.
