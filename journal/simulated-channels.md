@@ -71,3 +71,11 @@ The seeds can now find bugs in the channels. These are in `make planted`:
 | `no-payload-checksum` | 30 |
 | `duplicate-frames` | 38 |
 | `no-resending` | 111 |
+
+## More seeds
+
+Beyond those of the tests, 60,000 seeds without weather passed. Of 2,600 with weather, two failed. One is among the four slow seeds.
+
+The other is 2000000002050, in which a black hole parts two of 26 nodes. From the ninth generation on, the job makes 2,000 to 10,000 connects a second.
+Node 14 takes in 375 packets a second, and its workers are sent 555 first SYNs a second. It is left out of an agreement. The seed failed on the old model too, with
+a vote that took 31 s. It is a known issue. Why the channels go on connecting at that rate has not been looked into.

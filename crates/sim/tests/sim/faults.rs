@@ -209,6 +209,14 @@ fn a_long_transpose_in_bad_weather_ends_in_time() {
     all_pass(2_000_880_000_458, 1);
 }
 
+/// A known issue: see journal/simulated-channels.md. Once it is mended, expect no panic.
+#[test]
+#[ignore = "large"]
+#[should_panic(expected = "was left out of an agreement")]
+fn a_slow_node_is_not_left_out_while_many_ranks_connect_to_it() {
+    all_pass(faults::FIRST_WITH_WEATHER + 2050, 1);
+}
+
 fn all_pass(first: u64, seeds: u64) {
     let seeds = (first..first + seeds).into_par_iter();
     let failures: Vec<_> = seeds.filter_map(|seed| faults::run(seed, false).err()).collect();
