@@ -155,6 +155,43 @@ static void freed_sends_before_a_shrink(void) {
     await_death(WORLD), MPIX_Comm_revoke(revoked), shrink(WORLD);
 }
 
+enum { FREE_THEN_SHRINK, SHRINK_THEN_FREE, KEEP, FREE_WHILE_SOUND };
+
+/* Nobody revokes the duplicate, in which buffered sends wait for a survivor and for the rank that dies. */
+static void sends_left_in_a_duplicate(void) {
+    MPI_Comm comm = duplicate();
+    MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0);
+    for (int to = 1; rank == 0 && to < size; to++)
+        MPI_Bsend(data, LONG_BYTES, MPI_BYTE, to, 0, comm);
+    if (argument == FREE_WHILE_SOUND)
+        MPI_Comm_free(&comm);
+    lose_last_rank();
+    await_death(argument == FREE_WHILE_SOUND ? WORLD : comm);
+    if (argument == FREE_THEN_SHRINK)
+        MPI_Comm_free(&comm);
+    shrink(WORLD);
+    if (argument == SHRINK_THEN_FREE)
+        MPI_Comm_free(&comm);
+    if (rank == 0 && argument >= KEEP)
+        finalize_class = MPIX_ERR_PROC_FAILED;
+}
+
+/* Rank 0 gives up on rank 1, which then wakes and sends. That send completes at once, and is never received. */
+static void send_after_a_silence(void) {
+    int pid = getpid();
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Bcast(&pid, 1, MPI_INT, 1, WORLD);
+    if (rank == 1) {
+        usleep(200000), raise(SIGSTOP);
+        CHECK(MPI_Send(data, 1, MPI_BYTE, 0, 0, WORLD) == MPI_SUCCESS, "the send did not complete");
+    } else {
+        CHECK(MPI_Recv(data, 1, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE) != MPI_SUCCESS, "rank 1 is stopped");
+        kill(pid, SIGCONT);
+        sleep(2); /* until it is no longer silent */
+        finalize_class = MPIX_ERR_PROC_FAILED;
+    }
+}
+
 /* Each buffer reports its own error, once. The argument says whether the program then recovers. */
 static void buffered_sends(void) {
     MPI_Comm own = duplicate(), shared = duplicate(), sound = duplicate();
@@ -182,6 +219,7 @@ int main(int argc, char **argv) {
         CASE(unnoticed_death), CASE(fatal_loss), CASE(agreed_only), CASE(own_handler), CASE(acknowledged_by_one),
         CASE(shrunk_by_others), CASE(death_after_a_shrink), CASE(freed_receive), CASE(unreceived_freed_send),
         CASE(freed_sends_before_a_shrink), CASE(buffered_sends), CASE(ignored_loss), CASE(truncated_freed_receive),
+        CASE(sends_left_in_a_duplicate), CASE(send_after_a_silence),
     };
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -34,6 +34,19 @@ fn it_succeeds_everywhere_once_any_ranks_have_recovered() {
 }
 
 #[test]
+fn a_recovery_makes_up_for_sends_only_if_their_communicator_was_freed_after_the_death() {
+    for (order, status) in [0, 0, 1, 1].into_iter().enumerate() {
+        let run = job(&format!("sends_left_in_a_duplicate {order}")).run();
+        assert_eq!(run.assert_passed_with_status(status), 3);
+    }
+}
+
+#[test]
+fn it_fails_if_a_completed_send_comes_after_its_receiver_gave_the_sender_up() {
+    Program::test("finalizing").job("send_after_a_silence").layout("2x1").run().assert_passed_with_status(1);
+}
+
+#[test]
 fn it_returns_the_error_of_a_freed_request() {
     for case in ["freed_receive 0", "freed_receive 1", "unreceived_freed_send"] {
         job(case).run().assert_passed_with_status(1);

@@ -1,5 +1,6 @@
 //! The errors of requests that nobody collects, kept so that a flush or finalizing can return them.
 
+use crate::error::Cause;
 use crate::{CommId, Error, ErrorKind, Process};
 
 /// Why the program cannot wait for a request, and so never sees its error.
@@ -18,6 +19,8 @@ pub(crate) struct Losses {
     standing: Vec<Loss>,
     /// The first error of each send buffer since its last flush.
     unflushed: Vec<(u32, Error)>,
+    /// Communicators that were freed with requests left in them after an error, each with the process that it blamed.
+    abandoned: Vec<(CommId, Process)>,
 }
 
 struct Loss {
@@ -66,8 +69,26 @@ impl Losses {
         self.standing.retain(|loss| loss.comm != comm && !loss.ends_with_any_recovery);
     }
 
-    /// The first error that does not blame a process which the program `has_done_without`.
+    pub fn has_any_in(&self, comm: CommId) -> bool {
+        self.standing.iter().any(|loss| loss.comm == comm)
+    }
+
+    /// The program has freed `comm`, which was closed on account of `culprit`.
+    pub fn note_abandonment(&mut self, comm: CommId, culprit: Process) {
+        self.abandoned.push((comm, culprit));
+    }
+
+    /// The first error that does not come of a process which the program `has_done_without`.
     pub fn first(&self, has_done_without: impl Fn(Process) -> bool) -> Option<&Error> {
-        self.standing.iter().map(|loss| &loss.error).find(|it| !it.culprit().is_some_and(&has_done_without))
+        let stands = |loss: &&Loss| {
+            !loss.error.culprit().into_iter().chain(self.reason_for_leaving(loss)).any(&has_done_without)
+        };
+        self.standing.iter().find(stands).map(|loss| &loss.error)
+    }
+
+    /// If a request failed only because its peer left a communicator that this process abandoned too, who caused that.
+    fn reason_for_leaving(&self, loss: &Loss) -> Option<Process> {
+        loss.error.failure().filter(|failure| failure.cause == Cause::Departed)?;
+        self.abandoned.iter().find(|&&(comm, _)| comm == loss.comm).map(|&(_, culprit)| culprit)
     }
 }

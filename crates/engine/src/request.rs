@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use shoal_plan::Rank;
 
 use crate::losses::{Losses, Unattended};
-use crate::{CommId, Envelope, Error, ErrorKind};
+use crate::{CommId, Envelope, Error, ErrorKind, Process};
 
 /// A handle to an operation, whose result is collected once with [`Engine::take`](crate::Engine::take).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -183,6 +183,15 @@ impl Requests {
             slot.is_superseded = true;
         }
         self.losses.note_recovery(comm);
+    }
+
+    /// The program has freed `comm`, which was closed on account of `culprit`.
+    #[cold]
+    pub fn note_abandonment(&mut self, comm: CommId, culprit: Process) {
+        let is_left = |slot: &Slot| slot.comm == comm && slot.serial != VACANT;
+        if self.losses.has_any_in(comm) || self.slots.iter().any(is_left) {
+            self.losses.note_abandonment(comm, culprit);
+        }
     }
 
     /// Marks an unmatched send that is about to fail with another.

@@ -8,6 +8,7 @@ use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::REPORTED_ERRORS;
 use crate::losses::Unattended;
+use crate::wire::{Frame, FromSender, Header};
 use crate::worker::{Fate, Worker};
 use crate::{CommId, Fabric, Process};
 
@@ -227,14 +228,34 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// Whether messages that `failure` cuts off are a living peer's, and the program has not recovered since the
+    /// communicator was closed.
+    fn counts_lost_messages(&self, worker: &Worker<F>, failure: Failure) -> bool {
+        (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. } | Cause::Overdue))
+            && self.peer_table.id != CommId::JOB
+            && self.error_state.recoveries == worker.recoveries
+    }
+
+    /// A frame has come on a broken channel. If it is a whole message, its sender takes that for delivered, and only
+    /// this process knows of the loss.
+    #[cold]
+    pub(crate) fn keep_error_of_refused_frame(&self, worker: &mut Worker<F>, from: Rank, header: &Header) {
+        if let Some(failure) = self.peer_table.broken(from)
+            && self.counts_lost_messages(worker, failure)
+            && !self.peer_table.is_revoked
+            && matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Eager { .. })))
+        {
+            let error = self.peer_table.error(worker, failure, &format!("a send from rank {from}"));
+            worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);
+        }
+    }
+
     /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it
-    /// are stuck. That no longer matters if the program has recovered since the communicator was closed.
+    /// are stuck.
     fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         let process = self.peer_table.group.process(peer);
         let is_stuck = || worker.fabric.stuck_peers().iter().any(|&(stuck, _)| stuck == process);
-        if (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. } | Cause::Overdue))
-            && self.peer_table.id != CommId::JOB
-            && self.error_state.recoveries == worker.recoveries
+        if self.counts_lost_messages(worker, failure)
             && self.peer_table.posted_frames > 0
             && self.peer_table.channel(peer).is_some_and(|channel| channel.frames_sent() > 0)
             && (self.outgoing.has_copies_for(peer) || is_stuck())

@@ -233,6 +233,12 @@ impl<F: Fabric> Engine<F> {
     pub fn free(&mut self, comm: CommId) {
         self.with_comm(comm, |comm, worker| {
             comm.state = CommState::Left;
+            if let Some(failure) = comm.error_state.comm_error.map(|it| it.failure)
+                && failure.fits(comm.peer_table.size())
+            {
+                let culprit = comm.peer_table.group.process(failure.culprit);
+                worker.requests.note_abandonment(comm.peer_table.id, culprit);
+            }
             // By the next beat the communicator may be forgotten.
             comm.examine_again(worker);
         });
