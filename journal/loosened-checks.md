@@ -158,6 +158,14 @@ Read by somebody who wrote none of them, up to 7ef7137a. The Fortran tests were 
 | 93bd8161 | `shoal status` may name a straggler in a live job that is healthy | **Looser, though the old test was wrong,** since a busy machine makes true stragglers. Recordings of 384 ranks hold the judging. A false lateness of under 50 ms in the measuring would now pass |
 | 7ec46704, ff9434e7, cfd568fc | Linters, the merged simulations, and no core for the launcher | Yes. No assertion changed. The check that each known issue is listed moved to `tests/docs` |
 
+What 93bd8161 had lost has since been restored as far as a busy machine allows:
+
+| Lost | Now |
+|---|---|
+| A copy in a mapping that is gone by the end | The address space is padded up to its peak before the calls, so any mapping raises that peak, touched or not. The limits are the same |
+| The report's upper bounds | Each rank times its calls by the kernel's clock, and the trace may exceed that by 1% at most. The old bounds allowed twice the sleep |
+| No straggler in a live job that is healthy | Only in part: beside a late rank no other may be named, by any amount. A healthy job of 32 ranks was tried, and in 4 runs of 10 at a load of 40 to 60 a rank that sends halos was named, by 54 to 92 µs. That is not traced, so healthy jobs stay with the recordings |
+
 Two checks in `mistakes` of files.c now ask for the class of their errors, since [an unhandled one fails the job](finalizing.md#a-second-trial). They demand what they did.
 
 ## A spoilt collective that may still be exact

@@ -170,10 +170,10 @@ static void every_call(void) {
 static void no_second_buffer(void) {
     enum { COUNT = 6 << 20 };
     double *memory[2] = {(double *)guarded(2L * COUNT * sizeof(double)), (double *)guarded(2L * COUNT * sizeof(double))};
-    long before = 0;
+    Peak before = {0};
     for (int round = 0; round < 3; round++) {
         int stride = round < 2 ? 1 : 2;
-        before = peak_bytes();
+        before = mark_peak();
         for (Call call = 0; call < CALLS; call++) {
             Array arrays[2];
             for (int i = 0; i < 2; i++) {
@@ -185,7 +185,7 @@ static void no_second_buffer(void) {
             perform(call, arrays, arrays + 1, false, 1);
         }
     }
-    long grown = peak_bytes() - before;
+    long grown = peak_growth_bytes(before);
     CHECK(grown < COUNT * (long)sizeof(double) / 8, "strided calls took %ld bytes more", grown);
 }
 

@@ -9,6 +9,7 @@
 #include <errno.h>
 #include <malloc.h>
 #include <stdatomic.h>
+#include <sys/mman.h>
 
 void *__libc_malloc(size_t), *__libc_calloc(size_t, size_t), *__libc_realloc(void *, size_t);
 void *__libc_memalign(size_t, size_t), __libc_free(void *);
@@ -60,5 +61,24 @@ static inline long held_bytes(void) { return heap_bytes + outside_heap_bytes(); 
 
 /* The most that the heap has ever held, plus what is outside it now. */
 static inline long peak_bytes(void) { return peak_heap_bytes + outside_heap_bytes(); }
+
+typedef struct {
+    long bytes, heap_bytes, address_kib;
+} Peak;
+
+/* The kernel's peak of address space cannot be reset. So this pads the space up to it, and any new mapping raises it. */
+static inline Peak mark_peak(void) {
+    long address_kib = status_kib("VmPeak:"), padding_kib = address_kib - status_kib("VmSize:");
+    if (padding_kib > 0)
+        CHECK(mmap(NULL, 1024 * padding_kib, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) != MAP_FAILED, "cannot pad");
+    return (Peak){peak_bytes(), peak_heap_bytes, address_kib};
+}
+
+/* This includes mappings that have come and gone since `mark`. Some may be the heap's, which are counted already. */
+static inline long peak_growth_bytes(Peak mark) {
+    long size_kib = status_kib("VmSize:"), kept_kib = size_kib > mark.address_kib ? size_kib : mark.address_kib;
+    long transient_bytes = 1024 * (status_kib("VmPeak:") - kept_kib) - (peak_heap_bytes - mark.heap_bytes);
+    return peak_bytes() - mark.bytes + (transient_bytes > 0 ? transient_bytes : 0);
+}
 
 #endif

@@ -1,17 +1,28 @@
 /* Jobs whose reports are known beforehand. */
 #include <signal.h>
+#include <time.h>
 
 #include "check.h"
 
 enum { STEPS = 20, LATE_MS = 50, MESSAGE_BYTES = 1 << 20 };
+
+/* This rank's time in the calls of allreduce. */
+static double summing_ms;
+
+static double now_ms(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1e3 + now.tv_nsec / 1e6;
+}
 
 /* The rank that the argument names is late for every allreduce. */
 static void one_late_rank(void) {
     for (int step = 0; step < STEPS; step++) {
         if (rank == argument)
             usleep(LATE_MS * 1000);
-        double one = 1, sum;
+        double one = 1, sum, start_ms = now_ms();
         MPI_Allreduce(&one, &sum, 1, MPI_DOUBLE, MPI_SUM, WORLD);
+        summing_ms += now_ms() - start_ms;
         CHECK(sum == size, "%g", sum);
     }
     MPI_Request request;
@@ -23,6 +34,12 @@ static void one_late_rank(void) {
         MPI_Send(message, MESSAGE_BYTES, MPI_CHAR, size - 1, 0, WORLD);
     if (rank == size - 1)
         MPI_Recv(message, MESSAGE_BYTES, MPI_CHAR, 0, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
+/* Gives figures that owe nothing to the library's clock. */
+static void timed_late_rank(void) {
+    one_late_rank();
+    fprintf(stderr, "rank %d summed for %f ms\n", rank, summing_ms);
 }
 
 /* The rank that the argument names loses a fifth of a second, once, as any rank may on a busy machine. */
@@ -44,6 +61,6 @@ static void one_lost_rank(void) {
 }
 
 int main(int argc, char **argv) {
-    static const Case cases[] = {CASE(one_late_rank), CASE(one_stall), CASE(one_lost_rank)};
+    static const Case cases[] = {CASE(one_late_rank), CASE(timed_late_rank), CASE(one_stall), CASE(one_lost_rank)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

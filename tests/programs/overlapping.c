@@ -144,12 +144,12 @@ static void interleaved(void) {
     }
     for (int at = 0; at < RECORDS; at++)
         records[at].sent = records[at].sent_too = at + rank;
-    long before_bytes = peak_bytes();
+    Peak mark = mark_peak();
     int before = (rank + size - 1) % size;
     MPI_Sendrecv(records, RECORDS, types[0], (rank + 1) % size, 0, records, RECORDS, types[1], before, 0, WORLD, MPI_STATUS_IGNORE);
     for (int at = 0; at < RECORDS; at++)
         CHECK(records[at].received == at + before && records[at].received_too == at + before, "record %d", at);
-    CHECK(peak_bytes() - before_bytes < RECORDS * 12 / 2, "it took %ld more bytes", peak_bytes() - before_bytes);
+    CHECK(peak_growth_bytes(mark) < RECORDS * 12 / 2, "it took %ld more bytes", peak_growth_bytes(mark));
     free(records);
 }
 
@@ -175,10 +175,10 @@ static void disordered(void) {
     MPI_Type_commit(&type);
     for (int at = 0; at < CELLS; at++)
         array[at] = at + rank;
-    long before_bytes = peak_bytes();
+    Peak mark = mark_peak();
     for (int call = 0; call < calls; call++)
         MPI_Isendrecv(array + 2 * call, count, type, next, 0, array + 2 * call + cell, count, type, before, 0, WORLD, &requests[call]);
-    long more_bytes = peak_bytes() - before_bytes;
+    long more_bytes = peak_growth_bytes(mark);
     MPI_Waitall(calls, requests, MPI_STATUSES_IGNORE);
     for (int at = 0; at < CELLS; at++)
         CHECK(array[at] == (at / cell % 2 ? at - cell + before : at + rank), "cell %d", at);

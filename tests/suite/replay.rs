@@ -33,6 +33,13 @@ impl Timings {
         Self(ranks)
     }
 
+    /// Each rank's time in the calls named `name`.
+    pub fn totals_ms(&self, name: &str) -> impl Iterator<Item = f64> {
+        self.0.values().map(move |calls| {
+            calls.iter().filter(|call| call.name == name).map(|call| call.time_ns as f64 / 1e6).sum()
+        })
+    }
+
     /// For each collective called `name`, how much longer each rank spent in it than the rank that came last.
     pub fn waits_ms(&self, name: &str) -> Vec<Vec<f64>> {
         let times_ns: Vec<Vec<_>> = (self.0.values())

@@ -28,13 +28,13 @@ fn written(run: impl FnOnce(&str) -> Run) -> (Run, String) {
     (run, contents)
 }
 
-/// Runs a job that must pass, and returns its report and the timings in its trace.
-fn profiled(job: Job) -> (String, Timings) {
+/// Runs a job that must pass, and returns the run, its report and the timings in its trace.
+fn profiled(job: Job) -> (Run, String, Timings) {
     let trace = tempfile::NamedTempFile::new().unwrap();
     let (run, page) =
         written(|path| job.options(&format!("--report {path} --trace {}", trace.path().display())).run());
     run.assert_passed();
-    (page, Timings::from_trace(&fs::read_to_string(trace.path()).unwrap()))
+    (run, page, Timings::from_trace(&fs::read_to_string(trace.path()).unwrap()))
 }
 
 #[track_caller]
@@ -58,7 +58,7 @@ fn text(page: &str) -> String {
 /// The time that follows `label`.
 fn milliseconds(text: &str, label: &str) -> f64 {
     let mut words =
-        text.split_once(label).unwrap_or_else(|| panic!("no `{label}` in {text}")).1.split([' ', '|']);
+        text.split_once(label).unwrap_or_else(|| panic!("no `{label}` in {text}")).1.split([' ', '|', '\n']);
     let number: f64 = words.next().unwrap().parse().unwrap();
     let units = [("s", 1e3), ("ms", 1.0), ("µs", 1e-3)];
     let unit = words.next().unwrap();
@@ -67,8 +67,8 @@ fn milliseconds(text: &str, label: &str) -> f64 {
 
 #[test]
 fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
-    let job = late("one_late_rank 4").layout("2x3").env("SHOAL_ALGORITHM", "tree");
-    let (page, timings) = profiled(job);
+    let job = late("timed_late_rank 4").layout("2x3").env("SHOAL_ALGORITHM", "tree");
+    let (run, page, timings) = profiled(job);
     let text = text(&page);
     assert!(
         text.contains("6 ranks on 2 nodes") && text.contains("Rank 4 on node1 holds the others up"),
@@ -85,6 +85,11 @@ fn the_page_names_a_late_rank_and_refers_to_nothing_outside() {
         // The page rounds to three figures.
         let is_equal = (milliseconds(&text, label) / traced_ms - 1.0).abs() < 0.006;
         assert!(is_equal && traced_ms >= least_ms, "the trace has {traced_ms} ms for `{label}` in {text}");
+    }
+    // However busy the machine, no call lasts longer than its caller saw it last.
+    for (rank, traced_ms) in timings.totals_ms("allreduce").enumerate() {
+        let seen_ms = milliseconds(&run.stderr, &format!("rank {rank} summed for "));
+        assert!(traced_ms <= 1.01 * seen_ms, "the trace has {traced_ms} ms for rank {rank}: {run}");
     }
     for row in ["nonblocking barrier|1|", "node0|1 MiB|", "allreduce of 8 B|tree"] {
         assert!(text.contains(row), "no `{row}` in {text}");
@@ -103,7 +108,7 @@ fn the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank() {
         ("only_transposes", "latency=2ms", "delays a message by 2"),
     ] {
         let job = Program::test("troubles").job(&format!("{program} 5")).layout("16x64");
-        let (page, timings) = profiled(job.options(&format!("--fault slow:node=9:{fault}@0s")));
+        let (_, page, timings) = profiled(job.options(&format!("--fault slow:node=9:{fault}@0s")));
         let text = text(&page);
         assert!(text.contains(&format!("The link of node9 is slow. It {words}")), "{text}");
         assert!(text.matches("(slow)").count() == 1, "{text}");
@@ -115,7 +120,7 @@ fn the_page_names_a_link_that_is_narrow_or_long_and_blames_no_rank() {
 fn the_page_does_not_blame_a_rank_that_stalled_once() {
     for (fault, slow_node) in [("", None), ("--fault slow:node=3:latency=2ms@0s", Some(3))] {
         let job = late("one_stall 2").layout("4x2");
-        let (page, timings) = profiled(job.options(fault));
+        let (_, page, timings) = profiled(job.options(fault));
         assert_no_blame_without_cause(&page, &timings, slow_node);
     }
 }

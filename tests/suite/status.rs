@@ -60,8 +60,8 @@ fn waiting_in_a_call_for_a_late_rank_does_not_count_as_lateness() {
     let status = json(&Program::test("troubles").job("late_halos").layout("3x2").start("troubled"));
     let stragglers = status["stragglers"].as_array().unwrap().iter();
     // Rank 1 sleeps for 0.1 s in each step, and all others wait that long.
-    let late = stragglers.filter(|straggler| straggler["late_s"].as_f64().unwrap() > 0.05);
-    assert_eq!(late.map(|straggler| straggler["rank"].clone()).collect::<Vec<_>>(), [1], "{status}");
+    let named = stragglers.map(|it| (it["rank"].as_u64().unwrap(), it["late_s"].as_f64().unwrap() > 0.05));
+    assert_eq!(named.collect::<Vec<_>>(), [(1, true)], "{status}");
 }
 
 /// Any other finding would take precedence over these two verdicts.
