@@ -51,8 +51,7 @@ The soft limit was 1,024 files. Nine mpi4py programs, wrappers, spares and launc
 
 The last mend also fails a program that compares a write's code with `MPI_SUCCESS`, does without that write and finishes. An error is better than a wrong success, and its text names the one line that avoids it.
 
-**Left open.** One recovered job fails. It frees a duplicate without revoking it while buffered sends between survivors still wait there, and then shrinks the parent. Those messages are lost, and the rule above keeps their error.
-A wrapper that hides its program's status still hides a crash after `MPI_Finalize`, and under Slurm and Hydra an ignored error of that call.
+**Left open.** A wrapper that hides its program's status still hides a crash after `MPI_Finalize`, and under Slurm and Hydra an ignored error of that call.
 
 292 seeds of the audit were run at a load of over 200, and 22 had violations. Seven come of the new error:
 
@@ -60,3 +59,17 @@ A wrapper that hides its program's status still hides a crash after `MPI_Finaliz
 - `letters_outlive_an_outage`, seed 19955. The rank that was cut off for 7.1 s fails its finalize, most likely for a send that had completed. The audit still wants status 0 there.
 
 The other 15 passed when they were run once more, 26 seeds at a time. Most had been late. In 19700 one rank's finalize failed after a suspension of the whole job, and in 18030 a send failed for a third rank's pause. Neither was traced.
+
+## What those seeds showed
+
+| Case | Who was wrong | Now |
+|---|---|---|
+| A node is cut off inside `MPI_Finalize` | The audit. It excused the error of every fault's victim, but only a rank that was left out cannot fail the job | Status 1 is due if the cut came after the last agreement. Such a rank may not succeed while another works, nor fail for an outage that healed and failed no call |
+| 19955 | The audit. In 3 runs of 10 the status was 1, and in each the rank had lost 15 or 20 completed sends | The same rule |
+| The other end in 19955 | The library. In all three it had lost 16 completed sends, and its finalize succeeded. No frame is stuck once a cut has healed, so a sender cannot see that its receiver refuses them | The receiver keeps an error for a whole message that comes on a channel which it has given up. The audit forbids status 0 after such a loss |
+| A duplicate is freed after a death, unrevoked, with sends between survivors waiting | The library | Freeing a closed communicator gives up those messages, once the program has done without the rank that closed it. Only errors for a peer that left are forgiven |
+| 18030 | The audit, most likely: the record was gone. With the pause moved into the making of the communicators, as a slow start would move it, 11 runs of 18 had the same symptom | A message may fail if the call that should have given its peer the communicator has failed |
+| 19700 | Not found. It passed 120 runs on one starved core, 60 with further pauses round the call, and 3,000 simulated suspensions | 300 of the simulated ones are a test. The player prints the text of an error of finalize, which the failed run lacked |
+
+The launcher could excuse a cut-off rank when another has succeeded. But that rank's error may hide a lost message of its own, and its program may have skipped its last work for it.
+Forgiving every communicator that holds a lost rank would hide a result that was never received in `MPI_COMM_WORLD`.

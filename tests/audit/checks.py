@@ -430,11 +430,19 @@ def failed_ranks_stay_out(history):
                 yield f"success after being left out: {call}"
 
 
+def stranded(history) -> set[int]:
+    """The members that were cut off after the job's last agreement, so that nobody can have left them out."""
+    calls = (call for group in history.groups.values() for call in group.named("agree", "shrink", "rebuild"))
+    agreed_s = max((call.exit_s for call in successes(calls)), default=0)
+    cut = {victim for fault in history.faults if fault.kind == "cut" and fault.at_s > agreed_s for victim in fault.victims}
+    return {number for number in cut if history.processes[number].events["leave"] and not history.scenario.harmless}
+
+
 def failed_finalizes(history) -> set[int]:
-    """The processes that got an error from MPI_Finalize, but for any that a fault may have kept from a job that finished."""
+    """The processes whose errors from MPI_Finalize fail the job. Of a fault's victims only the stranded can."""
     errors = {number: end["error"] for number, process in history.processes.items() for end in process.events["end"]}
     failed = {number for number, error in errors.items() if error}
-    return failed if all(errors.values()) else failed - history.hit("kill", "pause", "cut")
+    return failed if all(errors.values()) else failed - (history.hit("kill", "pause", "cut") - stranded(history))
 
 
 def finalize_fails_for_a_cause(history) -> Iterator[str]:
@@ -444,6 +452,22 @@ def finalize_fails_for_a_cause(history) -> Iterator[str]:
     failed = [number for number, process in history.processes.items() for end in process.events["end"] if end["error"]]
     if failed and not has_fault and not has_error:
         yield f"MPI_Finalize failed for {failed} in a job that had lost nothing"
+
+
+def stranded_ranks_do_not_guess(history) -> Iterator[str]:
+    """One may not succeed while another rank works. It may fail only if it was still cut off, or a call of the job had failed."""
+    members = [process for process in history.processes.values() if process.events["leave"]]
+    has_error = any(call.error for group in history.groups.values() for call in group.calls)
+    for number in stranded(history):
+        events = history.processes[number].events
+        cuts = [fault for fault in history.faults if fault.kind == "cut" and number in fault.victims]
+        was_cut_off = any(cut.until_s > events["leave"][0]["at_s"] for cut in cuts)
+        for end in events["end"]:
+            working = [process.number for process in members if process.events["leave"][0]["at_s"] > end["at_s"]]
+            if working and not end["error"]:
+                yield f"MPI_Finalize succeeded for process {number} before {working} had reached it"
+            if end["error"] and not was_cut_off and not has_error and cuts == history.faults:
+                yield f"MPI_Finalize failed for process {number} after an outage that had cost nothing"
 
 
 def due_status(history):
@@ -491,6 +515,7 @@ CHECKS = [
     culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
     failed_ranks_stay_out, job_ends, wrong_lengths_fail, gaps_untouched, operations_run_in_calls, derived_ranks,
     damage_is_repaired, repairs_in_time, recovery_is_bounded, forged_deaths_make_no_quorum, finalize_fails_for_a_cause,
+    stranded_ranks_do_not_guess,
 ]  # fmt: skip
 
 

@@ -3,6 +3,7 @@
 import functools
 import operator
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import checks
 import reference
@@ -198,6 +199,15 @@ def needed_by(history, call):
     return {call.process, *(view[call.peer] for view in history.views[call.group])}
 
 
+def lacks_its_peer(history, call) -> bool:
+    """Whether the other end of a message had failed to make the communicator. That error needs a cause of its own."""
+    if call.call not in SENDS + RECEIVES or call.peer == ANY:
+        return False
+    absent = needed_by(history, call) - {process for process, _, _ in history.groups[call.group].claims}
+    makings = (each for each in history.calls("ring", "dup", "idup", "split") if each.slot == call.group) if absent else ()
+    return any(each.process in absent and each.error and each.entry_s <= call.exit_s for each in makings)
+
+
 def is_botched(history, call):
     return call.call == "muster" and call.slot in history.scenario.script.botched
 
@@ -225,7 +235,7 @@ def errors_have_a_cause(history):
         left_out = {member for each in earlier for member in history.members_of(each.group) - history.members_of(each.slot)}
         is_revoked = any(each.entry_s <= call.exit_s for each in group.named("revoke"))
         is_hit = any(fault.victims & members and came_before(fault, call) for fault in faults_for(history, call))
-        if not (members & left_out or is_revoked or is_hit or is_botched(history, call)):
+        if not (members & left_out or is_revoked or is_hit or is_botched(history, call) or lacks_its_peer(history, call)):
             yield f"an error in a group that no fault had hit: {call}"
 
 
@@ -266,6 +276,21 @@ def calls_end_in_time(history):
         yield from (f"waited {wait_s:.2f} s: {call}" for wait_s, call in timed(history) if wait_s > limit_s)
 
 
+def lost_letters_fail_the_job(history) -> Iterator[str]:
+    """If an outage has cost a completed send and nobody has recovered, MPI_Finalize must fail somewhere."""
+    if history.ending["status"] != 0 or not history.hit("cut") or history.calls("shrink", "revoke", "take", "drain"):
+        return
+    sent, received = defaultdict(list), defaultdict(list)
+    for call in (call for call in history.calls(*SENDS) if call.result != "cancelled"):
+        sent[call.group, call.rank, call.peer, call.tag].append(call)
+    for call in (call for call in history.calls("receive") if call.result != "cancelled"):
+        received[call.group, call.peer, call.rank, call.tag].append(call)
+    for key, sends in sent.items():
+        for send, receive in zip(sends, received[key], strict=False):
+            if send.succeeded and receive.error:
+                yield f"status 0, though this message was lost: {send}"
+
+
 def scripts_end(history):
     ending, excused = history.ending, history.hit("kill", "exit")
     if ending["hung"]:
@@ -293,5 +318,6 @@ CHECKS = [
     results_are_exact, nobody_succeeds_alone, cancelled_or_received, one_outcome, errors_have_a_cause, survivors_go_on,
     calls_end_in_time, scripts_end, checks.buffers_untouched, team_checks.finalize_in_time, wildcards_keep_the_order,
     checks.gaps_untouched, groups_are_as_asked, botched_calls_fail, signals_arrive_once, synchronous_sends_wait,
-    exchanges_miss_nothing, requests_are_reported_once, checks.finalize_fails_for_a_cause,
+    exchanges_miss_nothing, requests_are_reported_once, checks.finalize_fails_for_a_cause, checks.stranded_ranks_do_not_guess,
+    lost_letters_fail_the_job,
 ]  # fmt: skip

@@ -219,6 +219,28 @@ class DoctoredRecords(Doctored):
         self.history.processes[0].events["end"][0]["error"] = 101
         self.objects(checks.finalize_fails_for_a_cause)
 
+    def strand(self, length_s: float) -> dict:
+        """Cuts off process 0 just before it finalizes, in a job with no other fault or call. Returns the record of its end."""
+        events = self.history.processes[0].events
+        at_s = events["leave"][0]["at_s"] - 0.5
+        self.history.faults, self.history.groups = [Fault("cut", {0}, at_s, at_s + length_s)], {}
+        self.assertFalse(list(checks.stranded_ranks_do_not_guess(self.history)))
+        return events["end"][0]
+
+    def test_status_zero_though_finalize_failed_for_a_rank_that_nobody_left_out(self) -> None:
+        self.strand(60)["error"] = 101
+        self.assertFalse(list(checks.stranded_ranks_do_not_guess(self.history)))
+        self.objects(checks.job_ends)
+
+    def test_a_cut_off_rank_that_finalizes_while_another_works(self) -> None:
+        end = self.strand(60)
+        self.history.processes[1].events["leave"][0]["at_s"] = end["at_s"] + 1
+        self.objects(checks.stranded_ranks_do_not_guess)
+
+    def test_an_error_of_finalize_after_an_outage_that_failed_no_call(self) -> None:
+        self.strand(0.1)["error"] = 101
+        self.objects(checks.stranded_ranks_do_not_guess)
+
     def test_status_zero_from_an_emptied_machine_though_the_job_failed(self) -> None:
         self.history.processes[0].events["end"][0]["error"] = 101
         self.history.ending["status"] = checks.UNFINALIZED_STATUS

@@ -79,6 +79,13 @@ class DoctoredScripts(unittest.TestCase):
         self.call("ssend").result = "0"
         self.objects(script_checks.cancelled_or_received)
 
+    def test_status_zero_though_an_outage_lost_a_completed_send(self) -> None:
+        self.history.groups = {self.pairs: self.history.groups[self.pairs]}
+        self.history.faults[0].kind, self.history.ending["status"] = "cut", 0
+        self.assertFalse(list(script_checks.lost_letters_fail_the_job(self.history)))
+        self.call("receive").error = 101
+        self.assertTrue(list(script_checks.lost_letters_fail_the_job(self.history)))
+
     def test_both_sides_going_on(self):
         self.history.views[self.shrunk].add((VICTIM,))
         self.objects(script_checks.one_outcome)

@@ -530,7 +530,9 @@ static void *play(void *nothing) {
         else if (comms[step.comm] != MPI_COMM_NULL) play_in_group(&step, &comms[step.comm]);
     }
     record("leave", "'outcome':'finished'");
-    int error = MPI_Finalize();
+    int error = MPI_Finalize(), length;
+    char text[MPI_MAX_ERROR_STRING];
+    if (error && MPI_Error_string(error, text, &length) == MPI_SUCCESS) fprintf(stderr, "process %d: %s\n", process, text);
     buffers_release_all();
     record("end", "'error':%d,'rounding_kept':1", error);
     return nothing;

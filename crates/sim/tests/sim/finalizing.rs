@@ -104,3 +104,33 @@ fn freed_sends_fail_it_unless_they_are_received() {
         assert_eq!(finalize_after(0, |_| {}, work), [0, 1, 2].map(|process| (process, received_tag == 0)));
     }
 }
+
+/// The nodes stop and wake up to 2 s apart. Each rank reaches the call just before it stops, or as it wakes.
+#[test]
+fn a_suspension_of_the_whole_job_does_not_fail_it() {
+    const NODES: usize = 5;
+    for seed in 0..300 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (skew_ms, length_ms) = ([5, 500, 2000][rng.usize(..3)], [4000, 7000, 11_500][rng.usize(..3)]);
+        let mut about = |at_ms: u64| Duration::from_millis(at_ms + rng.u64(..skew_ms));
+        let work = [(); NODES].map(|()| about(1000 + seed % 2 * 2000));
+        let mut changes: Vec<_> = (0..NODES)
+            .flat_map(|process| [(about(1000), process, true), (about(1000 + length_ms), process, false)])
+            .collect();
+        changes.sort_unstable();
+        let results = RefCell::new(Vec::new());
+        let program = async |caller: Caller| {
+            caller.world().await;
+            caller.compute(work[caller.me()]).await;
+            let result = caller.run(Engine::finalize).await;
+            results.borrow_mut().push(result.map(drop));
+        };
+        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), seed), program);
+        for (at, process, is_paused) in changes {
+            while simulation.step(at) {}
+            simulation.set_paused(process, is_paused);
+        }
+        while simulation.step(30 * SECOND) {}
+        assert_eq!(results.take(), vec![Ok(()); NODES], "seed {seed}");
+    }
+}
