@@ -281,6 +281,15 @@ static void user_operation(void) {
     OK(MPI_File_close(&file));
 }
 
+/* The lowest free descriptor is that of standard error, to which the program still prints. */
+static void closed_stream(void) {
+    close(STDERR_FILENO);
+    MPI_File file = open_file("tide", NEW);
+    fputs("a warning", stderr);
+    CHECK(ask(MPI_File_get_size, file) == 0, "the text is in the file");
+    OK(MPI_File_close(&file));
+}
+
 /* Each rank seems to have a kernel of its own. */
 static void several_machines(void) {
     MPI_File file;
@@ -475,7 +484,7 @@ static void left_out(void) {
 
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
-                                 CASE(many_holes), CASE(many_holes_fill_the_disk),
+                                 CASE(closed_stream), CASE(many_holes), CASE(many_holes_fill_the_disk),
                                  CASE(illegal_views), CASE(unclosed), CASE(user_operation), CASE(several_machines),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
                                  CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes)};

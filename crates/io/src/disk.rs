@@ -3,13 +3,14 @@
 use std::fs::{self, Metadata};
 use std::io;
 use std::ops::Range;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::AsRawFd;
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::fs::{FallocateFlags, OFlags};
 use shoal::raw::Comm;
+use shoal_os::descriptor::{Checked, above_standard};
 use shoal_os::{MappedFile, Region};
 
 use crate::error::{Error, Result, fail};
@@ -31,7 +32,7 @@ pub struct Mode {
 }
 
 pub struct Disk {
-    file: fs::File,
+    file: Checked<fs::File>,
     /// Absolute, since the program may change its directory.
     pub path: PathBuf,
     pub file_system: FileSystem,
@@ -56,29 +57,29 @@ impl Disk {
         flags.set(OFlags::EXCL, mode.create && mode.exclusive);
         let open = || {
             let open = || rustix::fs::open(path, flags | OFlags::CLOEXEC, permissions.into());
-            let file = fs::File::from(rustix::io::retry_on_intr(open)?);
+            let file = fs::File::from(above_standard(|| rustix::io::retry_on_intr(open))?);
             if file.metadata()?.is_dir() {
                 return Err(rustix::io::Errno::ISDIR.into());
             }
             let [is_dirty, is_new] = [mode.create; 2].map(AtomicBool::new);
             let (path, file_system) = (path::absolute(path)?, FileSystem::of(&file)?);
-            let fencing = Counters::new()?;
+            let (file, fencing) = (Checked::new(file), Counters::new()?);
             Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())), fencing })
         };
         open().map_err(|cause| Error::of_system(&cause, "open", path))
     }
 
     pub fn fence<'a>(&'a self, comm: &'a Comm) -> Fence<'a> {
-        Fence { comm, file: self.file.as_fd(), path: &self.path, counters: &self.fencing }
+        Fence { comm, file: self.file.unchecked(), path: &self.path, counters: &self.fencing }
     }
 
     pub fn metadata(&self) -> Result<Metadata> {
-        self.named("measure", self.file.metadata())
+        self.named("measure", self.file()?.metadata())
     }
 
     /// Writes all of a dense region.
     pub fn write(&self, offset: u64, data: &Region) -> Result {
-        let write = |done| data.write_to_file(&self.file, offset + done as u64, done);
+        let write = |done| data.write_to_file(self.file.get()?, offset + done as u64, done);
         let written = repeat(data.len(), write);
         self.is_dirty.store(true, SeqCst);
         match self.named("write", written)? {
@@ -98,10 +99,8 @@ impl Disk {
             return Ok(false);
         }
         // The program may have opened it only for writing.
-        let reopened = fs::File::options()
-            .read(true)
-            .write(true)
-            .open(format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+        let link = format!("/proc/self/fd/{}", self.file()?.as_raw_fd());
+        let reopened = above_standard(|| fs::File::options().read(true).write(true).open(link));
         let Ok(mapped) = reopened.and_then(|file| MappedFile::new(file, offsets)) else { return Ok(false) };
         let written = write(&mapped);
         self.is_dirty.store(true, SeqCst);
@@ -110,13 +109,13 @@ impl Disk {
 
     /// Fills a dense region, or as much of it as lies before the end of the file. Returns the bytes read.
     pub fn read(&self, offset: u64, space: &Region) -> Result<usize> {
-        let read = |done| space.read_from_file(&self.file, offset + done as u64, done);
+        let read = |done| space.read_from_file(self.file.get()?, offset + done as u64, done);
         self.named("read", repeat(space.len(), read))
     }
 
     pub fn set_size(&self, bytes: u64) -> Result {
         self.is_dirty.store(true, SeqCst);
-        self.named("resize", self.file.set_len(bytes))
+        self.named("resize", self.file()?.set_len(bytes))
     }
 
     pub fn preallocate(&self, bytes: u64) -> Result {
@@ -124,7 +123,8 @@ impl Disk {
             return Ok(());
         }
         self.is_dirty.store(true, SeqCst);
-        let allocate = || rustix::fs::fallocate(&self.file, FallocateFlags::empty(), 0, bytes);
+        let file = self.file()?;
+        let allocate = || rustix::fs::fallocate(file, FallocateFlags::empty(), 0, bytes);
         self.named("allocate space for", rustix::io::retry_on_intr(allocate).map_err(Into::into))
     }
 
@@ -132,7 +132,7 @@ impl Disk {
     pub fn sync(&self) -> Result {
         let mut last_sync = lock(&self.last_sync);
         if last_sync.is_ok() && self.is_dirty.swap(false, SeqCst) {
-            *last_sync = self.named("sync", sync(&self.file).and_then(|()| self.sync_name()));
+            *last_sync = self.named("sync", self.file.get().and_then(sync).and_then(|()| self.sync_name()));
         }
         last_sync.clone()
     }
@@ -144,8 +144,12 @@ impl Disk {
         match fs::File::open(directory) {
             Ok(directory) => sync(&directory),
             // The directory has been moved, or may be written but not read.
-            Err(_) => Ok(rustix::fs::syncfs(&self.file)?),
+            Err(_) => Ok(rustix::fs::syncfs(self.file.get()?)?),
         }
+    }
+
+    fn file(&self) -> Result<&fs::File> {
+        self.named("use", self.file.get())
     }
 
     fn named<T>(&self, verb: &str, result: io::Result<T>) -> Result<T> {

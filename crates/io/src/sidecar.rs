@@ -13,6 +13,7 @@ use std::time::Instant;
 use std::{io, thread};
 
 use shoal::raw::Comm;
+use shoal_os::descriptor::above_standard;
 use zerocopy::IntoBytes;
 
 use crate::error::{Error, Result, fail};
@@ -66,8 +67,9 @@ impl Sidecar {
     }
 
     pub fn lock(&self, comm: &Comm) -> Result<Locked> {
-        let opened = fs::File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
-        let file = opened.map_err(|cause| self.error(&cause))?;
+        let open =
+            || fs::File::options().read(true).write(true).create(true).truncate(false).open(&self.path);
+        let file = above_standard(open).map_err(|cause| self.error(&cause))?;
         let [mut pause, longest_pause] = LOCK_PAUSES;
         let mut abandoned_since = None;
         loop {
