@@ -1,7 +1,7 @@
 # Files
 
 HDF5, PnetCDF and the models above them stopped at `MPI_File_open`. [crates/io](../crates/io/src/lib.rs) is a client of `shoal::raw`,
-so the engine never waits for a disk. Only the chosen design was built: the other options below were argued, and not timed.
+so the engine never waits for a disk. The options under Choices were argued, and not timed.
 
 ## Choices
 
@@ -28,15 +28,34 @@ so the engine never waits for a disk. Only the chosen design was built: the othe
 - The Fortran bindings describe a section by a datatype of bytes, which external32 would not have converted. Calls on files keep the
   program's datatype.
 
+## What a second reading found
+
+- `MPI_Finalize` did not wait for a file's threads: a job ended with status 0 and 1,139,760 of its 2,097,152 bytes.
+- external32 dropped the high half of a `long`, a file's thread ran a user's operation, and a null request left the other ranks waiting.
+- A file could take the number of a closed standard stream, and then got what the program printed.
+- Illegal filetypes were served, and an overlap lost the earlier bytes. They are refused as ROMIO does. An extent that is too short
+  is refused only by a write that repeats the filetype, since programs that use theirs once seldom set it.
+- **NFS is refused** when several machines would write. ROMIO takes an `fcntl` lock round every access there, truncates on every rank, and still needs
+  the mount option `noac`. `O_DIRECT` should also do, but no NFS was at hand to prove either on. The same check catches a file of one name on each node's own disk.
+- PnetCDF's Fortran tests did not compile: `mpif.h` called `min`, and so took that name from the program, with `kind` and `abs`.
+
+A build with counters showed what the thousand random views reach. Rounds of several steps: 22 writes and 13 reads, all on the layout 20,1,1,1.
+Rounds with too much overlap for an aggregator: 138 and 50. Blocks written through a mapping: 141.
+
+The test of a lost lock holder failed 5 runs of 5 with the mark ignored. With the look for silent ranks removed, its errors came only when the paused rank was killed, after 14 s.
+
 ## Other people's tests
 
-Run by hand on a local disk, from Debian 12's source packages.
+`make io-tests` runs Debian 12's source packages on a local disk, on nodes of 1, 3 and 2 ranks in turn.
 
 | Suite | Result |
 |---|---|
-| HDF5 1.10.8, `testpar`, on nodes of 3, 1 and 2 | The 10 programs that were run pass. `t_bigio` and the `t_pflush` pair were not run |
-| PnetCDF 1.12.3, C only | `make check` and `make ptest` in `test/` have no failure |
-| MPICH 4.0.2, `test/mpi/io` | 27 of 29. `async` needs ROMIO's `MPIO_Request`. `tst_fileview` wants `MPI_ERR_IO` for illegal filetypes, which Shoal either serves or refuses with `MPI_ERR_TYPE` |
+| HDF5 1.10.8, `testpar` | All pass. `t_cache` and `t_cache_image` take minutes |
+| PnetCDF 1.12.3, in C, C++ and Fortran | `make check` and `make ptest` pass |
+| NetCDF 4.9.0 | Its three scripts of parallel tests pass |
+| MPICH 4.0.2, `io` and `errors/io` | All but the two in [excused.txt](../tests/io/excused.txt) pass |
+
+## Speed
 
 [bench/field.c](../bench/field.c) times a masked field. It has yet to be run on a quiet machine. One run on the testbed's 6x4, with
 over 100 other tasks on the 32 cores, gave these milliseconds. Open MPI did not finish in 120 s.

@@ -84,6 +84,11 @@ fn the_thread_of_a_file_runs_no_users_operation() {
 }
 
 #[test]
+fn a_file_does_not_take_the_place_of_a_closed_standard_stream() {
+    passes("closed_stream", &["1x1"]);
+}
+
+#[test]
 fn several_machines_may_only_read_a_file_that_is_not_on_a_parallel_file_system() {
     let program = Program::test("files");
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/programs/own_boot_id.sh");
