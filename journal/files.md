@@ -65,3 +65,18 @@ over 100 other tasks on the 32 cores, gave these milliseconds. Open MPI did not 
 | Whole | 371 | 1,080 | 346 | 732 |
 | Land as holes | 994 | 1,440 | 370 | 1,174 |
 | Sea only | 388 | 1,722 | 308 | 1,282 |
+
+The write with holes made one `pwrite` for each run, and ext4 takes the file's lock for each. On a local disk, an aggregator now maps
+its block and has the kernel copy 1,024 runs a call into it. Plain stores would turn a full disk into `SIGBUS`. A parallel file system
+writes whole pages back, so there the writes are as before, and **gain nothing**. The two thresholds in limits.rs are estimates.
+
+These are medians of three runs after that change, with `--tuned`, and again with 60 to 140 other tasks. Intel MPI aborted in each, for a cause that was not sought.
+The write with holes went from 1.45 to 2.8 times MPICH's speed, but the two tables were not made under the same load.
+
+| Field | Write: Shoal | MPICH | Read: Shoal | MPICH |
+|---|--:|--:|--:|--:|
+| Whole | 492 | 586 | 246 | 419 |
+| Land as holes | 316 | 891 | 229 | 844 |
+| Sea only | 212 | 913 | 187 | 859 |
+
+The links allow 59 ms for the whole field, since each node sends 18 MB at 2.5 Gbit/s. A round does not yet overlap its messages with the disk.
