@@ -86,32 +86,36 @@ impl<M> Transfer<M> {
 }
 
 /// The transfers from one sender, in the order in which they were sent.
-pub(super) struct Transfers<M>(VecDeque<Transfer<M>>);
+pub(super) struct Transfers<M> {
+    list: VecDeque<Transfer<M>>,
+    /// How many have all their data, and wait only for an earlier one. A search for them ends at the last.
+    stored: usize,
+}
 
 impl<M> Transfers<M> {
     pub fn new() -> Self {
-        Self(VecDeque::new())
+        Self { list: VecDeque::new(), stored: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.list.is_empty()
     }
 
     pub fn oldest(&self) -> Option<Request> {
-        self.0.iter().map(|transfer| transfer.request).min_by_key(|request| request.serial)
+        self.list.iter().map(|transfer| transfer.request).min_by_key(|request| request.serial)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Transfer<M>> {
-        self.0.iter()
+        self.list.iter()
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Transfer<M>> {
-        self.0.iter_mut()
+        self.list.iter_mut()
     }
 
     /// The lowest number among the unfinished messages.
     pub fn first_number(&self) -> Option<u64> {
-        self.0.front().map(|transfer| transfer.number)
+        self.list.front().map(|transfer| transfer.number)
     }
 
     #[inline(always)]
@@ -121,11 +125,12 @@ impl<M> Transfers<M> {
         peer_table: &PeerTable,
         transfer: Transfer<M>,
     ) {
-        let place = self.0.partition_point(|other| other.number < transfer.number);
-        if transfer.is_stored() && !self.0.range(..place).any(|earlier| transfer.follows(earlier)) {
+        let place = self.list.partition_point(|other| other.number < transfer.number);
+        if transfer.is_stored() && !self.list.range(..place).any(|earlier| transfer.follows(earlier)) {
             transfer.complete(worker, peer_table);
         } else {
-            self.0.insert(place, transfer);
+            self.stored += usize::from(transfer.is_stored());
+            self.list.insert(place, transfer);
         }
     }
 
@@ -140,8 +145,9 @@ impl<M> Transfers<M> {
         let is_next = |transfer: &&mut Transfer<M>| {
             (transfer.number, transfer.stored_bytes) == (number, offset)
                 && offset + bytes <= transfer.buffer.bytes
+                && !transfer.is_stored()
         };
-        if let Some(transfer) = self.0.iter_mut().find(is_next) {
+        if let Some(transfer) = self.list.iter_mut().find(is_next) {
             worker.copy(fragment, At(&transfer.buffer.memory, offset), bytes);
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
@@ -162,10 +168,12 @@ impl<M> Transfers<M> {
         head: At<M>,
     ) {
         if let Some(transfer) =
-            self.0.iter_mut().find(|transfer| transfer.number == number && transfer.awaits_head)
+            self.list.iter_mut().find(|transfer| transfer.number == number && transfer.awaits_head)
         {
             transfer.store_head(worker, head);
-            self.complete_stored(worker, peer_table);
+            if transfer.is_stored() {
+                self.complete_stored(worker, peer_table);
+            }
         }
     }
 
@@ -177,7 +185,7 @@ impl<M> Transfers<M> {
         from: Rank,
     ) -> bool {
         let Some((exposed_buffer, transfer)) =
-            self.0.iter_mut().find_map(|transfer| Some((transfer.exposed_buffer?, transfer)))
+            self.list.iter_mut().find_map(|transfer| Some((transfer.exposed_buffer?, transfer)))
         else {
             return false;
         };
@@ -201,7 +209,9 @@ impl<M> Transfers<M> {
             let bytes = transfer.buffer.bytes - transfer.stored_bytes;
             peer_table.tell(worker, from, Frame::Receiver(FromReceiver::Cts { number, bytes }));
             transfer.exposed_buffer = None;
-            self.complete_stored(worker, peer_table);
+            if transfer.is_stored() {
+                self.complete_stored(worker, peer_table);
+            }
         }
         true
     }
@@ -211,24 +221,32 @@ impl<M> Transfers<M> {
         worker: &mut Worker<F>,
         error: impl Fn(&Worker<F>) -> Error,
     ) {
-        for transfer in self.0.drain(..) {
+        self.stored = 0;
+        for transfer in self.list.drain(..) {
             worker.requests.complete(transfer.request, Err(error(worker)));
         }
     }
 
+    /// Takes note that one more transfer has all its data, and completes those that MPI's order allows.
     fn complete_stored<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+        self.stored += 1;
+        let mut unseen = self.stored;
         // The program's messages all wait behind a receive for any tag, and there may be too many to search for it each
         // time.
         let (mut index, mut is_behind_any_tag) = (0, false);
-        while let Some(transfer) = self.0.get(index) {
+        while unseen > 0
+            && let Some(transfer) = self.list.get(index)
+        {
+            unseen -= usize::from(transfer.is_stored());
             let waits = !transfer.is_stored()
                 || is_behind_any_tag && transfer.envelope.tag < FIRST_OWN_TAG
-                || self.0.range(..index).any(|earlier| transfer.follows(earlier));
+                || self.list.range(..index).any(|earlier| transfer.follows(earlier));
             if waits {
                 is_behind_any_tag |= transfer.any_tag;
                 index += 1;
             } else {
-                self.0.remove(index).expect("it is there").complete(worker, peer_table);
+                self.stored -= 1;
+                self.list.remove(index).expect("it is there").complete(worker, peer_table);
             }
         }
     }

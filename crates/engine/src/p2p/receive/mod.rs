@@ -233,9 +233,7 @@ impl<M: Clone> Incoming<M> {
                 if bytes <= EAGER_BYTES || worker.is_remote(peer_table.group.process(source)) {
                     self.raise_allowance(worker, peer_table, source);
                 }
-                let still_wanted =
-                    |tag: &_| self.posted.iter().any(|p| p.pattern.admits(source) && p.pattern.tag == *tag);
-                if let Some(tag) = asked.filter(still_wanted) {
+                if let Some(tag) = asked.filter(|&tag| self.posted.wants(source, tag)) {
                     self.ask_holders(worker, peer_table, Pattern { source: Some(source), tag });
                 }
             }

@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
+use shoal_plan::Rank;
 
 use super::Pattern;
 use crate::limits::SKIPPED_RECEIVES;
 use crate::p2p::{FIRST_OWN_TAG, matched_part};
-use crate::{Buffer, Envelope, Request};
+use crate::{Buffer, Envelope, Request, Tag};
 
 pub(super) struct Posted<M> {
     pub request: Request,
@@ -143,6 +144,17 @@ impl<M> PostedQueue<M> {
             self.has_filed_wildcards |= posted.pattern.source.is_none() || posted.pattern.tag.is_none();
             self.filed.entry(posted.pattern).or_insert_with(|| VecDeque::with_capacity(1)).push_back(posted);
         }
+    }
+
+    /// Whether a receive admits `source` and has this very `tag`. Those that it passes over are filed, as by a message.
+    pub fn wants(&mut self, source: Rank, tag: Option<Tag>) -> bool {
+        let patterns = [Some(source), None].map(|source| Pattern { source, tag });
+        if patterns.iter().any(|pattern| self.filed.contains_key(pattern)) {
+            return true;
+        }
+        let index = self.line.iter().position(|posted| patterns.contains(&posted.pattern));
+        self.file_if_many(index.unwrap_or(self.line.len()));
+        index.is_some()
     }
 
     /// Whether the receive of a request is here, given its pattern.
