@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 use std::fmt;
 use std::ops::Range;
+use std::sync::{Mutex, MutexGuard};
 
 use shoal::raw::UserFunction;
 use shoal_os::Region;
@@ -49,12 +50,15 @@ pub struct Bound {
     datatype: Held,
     /// Whether an array of the type is its own packed form.
     is_dense: bool,
+    /// The memory of the last piece's arrays. A few columns span a whole matrix, so fresh memory for each piece would
+    /// cost a page fault for each row.
+    rooms: Mutex<Vec<Region>>,
 }
 
 impl Bound {
     pub fn new(function: Function, datatype: Datatype) -> Result<Self> {
         let datatype = Held::new(datatype)?;
-        Ok(Self { function, is_dense: datatype.typemap().is_dense(), datatype })
+        Ok(Self { function, is_dense: datatype.typemap().is_dense(), datatype, rooms: Mutex::default() })
     }
 
     /// `inout = input op inout`, on arrays of `count` elements.
@@ -92,15 +96,21 @@ impl Bound {
         Ok(())
     }
 
+    fn rooms(&self) -> MutexGuard<'_, Vec<Region>> {
+        self.rooms.lock().expect("nothing panics with the lock")
+    }
+
     /// Room for an array of `count` elements, gaps included, since the function may copy whole structs.
     fn lay_out(&self, count: usize) -> Array {
         let typemap = self.datatype.typemap();
         let Range { start: lowest, end } = typemap.span(count);
         let start = lowest - lowest.rem_euclid(ALIGNMENT_BYTES);
-        let room = Region::zeroed((end - start) as usize);
+        let bytes = (end - start) as usize;
+        let kept = self.rooms().pop().filter(|room| room.len() >= bytes);
+        let room = kept.unwrap_or_else(|| Region::zeroed(bytes));
         let base = address(&room).offset(-start);
         let packed = base.elements(count, typemap, Access::Write).ok().expect("the room is no sentinel");
-        Array { base, packed, _room: room }
+        Array { base, packed, room }
     }
 }
 
@@ -123,7 +133,7 @@ fn address(region: &Region) -> Address {
 struct Array {
     base: Address,
     packed: Region,
-    _room: Region,
+    room: Region,
 }
 
 impl UserFunction<Region> for Bound {
@@ -143,6 +153,7 @@ impl UserFunction<Region> for Bound {
         });
         self.call_for_engine(input.base, inout.base, count);
         inout.packed.copy_to(0, right, 0, bytes);
+        self.rooms().extend([inout.room, input.room]);
     }
 }
 
