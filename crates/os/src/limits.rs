@@ -34,6 +34,9 @@ pub const WINDOWS: usize = 32;
 /// From this length on, another process can read a run for about what it costs to copy it.
 pub const LONG_RUN_BYTES: usize = 4096;
 
+/// A region is sparse if reading it from another process costs this many times what its bytes alone would.
+pub const SPARSE_COST_RATIO: usize = 8;
+
 /// How many runs are looked at to judge a region's.
 pub const SAMPLED_RUNS: usize = 16;
 

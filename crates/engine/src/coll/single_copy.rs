@@ -7,7 +7,8 @@
 //!
 //! The system may refuse a read at any time, as when the program enters a sandbox. The reader then uses the *copy
 //! fallback*: it asks the owner for each fragment, which comes back in a frame. No owner finishes before its readers,
-//! so it is still in the call.
+//! so it is still in the call. An owner also sends its readers that way if its buffer has short runs far apart, and is
+//! too large for a packed copy.
 //!
 //! Data that has [guards](crate::coll::buffer_guard) is checked by its reader, who finds a [`Trailer`] that describes
 //! them beside the posting. If the check fails, the reader uses the fallback, and the owner finds out for itself.
@@ -35,11 +36,14 @@ fn is_up(posting: Counter) -> bool {
 #[derive(FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 struct Trailer {
-    /// The size of the exposed data, or 0 if it has no guards.
+    /// The size of the exposed data, or 0 if it has no guards, or [`ASK_OWNER`].
     guarded_bytes: u64,
     gap: [u64; 2],
     table: ExposedBuffer,
 }
+
+/// In a trailer: the buffer is to be had only by the copy fallback.
+const ASK_OWNER: u64 = u64::MAX;
 
 struct Posting<M> {
     request: Request,
@@ -54,6 +58,9 @@ impl<M> Posting<M> {
     fn put_up<F: Fabric<Region = M>>(&mut self, fabric: &mut F) -> Option<()> {
         self.exposed_buffer = fabric.expose(At(&self.buffer.0, self.buffer.1))?;
         let trailer = match &self.guards {
+            _ if fabric.has_sparse_runs(&self.buffer.0) => {
+                Trailer { guarded_bytes: ASK_OWNER, ..Trailer::new_zeroed() }
+            }
             Some(BufferGuards { table, bytes, gap }) => Trailer {
                 guarded_bytes: *bytes as u64,
                 gap: [gap.start as u64, gap.end as u64],
@@ -194,7 +201,7 @@ impl<F: Fabric> Worker<F> {
         if trailer.guarded_bytes == 0 {
             return self.fabric.fetch(exposer, exposed_buffer, part.start, to, part.len());
         }
-        if part.end as u64 > trailer.guarded_bytes {
+        if trailer.guarded_bytes == ASK_OWNER || part.end as u64 > trailer.guarded_bytes {
             return false;
         }
         let around = buffer_guard::around(&part, trailer.guarded_bytes as usize);

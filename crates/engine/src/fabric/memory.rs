@@ -35,6 +35,10 @@ pub trait Memory {
     fn is_fragmented(&self, _memory: &Self::Region) -> bool {
         false
     }
+    /// Whether the runs are also far apart, so that a fetch costs many times what packing them and two copies do.
+    fn has_sparse_runs(&self, _memory: &Self::Region) -> bool {
+        false
+    }
     /// Carries out [`Step::Combine`](shoal_plan::Step::Combine).
     fn combine(
         &mut self,

@@ -21,7 +21,7 @@ pub use walk::Runs;
 use walk::{Local, walk};
 use zerocopy::FromBytes;
 
-use crate::limits::{LONG_RUN_BYTES, SAMPLED_RUNS, STAGED_BYTES};
+use crate::limits::{BRIDGED_GAP_BYTES, LONG_RUN_BYTES, SAMPLED_RUNS, SPARSE_COST_RATIO, STAGED_BYTES};
 use crate::{Region, racy};
 
 /// What a scattered region's handle points to.
@@ -109,6 +109,12 @@ impl Region {
     #[inline]
     pub fn is_fragmented(&self) -> bool {
         self.scatter().is_some_and(|scatter| scatter.mean_run_bytes(self.len()) < LONG_RUN_BYTES)
+    }
+
+    /// Whether its runs are so short and far apart that another process should never [`fetch`](Self::fetch) them.
+    /// The first few decide.
+    pub fn has_sparse_runs(&self) -> bool {
+        self.scatter().is_some_and(|scatter| scatter.has_sparse_runs(self.len()))
     }
 
     /// Where a range lies, if it lies in one run.
@@ -233,6 +239,20 @@ impl Scatter {
             (count < SAMPLED_RUNS).then_some(())
         });
         bytes / count.max(1)
+    }
+
+    /// A reader pays for a narrow gap by reading it, and for a wider one about as much as for the widest that it reads.
+    fn has_sparse_runs(&self, region_bytes: usize) -> bool {
+        let (mut visits, mut bytes, mut gap_bytes, mut last) = (0, 0, 0, None);
+        self.walk(0, region_bytes, |runs| {
+            let gap = |pitch_bytes: usize| pitch_bytes.saturating_sub(runs.bytes).min(BRIDGED_GAP_BYTES);
+            gap_bytes += last.map_or(0, |last| gap(runs.address.abs_diff(last)));
+            gap_bytes += (runs.count - 1) * gap(runs.stride.unsigned_abs());
+            last = Some(runs.address.wrapping_add((runs.count - 1).wrapping_mul(runs.stride as usize)));
+            (visits, bytes) = (visits + 1, bytes + runs.count * runs.bytes);
+            (visits < SAMPLED_RUNS).then_some(())
+        });
+        (bytes + gap_bytes) / SPARSE_COST_RATIO > bytes
     }
 
     fn run(&self, offset: usize, bytes: usize) -> Option<*mut u8> {

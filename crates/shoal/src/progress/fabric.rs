@@ -221,6 +221,10 @@ impl Memory for RealFabric {
         memory.is_fragmented()
     }
 
+    fn has_sparse_runs(&self, memory: &Region) -> bool {
+        memory.has_sparse_runs()
+    }
+
     fn combine(&mut self, operator: &Operator, [left, right]: [At<Region>; 2], to: At<Region>, bytes: usize) {
         operator.combine((left.0, left.1), (right.0, right.1), (to.0, to.1), bytes);
     }
