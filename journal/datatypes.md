@@ -18,8 +18,7 @@ lender may have freed it. Runs up to 2 KiB apart are read as one span and packed
 We guessed that this would do for all shapes. It does not: a halo of 16,384 words, 2,064 bytes apart, took
 17,746 us against Open MPI's 452, because each word is a span of its own to the kernel. So a buffer whose runs
 average under 4 KiB is now packed by its owner. A message goes through the ring, and a collective lends a packed
-copy of up to 4 MiB. **A larger one is still read run by run**, which bounds memory but is as slow as that halo
-if the runs are single words far apart. The cure is for a node to agree on two copies instead. Alltoallv and
+copy of up to 4 MiB. A larger one with sparse runs is [packed frame by frame](cliffs.md). Alltoallv and
 alltoallw make no loans.
 
 ## Measured

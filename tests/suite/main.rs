@@ -4,6 +4,7 @@ mod agent;
 mod closed;
 mod collectives;
 mod communicators;
+mod costs;
 mod datatypes;
 mod deadlines;
 mod doubt;

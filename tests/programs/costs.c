@@ -1,0 +1,81 @@
+/* Calls that must cost about what a plainer way to do the same does. */
+#include "check.h"
+
+/* Of all ranks together. */
+static double processor_seconds(void) {
+    double seconds = (double)clock() / CLOCKS_PER_SEC;
+    MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_SUM, WORLD);
+    return seconds;
+}
+
+static double exchange_seconds(int tags) {
+    enum { COUNT = 50000 };
+    static int out[COUNT], in[COUNT];
+    static MPI_Request requests[2 * COUNT];
+    double start = processor_seconds();
+    for (int i = 0; i < COUNT; i++) {
+        in[i] = -1, out[i] = i;
+        MPI_Irecv(&in[i], 1, MPI_INT, size - 1 - rank, i % tags, WORLD, &requests[i]);
+    }
+    for (int i = 0; i < COUNT; i++)
+        MPI_Isend(&out[i], 1, MPI_INT, size - 1 - rank, i % tags, WORLD, &requests[COUNT + i]);
+    MPI_Waitall(2 * COUNT, requests, MPI_STATUSES_IGNORE);
+    CHECK(memcmp(in, out, sizeof in) == 0, "with %d tags", tags);
+    return processor_seconds() - start;
+}
+
+static void many_tags(void) {
+    double plain = exchange_seconds(1), tagged = exchange_seconds(50000);
+    CHECK(tagged < 15 * plain, "%g s against %g s", tagged, plain);
+}
+
+enum { SIDE = 2000, CELLS = SIDE * SIDE };
+static double matrix[CELLS], packed[CELLS], received[2][CELLS];
+
+static MPI_Datatype column_of_new_matrix(void) {
+    MPI_Datatype strided, column;
+    MPI_Type_vector(SIDE, 1, SIDE, MPI_DOUBLE, &strided);
+    MPI_Type_create_resized(strided, 0, sizeof(double), &column);
+    MPI_Type_commit(&column);
+    for (int i = 0; i < CELLS; i++)
+        matrix[i] = i + rank;
+    return column;
+}
+
+static void transposed_columns(void) {
+    MPI_Datatype column = column_of_new_matrix();
+    double start = processor_seconds();
+    MPI_Pack(matrix, SIDE, column, packed, sizeof packed, &(int){0}, WORLD);
+    MPI_Alltoall(packed, CELLS / size, MPI_DOUBLE, received[0], CELLS / size, MPI_DOUBLE, WORLD);
+    double plain = processor_seconds() - start;
+    MPI_Alltoall(matrix, SIDE / size, column, received[1], CELLS / size, MPI_DOUBLE, WORLD);
+    double typed = processor_seconds() - start - plain;
+    CHECK(memcmp(received[0], received[1], sizeof packed) == 0, "the results differ");
+    CHECK(typed < 5 * plain, "%g s against %g s", typed, plain);
+}
+
+static void add_columns(void *in, void *inout, int *count, MPI_Datatype *type) {
+    (void)type;
+    for (int row = 0; row < CELLS; row += SIDE)
+        for (int i = row; i < row + *count; i++)
+            ((double *)inout)[i] += ((double *)in)[i];
+}
+
+static void reduced_columns(void) {
+    MPI_Datatype column = column_of_new_matrix();
+    MPI_Op op;
+    MPI_Op_create(add_columns, 1, &op);
+    struct rusage before, after;
+    getrusage(RUSAGE_SELF, &before);
+    MPI_Allreduce(MPI_IN_PLACE, matrix, SIDE, column, op, WORLD);
+    getrusage(RUSAGE_SELF, &after);
+    for (int i = 0; i < CELLS; i++)
+        CHECK(matrix[i] == i * size + size * (size - 1) / 2, "cell %d", i);
+    long faults = after.ru_minflt - before.ru_minflt, pages = sizeof matrix / getpagesize();
+    CHECK(faults < 6 * pages, "%ld page faults for a matrix of %ld pages", faults, pages);
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(many_tags), CASE(transposed_columns), CASE(reduced_columns)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}

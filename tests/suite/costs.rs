@@ -1,0 +1,16 @@
+//! Calls that must cost about what a plainer way to do the same does.
+
+use shoal_tests::Program;
+
+use crate::passes_on;
+
+#[test]
+fn a_column_type_in_a_node_costs_about_what_packing_first_does() {
+    let job = Program::test("costs").job("transposed_columns").layout("1x4");
+    job.env("SHOAL_ALGORITHM", "streamed:copies=1").run().assert_passed();
+}
+
+#[test]
+fn a_users_operation_on_columns_takes_no_fresh_pages_for_each_piece() {
+    passes_on("2,1", "cyclic", "costs", "reduced_columns");
+}
