@@ -5,6 +5,11 @@ use shoal_tests::Program;
 use crate::passes_on;
 
 #[test]
+fn a_tag_for_each_message_costs_about_what_one_tag_does() {
+    passes_on("1x2", "block", "costs", "many_tags");
+}
+
+#[test]
 fn a_column_type_in_a_node_costs_about_what_packing_first_does() {
     let job = Program::test("costs").job("transposed_columns").layout("1x4");
     job.env("SHOAL_ALGORITHM", "streamed:copies=1").run().assert_passed();
