@@ -14,6 +14,7 @@ filed patterns, and the second stops at the last transfer that has its data. The
 
 The profile is now flat, but each message beyond the credit still costs an ask and a rendezvous. Asking only for the oldest
 receives while credit flows might cure that, and was not tried. Transfers that complete in reverse still read all earlier ones.
+The first test allowed 15 times the cost of one tag, and fails, so it is a known issue. A second holds the growth with the count.
 
 ## Columns in a node
 A buffer too large for a packed copy was read through the kernel word by word. Now, if its gaps would make a read cost eight times

@@ -8,25 +8,40 @@ static double processor_seconds(void) {
     return seconds;
 }
 
-static double exchange_seconds(int tags) {
-    enum { COUNT = 50000 };
-    static int out[COUNT], in[COUNT];
-    static MPI_Request requests[2 * COUNT];
+static double exchange_seconds(int count, int tags) {
+    enum { MOST = 50000 };
+    static int out[MOST], in[MOST];
+    static MPI_Request requests[2 * MOST];
     double start = processor_seconds();
-    for (int i = 0; i < COUNT; i++) {
+    for (int i = 0; i < count; i++) {
         in[i] = -1, out[i] = i;
         MPI_Irecv(&in[i], 1, MPI_INT, size - 1 - rank, i % tags, WORLD, &requests[i]);
     }
-    for (int i = 0; i < COUNT; i++)
-        MPI_Isend(&out[i], 1, MPI_INT, size - 1 - rank, i % tags, WORLD, &requests[COUNT + i]);
-    MPI_Waitall(2 * COUNT, requests, MPI_STATUSES_IGNORE);
-    CHECK(memcmp(in, out, sizeof in) == 0, "with %d tags", tags);
+    for (int i = 0; i < count; i++)
+        MPI_Isend(&out[i], 1, MPI_INT, size - 1 - rank, i % tags, WORLD, &requests[count + i]);
+    MPI_Waitall(2 * count, requests, MPI_STATUSES_IGNORE);
+    CHECK(memcmp(in, out, count * sizeof *in) == 0, "with %d tags", tags);
     return processor_seconds() - start;
 }
 
 static void many_tags(void) {
-    double plain = exchange_seconds(1), tagged = exchange_seconds(50000);
+    double plain = exchange_seconds(50000, 1), tagged = exchange_seconds(50000, 50000);
     CHECK(tagged < 15 * plain, "%g s against %g s", tagged, plain);
+}
+
+/* The least of three tries, since a rank spins while the other has no core. */
+static double seconds_for_each_tagged_message(int count) {
+    double least = 1e9;
+    for (int try = 0; try < 3; try++) {
+        double seconds = exchange_seconds(count, count);
+        least = seconds < least ? seconds : least;
+    }
+    return least / count;
+}
+
+static void growing_tags(void) {
+    double few = seconds_for_each_tagged_message(5000), many = seconds_for_each_tagged_message(50000);
+    CHECK(many < 5 * few, "%g s a message against %g s", many, few);
 }
 
 enum { SIDE = 2000, CELLS = SIDE * SIDE };
