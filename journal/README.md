@@ -33,6 +33,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [one-copy-or-two](one-copy-or-two.md): both are candidates, and one copy wins the all-to-all.
 - [single-copy-identity](single-copy-identity.md): every read of another process also reads its token.
 - [address-space](address-space.md): a lane maps what its plans claim, and idle lanes give it back.
+- [idle-buffers](idle-buffers.md): buffers outlive their call, and a timer gives back their pages.
 - [waiting](waiting.md): when to spin, yield or sleep, and when the service thread takes over.
 - [crowded-cores](crowded-cores.md): a sentry polls while its squad naps; placing ranks on cores was not kept.
 

@@ -101,15 +101,20 @@ static long anonymous_kib(void) {
     return kib;
 }
 
+static void print_most(const char *label, long figure) {
+    int rank;
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Allreduce(MPI_IN_PLACE, &figure, 1, MPI_LONG, MPI_MAX, MPI_COMM_WORLD);
+    if (rank == 0)
+        printf("%s %ld\n", label, figure);
+}
+
 /* Nobody begins the next stage before all have been weighed, and the second barrier carries the last acknowledgements. */
-static void weigh(const char *stage, long own_kib, int rank) {
+static void weigh(const char *stage, long own_kib) {
     MPI_Barrier(MPI_COMM_WORLD);
     sleep(1);
     MPI_Barrier(MPI_COMM_WORLD);
-    long kib = anonymous_kib() - own_kib;
-    MPI_Allreduce(MPI_IN_PLACE, &kib, 1, MPI_LONG, MPI_MAX, MPI_COMM_WORLD);
-    if (rank == 0)
-        printf("%s %ld\n", stage, kib);
+    print_most(stage, anonymous_kib() - own_kib);
 }
 
 static void send_early(char *buffer, int bytes, int messages, int size) {
@@ -124,26 +129,57 @@ static void send_early(char *buffer, int bytes, int messages, int size) {
 static int memory_between_calls(void) {
     enum { BYTES = 4 << 20 };
     static char out[BYTES], in[BYTES];
-    int rank, size;
+    int size;
     prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
     memset(out, 1, BYTES), memset(in, 1, BYTES);
     long own_kib = anonymous_kib();
     MPI_Init(NULL, NULL);
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &size);
     for (int round = 0; round < 16; round++)
         MPI_Alltoall(out, BYTES / size, MPI_BYTE, in, BYTES / size, MPI_BYTE, MPI_COMM_WORLD);
-    weigh("transposes", own_kib, rank);
+    weigh("transposes", own_kib);
     for (int i = 0; i < 4; i++) {
         MPI_Comm copy;
         MPI_Comm_dup(MPI_COMM_WORLD, &copy);
         MPI_Allreduce(out, in, BYTES / sizeof(double), MPI_DOUBLE, MPI_SUM, copy);
     }
-    weigh("sums", own_kib, rank);
+    weigh("sums", own_kib);
     send_early(in, 32 << 10, 16, size);
-    weigh("long_messages", own_kib, rank);
+    weigh("long_messages", own_kib);
     send_early(in, 1 << 10, 400, size);
-    weigh("short_messages", own_kib, rank);
+    weigh("short_messages", own_kib);
+    return MPI_Finalize();
+}
+
+static long page_faults(void) {
+    struct rusage usage;
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_minflt;
+}
+
+/* Prints the page faults of the best of many large sums, and the KiB that are held once such sums have stopped. */
+static int repeated_sums(void) {
+    enum { COUNT = 2 << 20, SHORTER = COUNT / 16, SUMS = 20 };
+    double *values = malloc(COUNT * sizeof *values);
+    prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+    memset(values, 1, COUNT * sizeof *values);
+    long own_kib = anonymous_kib(), fewest = 0;
+    MPI_Init(NULL, NULL);
+    for (int i = 0; i < SUMS; i++) {
+        long before = page_faults();
+        MPI_Allreduce(MPI_IN_PLACE, values, SHORTER, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
+        long faults = page_faults() - before;
+        fewest = i == 0 || faults < fewest ? faults : fewest;
+    }
+    print_most("faults", fewest);
+    for (int i = 0; i < 4; i++) {
+        MPI_Comm copy;
+        MPI_Comm_dup(MPI_COMM_WORLD, &copy);
+        MPI_Allreduce(MPI_IN_PLACE, values, COUNT, MPI_DOUBLE, MPI_SUM, copy);
+    }
+    /* No call comes between the last sum and the weighing. */
+    sleep(2);
+    print_most("KiB", anonymous_kib() - own_kib);
     return MPI_Finalize();
 }
 
@@ -208,6 +244,8 @@ int main(int argc, char **argv) {
         return exits_while_a_thread_crashes();
     if (argc == 2 && !strcmp(argv[1], "memory_between_calls"))
         return memory_between_calls();
+    if (argc == 2 && !strcmp(argv[1], "repeated_sums"))
+        return repeated_sums();
     if (argc == 2 && !strcmp(argv[1], "memory_of_plans"))
         return memory_of_plans();
     if (argc == 3 && !strcmp(argv[1], "waits_with_few_files"))

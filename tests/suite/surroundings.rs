@@ -52,6 +52,13 @@ fn buffers_that_are_kept_for_reuse_leave_a_rank_within_its_4_mib() {
     }
 }
 
+#[test]
+fn repeated_sums_reuse_their_pages_and_give_them_back_while_the_program_computes() {
+    let run = job("repeated_sums").layout("3x1").run();
+    assert!(run.value("faults").parse::<usize>().unwrap() <= 16, "{run}");
+    assert!(run.value("KiB").parse::<usize>().unwrap() <= 4096, "{run}");
+}
+
 /// The heap grows by about 540 KiB. With no bound on the plans' bytes it was 905, and 1,480 with their steps held twice.
 /// With those of the three closed groups kept too, it was 5,250.
 #[test]

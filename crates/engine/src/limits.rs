@@ -110,7 +110,7 @@ pub(crate) const RAISED_RUN: usize = table(256, 2);
 /// `malloc` would not hand to the caller's thread, so freeing them makes a flooded receiver nearly twice as large.
 pub(crate) const POOLED_BYTES: usize = 2 * UNEXPECTED_BYTES;
 /// Each idle buffer, however small, may keep one more page of the heap in use.
-pub(crate) const PINNED_BYTES: usize = 4 << 10;
+pub const PINNED_BYTES: usize = 4 << 10;
 
 // Failures. The agent's own timers are in agent/limits.rs.
 

@@ -147,7 +147,7 @@ pub(crate) struct Worker<F: Fabric> {
     /// Idle buffers, by the logarithm of their size.
     pool: Vec<Vec<F::Region>>,
     pooled_bytes: usize,
-    pooled_buffers: usize,
+    pub pooled_buffers: usize,
 }
 
 /// What a copy of `bytes` occupies.
@@ -335,9 +335,9 @@ impl<F: Fabric> Worker<F> {
         self.pooled_bytes + self.pooled_buffers * PINNED_BYTES
     }
 
-    pub fn empty_pool(&mut self, idle: &mut Vec<F::Region>) {
-        idle.extend(self.pool.iter_mut().flat_map(std::mem::take));
+    pub fn empty_pool(&mut self) -> Vec<F::Region> {
         (self.pooled_bytes, self.pooled_buffers) = (0, 0);
+        self.pool.iter_mut().flat_map(std::mem::take).collect()
     }
 
     /// An empty range need not lie inside its memory.

@@ -100,14 +100,14 @@ impl Region {
         Ok(unsafe { mm::madvise(start.cast(), self.len(), mm::Advice::LinuxRemove) }?)
     }
 
-    /// Drops a handle to private memory whose contents nobody needs, and gives back its whole pages. The allocator might keep them.
-    pub fn drop_with_pages(self) {
+    /// Gives back the whole pages of private memory whose contents nobody needs. It changes no mapping.
+    pub fn give_back_pages(&self) {
         // SAFETY: this is like another handle's writing to the range.
         unsafe { give_back(self.target(0, self.len()), self.len()) }
     }
 }
 
-/// The same as [`Region::drop_with_pages`].
+/// Drops a buffer and gives back its whole pages, which the allocator might keep.
 pub fn drop_with_pages(mut buffer: Vec<u8>) {
     // SAFETY: the range is the buffer's, which is not read again.
     unsafe { give_back(buffer.as_mut_ptr(), buffer.capacity()) }

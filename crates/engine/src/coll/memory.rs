@@ -22,11 +22,19 @@ pub(super) struct LaneMemory<M> {
     scratch_bytes: usize,
     /// How much of the scratch is in [`LargeLanes::scratch_bytes`].
     counted_bytes: usize,
+    /// A call has needed over half of the scratch since [`Engine::take_unused_scratch`] last looked.
+    is_scratch_used: bool,
 }
 
 impl<M> Default for LaneMemory<M> {
     fn default() -> Self {
-        Self { halves: [None, None], scratch: None, scratch_bytes: 0, counted_bytes: 0 }
+        Self {
+            halves: [None, None],
+            scratch: None,
+            scratch_bytes: 0,
+            counted_bytes: 0,
+            is_scratch_used: false,
+        }
     }
 }
 
@@ -52,6 +60,7 @@ impl<M> LaneMemory<M> {
         if bytes > self.scratch_bytes {
             (self.scratch, self.scratch_bytes) = (Some(fabric.allocate(bytes)), bytes);
         }
+        self.is_scratch_used |= bytes > self.scratch_bytes / 2;
     }
 
     /// By how much the scratch has grown since it was last counted.
@@ -128,23 +137,40 @@ impl<F: Fabric> Engine<F> {
         self.worker.pinned_bytes() + self.worker.large_lanes.scratch_bytes
     }
 
-    /// Gives up the [idle memory](Self::idle_bytes). Nothing needs its contents.
+    /// How many buffers for copies are kept only to be used again.
+    #[inline(always)]
+    pub fn pooled_buffers(&self) -> usize {
+        self.worker.pooled_buffers
+    }
+
+    /// Gives up those buffers. Nothing needs their contents.
     #[cold]
-    pub fn take_idle_memory(&mut self) -> Vec<F::Region> {
-        let mut idle = Vec::new();
-        self.worker.empty_pool(&mut idle);
-        self.worker.large_lanes.scratch_bytes = 0;
+    pub fn take_pooled_buffers(&mut self) -> Vec<F::Region> {
+        self.worker.empty_pool()
+    }
+
+    /// Gives up the scratch that no call has needed since the last time. Nothing needs its contents.
+    #[cold]
+    pub fn take_unused_scratch(&mut self) -> Vec<F::Region> {
+        let (mut unused, mut kept_bytes) = (Vec::new(), 0);
         for (comm, lane) in &self.worker.large_lanes.recent {
             let Some(comm) = self.comms.get_mut(comm) else { continue };
             let lane_queue = &mut comm.collectives.lane_queues[*lane as usize];
+            let memory = &mut lane_queue.memory;
+            memory.counted_bytes = 0;
             // A lane that is running is counted again when its call ends.
-            lane_queue.memory.counted_bytes = 0;
-            if lane_queue.current.is_none() {
-                lane_queue.memory.scratch_bytes = 0;
-                idle.extend(lane_queue.memory.scratch.take());
+            if lane_queue.current.is_some() {
+                continue;
+            }
+            if std::mem::take(&mut memory.is_scratch_used) {
+                kept_bytes += memory.count_scratch();
+            } else {
+                memory.scratch_bytes = 0;
+                unused.extend(memory.scratch.take());
             }
         }
-        idle
+        self.worker.large_lanes.scratch_bytes = kept_bytes;
+        unused
     }
 
     /// Takes the memory from all but the latest of the large lanes.

@@ -105,10 +105,17 @@ pub const SERVICE_STACK_BYTES: usize = 512 << 10;
 /// messages, and their bookkeeping.
 pub const SERVICE_HEAP_BYTES: usize = 4 * shoal_engine::limits::UNEXPECTED_BYTES;
 
-/// The most that is kept for reuse when a call returns: buffers for unexpected data, receive buffers, and the
+/// The most that is kept for reuse without a timer: buffers for unexpected data, receive buffers, and the
 /// scratch of large collectives. The buffers for resending may be another 1 MiB, and gaps in the heap as much
 /// again. That leaves over 1 MiB of a rank's 4.
 pub const IDLE_BYTES: usize = 768 << 10;
+
+/// How long more than that is kept. Scratch that a call has used meanwhile is kept for as long again.
+pub const IDLE_TIME: Duration = Duration::from_millis(250);
+
+/// The most buffers for unexpected data that are kept when a call returns. Each shares a page with its neighbours,
+/// which the timer cannot give back.
+pub const IDLE_BUFFERS: usize = IDLE_BYTES / shoal_engine::limits::PINNED_BYTES;
 
 /// Each buffer that is given back shares a page with its neighbours. After more than this many all buffers go and the heap is trimmed, which is slow.
 pub const CRUMBS: usize = 64;

@@ -10,6 +10,7 @@ pub mod ending;
 mod engine_guard;
 mod fabric;
 mod housekeeping_timer;
+mod idle_memory;
 mod limits;
 mod lock;
 mod membership;

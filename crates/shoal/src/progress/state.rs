@@ -6,16 +6,16 @@ use std::thread::Thread;
 use std::time::Instant;
 
 use rustix::time::Timespec;
-use shoal_engine::{AsyncEvent, Memory, Process, Sources};
-use shoal_os::{BiasedGuard, Region, exit};
+use shoal_engine::{AsyncEvent, Process, Sources};
+use shoal_os::{BiasedGuard, exit};
 
 use super::RealEngine;
 use super::alarm::Alarm;
 use super::backoff::Backoff;
 use super::ending::{self, Origin};
+use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, CRUMBS, IDLE_BYTES, LAST_LOOK_TIME, LOOK_INTERVAL, SHORT_SLEEP_TIME, TAKEOVER_TIME,
-    TICK_INTERVAL,
+    CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
 };
 use super::lock::Lock;
 use super::shifts::Shifts;
@@ -54,6 +54,7 @@ pub struct State {
     pub(super) undriven_since: Option<Instant>,
     futex: Futex,
     shifts: Shifts,
+    idle_memory: IdleMemory,
 }
 
 impl State {
@@ -75,6 +76,7 @@ impl State {
             is_dozing: true,
             passes: 0,
             shifts: Shifts::default(),
+            idle_memory: IdleMemory::default(),
             next_round: Instant::now(),
             undriven_since: None,
         }
@@ -208,9 +210,8 @@ impl State {
         state.engine.fabric().stand_down();
         // It may have completed another thread's request without any pass.
         state.wake_parked();
-        let room = IDLE_BYTES.checked_sub(state.engine.idle_bytes());
-        if room.is_none_or(|bytes| state.engine.fabric().idles_over(bytes)) {
-            state.housekeeping(Self::give_back_memory);
+        if state.idle_memory.needs_caller(&state.engine) {
+            state.housekeeping(|state| state.idle_memory.free(&mut state.engine));
         }
         if state.engine.is_busy() {
             if !state.alarm.is_fresh() {
@@ -229,22 +230,6 @@ impl State {
         let began = self.engine.fabric().recorder().begin_housekeeping();
         work(self);
         self.engine.fabric().recorder().end_housekeeping(began);
-    }
-
-    /// Not for the service thread, which must never wait to change a mapping.
-    #[cold]
-    fn give_back_memory(&mut self) {
-        if self.engine.idle_bytes() <= IDLE_BYTES {
-            return self.engine.fabric().tidy_receive_buffers();
-        }
-        let idle = self.engine.take_idle_memory();
-        let is_in_crumbs = idle.len() > CRUMBS;
-        idle.into_iter().for_each(Region::drop_with_pages);
-        if is_in_crumbs {
-            self.engine.fabric().tidy();
-        } else if self.engine.fabric().idles_over(IDLE_BYTES) {
-            self.engine.fabric().tidy_receive_buffers();
-        }
     }
 
     #[inline(never)]
@@ -281,7 +266,8 @@ impl State {
     pub fn tick(&mut self, now: Instant) {
         self.alarm.go_stale();
         let delay = self.engine.tick();
-        self.next_tick = delay.map(|delay| now + delay);
+        let memory_deadline = self.idle_memory.tick(&mut self.engine, now);
+        self.next_tick = delay.map(|delay| now + delay).into_iter().chain(memory_deadline).min();
         self.is_dozing = delay.is_none();
         while let Some(async_event) = self.engine.next_async_event() {
             match async_event {

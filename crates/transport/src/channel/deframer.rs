@@ -70,10 +70,11 @@ impl Pool {
             && self.buffers.iter().filter(|it| is_free(it)).map(|(_, touched)| touched).sum::<usize>() > bytes
     }
 
-    /// Replaces the free buffers by ones that have no pages.
+    /// Gives back the pages of the free buffers.
     pub fn tidy(&mut self) {
-        for buffer in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
-            self.touched_bytes -= std::mem::replace(buffer, self.source.fresh_buffer()).1;
+        for (buffer, touched) in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
+            buffer.give_back_pages();
+            self.touched_bytes -= std::mem::take(touched);
         }
     }
 

@@ -1,0 +1,33 @@
+# Idle buffers go by a timer
+
+**Problem.** To keep a rank [within its 4 MiB](bugs/private-memory.md), every call that returned gave back idle buffers beyond 768 KiB.
+On one node of four ranks even a sum of 256 KiB is over that, so each call touched 223 fresh pages.
+
+| Option | Verdict |
+|---|---|
+| A higher bound | Not built. The budget has no room, and the cliff would only move |
+| Look at the clock as a call returns | Not built. A program that computes after its last sum would keep everything |
+| The service thread frees the buffers | Not built. `munmap` waits for the program's `mlock` or `MAP_POPULATE`, and the rank would stop answering |
+| The timer gives back pages, and the next caller frees the buffers | Chosen. `MADV_DONTNEED` changes no mapping |
+
+**Design.** A tick that finds over 768 KiB idle starts a timer of 250 ms. When it runs out, the idle receive buffers and those for unexpected data lose their pages.
+Both pools are bounded, so refilling them four times a second is cheap. Scratch can be far larger, so it stays for another period if a call has needed over half of it.
+Small buffers share their pages, which only trimming the heap gives back. So more than 192 of them still go as a call returns.
+
+**Gain,** of this change alone. Processor time and page faults of one `MPI_Allreduce`, as the mean over ranks. Three runs of each in turn, on emulated nodes.
+The machine had a load of about 80 on 32 cores, so the times include some spinning. Wall time and system calls were not measured.
+
+| Layout | Size | us at 831c106 | us before | us now | Faults before | Faults now |
+|---|---|--:|--:|--:|--:|--:|
+| 1x4 | 256 KiB | 921 to 998 | 896 to 1,049 | 66 to 112 | 223 | 0 |
+| 1x4 | 1 MiB | 1,253 to 1,659 | 1,170 to 1,760 | 346 to 1,185 | 223 | 0 |
+| 3x1 | 1 MiB | 2,665 to 4,119 | 3,319 to 3,905 | 1,069 to 1,138 | 393 to 672 | 4 to 7 |
+| 2x2 | 8 MiB | 11,749 to 13,501 | 11,114 to 12,821 | 8,918 to 10,850 | 612 to 963 | 85 to 454 |
+
+The faults that remain at 8 MiB were not traced. The buffers for resending have a fixed bound of 1 MiB, and are the first suspect.
+
+**Cost.** A rank holds what its calls needed for up to half a second longer, and for as long as it repeats them. Large sums on several communicators in turn keep the scratch of each.
+In transposes of 1.5 MiB on 8x32 with slow links, the worst rank had 2,568 and 3,208 KiB before, and has 2,548 and 3,248 now. The trials at full size were not repeated.
+
+**Test.** `repeated_sums_reuse_their_pages_and_give_them_back_while_the_program_computes`. The best of its 20 sums had 202 faults before, and has none.
+It then weighs the rank after a sleep, with no call in between.
