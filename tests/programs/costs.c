@@ -9,7 +9,7 @@ static double processor_seconds(void) {
 }
 
 static double exchange_seconds(int count, int tags) {
-    enum { MOST = 50000 };
+    enum { MOST = 200000 };
     static int out[MOST], in[MOST];
     static MPI_Request requests[2 * MOST];
     double start = processor_seconds();
@@ -39,9 +39,10 @@ static double seconds_for_each_tagged_message(int count) {
     return least / count;
 }
 
+/* Both counts are far beyond the credit for eager messages. */
 static void growing_tags(void) {
-    double few = seconds_for_each_tagged_message(5000), many = seconds_for_each_tagged_message(50000);
-    CHECK(many < 5 * few, "%g s a message against %g s", many, few);
+    double few = seconds_for_each_tagged_message(50000), many = seconds_for_each_tagged_message(200000);
+    CHECK(many < 3 * few, "%g s a message against %g s", many, few);
 }
 
 enum { SIDE = 2000, CELLS = SIDE * SIDE };
@@ -91,6 +92,6 @@ static void reduced_columns(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(many_tags), CASE(transposed_columns), CASE(reduced_columns)};
+    const Case cases[] = {CASE(many_tags), CASE(growing_tags), CASE(transposed_columns), CASE(reduced_columns)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }
