@@ -13,6 +13,8 @@ On one node of four ranks even a sum of 256 KiB is over that, so each call touch
 **Design.** A tick that finds over 768 KiB idle starts a timer of 250 ms. When it runs out, the idle receive buffers and those for unexpected data lose their pages.
 Both pools are bounded, so refilling them four times a second is cheap. Scratch can be far larger, so it stays for another period if a call has needed over half of it.
 Small buffers share their pages, which only trimming the heap gives back. So more than 192 of them still go as a call returns.
+The first version also gave back pages when the engine tidies in a flood. That can happen while a frame is being handled, and would have erased its payload.
+Reading found it, so that path still replaces its buffers.
 
 **Gain,** of this change alone. Processor time and page faults of one `MPI_Allreduce`, as the mean over ranks. Three runs of each in turn, on emulated nodes.
 The machine had a load of about 80 on 32 cores, so the times include some spinning. Wall time and system calls were not measured.
@@ -31,3 +33,6 @@ In transposes of 1.5 MiB on 8x32 with slow links, the worst rank had 2,568 and 3
 
 **Test.** `repeated_sums_reuse_their_pages_and_give_them_back_while_the_program_computes`. The best of its 20 sums had 202 faults before, and has none.
 It then weighs the rank after a sleep, with no call in between.
+
+**Tried and not taken:** one fence for each run of uncached copies, in place of one for each block ([the patch](one-fence.patch)). A bare C loop with blocks of 1,536 bytes
+went from 7 to between 11 and 15 GB/s, but a transpose of 16 MiB on 2x8 showed nothing above the noise of a loaded machine. It needs a quiet measurement.

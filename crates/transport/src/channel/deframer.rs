@@ -70,8 +70,16 @@ impl Pool {
             && self.buffers.iter().filter(|it| is_free(it)).map(|(_, touched)| touched).sum::<usize>() > bytes
     }
 
-    /// Gives back the pages of the free buffers.
+    /// Replaces the free buffers by ones that have no pages. A payload that is still being read from one stays whole.
     pub fn tidy(&mut self) {
+        for buffer in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
+            self.touched_bytes -= std::mem::replace(buffer, self.source.fresh_buffer()).1;
+        }
+    }
+
+    /// Gives back the pages of the free buffers, and changes no mapping. That erases the last frame's payload, so no frame
+    /// may be being handled.
+    pub fn give_back_pages(&mut self) {
         for (buffer, touched) in self.buffers.iter_mut().filter(|it| it.1 > 0 && is_free(it)) {
             buffer.give_back_pages();
             self.touched_bytes -= std::mem::take(touched);
@@ -324,6 +332,18 @@ mod tests {
         for piece_bytes in [1, 7, 48, 64, 1000, READ_AHEAD_BYTES, usize::MAX] {
             assert_eq!(deframe(&stream(), piece_bytes), (LENGTHS.len(), End::Closed));
         }
+    }
+
+    /// The engine may tidy while it handles a frame, and holds only the region and not the pool's `Arc`.
+    #[test]
+    fn tidying_leaves_the_last_payload_whole() {
+        let (prefix, payload) = record(7);
+        let (stream, mut pool, mut last) = ([prefix.as_bytes(), &payload].concat(), Pool::default(), None);
+        let keep = |record: Record| last = Some((Arc::unwrap_or_clone(record.buffer), record.offset));
+        Deframer::default().read(trickle(&stream, usize::MAX), &mut pool, (0, &[]), keep).unwrap();
+        pool.tidy();
+        let (region, offset) = last.unwrap();
+        assert!(region.to_vec(offset, payload.len()) == payload);
     }
 
     #[test]

@@ -330,7 +330,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Gives back the pages of the receive buffers that are kept for reuse.
     pub fn tidy_receive_buffers(&mut self) {
-        self.cx.pool.tidy();
+        self.cx.pool.give_back_pages();
     }
 
     /// Finds out what there is to do, which takes one poll if that is nothing. Follow it with
