@@ -28,6 +28,18 @@ The machine had a load of about 80 on 32 cores, so the times include some spinni
 
 The faults that remain at 8 MiB were not traced. The buffers for resending have a fixed bound of 1 MiB, and are the first suspect.
 
+On 32 quiet cores, with `testbed --tuned --direct`, 8ffccebf has all the changes since 831c106. Medians of three alternating runs, and their ranges:
+
+| Run | 831c106 | 8ffccebf |
+|---|---|---|
+| 1x24, a sum of 256 KiB, us | 3,328 (3,318 to 3,398) | 405 (347 to 408) |
+| 4x8, allreduce of 8 bytes, us | 34.6 (33.0 to 42.4) | 36.5 (36.5 to 45.2) |
+| 4x8, transpose, ms | 107 (105 to 217) | 104 (101 to 226) |
+| 4x8, transpose beside steps, ms | 161 (140 to 248) | 136 (134 to 290) |
+| 4x8, a step beside it, us | 874 (861 to 1,256) | 1,396 (1,064 to 1,512) |
+
+The last row is worse, though its ranges overlap. [Five earlier runs](transport-interface.md), before this change, gave 1,000 against 926. It is not traced.
+
 **Cost.** A rank holds what its calls needed for up to half a second longer, and for as long as it repeats them. Large sums on several communicators in turn keep the scratch of each.
 In transposes of 1.5 MiB on 8x32 with slow links, the worst rank had 2,568 and 3,208 KiB before, and has 2,548 and 3,248 now. The trials at full size were not repeated.
 

@@ -604,3 +604,46 @@ No check within the process can close it. Eight earlier runs missed it: they pau
 **A write-protected output kills the rank,** even if the program's handler of SIGSEGV would unprotect it. 831c106 does the same.
 
 The sums had the same bits on all layouts that finished. The sweep on 13 nodes of one rank counts as missed.
+
+## After the last fixes, at 8ffccebf
+
+Checked by a model that wrote none of the code, on an installed copy. Most runs shared 32 cores with each other, at a load of up to 450.
+**They found no wrong answer, lost data, hang or late error.** Every figure is a first result.
+
+| Check | Held | Slowest error |
+|---|---|---|
+| Cases of wrong results that were open at 831c106 | 11 of 11 | |
+| Cases of earlier wrong answers, hangs, false alarms and late errors | 105 of 105 | |
+| Cases of sudden costs in time or memory | **3 of 4** | |
+| The older reproductions | 22 of 22 | |
+| The history check: 3.2 million calls, with 25.1 s for the slowest agreement | 73 of 73 | 8.4 s |
+| The testbed's `exact`, with the same bits on six layouts | 8 of 8 | |
+| The testbed's `faults` | 18 of 18 | 7.5 s |
+| Large collectives and files under faults, as at 816202d: 162 GB checked | 51 of 51 | 7.4 s |
+| A node is paused while it writes runs of 128 bytes. At 816202d, 10 of 12 held | 24 of 24 | 7.3 s |
+| A node is paused, or paused and cut off, while it writes mixed runs | 6 of 6 | 7.3 s |
+| Seeds 18030, 19700 and 19955 of `make audit` | 3 of 3 | 7.2 s |
+
+**Pencil transposes still break the budget of memory (P58).** One `MPI_Alltoallv` on 64 column communicators leaves 1,153 MiB of shared memory on a node, where the budget is 256.
+831c106 gives the same figure, so the cause is old code and not the load.
+
+**The program for files had to change.** Reopening a file now fails with `MPI_ERR_FILE_IN_USE` while a rank that was left out may still write to it. In the two rows with a paused node,
+the program then deletes the file and creates it again, [as the manual says](../docs/files.md). Two of the 51 runs paused a writer under the old program, which just tries again.
+They held, but took 160 s each and prove little about a stale write. One more such run showed that the opens were refused. The six runs with mixed runs make up for those two.
+
+**Not run:** `make test`, `make ten-seconds`, the audit's other seeds and the testbed's `weather`. The promises were not counted again, and the known issues stand.
+
+### The replaced tests
+
+| Commit | Test | As strict as before? |
+|---|---|---|
+| 8549c090 | The known issue's variant with a buffered send | Yes. It is mended, and four variants in the suite replace it. Two demand status 0 and two status 1 |
+| 01a0c493 | Peaks of memory, traced times and stragglers | Stricter |
+| 9fc66abf | `failed_finalizes` | Stricter on the status, as the promise of status 0 demands, and on guessed successes and lost sends. **One gap is new:** a cut of any length excuses an error of finalize if it lasts into that call, unless the scenario is marked harmless. A doctored record with a cut of 0.6 s, that error and status 1 passes the three checks of endings, and the old rule objects to it |
+| 9fc66abf | `lacks_its_peer` | One excuse more, but narrow and needed, since such a message could only hang. The named peer must lack the communicator, and its failed call needs a cause of its own. No doctored record tests its bounds |
+| 36752303 | `in_a_row` | **No.** One moment of twelve is now expected to miss the 10 s, by under 0.1 s. The real channels showed a late error that the model had hidden. It is a known issue |
+| 36752303 | Tests of the simulated fabric | **Three times are looser,** since they now follow the real channels, whose limits this commit leaves alone. Delivery after a heal may take 3.6 s for 1 s, and the report of a dead receiver 0.19 s longer. A sender's own pause may count for 1 s. They now also check each payload |
+| 36752303 | `miscarriages`, `mismatches` and `forgotten` | Yes. The sweeps keep their old moments and add more. `time_to_hear_from_behind` now opens its channels first, so it does not cover a revocation during a handshake |
+| 27450bc0 | The testbed's `cut-link` | Yes, but for the way round a cut, which must be exact, with no call over 10 s and 300 calls in the last 3 s. It still accepts an error, so **it does not show that data goes round.** Data does not, and both runs ended in errors after 7 s. Its count of dropped packets also includes those of a full queue |
+
+The testbed's `weather` ran just after the renaming, and not since. It held 6 of 6 on a quiet machine, and 3 of 6 on one with a load of hundreds, where links were taken for broken.
