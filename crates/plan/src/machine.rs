@@ -52,8 +52,8 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 /// The least that a hop takes between ranks that are moving bulk data: each first finishes the slab that it is busy with.
 const BUSY_HOP_NS: usize = 50_000;
 
-/// The most that a network stack hands to an interface at once.
-const LARGEST_PACKET_BYTES: usize = 64 << 10;
+/// A packet of ordinary Ethernet. Interfaces are built to carry these at the link's rate.
+const PACKET_BYTES: usize = 1500;
 
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
@@ -62,7 +62,7 @@ const SLABS_PER_WINDOW: usize = 5;
 /// takes three times as long, and the rank has packing to do besides. See journal/forecast.md.
 const SLAB_SLOWDOWN: usize = 4;
 
-/// This much of each message's cost falls on the node's one interface, however many ranks share the sending.
+/// At most this much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
@@ -87,11 +87,17 @@ pub(crate) fn overlapped_ns(tail_ns: usize) -> usize {
     tail_ns / 2
 }
 
+/// The time of a call that keeps both the link and the cores busy. The lesser counts a little, so that of two plans
+/// which the link holds to one pace, the one with less work wins.
+pub(crate) fn side_by_side_ns(link_ns: usize, cores_ns: usize) -> usize {
+    link_ns.max(cores_ns) + link_ns.min(cores_ns) / 64
+}
+
 impl Machine {
     /// What each message takes of its node's one interface.
     pub fn interface_ns(&self) -> usize {
-        // The link was seen to carry whole packets at its rate, so the interface takes no longer over a short one.
-        (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES))
+        // The interface takes no longer over a short packet than over a full one.
+        (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(PACKET_BYTES))
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product

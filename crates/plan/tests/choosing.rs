@@ -64,3 +64,35 @@ fn whatever_came_before_a_call_gets_the_same_plan_and_that_is_a_candidate_nearly
         }
     }
 }
+
+/// Where the cores set the pace, start-up gives the same figures each time but for the link's rate.
+#[test]
+fn on_a_fast_network_the_main_job_gets_the_same_plans_whatever_rate_was_measured() {
+    let min = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
+    for (nodes, locals, step) in [
+        (2, 16, "exchange:radix=2,leaders=1"),
+        (4, 4, "exchange:radix=4,leaders=3"),
+        (4, 8, "exchange:radix=4,leaders=3"),
+        (8, 4, "exchange:radix=8,leaders=4"),
+    ] {
+        let layout = Arc::new(Layout::block(&vec![locals; nodes]));
+        let transpose = Call::new(Collective::Alltoall, (48 << 20) / layout.size());
+        for link_bytes_per_ms in [1_000_000, 1_600_000, 2_000_000, 3_150_000].map(|each| each * locals) {
+            let machine = Machine {
+                hop_ns: 10_000,
+                message_ns: 10_000,
+                link_bytes_per_ms,
+                socket_bytes_per_ms: 4_000_000,
+                copy_bytes_per_ms: 16_000_000,
+                fetch_bytes_per_ms: 12_500_000,
+                ..Machine::default()
+            };
+            let chosen = [&min, &transpose].map(|call| choose(&layout, call, &machine, None).name);
+            assert_eq!(
+                chosen,
+                [step, "flat:copies=1"],
+                "{nodes}x{locals} at {link_bytes_per_ms} bytes a millisecond"
+            );
+        }
+    }
+}

@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use crate::builder::{PlanBuilder, Ring, copy, cut, stride};
 use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
+use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
     Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand, single_copy,
@@ -153,7 +154,7 @@ impl Shape {
         let copies_ns = local_ns + machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
         let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.node_barrier_ns(locals - 1);
-        let overlap_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns);
+        let overlap_ns = side_by_side_ns(machine.shared_link_ns(peers, link_bytes), sockets_ns + copies_ns);
         // Beyond the cache, packing and unpacking compete for memory with the sockets, and no longer hide behind the link.
         let cold_bytes = if self.addressed { copied_bytes.saturating_sub(CORE_CACHE_BYTES) } else { 0 };
         let cold_ns = machine.together_ns(locals, machine.copy_ns(cold_bytes));

@@ -24,6 +24,7 @@ use std::ops::Range;
 use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, cut};
 use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, STRANDS, TRANSPOSE_WINDOW_BYTES};
+use crate::machine::side_by_side_ns;
 use crate::stream::WIDEST_WINDOWS;
 use crate::{Algorithm, Candidate, Cost, Node, Problem, Rank, Space, Step, Strand};
 
@@ -110,7 +111,7 @@ impl Schedule {
         // Nodes keep step, so a gap in a turn takes as long as a piece.
         let turns_bytes = self.turns * locals * call.bytes.div_ceil(self.pieces);
         let link_ns = machine.shared_link_ns(layout.size() - locals, link_bytes.max(turns_bytes));
-        let steady_ns = link_ns.max(cores_ns).max((hops - 1) * machine.hop_ns);
+        let steady_ns = side_by_side_ns(link_ns, cores_ns).max((hops - 1) * machine.hop_ns);
         let idle_one_in = if machine.slab_bytes() < PIECE_BYTES { SLOW_IDLE_ONE_IN } else { IDLE_ONE_IN };
         let start_ns = machine.hop_ns + machine.node_barrier_ns(locals - 1);
         Cost { hops, link_bytes, time_ns: start_ns + steady_ns + link_ns / idle_one_in }

@@ -41,6 +41,19 @@ pub const EAGER_BYTES: usize = 32 << 10;
 /// A message that goes by single copy, and is long enough to hide the handshake.
 pub const EXPOSED_BYTES: usize = 256 << 10;
 
+/// What a server's cores usually take. Two starts on one machine measure these up to 2.5 times apart, according to
+/// which cores they get, and that would change the choice of plan. So a measurement replaces one of them only if it
+/// is off by over [`CORE_SPREAD`] times. See journal/steady-choice.md.
+pub const USUAL_SIGNAL_NS: usize = 250;
+pub const USUAL_MESSAGE_NS: usize = 10_000;
+pub const USUAL_COPY_BYTES_PER_MS: usize = 16_000_000;
+pub const USUAL_FETCH_BYTES_PER_MS: usize = 12_500_000;
+pub const USUAL_SOCKET_BYTES_PER_MS: usize = 4_000_000;
+pub const CORE_SPREAD: usize = 4;
+
+/// A hop of at most this many times the cost of a message is all spent in the two hosts, and counts as that cost.
+pub const HOP_SPREAD: usize = 2;
+
 /// A signal that seems slower was between two processes on one core, and says nothing of the hardware.
 pub const SLOWEST_SIGNAL_NS: usize = 700;
 

@@ -21,10 +21,12 @@ use self::echo::Echo;
 pub use self::given::Given;
 use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
 use self::limits::{
-    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
-    LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, load_time,
+    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, HOP_SPREAD, LEAST_GAIN_ONE_IN,
+    LOAD_ROUND_TRIPS, LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS,
+    USUAL_COPY_BYTES_PER_MS, USUAL_FETCH_BYTES_PER_MS, USUAL_MESSAGE_NS, USUAL_SIGNAL_NS,
+    USUAL_SOCKET_BYTES_PER_MS, load_time,
 };
-use self::timing::{best, nanoseconds, preferred, settled, slope, typical};
+use self::timing::{best, nanoseconds, preferred, settled, slope, typical, unless_unusual};
 use crate::directory::Directory;
 use crate::init::settings::Settings;
 use crate::progress::Runtime;
@@ -119,9 +121,9 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
     let Echoes { near, far, farther, .. } = *echoes;
     if let Some(near) = near {
         let echo = Echo::new(runtime, near);
-        fill(&mut known[Signal], || signal_ns(&echo))?;
-        fill(&mut known[Copy], || copy_bytes_per_ms(&echo))?;
-        fill(&mut known[Fetch], || fetch_bytes_per_ms(&echo))?;
+        fill(&mut known[Signal], || Ok(unless_unusual(USUAL_SIGNAL_NS, signal_ns(&echo)?)))?;
+        fill(&mut known[Copy], || Ok(unless_unusual(USUAL_COPY_BYTES_PER_MS, copy_bytes_per_ms(&echo)?)))?;
+        fill(&mut known[Fetch], || Ok(unless_unusual(USUAL_FETCH_BYTES_PER_MS, fetch_bytes_per_ms(&echo)?)))?;
     }
     if let Some(far) = far {
         let echo = Echo::new(runtime, far);
@@ -129,13 +131,16 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         echo.trip(0)?;
         let hop_ns = known[Hop].map_or_else(|| one_way_ns(&echo), Ok)?;
         let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
+        let empty_ns = typical(|| Ok(echo.trip(0)?.sending_ns))?;
+        // Receiving is taken to cost what sending does, but a hop includes both.
+        let message_ns =
+            fill(&mut known[Message], || Ok(unless_unusual(USUAL_MESSAGE_NS, hop_ns.min(2 * empty_ns))))?;
+        let hop_ns = if hop_ns <= HOP_SPREAD * message_ns { message_ns } else { hop_ns };
         // On a slow link nearby, hop times rate would make a window of less than a packet.
         fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
-        // Receiving is taken to cost what sending does.
-        let message_ns = fill(&mut known[Message], || Ok(2 * typical(|| Ok(echo.trip(0)?.sending_ns))?))?;
         fill(&mut known[Socket], || {
             let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
-            Ok(slope(EAGER_BYTES, sending_ns, message_ns / 2))
+            Ok(unless_unusual(USUAL_SOCKET_BYTES_PER_MS, slope(EAGER_BYTES, sending_ns, empty_ns)))
         })?;
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::limits::{LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES};
+use super::limits::{
+    CORE_SPREAD, LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
+};
 use crate::Failure;
 
 /// Renard's R10 series: ten steps of about a quarter to each decade. Common link rates lie on it.
@@ -42,6 +44,11 @@ pub fn nanoseconds(time: Duration) -> usize {
 /// would make that endless, so it counts for at most half of the long one.
 pub fn slope(bytes: usize, long_ns: usize, short_ns: usize) -> usize {
     bytes * 1_000_000 / (long_ns - short_ns.min(long_ns / 2)).max(1)
+}
+
+/// `usual`, unless the measurement is too far from it to be noise.
+pub fn unless_unusual(usual: usize, measured: usize) -> usize {
+    if (usual / CORE_SPREAD..=usual * CORE_SPREAD).contains(&measured) { usual } else { measured }
 }
 
 /// The nearest preferred number.

@@ -1,0 +1,23 @@
+# The same plan in every start
+
+**Problem.** On 4x4 over a kernel bridge, 10 starts of 12 chose an allreduce that takes 42 us where another takes 24. In 13 of 24 the transpose was staged, at up to twice the direct route's time.
+
+Fifteen starts of 831c106 on one machine (2x8, 4x4 and 8x2 over the bridge, ranks bound, the other cores busy) measured:
+
+| hop, us | message, us | socket, GB/s | copy, GB/s | fetch, GB/s | signal, ns |
+|---|---|---|---|---|---|
+| 8 to 16 | 16 to 25 | 3.15 to 6.3 | 16 to 40 | 8 to 31.5 | 160 to 315 |
+
+There were four causes.
+
+| Cause | Mend |
+|---|---|
+| The cores' figures vary more between starts than between kinds of server. Copy and signal move together, which suggests that they depend on whether the two cores share a cache | Each has a usual value, which a measurement replaces only if it is off by over four times |
+| A message cost more than the hop that includes it. Over a bridge the sender's system call does the receiver's work too, and was doubled | A message costs at most a hop, and a hop of up to two messages counts as one |
+| Three quarters of each message were charged to the node's one interface, so several leaders gained nothing. That had been fitted to the emulated wire | The interface takes no longer than for a packet of 1,500 bytes at the link's rate: 4.8 us on that wire, and 0.12 us at 100 Gbit/s |
+| Where the link set the pace, two variants of a transpose tied, and the one with more copies was listed first | The cores' time counts for a 64th even when it is hidden |
+
+**Timing the candidates at start-up** was considered and not built. It would choose by one more noisy measurement, so results would again differ between starts. It would also cover only the world communicator and
+one size, and a trial of the transpose takes seconds.
+
+The link's rate is still measured, and varied by 1.6 times on one layout. `crates/plan/tests/choosing.rs` holds the main job's plans over a range of three times.
