@@ -26,6 +26,12 @@ use crate::{
     Outcome, Process, Purpose, Request, SendMode, Signature, Sources, Tag, Upcall,
 };
 
+/// The guards that a collective which has started still lacks.
+pub struct DeferredGuards {
+    comm: CommId,
+    request: Request,
+}
+
 /// One process's share of every protocol. It never blocks: its owner calls [`progress`](Self::progress) and
 /// [`tick`](Self::tick) until a request is complete.
 ///
@@ -269,10 +275,32 @@ impl<F: Fabric> Engine<F> {
     /// it has left, the receive fails. So does a collective whose data it changes before that has been read.
     #[inline(always)]
     pub fn guarding<T>(&mut self, at_risk: bool, start: impl FnOnce(&mut Self) -> T) -> T {
+        let (started, deferred) = self.guarding_later(at_risk, start);
+        if let Some(deferred) = deferred {
+            while self.make_guards(&deferred) {}
+        }
+        started
+    }
+
+    /// Like [`guarding`](Self::guarding), but a large collective's guards are left to be [made](Self::make_guards) in
+    /// slices, with progress between them. The program's call must not return until they are.
+    #[inline(always)]
+    pub fn guarding_later<T>(
+        &mut self,
+        at_risk: bool,
+        start: impl FnOnce(&mut Self) -> T,
+    ) -> (T, Option<DeferredGuards>) {
         self.worker.is_guarding = at_risk;
         let started = start(self);
         self.worker.is_guarding = false;
-        started
+        (started, self.worker.unguarded.take().map(|(comm, request)| DeferredGuards { comm, request }))
+    }
+
+    /// Makes one slice of deferred guards. Returns whether any are left.
+    #[cold]
+    pub fn make_guards(&mut self, &DeferredGuards { comm, request }: &DeferredGuards) -> bool {
+        self.comms.contains_key(&comm)
+            && self.with_comm(comm, |comm, worker| comm.collectives.make_guards(&mut worker.fabric, request))
     }
 
     /// Starts a receive. `None` is the wildcard.

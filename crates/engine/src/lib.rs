@@ -34,7 +34,7 @@ pub use coll::{Invocation, Operator, Upcall, UserFunction};
 pub use comm::create::Expected;
 pub use comm::group::{CommId, Group};
 pub use comm::standing::Standing;
-pub use engine::Engine;
+pub use engine::{DeferredGuards, Engine};
 pub use error::{Error, ErrorKind};
 pub use fabric::{
     At, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory, Sources,

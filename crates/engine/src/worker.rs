@@ -18,7 +18,7 @@ use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_E
 use crate::range_set::RangeSet;
 use crate::request::Requests;
 use crate::wire::Header;
-use crate::{At, Buffer, CommId, Event, Fabric, Group, Lifetime, Observation, Process, Upcall};
+use crate::{At, Buffer, CommId, Event, Fabric, Group, Lifetime, Observation, Process, Request, Upcall};
 
 /// What a process is told when it starts.
 #[derive(Clone, Debug)]
@@ -125,6 +125,8 @@ pub(crate) struct Worker<F: Fabric> {
     pub is_finalizing: bool,
     /// Whether the sends and collectives that start now are to be [guarded](crate::Engine::guarding).
     pub is_guarding: bool,
+    /// The collective that has just started, if its guards have been deferred.
+    pub unguarded: Option<(CommId, Request)>,
     /// Whether this pass leaves bulk data for a later one.
     pub holds_bulk: bool,
     pub in_place: InPlace<F::Region>,
@@ -188,6 +190,7 @@ impl<F: Fabric> Worker<F> {
             has_unexpected_message: false,
             is_finalizing: false,
             is_guarding: false,
+            unguarded: None,
             holds_bulk: false,
             in_place: InPlace::default(),
             is_seeking_afar: false,
@@ -269,7 +272,8 @@ impl<F: Fabric> Worker<F> {
         self.publish_report();
     }
 
-    /// Sends a frame to another process, with checksums if it crosses the network.
+    /// Sends a frame to another process, with checksums if it crosses the network. The payload is summed
+    /// unless the header has its checksum.
     #[inline(always)]
     pub fn send_frame(
         &mut self,
@@ -287,7 +291,9 @@ impl<F: Fabric> Worker<F> {
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
             packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));
-        header.payload_checksum = if bytes > 0 { self.fabric.checksum(payload, bytes) } else { 0 };
+        if bytes > 0 && header.payload_checksum == 0 {
+            header.payload_checksum = self.fabric.checksum(payload, bytes);
+        }
         let header = header.with_checksum();
         match lifetime {
             Lifetime::Call => self.fabric.send(to, lane, &header, payload),

@@ -5,6 +5,7 @@
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
 mod biased;
+mod crc;
 pub mod cycles;
 pub mod descriptor;
 pub mod exit;

@@ -4,41 +4,9 @@ use std::collections::VecDeque;
 use std::os::fd::{AsFd, AsRawFd};
 use std::{io, mem, slice};
 
-use crc_fast::{CrcAlgorithm, Digest};
-
 use crate::{Region, racy};
 
 impl Region {
-    /// The CRC-32C of a range.
-    #[inline]
-    pub fn checksum(&self, offset: usize, bytes: usize) -> u32 {
-        unsafe fn crc(start: *const u8, bytes: usize) -> u32 {
-            // SAFETY: the caller's range, which only this routine sees.
-            crc_fast::crc32_iscsi(unsafe { slice::from_raw_parts(start, bytes) })
-        }
-        let crc = racy::opaque::<unsafe fn(*const u8, usize) -> u32>(crc);
-        // SAFETY: the range is valid during the closure.
-        self.with_packed(offset, bytes, |start| unsafe { crc(start, bytes) })
-    }
-
-    /// The CRC-32C of what has the checksum `sum`, followed by a range of any length.
-    pub fn extend_checksum(&self, sum: u32, offset: usize, bytes: usize) -> u32 {
-        /// Scattered data is packed so much at a time, which stays in the cache.
-        const PART_BYTES: usize = 32 << 10;
-        unsafe fn update(digest: &mut Digest, start: *const u8, bytes: usize) {
-            // SAFETY: the caller's range, which only this routine sees.
-            digest.update(unsafe { slice::from_raw_parts(start, bytes) });
-        }
-        let update = racy::opaque::<unsafe fn(&mut Digest, *const u8, usize)>(update);
-        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, (!sum).into());
-        for done in (0..bytes).step_by(PART_BYTES) {
-            let bytes = PART_BYTES.min(bytes - done);
-            // SAFETY: the range is valid during the closure.
-            self.with_packed(offset + done, bytes, |start| unsafe { update(&mut digest, start, bytes) });
-        }
-        digest.finalize() as u32
-    }
-
     /// Writes `prefix` and then a range to a socket, in one call that raises no SIGPIPE. Returns how many bytes left.
     #[inline]
     pub fn send(&self, socket: impl AsFd, prefix: &[u8], offset: usize, bytes: usize) -> io::Result<usize> {
@@ -110,17 +78,4 @@ impl Region {
 #[inline]
 fn byte_count(result: isize) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_checksum_is_crc_32c() {
-        let region = Region::zeroed(10);
-        region.write(1, b"123456789");
-        assert_eq!(region.checksum(1, 9), 0xe306_9283);
-        assert_eq!(region.extend_checksum(region.extend_checksum(0, 1, 4), 5, 5), 0xe306_9283);
-    }
 }

@@ -12,7 +12,7 @@ use super::buffer_guard::{BufferGuards, Excerpt};
 use super::receives::{Receive, Receives};
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::coll::single_copy::{Reading, SingleCopyReader};
-use crate::comm::peer_table::PeerTable;
+use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::{Cause, Failure};
 use crate::limits::{
     PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES,
@@ -59,6 +59,13 @@ impl<M: Clone> Source<'_, M> {
         }
     }
 
+    /// The checksum of its `bytes`, if checking them has given that.
+    #[inline(always)]
+    fn checksum(&self, bytes: usize) -> Option<u32> {
+        let Self::Checked(excerpt) = self else { return None };
+        Some(excerpt.sums?.checksum(bytes))
+    }
+
     #[inline(always)]
     fn release<F: Fabric<Region = M>>(self, worker: &mut Worker<F>) {
         if let Self::Checked(excerpt) = self {
@@ -68,10 +75,12 @@ impl<M: Clone> Source<'_, M> {
 }
 
 impl<'a, F: Fabric> Spaces<'a, F> {
-    /// The part of the guarded data that `bytes` at `place` cover, counted from its start. `None` if they cover none.
+    /// The part of the guarded data that `bytes` at `place` cover, counted from its start. `None` if they cover none,
+    /// or if the program's call is still making the guards.
     #[inline(always)]
     fn guarded_part(&self, place: BufferOffset, bytes: usize) -> Option<Range<usize>> {
-        let (start, guards) = self.guarded.filter(|(start, _)| start.space == place.space)?;
+        let (start, guards) =
+            self.guarded.filter(|(start, guards)| start.space == place.space && guards.are_made())?;
         let [from, to] = [place.offset, place.offset + bytes].map(|at| at.saturating_sub(start.offset));
         Some(from..to.min(guards.bytes)).filter(|part| !part.is_empty())
     }
@@ -111,7 +120,6 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         }
     }
 
-    /// Guarded data is copied in slices, so that its copies are small.
     #[inline(always)]
     fn copy(
         &self,
@@ -121,10 +129,16 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         bytes: usize,
         is_output_uncached: bool,
     ) -> Result<(), Failure> {
-        if self.guarded_part(from, bytes).is_none() {
+        let Some((part, (start, guards))) = self.guarded_part(from, bytes).zip(self.guarded) else {
             self.store(worker, self.at(from), to, bytes, is_output_uncached);
             return Ok(());
+        };
+        if part.len() == bytes && from.space != to.space && guards.is_clear_of_gap(&part) {
+            let is_uncached = is_output_uncached && to.space == Space::Output;
+            let sums = guards.copy(&mut worker.fabric, self.at(start), part, self.at(to), is_uncached);
+            return sums.map(drop).ok_or_else(|| peer_table.blame(peer_table.rank, Cause::Changed));
         }
+        // In slices, so that the excerpts are small.
         for done in (0..bytes).step_by(SLICE_BYTES) {
             let bytes = SLICE_BYTES.min(bytes - done);
             let slice = self.source(worker, peer_table, from + done, bytes)?;
@@ -493,6 +507,9 @@ impl<M: Clone> StrandState<M> {
                 let board = spaces.board(self.locals, peer_table.layout().local_of(peer_table.rank));
                 let guards =
                     spaces.guarded.filter(|&(start, _)| start == from).map(|(_, guards)| guards.clone());
+                if guards.as_ref().is_some_and(|guards| !guards.are_made()) {
+                    return Ok(None);
+                }
                 let exposed = worker.single_copy.expose(
                     &mut worker.fabric,
                     spaces.request,
@@ -542,7 +559,8 @@ impl<M: Clone> StrandState<M> {
                     if bytes == 0 { Space::Shared.at(0) } else { from },
                     bytes,
                 )?;
-                peer_table.send_for(lifetime, worker, (to, lane), frame, payload.at(), bytes);
+                let summed = Payload { at: payload.at(), bytes, checksum: payload.checksum(bytes) };
+                peer_table.send_for(lifetime, worker, (to, lane), frame, summed);
                 payload.release(worker);
                 bytes
             }

@@ -28,7 +28,7 @@ pub use self::upcall::{Operator, Upcall, UserFunction};
 use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
-use crate::limits::REMEMBERED_EXCHANGE_RUNS;
+use crate::limits::{GUARDED_SLICE_BYTES, REMEMBERED_EXCHANGE_RUNS};
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{At, Fabric, Memory, Observation, Outcome, Request};
@@ -87,8 +87,9 @@ enum Guard<M> {
 }
 
 impl<F: Fabric> Pending<F> {
+    /// If it `may_defer`, the guards of a large input are left for [`Collectives::make_guards`].
     #[inline]
-    fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+    fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, may_defer: bool) {
         let Guard::Due = self.guard else { return };
         let call = &self.invocation.call;
         let in_output = call.offset_in_output(peer_table.rank, peer_table.size());
@@ -104,7 +105,13 @@ impl<F: Fabric> Pending<F> {
         // The root of a scatter in place may work on its own block meanwhile, since that is not sent.
         let keeps_block = call.in_place && matches!(call.collective, Collective::Scatter { .. });
         let gap = if keeps_block { call.block(peer_table.rank, peer_table.size()) } else { 0..0 };
-        self.guard = Guard::Guarded(start, BufferGuards::of(worker, withheld.unwrap_or(data), bytes, gap));
+        let mut guards = BufferGuards::new(worker, bytes, gap);
+        if may_defer && bytes > GUARDED_SLICE_BYTES && start.space == Space::Input {
+            worker.unguarded = Some((peer_table.id, self.request));
+        } else {
+            guards.make(&mut worker.fabric, withheld.unwrap_or(data), bytes);
+        }
+        self.guard = Guard::Guarded(start, guards);
         if let Some(withheld) = withheld {
             worker.copy(withheld, data, bytes);
         }
@@ -343,7 +350,7 @@ impl<F: Fabric> Collectives<F> {
         let lane = call.lane(peer_table.size());
         let mut pending = Pending { request, signature, invocation, is_held, guard };
         if !is_held {
-            pending.guard(worker, peer_table);
+            pending.guard(worker, peer_table, worker.unguarded.is_none());
         }
         self.lane_queues[lane as usize].queue.push_back(pending);
         self.unexpected
@@ -359,7 +366,7 @@ impl<F: Fabric> Collectives<F> {
         request: Request,
     ) -> Option<Lane> {
         let (pending, lane) = self.find(request)?;
-        pending.guard(worker, peer_table);
+        pending.guard(worker, peer_table, false);
         pending.is_held = false;
         Some(lane)
     }
@@ -367,8 +374,18 @@ impl<F: Fabric> Collectives<F> {
     /// Says that a held call's data is there already.
     pub fn guard(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, request: Request) {
         if let Some((pending, _)) = self.find(request) {
-            pending.guard(worker, peer_table);
+            pending.guard(worker, peer_table, false);
         }
+    }
+
+    /// Makes one slice of a call's deferred guards. Returns whether any are left.
+    pub fn make_guards(&mut self, fabric: &mut F, request: Request) -> bool {
+        let Some((Pending { guard: Guard::Guarded(start, guards), invocation, .. }, _)) = self.find(request)
+        else {
+            return false;
+        };
+        guards.make(fabric, invocation.at(*start).expect("it has data to guard"), GUARDED_SLICE_BYTES);
+        !guards.are_made()
     }
 
     fn find(&mut self, request: Request) -> Option<(&mut Pending<F>, Lane)> {

@@ -19,10 +19,10 @@ use shoal_plan::limits::COUNTER_BYTES;
 use shoal_plan::{Lane, Rank};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
-use crate::coll::buffer_guard::{self, BufferGuards, Excerpt};
+use crate::coll::buffer_guard::{self, BufferGuards};
 use crate::comm::peer_table::PeerTable;
 use crate::error::Cause;
-use crate::limits::PACKED_EXPOSED_BUFFER_BYTES;
+use crate::limits::{DIRECTLY_CHECKED_BYTES, GUARDED_BLOCK_BYTES, PACKED_EXPOSED_BUFFER_BYTES};
 use crate::wire::{CollFrame, Frame};
 use crate::worker::Worker;
 use crate::{At, Buffer, Counter, ExposedBuffer, Fabric, Process, Request};
@@ -61,7 +61,7 @@ impl<M> Posting<M> {
             _ if fabric.has_sparse_runs(&self.buffer.0) => {
                 Trailer { guarded_bytes: ASK_OWNER, ..Trailer::new_zeroed() }
             }
-            Some(BufferGuards { table, bytes, gap }) => Trailer {
+            Some(BufferGuards { table, bytes, gap, .. }) => Trailer {
                 guarded_bytes: *bytes as u64,
                 gap: [gap.start as u64, gap.end as u64],
                 table: fabric.expose(At(&table.memory, 0))?,
@@ -206,17 +206,36 @@ impl<F: Fabric> Worker<F> {
         }
         let around = buffer_guard::around(&part, trailer.guarded_bytes as usize);
         let in_table = buffer_guard::in_table(&around);
-        let (blocks, table) = (self.spare_buffer(around.len()), self.spare_buffer(in_table.len()));
-        let excerpt = Excerpt { blocks, offset: part.start - around.start };
-        let (data, guards) = (At(&excerpt.blocks.memory, 0), At(&table.memory, 0));
         let gap = trailer.gap[0] as usize..trailer.gap[1] as usize;
-        let is_sound = self.fabric.fetch(exposer, exposed_buffer, around.start, data, around.len())
-            && self.fabric.fetch(exposer, trailer.table, in_table.start, guards, in_table.len())
-            && buffer_guard::hold(&mut self.fabric, guards, data, around, &gap);
-        if is_sound {
-            self.copy(excerpt.at(), to, part.len());
+        let table = self.spare_buffer(in_table.len());
+        let guards = At(&table.memory, 0);
+        let fetch = |fabric: &mut F, range: &Range<usize>, to: At<F::Region>| {
+            range.is_empty() || fabric.fetch(exposer, exposed_buffer, range.start, to, range.len())
+        };
+        let is_direct = part.len() >= DIRECTLY_CHECKED_BYTES
+            && buffer_guard::is_clear_of(&around, &gap)
+            && !self.fabric.is_fragmented(to.0);
+        let blocks = self.spare_buffer(if is_direct { GUARDED_BLOCK_BYTES } else { around.len() });
+        let (fabric, spare) = (&mut self.fabric, At(&blocks.memory, 0));
+        let mut is_sound = fabric.fetch(exposer, trailer.table, in_table.start, guards, in_table.len());
+        if is_direct {
+            let mut sum = 0;
+            for (range, to) in
+                [(around.start..part.start, spare), (part.clone(), to), (part.end..around.end, spare)]
+            {
+                is_sound = is_sound && fetch(fabric, &range, to);
+                sum = buffer_guard::extend(fabric, sum, to, range.len());
+            }
+            is_sound &= sum == buffer_guard::joined(fabric, guards, around.len());
+        } else {
+            is_sound = is_sound
+                && fetch(fabric, &around, spare)
+                && buffer_guard::hold(fabric, guards, spare, around.clone(), &gap);
+            if is_sound {
+                self.copy(At(&blocks.memory, part.start - around.start), to, part.len());
+            }
         }
-        self.recycle(excerpt.blocks);
+        self.recycle(blocks);
         self.recycle(table);
         is_sound
     }

@@ -62,6 +62,14 @@ impl Channel {
     }
 }
 
+/// What a frame carries.
+pub(crate) struct Payload<'a, M> {
+    pub at: At<'a, M>,
+    pub bytes: usize,
+    /// Its checksum, if the sender has that already.
+    pub checksum: Option<u32>,
+}
+
 pub(crate) struct PeerTable {
     pub id: CommId,
     pub group: Arc<Group>,
@@ -193,7 +201,13 @@ impl PeerTable {
         payload: At<F::Region>,
         bytes: usize,
     ) {
-        self.send_for(Lifetime::Call, worker, (to, lane), frame, payload, bytes);
+        self.send_for(
+            Lifetime::Call,
+            worker,
+            (to, lane),
+            frame,
+            Payload { at: payload, bytes, checksum: None },
+        );
     }
 
     /// Like [`send`](Self::send), for a payload that may stay as it is for longer.
@@ -204,8 +218,7 @@ impl PeerTable {
         worker: &mut Worker<F>,
         (to, lane): (Rank, Lane),
         frame: Frame,
-        payload: At<F::Region>,
-        bytes: usize,
+        Payload { at: payload, bytes, checksum }: Payload<F::Region>,
     ) {
         let process = self.group.process(to);
         let channel = self.channel_mut(to);
@@ -215,7 +228,8 @@ impl PeerTable {
         let sequence = channel.sent[lane as usize];
         channel.sent[lane as usize] = sequence.wrapping_add(1);
         self.posted_frames += u64::from(frame.is_point_to_point());
-        let header = Header::new(self.id, frame, bytes, sequence);
+        let mut header = Header::new(self.id, frame, bytes, sequence);
+        header.payload_checksum = checksum.unwrap_or(0);
         if to == self.rank {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });

@@ -65,6 +65,19 @@ pub trait Memory {
         self.read(from, &mut range);
         crate::wire::extend_checksum(sum, &range)
     }
+    /// Copies, [round the cache](Self::copy_uncached) if `is_uncached`, and [extends](Self::extend_checksum) `sum` by the
+    /// bytes that were stored, whoever writes `from` meanwhile.
+    fn copy_and_checksum(
+        &mut self,
+        sum: u32,
+        from: At<Self::Region>,
+        to: At<Self::Region>,
+        bytes: usize,
+        _is_uncached: bool,
+    ) -> u32 {
+        self.copy(from, to, bytes);
+        self.extend_checksum(sum, to, bytes)
+    }
     /// Whether memory lies in many runs, which makes it dear to fetch from or into.
     fn is_scattered(&self, _memory: &Self::Region) -> bool {
         false

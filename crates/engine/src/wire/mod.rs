@@ -1,6 +1,7 @@
 //! Frames, which are the same in shared memory and on a socket. The header is here, and each protocol has a file of its frames.
 
 mod coll;
+mod crc;
 mod fault;
 mod p2p;
 pub(crate) mod signature;
@@ -9,6 +10,8 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 pub(crate) use self::coll::CollFrame;
+pub use self::crc::checksum;
+pub(crate) use self::crc::{ChecksumJoiner, extend_checksum, join_checksums};
 pub(crate) use self::fault::FaultFrame;
 pub(crate) use self::p2p::{FromReceiver, FromSender};
 use crate::CommId;
@@ -129,18 +132,6 @@ impl Frame {
             _ => None,
         }
     }
-}
-
-/// CRC-32C.
-pub fn checksum(bytes: &[u8]) -> u32 {
-    crc_fast::crc32_iscsi(bytes)
-}
-
-/// The CRC-32C of some data whose checksum is `sum`, followed by `bytes`.
-pub(crate) fn extend_checksum(sum: u32, bytes: &[u8]) -> u32 {
-    let mut digest = crc_fast::Digest::new_with_init_state(crc_fast::CrcAlgorithm::Crc32Iscsi, (!sum).into());
-    digest.update(bytes);
-    digest.finalize() as u32
 }
 
 #[cfg(test)]

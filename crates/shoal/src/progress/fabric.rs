@@ -259,6 +259,18 @@ impl Memory for RealFabric {
         from.0.extend_checksum(sum, from.1, bytes)
     }
 
+    #[inline]
+    fn copy_and_checksum(
+        &mut self,
+        sum: u32,
+        from: At<Region>,
+        to: At<Region>,
+        bytes: usize,
+        is_uncached: bool,
+    ) -> u32 {
+        from.0.copy_and_checksum(sum, from.1, (to.0, to.1), bytes, is_uncached)
+    }
+
     fn is_scattered(&self, memory: &Region) -> bool {
         memory.is_scattered()
     }

@@ -87,12 +87,15 @@ impl Comm {
     pub fn start(&self, action: impl Act) -> Request {
         let mut locked = self.runtime.lock_engine();
         locked.note(self.comm, action.call_kind(&locked, self.comm));
-        let request = locked.guarding(
+        let (request, deferred) = locked.guarding_later(
             true,
             #[inline(always)]
             |engine| action.start(engine, self.comm),
         );
         locked.end();
+        if let Some(deferred) = deferred {
+            while self.runtime.poll(|engine| engine.make_guards(&deferred)) {}
+        }
         request
     }
 

@@ -11,7 +11,7 @@ use shoal_plan::{Lane, Rank};
 use super::{
     Buffer, BufferGuard, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, guard_of, matched_part,
 };
-use crate::comm::peer_table::PeerTable;
+use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::Failure;
 use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, NEAR_FRAGMENT_BYTES,
@@ -413,8 +413,7 @@ impl<M: Clone> Outbox<M> {
             worker,
             (self.to, Lane::Bulk),
             frame,
-            fragment,
-            bytes,
+            Payload { at: fragment, bytes, checksum: None },
         );
         rest.start += bytes;
         if rest.start == rest.end
