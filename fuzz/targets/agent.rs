@@ -31,6 +31,7 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
         rails: 2,
         spares: 1,
         timeouts: true,
+        outage_deadline: Duration::from_secs(30),
     };
     let (mut agent, mut now) = (Agent::new(&config), Duration::ZERO);
     let mut vitals = [Vitals::BeatAt(now); LOCALS];

@@ -151,7 +151,15 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
     let link = Conditions { loss_ppm: loss_ppm.unwrap_or(0), packets_per_second: packets, ..cluster.link() };
-    let job = Job { programs, site, spares, link, faults, timeouts: settings.timeouts };
+    let job = Job {
+        programs,
+        site,
+        spares,
+        link,
+        faults,
+        timeouts: settings.timeouts,
+        outage_deadline: settings.outage_deadline,
+    };
     if let Some(allocation) = unused_nodes {
         warn(allocation);
     }

@@ -13,7 +13,7 @@ use crate::comm::active::ActiveComms;
 use crate::comm::create::failed::{FailedCreate, NewComms};
 use crate::comm::create::{Continuation, PendingCreate};
 use crate::error::{Cause, Failure};
-use crate::fault::{Answers, Overflow, Soundings, Spares};
+use crate::fault::{Answers, Overflow, Soundings, Spares, Unclaimed};
 use crate::inbound::Premature;
 use crate::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
 use crate::losses::Unattended;
@@ -64,6 +64,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) invalid_creates: InvalidCreates,
     pub(crate) roll_calls: RollCalls,
     pub(crate) spares: Spares,
+    pub(crate) unclaimed: Vec<Unclaimed>,
     pub(crate) answers: Answers,
     pub(crate) soundings: Soundings,
     pub(crate) overflow: Overflow,
@@ -119,6 +120,7 @@ impl<F: Fabric> Engine<F> {
             invalid_creates: InvalidCreates::default(),
             roll_calls: RollCalls::default(),
             spares: Spares::default(),
+            unclaimed: Vec::new(),
             answers: Answers::default(),
             soundings: Soundings::default(),
             overflow: Overflow::default(),

@@ -61,8 +61,10 @@ pub enum ErrorKind {
     Late,
     /// The others have gone on without this process.
     Evicted,
-    /// This process is on a side of a partition that may not go on.
+    /// This process has given up waiting for a quorum, and has failed for good.
     NoMajority,
+    /// Too few nodes answer for an agree, a shrink or a rebuild. The same call may be made again.
+    NoQuorum,
     /// A rebuild needs more spares than are left.
     TooFewSpares,
     /// Shrinks or rebuilds have kept everybody several times running, and a broken link has closed each communicator.
@@ -155,6 +157,8 @@ pub(crate) enum Cause {
     },
     LeftOut,
     NoMajority,
+    /// An agreement has failed for the culprit, which may call it again.
+    NoQuorum,
     Departed,
     /// The culprit is running its exit handlers, and has given up what it had pending.
     Exited,
@@ -246,6 +250,9 @@ impl Finding {
                 (kind, format!("{culprit} was left out of an agreement, and counts as failed"))
             }
             Cause::NoMajority => (ErrorKind::NoMajority, format!("{culprit} is cut off from the majority")),
+            Cause::NoQuorum => {
+                (ErrorKind::ProcessFailed, format!("{culprit} found no quorum for an agreement"))
+            }
             Cause::Departed => (
                 ErrorKind::ProcessFailed,
                 format!("{culprit} finalized or freed the group without taking part, or never got it"),

@@ -202,6 +202,9 @@ pub(crate) const LATE_WARNING: Duration = Duration::from_secs(60);
 /// [`SHORTEST_WELCOME`]. Faults can hold a decision up for 27.2 s, and 30 are promised.
 pub(crate) const LONGEST_REBUILD: Duration = Duration::from_secs(25);
 pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
+/// An agree, a shrink or a rebuild lasts at least this long before it fails for want of a quorum. So a program
+/// that calls again need not sleep in between.
+pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
 /// The least time from each such recovery to the next. Most outages are short, and a call that waits must still end

@@ -129,7 +129,8 @@ fn recovery_aliases(table: &Table) -> Vec<String> {
         table.calls.iter().map(|call| &*call.signature.name).filter(|name| name.starts_with("MPIX_Comm_"));
     let classes =
         table.integers.iter().map(|constant| constant.name).filter(|name| name.starts_with("MPIX_ERR_"));
-    let names: Vec<_> = calls.chain(classes).filter(|name| !name.ends_with("rebuild")).collect();
+    let names: Vec<_> =
+        calls.chain(classes).filter(|name| !name.ends_with("rebuild") && !name.ends_with("QUORUM")).collect();
     let mut lines = vec![String::new()];
     lines.extend(names.iter().map(|name| format!("#define {} {name}", name.replace("MPIX_", "MPI_"))));
     lines.push("\n/* Unless it is told of these, mpi4py silently makes Shrink a duplicate and Agree an allreduce. */".into());

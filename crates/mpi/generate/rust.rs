@@ -35,7 +35,7 @@ pub fn entry_points(table: &Table) -> String {
 }
 
 fn is_error_class(name: &str) -> bool {
-    name == "SUCCESS" || name.contains("ERR_") && name != "ERR_LASTCODE"
+    name == "SUCCESS" || name.contains("ERR_") && !matches!(name, "ERR_LASTCODE" | "MPIX_ERR_NO_QUORUM")
 }
 
 fn callback_type(callback: &Signature) -> String {

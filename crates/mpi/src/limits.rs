@@ -15,8 +15,9 @@ pub const RESTING_SLOTS_BYTES: usize = 512 << 10;
 /// An error code's bits that hold its class.
 pub const ERROR_CLASS_BITS: u32 = 7;
 
-/// How many different errors of one class keep their full text. With the class this stays within `MPI_ERR_LASTCODE`.
-pub const ERROR_TEXTS: usize = 127;
+/// How many different errors of one class keep their full text. With the class this stays within `MPI_ERR_LASTCODE`,
+/// and leaves one code for `MPIX_ERR_NO_QUORUM`.
+pub const ERROR_TEXTS: usize = 126;
 
 /// How many requests `MPI_Waitall` watches at a time, so that a pass over a million is no dearer. Beyond
 /// this `MPI_Waitany` does not search from the top.

@@ -142,6 +142,7 @@ impl Cluster {
                 rails: 1,
                 spares: 1,
                 timeouts: true,
+                outage_deadline: Duration::from_secs(30),
             })
         };
         let agents = (0..=NODES[NODES.len() - 1] as usize).map(agent).collect();

@@ -143,7 +143,8 @@ pub const SUCCESSION: Duration = Duration::from_secs(5);
 /// How often an idle link between machines is probed. This also keeps its path open.
 pub const KEEPALIVE: Duration = Duration::from_secs(10);
 
-/// How long a neighbour may take to attach, and how long its kernel may stay silent.
+/// How long a neighbour may take to attach, and how long its kernel may stay silent. After start-up the job's
+/// outage deadline is added.
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// How long a supervisor that is leaving waits for its neighbours to take its last notes.

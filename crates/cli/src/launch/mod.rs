@@ -63,6 +63,8 @@ pub struct Job {
     pub faults: Vec<Fault>,
     /// Whether a rank that stays stopped during start-up fails the job.
     pub timeouts: bool,
+    /// How long the ranks may wait for a network that is down.
+    pub outage_deadline: std::time::Duration,
 }
 
 /// Runs this machine's part of a job to its end, and returns its exit status.

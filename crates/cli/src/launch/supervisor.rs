@@ -431,6 +431,7 @@ impl<'job> Supervisor<'job> {
         self.proxies.order_all(&Order::Release(news));
         if ends_startup {
             self.has_started = true;
+            self.tree.outlast_outages(self.job.outage_deadline);
             self.injector.start_clock(Origin::Startup);
         }
     }

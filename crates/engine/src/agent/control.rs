@@ -37,6 +37,8 @@ pub(crate) struct Report {
     pub abort: Option<Abort>,
     /// The process began as a spare, and has been given a rank.
     pub is_recruited: bool,
+    /// The process has left the job, since it will not take the result of an agreement that may count it.
+    pub has_withdrawn: bool,
     /// The recovered processes that the view's [`FailureLog::recovered`] does not show yet.
     pub recovered: RangeSet,
     /// The errors that the rank has found and the view does not show yet.
@@ -199,6 +201,8 @@ pub(crate) struct Entry {
     pub flags: [u32; 2],
     /// How many failures the rank has acknowledged.
     pub acknowledged: usize,
+    /// The rank's call has failed for want of a quorum, and has not been made again.
+    pub is_unclaimed: bool,
 }
 
 /// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
@@ -225,6 +229,8 @@ pub(crate) struct Decision {
     pub departed: RangeSet,
     /// The fewest failures that any participant had acknowledged.
     pub acknowledged: usize,
+    /// Some participant's entry [was unclaimed](Entry::is_unclaimed), so an agree fails for all.
+    pub is_unclaimed: bool,
     /// Two participants that made different calls.
     pub mismatch: Option<[(SortedIndex, Purpose); 2]>,
     /// For a rebuild: a spare for each missing member, or else all that are left.
@@ -247,6 +253,8 @@ pub(crate) struct View {
     pub errors: Vec<ErrorBroadcast>,
     pub stall_queries: Vec<StallQuery>,
     pub decisions: Vec<(AgreementKey, Decision)>,
+    /// The agreements that can get no decision for now.
+    pub without_quorum: Vec<AgreementKey>,
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,
     pub has_heard_all_nodes: bool,
@@ -278,7 +286,7 @@ pub(crate) struct View {
 pub(crate) struct FailureLog {
     /// The processes whose own nodes have confirmed their deaths.
     pub dead: RangeSet,
-    /// The processes that their own nodes have taken out, since an agreement of theirs could get no decision.
+    /// The processes that their own nodes have taken out, since they gave up waiting for a quorum.
     pub withdrawn: RangeSet,
     /// The processes that their own nodes know to have failed before `MPI_Finalize`. To save room it leaves
     /// out the `recovered`.

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, LONGEST_GAP, QUIET,
-    RISING, SHORT_PAUSE, SHORTEST_PAUSE, SPARE_TIMEOUT, STALE_TICKS, SUCCESSION, SUSPICION, TICK, WAKING,
+    AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, HEALING, LONGEST_GAP,
+    QUIET, RISING, SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, TICK, WAKING,
     WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
@@ -52,6 +52,8 @@ pub struct FailureDetector {
     arrears: Duration,
     /// The clock at the end of a suspension that was long enough to be evicted, until a node that kept running has answered.
     doubted_since: Option<Duration>,
+    /// The last tick at which the nodes that are not distrusted held no majority.
+    outage_at: Option<Duration>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
@@ -115,7 +117,7 @@ enum Work {
     GoesOn,
     /// Whoever is not done has been silent for [`SILENCE`].
     Stopped,
-    /// Whoever is not done has been silent for [`SPARE_TIMEOUT`].
+    /// Whoever is not done has been silent for as long as idle spares wait.
     LongStopped,
     Done,
 }
@@ -162,6 +164,7 @@ impl FailureDetector {
             suspended: Duration::ZERO,
             arrears: Duration::ZERO,
             doubted_since: None,
+            outage_at: None,
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             is_behind_queue: false,
@@ -255,6 +258,9 @@ impl FailureDetector {
         failing_links: &[(Node, Duration)],
     ) {
         self.make_up_for_suspensions(job, clock);
+        if !self.is_majority(job, &self.derived.living.without(&self.silent_nodes(clock, DISTRUST))) {
+            self.outage_at = Some(clock);
+        }
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         for (local, process) in job.own().enumerate() {
             if self.derived.failed.contains(process) {
@@ -266,7 +272,7 @@ impl FailureDetector {
                 quiet.push((local, silence));
             }
             if reports[local].phase == Phase::Working {
-                work = work.min(if is_quiet { Work::after(silence) } else { Work::GoesOn });
+                work = work.min(if is_quiet { Work::after(job, silence) } else { Work::GoesOn });
             } else if !job.spares.contains(process) || reports[local].is_recruited {
                 finalizing.push(local);
             }
@@ -407,6 +413,11 @@ impl FailureDetector {
     pub fn is_majority(&self, job: &JobMap, nodes: &RangeSet) -> bool {
         let electors = self.electors(job);
         2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
+    }
+
+    /// Whether an outage has ended so lately that a node which is still silent may yet be heard.
+    pub fn is_healing(&self, clock: Duration) -> bool {
+        self.outage_at.is_some_and(|then| clock < then + HEALING)
     }
 
     /// The node that calls the job's votes. There is none where too few are heard to carry one.
@@ -687,7 +698,7 @@ impl FailureDetector {
     /// Whether every process is done, has failed or has been silent for `timeout`, which is one of those that
     /// [`Work`] tells apart, or endless.
     pub fn is_nobody_working(&self, job: &JobMap, clock: Duration, timeout: Duration) -> bool {
-        let enough = if timeout > SPARE_TIMEOUT { Work::Done } else { Work::after(timeout) };
+        let enough = if timeout > job.spare_timeout() { Work::Done } else { Work::after(job, timeout) };
         // A node's other processes may leave before its next heartbeat has spread, but its status tells as much.
         let gone = LazyCell::new(|| self.silent(job, clock, SILENCE).union(self.failed()));
         let works_only_in_silence = |node| {
@@ -744,8 +755,8 @@ impl Work {
     const ALL: [Self; 4] = [Self::GoesOn, Self::Stopped, Self::LongStopped, Self::Done];
 
     /// The value for a process that is not done, and has been silent for `silence`.
-    fn after(silence: Duration) -> Self {
-        if silence >= SPARE_TIMEOUT {
+    fn after(job: &JobMap, silence: Duration) -> Self {
+        if silence >= job.spare_timeout() {
             Self::LongStopped
         } else if silence >= SILENCE {
             Self::Stopped

@@ -73,8 +73,10 @@ pub const WAKING: Duration = Duration::from_millis(1500);
 pub const WAKING_SILENCE: Duration = Duration::from_millis(4300);
 /// How long idle spares stay after the last worker has failed, for news of spares that it has recruited.
 pub const SUCCESSION: Duration = Duration::from_secs(1);
-/// How long idle spares stay for workers that are silent.
-pub const SPARE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long ranks may wait for a quorum, unless the job sets another time. A large switch restarts within it.
+pub const OUTAGE_DEADLINE: Duration = Duration::from_secs(600);
+/// Idle spares stay this much longer for workers that are silent, whose deadline runs only from their first vote.
+pub const SPARE_GRACE: Duration = Duration::from_secs(30);
 
 // Gossip.
 
@@ -222,6 +224,9 @@ pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 /// A process is evicted only if it has been silent for this much longer than any node that votes. A
 /// coordinator that is losing touch with all of them would otherwise evict the first to cross the line.
 pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
+/// A node that has heard no majority proposes no eviction until it has heard one again for this long. So the
+/// rest of a network that heals gets a whole timeout in which to be heard.
+pub const HEALING: Duration = crate::limits::SILENCE;
 /// How long the coordinator keeps an eviction request, and how long its sender waits before it coordinates a
 /// vote itself. That is longer than the margin, and too short for a process to come back and fall silent
 /// again.
@@ -231,11 +236,9 @@ pub const EVICTION_REQUEST_LIFE: Duration = Duration::from_secs(7);
 pub const RIVAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an agreement waits for a vote of the job, though a majority is heard, before it counts as having no quorum.
 pub const VOTE_DEADLINE: Duration = Duration::from_secs(15);
-/// How long an agreement goes without any possible quorum before this node's ranks give up.
-pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
-/// [`QUORUM_TIMEOUT`] for an agreement that was open when the silence began, so that it fails within 10 s
-/// like any collective.
-pub const LEAST_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an agreement goes without a quorum before its calls may fail. One that was open when the silence
+/// began then fails within 10 s, like any collective.
+pub const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The deadline for a node that is alive by its heartbeats, but answers none of so many messages by any route.
 pub const ANSWER_DEADLINE: Duration = Duration::from_secs(20);
 pub const ANSWER_TRIES: u32 = 6;

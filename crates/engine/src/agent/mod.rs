@@ -44,8 +44,9 @@ use self::control::{Abort, FailureLog, Phase, Report, SortedIndex, View, decode,
 use self::failure_detector::FailureDetector;
 use self::fragments::Assembly;
 use self::gossip::Gossip;
+pub use self::limits::OUTAGE_DEADLINE;
 pub(crate) use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
-use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_TIMEOUT, START_TICK, START_TICKS, TICK};
+use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
 pub use self::probes::Probe;
@@ -67,6 +68,15 @@ pub struct AgentConfig {
     pub spares: usize,
     /// Off under a debugger: then only a confirmed death is a failure.
     pub timeouts: bool,
+    /// How long ranks may wait for a quorum before they fail for good.
+    pub outage_deadline: Duration,
+}
+
+impl AgentConfig {
+    /// For a job with one interface on each node, no spares and the default settings.
+    pub fn new(node: Node, nodes: RankMap) -> Self {
+        Self { node, nodes, rails: 1, spares: 0, timeouts: true, outage_deadline: OUTAGE_DEADLINE }
+    }
 }
 
 /// What a node knows of one of its processes without asking it.
@@ -136,6 +146,7 @@ struct JobMap {
     rails: usize,
     spares: RangeSet,
     timeouts: bool,
+    outage_deadline: Duration,
 }
 
 /// What every protocol sees during a run of the agent.
@@ -360,6 +371,7 @@ impl Agent {
             errors,
             stall_queries: stall_queries.shown().to_vec(),
             decisions: agreements.decisions(attendance),
+            without_quorum: agreements.without_quorum(*clock),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: detector.has_heard_all_nodes(),
             link_has_room: (1..=FEW_SOUNDERS).contains(&sounders) && gossip.load.has_room(),
@@ -369,7 +381,7 @@ impl Agent {
             unheard: if is_in_doubt { detector.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize,
             lost: if may_finalize { detector.lost(job, *clock) } else { RangeSet::EMPTY },
-            may_dismiss_spares: detector.is_nobody_working(job, *clock, SPARE_TIMEOUT),
+            may_dismiss_spares: detector.is_nobody_working(job, *clock, job.spare_timeout()),
         };
         (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
     }
@@ -412,6 +424,7 @@ impl<'a> Context<'a> {
             let is_stale = |abort: &Abort| abort.is_in_doubt && self.detector.failed().contains(process);
             news.abort = news.abort.into_iter().chain(report.abort.filter(|abort| !is_stale(abort))).min();
             news.recruited.add(&report.is_recruited.then_some(process).into_iter().collect());
+            news.withdrawn.add(&report.has_withdrawn.then_some(process).into_iter().collect());
             news.is_finished |= report.phase == Phase::Finished;
             news.recovered.add(&report.recovered);
         }
@@ -461,7 +474,13 @@ impl JobMap {
             spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
             rails: config.rails,
             timeouts: config.timeouts,
+            outage_deadline: config.outage_deadline,
         }
+    }
+
+    /// How long idle spares stay for workers that are silent.
+    fn spare_timeout(&self) -> Duration {
+        self.outage_deadline.saturating_add(SPARE_GRACE)
     }
 
     fn nodes(&self) -> usize {

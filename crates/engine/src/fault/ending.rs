@@ -20,6 +20,7 @@ impl<F: Fabric> Engine<F> {
     /// message was lost after its call had returned. The last two do not count once the program has recovered
     /// from them.
     pub fn finalize(&mut self) -> Request {
+        self.stop_waiting_for_quorum();
         for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
             comm.state = comm.state.max(CommState::Left);
         }

@@ -10,6 +10,7 @@
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`soundings`] | Tests the links of stalled waits with data of full size |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
 //! | [`deadlines`] | Ends waits for messages that last too long |
@@ -28,6 +29,7 @@ mod ending;
 pub(crate) mod error_state;
 mod futility;
 mod long_lists;
+mod no_quorum;
 mod overflow;
 mod recovery;
 mod revocations;
@@ -42,6 +44,7 @@ pub(crate) use self::deadlines::MessageDeadlines;
 pub(crate) use self::deadlocks::{DeadlockProbeName, DeadlockProbes};
 pub(crate) use self::futility::Outages;
 pub use self::long_lists::Samples;
+pub(crate) use self::no_quorum::Unclaimed;
 pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use shoal_plan::Rank;
 
 use super::futility::Futility;
+use super::no_quorum::no_quorum;
 use crate::agent::control::{
     AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
@@ -29,9 +30,9 @@ pub(crate) struct Agreements {
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
     /// The calls that have yet to end. The first has been entered, unless it is put off.
-    calls: VecDeque<Call>,
+    pub(super) calls: VecDeque<Call>,
     /// How many agreements have been decided, and the digest of the last decision.
-    number: u64,
+    pub(super) number: u64,
     last_digest: u32,
     /// The members that earlier decisions did without.
     excluded: RangeSet,
@@ -40,15 +41,15 @@ pub(crate) struct Agreements {
     /// How many agreements have failed for this member's lateness, and have yet to be called here.
     missed: u64,
     /// The calls made since an agreement was entered as overdue. Only its decision shows whether the first has missed it.
-    latecomers: Vec<Call>,
+    pub(super) latecomers: Vec<Call>,
 }
 
 #[derive(Clone, Copy)]
-struct Call {
-    request: Request,
-    purpose: Purpose,
+pub(super) struct Call {
+    pub request: Request,
+    pub purpose: Purpose,
     flags: u32,
-    made_at: Duration,
+    pub made_at: Duration,
 }
 
 struct Lateness {
@@ -82,7 +83,7 @@ impl Agreements {
 }
 
 impl Purpose {
-    fn name(self) -> &'static str {
+    pub(super) fn name(self) -> &'static str {
         match self {
             Self::Agree => "agree",
             Self::Shrink => "shrink",
@@ -91,12 +92,12 @@ impl Purpose {
         }
     }
 
-    fn makes_comm(self) -> bool {
+    pub(super) fn makes_comm(self) -> bool {
         matches!(self, Self::Shrink | Self::Rebuild)
     }
 
     /// The communicator that this call creates, as the agreement of `parent` with this number.
-    fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
+    pub(super) fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
         self.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
     }
 }
@@ -167,6 +168,12 @@ impl<F: Fabric> Engine<F> {
     }
 
     fn start_agreement(&mut self, id: CommId, purpose: Purpose, flags: u32) -> Request {
+        self.worker.read_clock();
+        if purpose != Purpose::Overdue
+            && let Some(request) = self.resume_agreement(id, purpose)
+        {
+            return request;
+        }
         let request = self.worker.requests.open(id, false);
         self.queue_agreement(id, Call { request, purpose, flags, made_at: self.worker.clock });
         request
@@ -284,6 +291,7 @@ impl<F: Fabric> Engine<F> {
             purpose,
             flags,
             acknowledged: comm.acknowledged,
+            is_unclaimed: false,
         });
     }
 
@@ -361,6 +369,9 @@ impl<F: Fabric> Engine<F> {
         let mut missing: Vec<_> = ranks(&comm.agreements.excluded).collect();
         missing.sort_unstable();
         if !purpose.makes_comm() {
+            if decision.is_unclaimed {
+                return Err(no_quorum(purpose));
+            }
             let culprit = missing.last().filter(|_| decision.acknowledged < missing.len());
             // A revocation does not change this error's class.
             let unacknowledged = culprit.map(|&rank| {

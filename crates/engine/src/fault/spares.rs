@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::answers::in_turns;
-use crate::agent::control::{MemberList, Phase, StallQuery, Topic};
+use crate::agent::control::{MemberList, Phase, StallQuery, Topic, View};
 use crate::comm::create::PendingCreate;
 use crate::limits::{LONGEST_REBUILD, REPORTED_WELCOMES, SHORTEST_WELCOME, SILENCE, WELCOME_RUNS};
 use crate::range_set::RangeSet;
-use crate::{CommId, Engine, Fabric, Group, Outcome, Process, Request};
+use crate::{AsyncEvent, CommId, Engine, Fabric, Group, Outcome, Process, Request};
 
 #[derive(Default)]
 pub(crate) struct Spares {
@@ -55,6 +55,48 @@ impl<F: Fabric> Engine<F> {
     /// Whether this process is in a communicator whose standbys have yet to join.
     pub fn is_welcoming(&self) -> bool {
         self.spares.is_welcoming()
+    }
+
+    /// The first rank that is heard says when the job loses idle spares or gets them back. A spare says why it
+    /// leaves a job that may still be running.
+    pub(super) fn warn_of_lost_spares(&mut self, old: &View) {
+        let worker = &mut self.worker;
+        let (config, view) = (&worker.config, &worker.view);
+        if config.spares == 0 || view.failure_log.is_finished {
+            return;
+        }
+        if self.world.is_none()
+            && view.may_dismiss_spares
+            && !old.may_dismiss_spares
+            && !view.silent.is_empty()
+        {
+            let me = config.me;
+            return worker.async_events.push_back(AsyncEvent::Warning(format!(
+                "spare process {me} exits, as the working ranks have been silent for longer than SHOAL_OUTAGE_DEADLINE"
+            )));
+        }
+        let lost = |view: &View| view.silent.union(&view.failure_log.failed());
+        let (lost_before, lost) = (lost(old), lost(view));
+        if lost == lost_before || view.is_in_doubt || old.is_in_doubt || worker.is_finalizing {
+            return;
+        }
+        let spares: RangeSet = config.spare_processes().map(|spare| worker.sorted_index(spare)).collect();
+        let idle = spares.without(&view.failure_log.recruited);
+        let first = RangeSet::from(0..config.nodes.len()).without(&idle).without(&lost).first();
+        let (before, after) = (idle.without(&lost_before), idle.without(&lost));
+        if first != Some(worker.sorted_index(config.me)) {
+            return;
+        }
+        let (spare, change) = match (before.without(&after).first(), after.without(&before).first()) {
+            (Some(spare), _) if view.silent.contains(spare) => (spare, "do not answer"),
+            (Some(spare), _) => (spare, "have failed"),
+            (None, Some(spare)) => (spare, "answer again"),
+            (None, None) => return,
+        };
+        let node = &config.node_names[config.nodes.at(worker.everybody.layout().rank_at_sorted(spare))];
+        let warning =
+            format!("idle spares on node {node} {change}; the job can now replace {} ranks", after.len());
+        worker.async_events.push_back(AsyncEvent::Warning(warning));
     }
 
     pub(super) fn welcome(&mut self, id: CommId, spares: &RangeSet) {

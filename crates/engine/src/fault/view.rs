@@ -195,6 +195,8 @@ impl<F: Fabric> Engine<F> {
         revocations.review([&old, view], everybody, now, unreported_errors);
         self.take_decisions();
         self.end_rebuilds();
+        self.judge_abandoned_agreements();
+        self.warn_of_lost_spares(&old);
         if self.worker.view.stall_queries != old.stall_queries {
             self.answer_stall_queries();
         }
@@ -230,6 +232,7 @@ impl<F: Fabric> Engine<F> {
     /// This process takes no further part: every call fails, and it says nothing more to anybody.
     pub(super) fn exclude(&mut self, cause: Cause) {
         self.excluded = Some(cause);
+        self.forget_unclaimed_agreements();
         for id in self.comm_ids() {
             self.with_comm(id, |comm, worker| comm.refuse_everything(worker, cause));
             self.refuse_agreements(id, cause);
@@ -323,6 +326,8 @@ impl<F: Fabric> Engine<F> {
         waits.stall_queries.extend(self.roll_calls.stall_queries());
         self.add_welcomes(&mut waits.stall_queries);
         self.end_rebuilds();
+        self.end_calls_without_quorum();
+        self.judge_abandoned_agreements();
         self.report_if_done();
         let is_needed = waits != Waits::default() || self.is_asked();
         self.worker.report.stuck_links = if is_needed { self.stuck_links() } else { Vec::new() };

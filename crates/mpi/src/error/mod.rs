@@ -178,6 +178,9 @@ impl Error {
     }
 
     pub fn code(&self) -> c_int {
+        if self.0.exact_code == Some(MPIX_ERR_NO_QUORUM) {
+            texts().entries.insert(MPIX_ERR_NO_QUORUM, self.text().to_owned());
+        }
         self.0.exact_code.unwrap_or_else(|| self.recorded_code())
     }
 
@@ -204,6 +207,7 @@ impl From<shoal::Failure> for Error {
     fn from(failure: shoal::Failure) -> Self {
         let (class, cause) = class_and_cause(failure.kind);
         let mut error = Self::new(class, &failure);
+        error.0.exact_code = (failure.kind == FailureKind::NoQuorum).then_some(MPIX_ERR_NO_QUORUM);
         (error.0.cause, error.0.failure) = (cause, Some(failure));
         error
     }
@@ -218,7 +222,9 @@ fn class_and_cause(kind: FailureKind) -> (c_int, Cause) {
         FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
         FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
         FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
-        FailureKind::Damaged | FailureKind::Late | FailureKind::BrokenLink => (ERR_OTHER, Cause::Failure),
+        FailureKind::Damaged | FailureKind::Late | FailureKind::BrokenLink | FailureKind::NoQuorum => {
+            (ERR_OTHER, Cause::Failure)
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{AddressFamily, SendFlags, SocketFlags, SocketType, socketpair};
@@ -31,6 +32,7 @@ struct Handover {
     secret: [u8; SECRET_BYTES],
     spares: usize,
     timeouts: bool,
+    outage_deadline: Duration,
 }
 
 /// The launcher's end of the socket, and the end that its ranks must find in `SHOAL_HANDOVER`.
@@ -60,6 +62,7 @@ pub(super) fn send(
         secret: *secret.expose(),
         spares: settings.spares,
         timeouts: settings.timeouts,
+        outage_deadline: settings.outage_deadline,
     };
     let files = [&[modex][..], &control.descriptors()].concat();
     Ok(send_with_files(&socket, &encode(&handover), &files, SendFlags::empty())?)
@@ -70,12 +73,15 @@ pub fn receive(socket: impl AsFd, emulated_network: Option<&EmulatedNetwork>) ->
     let mut message = [0; HANDOVER_BYTES];
     let (bytes, files) = receive_with_files(socket, &mut message)?;
     let handover = postcard::from_bytes::<Handover>(&message[..bytes]).ok();
-    let Handover { secret, spares, timeouts, .. } =
+    let Handover { secret, spares, timeouts, outage_deadline, .. } =
         handover.filter(|handover| handover.build == hash(BUILD))?;
     let [modex, control @ ..]: [OwnedFd; 1 + ControlFiles::COUNT] = files.try_into().ok()?;
     let JobOverview { directory, node, .. } = JobOverview::read(modex.into())?;
     let files = ControlFiles::open(control).ok()?;
     let (directory, secret) = (Arc::new(directory), Secret::from_bytes(secret));
     let emulated_network = emulated_network.cloned();
-    Some(NodeControl::new(files, AgentSetup { directory, node, secret, spares, timeouts, emulated_network }))
+    Some(NodeControl::new(
+        files,
+        AgentSetup { directory, node, secret, spares, timeouts, outage_deadline, emulated_network },
+    ))
 }

@@ -33,6 +33,8 @@ pub struct Settings {
     pub message_deadline: Option<Duration>,
     /// `SHOAL_NODE`
     pub node: Option<String>,
+    /// `SHOAL_OUTAGE_DEADLINE`
+    pub outage_deadline: Duration,
     /// `SHOAL_PORTS`
     pub ports: Option<RangeInclusive<u16>>,
     /// `SHOAL_REPORT`
@@ -176,6 +178,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| name(text).map(|name| settings.node = Some(name)),
     },
     Setting {
+        name: "SHOAL_OUTAGE_DEADLINE",
+        takes: "a duration such as 90s or 2h",
+        default: "10m",
+        about: "How long an agree, shrink or rebuild that has no quorum may be called again, before the rank fails for good. Idle spares and launchers wait as long.",
+        apply: |settings, text| duration(text).map(|time| settings.outage_deadline = time),
+    },
+    Setting {
         name: "SHOAL_PORTS",
         takes: "a range such as 10000-10999",
         default: "any free port",
@@ -246,6 +255,7 @@ impl Default for Settings {
             machine: Given::default(),
             message_deadline: None,
             node: None,
+            outage_deadline: shoal_engine::OUTAGE_DEADLINE,
             ports: None,
             report: None,
             single_copy: true,

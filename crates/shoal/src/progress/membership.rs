@@ -81,6 +81,7 @@ impl State {
     }
 
     pub(super) fn await_standing(&mut self, timeout: Duration) -> Standing {
+        self.engine.stop_waiting_for_quorum();
         Standing { membership: self.await_membership(timeout), is_evicted: self.engine.is_evicted() }
     }
 
@@ -112,6 +113,7 @@ impl Runtime {
     }
 
     pub(super) fn abort_with(&self, state: &mut State, code: i32) -> ! {
+        state.engine.stop_waiting_for_quorum();
         let timeout =
             if state.engine.has_met_silence() { CONFIRM_IN_HASTE_TIME } else { CONFIRM_BEFORE_ABORT_TIME };
         match state.await_membership(timeout) {

@@ -88,6 +88,7 @@ impl Runtime {
             secret: secret.clone(),
             spares,
             timeouts: settings.timeouts,
+            outage_deadline: settings.outage_deadline,
             emulated_network: emulated_network.clone(),
         };
         let residents: Vec<_> = directory.residents(node).collect();

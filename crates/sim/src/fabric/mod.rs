@@ -50,7 +50,7 @@ use memory::RUBBISH;
 pub use network::Packets;
 use network::Route;
 use rings::Frame;
-pub use world::Damage;
+pub use world::{Damage, OUTAGE_DEADLINE};
 use world::{Happening, SharedSegment};
 pub(crate) use world::{Host, SERVICE_REACTION, World};
 

@@ -146,6 +146,9 @@ pub struct World {
     pub tracing: bool,
 }
 
+/// How long simulated ranks may wait for a quorum. The default would only make runs longer.
+pub const OUTAGE_DEADLINE: Duration = Duration::from_secs(30);
+
 impl World {
     pub fn new(node_of: &[u32], spares: usize, hardware: Hardware, seed: u64) -> Self {
         let hosts: Vec<_> =
@@ -161,7 +164,11 @@ impl World {
         let series: RankMap = node_of.iter().copied().collect();
         let agency = |(node, Node { processes, .. }): (usize, &Node)| {
             Agency::new(
-                AgentConfig { node, nodes: series.clone(), rails: 1, spares, timeouts: true },
+                AgentConfig {
+                    spares,
+                    outage_deadline: OUTAGE_DEADLINE,
+                    ..AgentConfig::new(node, series.clone())
+                },
                 processes,
             )
         };

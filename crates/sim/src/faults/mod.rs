@@ -8,6 +8,7 @@ mod budget;
 mod exchanges;
 mod history;
 mod oracles;
+mod outages;
 mod overlaps;
 mod pace;
 mod reckoning;
@@ -68,6 +69,9 @@ pub const FIRST_WITH_OVERLAPS: u64 = 4_000_000_000_000;
 /// From this seed on, small jobs in good weather also make exchanges, floods of messages and crowds of groups. With the
 /// feature `small-tables`, those fill every table of the engine.
 pub const FIRST_WITH_EXCHANGES: u64 = 5_000_000_000_000;
+
+/// From this seed on, the network falls apart so that no side has a majority, and heals.
+pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 
 /// The most ranks on a node.
 const FULL_NODE: usize = 64;
@@ -136,8 +140,11 @@ impl fmt::Display for Failure {
 
 /// Runs one seed. With `tracing`, prints every call, fault, frame and datagram.
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
-    let trial =
-        if (FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES).contains(&seed) { overlaps::trial } else { trial };
+    let trial = match seed {
+        FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES => overlaps::trial,
+        FIRST_WITH_OUTAGES.. => outages::trial,
+        _ => trial,
+    };
     catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {
         let text =
             panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());

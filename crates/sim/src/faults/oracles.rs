@@ -20,7 +20,7 @@ use crate::fabric::PacketCounts;
 const INSTANT: Duration = Duration::from_micros(200);
 
 /// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
-const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
+pub const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
 /// "The fifth shrink or rebuild in a row that follows a broken link, leaves nobody out and takes no spare fails."
 const FUTILE_ROUNDS: usize = 5;

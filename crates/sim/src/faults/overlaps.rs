@@ -13,6 +13,7 @@ use fastrand::Rng;
 use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request};
 use shoal_plan::{Call, Layout};
 
+use super::oracles::PROMISED_FOR_VOTES;
 use super::schedule::{self, Fault};
 use super::troubles::PROMISED;
 use super::{Tally, random_setup};
@@ -24,9 +25,6 @@ const SECOND: Duration = Duration::from_secs(1);
 /// The teams have been made by the first, and no fault begins or call starts after the second.
 const FIRST_FAULT: Duration = Duration::from_secs(1);
 const LAST_START: Duration = Duration::from_secs(30);
-
-/// "Agree, shrink and rebuild return within 30 seconds of the last survivor's entry or the last fault."
-const PROMISED_FOR_VOTES: Duration = Duration::from_secs(30);
 
 /// How often a rank looks at its calls.
 const LOOK: Duration = Duration::from_millis(100);
@@ -61,6 +59,8 @@ struct End {
     process: Process,
     /// The team, and the call's number in it.
     vote: (Team, usize),
+    /// When the call was made, if an earlier one had no quorum. Otherwise zero.
+    repeated_at: Duration,
     at: Duration,
     /// `None` if it was told that it cannot go on.
     decision: Option<Decision>,
@@ -71,6 +71,8 @@ struct End {
 #[derive(Default)]
 struct Record {
     ends: Vec<End>,
+    /// The calls that had no quorum, and were made again.
+    repeated: Vec<End>,
     /// The workers that have had all their answers and have not been told that they are out, once all is calm.
     members: BTreeSet<Process>,
     /// Those whose last group worked, with its members.
@@ -88,14 +90,7 @@ pub fn trial(seed: u64, tracing: bool) -> Tally {
         println!("{setup:?}\n{:?}\n{:?}\n{:?}", plan.colourings, plan.turns, plan.faults);
     }
     let mut simulation = Simulation::new(&setup, |caller| live(caller, &plan, &record));
-    let mut changes: Vec<_> = plan.faults.iter().map(|(fault, span)| (span.start, true, fault)).collect();
-    changes.extend(plan.faults.iter().map(|(fault, span)| (span.end, false, fault)));
-    changes.sort_by_key(|&(at, ..)| at);
-    for (at, begins, fault) in changes.into_iter().filter(|&(at, ..)| at < Duration::MAX) {
-        while simulation.step(at) {}
-        let change = if begins { schedule::inflict } else { schedule::lift };
-        change(fault, &mut simulation.world.borrow_mut());
-    }
+    schedule::play(&plan.faults, &mut simulation);
     while simulation.step(plan.end() + SECOND) {}
     drop(simulation);
     plan.judge(&record.into_inner())
@@ -123,31 +118,50 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
 
 /// Agrees and then shrinks or rebuilds in each team, without waiting for the others.
 async fn vote_in_teams(caller: &Caller, world: CommId, plan: &Plan, record: &RefCell<Record>) {
-    let (me, mut waiting, mut open) = (caller.me(), Vec::new(), Vec::<(_, CommId, Request)>::new());
+    let (me, mut waiting, mut open) = (caller.me(), Vec::new(), Vec::<(_, CommId, Request, Duration)>::new());
     for (index, colours) in plan.colourings.iter().enumerate() {
         waiting.push((index, caller.split(world, colours[me]).await.expect("nothing has failed")));
     }
+    let call = |((index, _), number): (Team, usize), comm| {
+        let recover = if plan.turns[index].0 { Engine::rebuild } else { Engine::shrink };
+        caller.with(|engine| if number == 0 { engine.agree(comm, !(1 << me)) } else { recover(engine, comm) })
+    };
     while !waiting.is_empty() || !open.is_empty() {
         let is_due = |&mut (index, _): &mut (usize, _)| caller.now() >= plan.turns[index].1[plan.nodes[me]];
         for (index, comm) in waiting.extract_if(.., is_due) {
-            let recover = if plan.turns[index].0 { Engine::rebuild } else { Engine::shrink };
-            let requests = caller.with(|engine| [engine.agree(comm, !(1 << me)), recover(engine, comm)]);
             let team = (index, plan.colourings[index][me]);
-            open.extend(requests.into_iter().enumerate().map(|(number, it)| ((team, number), comm, it)));
+            open.extend([(team, 0), (team, 1)].map(|vote| (vote, comm, call(vote, comm), Duration::ZERO)));
         }
-        open.retain(|&(vote, comm, request)| {
-            let Some(result) = caller.with(|engine| engine.take(request)) else { return true };
+        open.retain_mut(|&mut (vote, comm, ref mut request, ref mut repeated_at)| {
+            let Some(result) = caller.with(|engine| engine.take(*request)) else { return true };
+            let end = End {
+                process: me,
+                vote,
+                repeated_at: *repeated_at,
+                at: caller.now(),
+                decision: None,
+                failed: Vec::new(),
+            };
+            if has_no_quorum(&result) {
+                record.borrow_mut().repeated.push(end);
+                (*request, *repeated_at) = (call(vote, comm), caller.now());
+                return true;
+            }
             let (decision, failed) = caller.with(|engine| {
                 let members: Vec<_> = engine.group(comm).processes().collect();
                 (decision(engine, result), engine.failed(comm).into_iter().map(|it| members[it]).collect())
             });
-            let end = End { process: me, vote, at: caller.now(), decision, failed };
+            let end = End { decision, failed, ..end };
             caller.trace(format_args!("{end:?}"));
             record.borrow_mut().ends.push(end);
             false
         });
         caller.compute(LOOK).await;
     }
+}
+
+fn has_no_quorum(result: &Result<Outcome, Error>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoQuorum)
 }
 
 fn decision(engine: &Engine<Port>, result: Result<Outcome, Error>) -> Option<Decision> {
@@ -302,7 +316,7 @@ impl Plan {
             let faults = self.faults.iter().flat_map(|(fault, span)| {
                 [span.start, if matches!(fault, Fault::Pause(_)) { span.end } else { span.start }]
             });
-            let events = entries.chain(earlier.map(|it| it.at)).chain(faults);
+            let events = entries.chain(earlier.map(|it| it.at)).chain(faults).chain([end.repeated_at]);
             let time = end.at - events.filter(|&at| at <= end.at).max().unwrap_or_default();
             assert!(
                 time <= PROMISED_FOR_VOTES,
@@ -310,7 +324,7 @@ impl Plan {
             );
             time
         };
-        record.ends.iter().map(time).max().unwrap_or_default()
+        record.ends.iter().chain(&record.repeated).map(time).max().unwrap_or_default()
     }
 
     /// Returns each process that went on from a vote, with each member that it went on without.

@@ -3,6 +3,7 @@
 //! The moments that matter last microseconds, in runs that last a minute. So a fault is not given a time
 //! but a [`Cue`], and follows it after a delay of any scale.
 
+use std::ops::Range;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use shoal_engine::Process;
 
 use super::history::{History, Incident};
 use super::{FIRST_WITH_BLACK_HOLES, FIRST_WITH_WEATHER, time_between};
-use crate::Setup;
 use crate::fabric::{Damage, World, pick};
+use crate::{Setup, Simulation};
 
 /// A pause up to this long must only delay the answer.
 pub const SHORT_PAUSE: Duration = Duration::from_secs(2);
@@ -227,6 +228,18 @@ pub fn cut(node: usize, nodes: usize, rng: &mut Rng) -> Fault {
     }
     let (from, to) = if rng.bool() { (side, others) } else { (others, side) };
     Fault::Cut { from, to, both_ways: rng.bool() }
+}
+
+/// Runs a simulation until the last of these faults has begun or ended.
+pub fn play(faults: &[(Fault, Range<Duration>)], simulation: &mut Simulation) {
+    let mut changes: Vec<_> = faults.iter().map(|(fault, span)| (span.start, true, fault)).collect();
+    changes.extend(faults.iter().map(|(fault, span)| (span.end, false, fault)));
+    changes.sort_by_key(|&(at, ..)| at);
+    for (at, begins, fault) in changes.into_iter().filter(|&(at, ..)| at < Duration::MAX) {
+        while simulation.step(at) {}
+        let change = if begins { inflict } else { lift };
+        change(fault, &mut simulation.world.borrow_mut());
+    }
 }
 
 pub fn inflict(fault: &Fault, world: &mut World) {

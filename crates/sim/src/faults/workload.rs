@@ -469,12 +469,18 @@ impl<'a> Application<'a> {
     async fn vote(
         &mut self,
         meeting: Meeting,
-        start: impl FnOnce(&mut Engine<Port>) -> Request,
+        start: impl Fn(&mut Engine<Port>) -> Request,
     ) -> Result<Outcome, Stop> {
         self.compute().await;
         self.note_entry(meeting, Cue::Vote);
         self.caller.trace(format_args!("votes in {meeting:?}"));
-        self.observe(meeting, Activity::Vote, self.caller.run(start)).await.map_err(|error| {
+        let result = loop {
+            match self.observe(meeting, Activity::Vote, self.caller.run(&start)).await {
+                Err(error) if error.kind == ErrorKind::NoQuorum => {}
+                result => break result,
+            }
+        };
+        result.map_err(|error| {
             if error.kind == ErrorKind::TooFewSpares {
                 self.decide(meeting, Decision::TooFewSpares);
                 return Stop::Recover;

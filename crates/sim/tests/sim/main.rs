@@ -30,6 +30,7 @@ mod messages;
 mod miscarriages;
 mod mismatches;
 mod multitudes;
+mod outages;
 mod overlaps;
 mod plans;
 mod planted_bugs;

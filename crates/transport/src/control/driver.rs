@@ -46,6 +46,7 @@ impl<'a> Driver<'a> {
             rails: setup.directory.rails(),
             spares: setup.spares,
             timeouts: setup.timeouts,
+            outage_deadline: setup.outage_deadline,
         };
         // A new agent would have forgotten its promises.
         let agent = if saved.is_empty() { Some(Agent::new(&config)) } else { Agent::resume(&config, &saved) };

@@ -29,7 +29,15 @@ impl Pair {
         let pulses = sockets.map(|(node, socket)| {
             let (directory, secret, emulated_network) =
                 (directory.clone(), secret.clone(), Some(board.clone()));
-            let setup = AgentSetup { directory, node, secret, spares: 0, timeouts: true, emulated_network };
+            let setup = AgentSetup {
+                directory,
+                node,
+                secret,
+                spares: 0,
+                timeouts: true,
+                outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+                emulated_network,
+            };
             let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
             let mut heartbeat = HeartbeatThread::new(control, 0).unwrap();
             let handler: MessageHandler = Box::new(move |holder, author, message| match author {
@@ -112,7 +120,15 @@ fn a_holder_that_wakes_does_not_lose_what_has_queued_to_a_rival() {
     let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
     let listings = (0..2).map(|_| Listing { pid: 0, node: 0, port: 0 }).collect();
     let directory = Arc::new(Directory::new(vec![Node::new("0".into(), ip, socket.port())], listings));
-    let setup = AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, emulated_network: None };
+    let setup = AgentSetup {
+        directory,
+        node: 0,
+        secret,
+        spares: 0,
+        timeouts: true,
+        outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+        emulated_network: None,
+    };
     let control = NodeControl::new(ControlFiles::create(2, socket).unwrap(), setup);
     let (block, [mut own, mut rivals]) = (&control.files.block, [(); 2].map(|()| HolderBuffers::default()));
     let mut holder = Driver::take_over(&control, Some(0), &mut own).unwrap().unwrap();

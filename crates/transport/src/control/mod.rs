@@ -130,6 +130,8 @@ pub struct AgentSetup {
     pub spares: usize,
     /// Whether silence counts as a failure.
     pub timeouts: bool,
+    /// How long ranks may wait for a quorum.
+    pub outage_deadline: std::time::Duration,
     /// The emulated links, if there are any.
     pub emulated_network: Option<EmulatedNetwork>,
 }

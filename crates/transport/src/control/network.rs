@@ -211,8 +211,15 @@ mod tests {
         let directory = Arc::new(Directory::new(nodes, listings));
         feign_deep_queue(&directory, 1, monotonic_time() + Duration::from_secs(3600));
         let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
-        let setup =
-            AgentSetup { directory, node: 0, secret, spares: 0, timeouts: true, emulated_network: None };
+        let setup = AgentSetup {
+            directory,
+            node: 0,
+            secret,
+            spares: 0,
+            timeouts: true,
+            outage_deadline: shoal_engine::OUTAGE_DEADLINE,
+            emulated_network: None,
+        };
         let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
         let mut network = ControlNetwork::new(&control);
         let links = [1, 2].map(|node| Probe { node, rail: 0 });

@@ -153,7 +153,12 @@ fn prepare(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
     sockopt::set_socket_keepalive(stream, true)?;
     sockopt::set_tcp_keepidle(stream, KEEPALIVE)?;
     sockopt::set_tcp_keepintvl(stream, KEEPALIVE)?;
-    Ok(sockopt::set_tcp_user_timeout(stream, LINK_TIMEOUT.as_millis() as u32)?)
+    set_link_timeout(stream, LINK_TIMEOUT)
+}
+
+/// Sets how long the kernel at the other end may stay silent.
+pub fn set_link_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(stream, timeout.as_millis().min(i32::MAX as u128) as u32)?)
 }
 
 fn read_array<const BYTES: usize>(mut stream: &TcpStream) -> io::Result<[u8; BYTES]> {

@@ -4,18 +4,19 @@
 //! machine alone is a tree with no links.
 
 use std::io;
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
 
-use super::channel::{Channel, encode};
+use super::channel::{Channel, encode, set_link_timeout};
 use super::rendezvous::{Client, Meeting};
-use crate::launch::limits::{PARTING, RADIX, STACK_BYTES};
+use crate::launch::limits::{LINK_TIMEOUT, PARTING, RADIX, STACK_BYTES};
 use crate::launch::supervisor::Event;
 use crate::launch::wire::Pairs;
 
@@ -68,6 +69,7 @@ pub struct Tree {
 struct Link {
     name: String,
     outbox: Sender<Arc<[u8]>>,
+    stream: Weak<TcpStream>,
 }
 
 pub(super) fn parent(machine: usize) -> usize {
@@ -128,6 +130,14 @@ impl Tree {
         send(&self.links, note);
     }
 
+    /// Keeps the links through any outage that the ranks can ride out, so that the job's status still crosses them.
+    pub fn outlast_outages(&self, deadline: Duration) {
+        for stream in self.links.iter().filter_map(|link| link.stream.upgrade()) {
+            // The end of a link is reported by its reader.
+            let _ = set_link_timeout(&stream, deadline + LINK_TIMEOUT);
+        }
+    }
+
     /// Notes that a link has ended while the job goes on.
     pub fn outlive(&self, link: usize) {
         if let Some(client) =
@@ -161,6 +171,7 @@ impl Link {
     ) -> io::Result<Self> {
         let Channel { mut sending, mut receiving } = neighbour.channel;
         receiving.stream.set_read_timeout(None)?;
+        let stream = Arc::downgrade(&receiving.stream);
         let (outbox, queue) = mpsc::channel::<Arc<[u8]>>();
         thread_with_stack(STACK_BYTES).spawn(move || {
             let _ = queue.iter().try_for_each(|note| sending.send_encoded(&note));
@@ -174,6 +185,6 @@ impl Link {
             let _ = events.send(Event::Heard(Heard { link, note: None }));
             drop(reading);
         })?;
-        Ok(Self { name: neighbour.name, outbox })
+        Ok(Self { name: neighbour.name, outbox, stream })
     }
 }

@@ -93,7 +93,8 @@ impl EvictionRequest {
     fn proposal(&self, context: &Context, limit: Duration) -> Option<EvictionProposal> {
         let Context { job, clock, detector, .. } = context;
         let silent = self.silent.intersection(&detector.silent(job, *clock, limit));
-        let evicted = silent.union(&self.mute).without(detector.failed());
+        let absent = silent.union(&self.mute).without(detector.failed());
+        let evicted = if detector.is_healing(*clock) { RangeSet::EMPTY } else { absent };
         let enrolled = self.spares.without(&detector.failure_log().eviction_state.enrolled);
         (!evicted.is_empty() || !enrolled.is_empty()).then_some(EvictionProposal { evicted, enrolled })
     }

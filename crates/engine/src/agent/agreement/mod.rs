@@ -23,8 +23,7 @@ use self::proposer::Proposer;
 use self::retry::{Retry, Transmitter};
 use self::spares::Reservations;
 use super::limits::{
-    DECISION_LIFE, LEAST_QUORUM_TIMEOUT, PROMISE_LIFE, QUORUM_TIMEOUT, REMINDER_PERIOD_PER_NODE,
-    STALL_PERIOD, TICK,
+    DECISION_LIFE, PROMISE_LIFE, QUORUM_TIMEOUT, REMINDER_PERIOD_PER_NODE, STALL_PERIOD, TICK,
 };
 use super::{Author, Context, JobMap};
 use crate::CommId;
@@ -103,6 +102,7 @@ pub struct Votes {
     departed: RangeSet,
     flags: [u32; 2],
     acknowledged: usize,
+    is_unclaimed: bool,
     /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
 }
@@ -163,6 +163,8 @@ struct Instance {
     proposer: Option<Proposer>,
     /// The proposer that is being reminded.
     reminder: Option<(Node, Retry)>,
+    /// The agreement needs a vote of the job, and no majority is heard.
+    is_in_outage: bool,
     without_quorum_since: Option<Duration>,
 }
 
@@ -172,6 +174,13 @@ impl Agreements {
         let is_awaited = |key| attendance.of(key).any(|(_, entry)| entry.is_some());
         let decided = self.instances.iter().filter_map(|(&key, instance)| Some((key, instance.decision()?)));
         decided.filter(|&(key, _)| is_awaited(key)).map(|(key, decision)| (key, decision.clone())).collect()
+    }
+
+    /// The agreements whose calls are to fail, though they stay open.
+    pub fn without_quorum(&self, clock: Duration) -> Vec<AgreementKey> {
+        let is_stuck =
+            |it: &Instance| it.without_quorum_since.is_some_and(|since| clock >= since + QUORUM_TIMEOUT);
+        self.instances.iter().filter(|(_, instance)| is_stuck(instance)).map(|(&key, _)| key).collect()
     }
 
     /// Asks the members that keep an agreement waiting whether they will ever come.
@@ -349,6 +358,7 @@ impl Instance {
                 // Nothing acknowledges that, so the reminders begin afresh.
                 self.reminder = None;
             }
+            self.note_outage(context);
             self.follow_or_propose(context, transmitter, key, !entrants.is_empty());
         }
         if let Some(proposer) = &mut self.proposer
@@ -356,8 +366,9 @@ impl Instance {
         {
             (self.proposer, self.participants) = (None, None);
         }
+        let since = self.without_quorum_since.unwrap_or(context.clock);
+        self.without_quorum_since = (!entrants.is_empty() && self.lacks_quorum(context)).then_some(since);
         if !entrants.is_empty() && self.is_hopeless(context) {
-            // A decision may yet count these ranks, so they must not get an error and stay.
             context.record(&FailureLog { withdrawn: entrants, ..FailureLog::default() });
         }
     }
@@ -399,25 +410,30 @@ impl Instance {
         }
     }
 
-    /// Whether the ranks of this node that have entered can get no decision.
-    fn is_hopeless(&mut self, context: &Context) -> bool {
+    fn note_outage(&mut self, context: &Context) {
         let Context { job, clock, detector, .. } = context;
-        if self.decided.is_some() {
-            return self.decision().is_none();
+        let needs_vote =
+            |it: &Participants| !it.members.intersection(&detector.silent(job, *clock, SILENCE)).is_empty();
+        let is_in_outage =
+            self.participants.as_ref().is_some_and(needs_vote) && detector.coordinator(job, *clock).is_none();
+        if std::mem::replace(&mut self.is_in_outage, is_in_outage) && !is_in_outage {
+            // The roll is called anew, with fresh deadlines. Calls may have failed since their votes were taken.
+            (self.proposer, self.reminder) = (None, None);
         }
-        let Some(Participants { members, .. }) = &self.participants else { return false };
-        let needs_vote = !members.intersection(&detector.silent(job, *clock, SILENCE)).is_empty();
-        let has_quorum = !needs_vote || detector.coordinator(job, *clock).is_some();
-        if has_quorum && self.proposer.as_ref().is_none_or(|it| !it.lacks_quorum) {
-            self.without_quorum_since = None;
-        } else if job.timeouts {
-            let since = *self.without_quorum_since.get_or_insert(*clock);
-            let deadline = since.max(self.opened_at + SILENCE) + LEAST_QUORUM_TIMEOUT;
-            if *clock >= deadline.min(since + QUORUM_TIMEOUT) {
-                return true;
-            }
-        }
-        self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context))
+    }
+
+    fn lacks_quorum(&self, context: &Context) -> bool {
+        let is_stuck = self.is_in_outage
+            || self.proposer.as_ref().is_some_and(|proposer| proposer.lacks_quorum)
+            || self.reminder.as_ref().is_some_and(|(_, retry)| retry.is_past_deadline(context));
+        is_stuck && self.decided.is_none() && context.job.timeouts
+    }
+
+    /// Whether the ranks of this node that have entered are to wait no longer for a decision.
+    fn is_hopeless(&self, context: &Context) -> bool {
+        let deadline = QUORUM_TIMEOUT.max(context.job.outage_deadline);
+        self.without_quorum_since.is_some_and(|since| context.clock - since >= deadline)
+            || self.decided.is_some() && self.decision().is_none()
     }
 }
 
@@ -442,6 +458,7 @@ impl Votes {
         departed: RangeSet::EMPTY,
         flags: [u32::MAX; 2],
         acknowledged: usize::MAX,
+        is_unclaimed: false,
         purposes: Vec::new(),
     };
 
@@ -457,9 +474,9 @@ impl Votes {
                 continue;
             };
             let report = &context.reports[process - context.job.own().start];
-            let Entry { purpose, flags, acknowledged, .. } = report.entries[index];
+            let Entry { purpose, flags, acknowledged, is_unclaimed, .. } = report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
-            votes.add(&Self { entered, flags, acknowledged, purposes, ..Self::EMPTY });
+            votes.add(&Self { entered, flags, acknowledged, is_unclaimed, purposes, ..Self::EMPTY });
         }
         votes
     }
@@ -469,6 +486,7 @@ impl Votes {
         self.departed.add(&other.departed);
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
+        self.is_unclaimed |= other.is_unclaimed;
         for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
                 self.purposes.push((process, purpose));

@@ -314,6 +314,14 @@ impl Proposer {
         }
         let (flags, acknowledged, mismatch) =
             (votes.flags, votes.acknowledged, votes.purposes.first_chunk().copied());
-        Some(Decision { flags, failed, departed, acknowledged, mismatch, spares })
+        Some(Decision {
+            flags,
+            failed,
+            departed,
+            acknowledged,
+            is_unclaimed: votes.is_unclaimed,
+            mismatch,
+            spares,
+        })
     }
 }

@@ -165,7 +165,7 @@ fn when_one_node_lacks_many_scattered_communicators() {
 #[test]
 fn an_answer_takes_one_turn_and_an_inquiry_none_but_at_its_relay() {
     const NODES: u32 = 500;
-    let config = AgentConfig { node: 0, nodes: (0..NODES).collect(), rails: 1, spares: 0, timeouts: true };
+    let config = AgentConfig::new(0, (0..NODES).collect());
     let (mut agent, mut cluster) = (Agent::new(&config), Cluster::new(NODES as usize, 0));
     let (mut parts, mut stall_queries) = (Vec::new(), Vec::new());
     cluster.run(1.0);

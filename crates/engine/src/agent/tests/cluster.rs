@@ -57,8 +57,7 @@ impl Cluster {
 
     pub fn on_rails(nodes: usize, spares: usize, rails: usize) -> Self {
         let site = |node| {
-            let config =
-                AgentConfig { node, nodes: (0..nodes as u32).collect(), rails, spares, timeouts: true };
+            let config = AgentConfig { rails, spares, ..AgentConfig::new(node, (0..nodes as u32).collect()) };
             Site {
                 state: State::Running,
                 companion_stopped_at: None,

@@ -27,7 +27,7 @@ pub struct Narrows {
 impl Narrows {
     pub fn new(nodes: usize, locals: usize, packets_per_second: usize) -> Self {
         let places = (0..nodes * locals).map(|process| (process / locals) as u32).collect();
-        let config = AgentConfig { node: 0, nodes: places, rails: 1, spares: 0, timeouts: true };
+        let config = AgentConfig::new(0, places);
         let mut narrows = Self {
             agents: (0..nodes).map(|node| Agent::new(&AgentConfig { node, ..config.clone() })).collect(),
             views: vec![View::default(); nodes],

@@ -16,7 +16,7 @@ const LOCALS: usize = 64;
 fn shrink_columns(nodes: usize, frame_bytes: usize) -> (usize, usize) {
     let is_lost = |node: usize| node % 3 == 1;
     let places = (0..nodes * LOCALS).map(|process| (process / LOCALS) as u32).collect();
-    let config = AgentConfig { node: 0, nodes: places, rails: 1, spares: 0, timeouts: true };
+    let config = AgentConfig::new(0, places);
     let mut agents: Vec<_> =
         (0..nodes).map(|node| Agent::new(&AgentConfig { node, ..config.clone() })).collect();
     let (mut inboxes, mut due) = (vec![Vec::<(usize, Vec<u8>)>::new(); nodes], vec![Duration::ZERO; nodes]);

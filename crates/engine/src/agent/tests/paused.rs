@@ -22,7 +22,7 @@ fn play(nodes: usize, locals: usize, mut pause: impl FnMut(usize, usize) -> Opti
         (0..pauses.len()).filter(|&it| pauses[it].0 <= ms && pauses[it].1 == NEVER).collect()
     };
     let places = (0..nodes * locals).map(|process| (process / locals) as u32).collect();
-    let config = AgentConfig { node: 0, nodes: places, rails: 1, spares: 0, timeouts: true };
+    let config = AgentConfig::new(0, places);
     let mut agents: Vec<_> =
         (0..nodes).map(|node| Agent::new(&AgentConfig { node, ..config.clone() })).collect();
     let mut inboxes = vec![Vec::<(usize, Vec<u8>)>::new(); nodes];

@@ -49,9 +49,10 @@ fn a_minority_of_the_job_evicts_nobody_though_it_is_most_of_a_communicator() {
         let mut cluster = started(5);
         shrink(&mut cluster, &[0, 1, 2], |node| node < 2);
         cluster.run_with(15.0, |from, to, _| (from < 2) == (to < 2) || is_deaf_only && from < 2);
+        assert!(cluster.sites[..2].iter().all(|site| site.view.without_quorum.len() == 1));
         cluster.run(3.0);
         assert_all_hold_evicted(&cluster, &RangeSet::EMPTY);
-        assert_eq!(cluster.sites[2].view.failure_log.withdrawn, (0..2).into());
+        assert_eq!(cluster.sites[2].view.failure_log.failed(), RangeSet::EMPTY);
     }
 }
 

@@ -231,6 +231,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Leaves a communicator without waiting for anybody. Its pending requests still complete.
     pub fn free(&mut self, comm: CommId) {
+        self.abandon_agreement_of(comm);
         self.with_comm(comm, |comm, worker| {
             comm.state = CommState::Left;
             if let Some(failure) = comm.error_state.comm_error.map(|it| it.failure)

@@ -1,0 +1,179 @@
+//! Outages in which no side has a majority, and which heal before the deadline.
+//!
+//! The ranks follow the recipe of docs/recovery.md. The network falls apart into racks, perhaps one way only and
+//! perhaps again and again, and the racks come back one by one. Nobody may be left out but a rank that was killed.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_engine::{CommId, Engine, Error, ErrorKind, Outcome, Process, Request};
+use shoal_plan::{Call, Layout};
+
+use super::oracles::PROMISED_FOR_VOTES;
+use super::schedule::{self, Fault};
+use super::{Tally, random_setup, time_between};
+use crate::fabric::{OUTAGE_DEADLINE, Port, pick};
+use crate::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The last rack comes back at most this long after the first.
+const STAGGER: Duration = Duration::from_secs(4);
+
+struct Plan {
+    faults: Vec<(Fault, Range<Duration>)>,
+    killed: Option<Process>,
+    /// Whether ranks call an agree again that had no quorum, or go straight on to rebuild.
+    repeats_agree: bool,
+    /// How long they sleep before they call again.
+    nap: Duration,
+    /// When they have worked enough.
+    end: Duration,
+}
+
+#[derive(Default)]
+struct Record {
+    /// How many legs each process had committed in each communicator when it left that.
+    legs: BTreeMap<CommId, BTreeMap<Process, usize>>,
+    /// The last communicator of each process that finished.
+    finishers: BTreeMap<Process, Vec<Process>>,
+    /// The processes that were told that they were out.
+    outcasts: BTreeMap<Process, Error>,
+    calls_without_quorum: usize,
+    slowest_vote: Duration,
+}
+
+pub fn trial(seed: u64, tracing: bool) -> Tally {
+    let mut rng = Rng::with_seed(seed);
+    let (racks, nodes_per_rack) = (rng.usize(2..=5), pick(&mut rng, [1, 1, 2, 3, 8]));
+    let layout = Layout::block(&vec![rng.usize(1..=2); racks * nodes_per_rack]);
+    let setup = Setup { tracing, ..random_setup((layout, 1), &mut rng) };
+    let (plan, record) = (Plan::new(&setup, racks, &mut rng), RefCell::default());
+    if tracing {
+        println!("{setup:?}\n{:?}", plan.faults);
+    }
+    let mut simulation = Simulation::new(&setup, |caller| live(caller, &plan, &record));
+    schedule::play(&plan.faults, &mut simulation);
+    while simulation.step(plan.end + 2 * PROMISED_FOR_VOTES) {}
+    let missed = simulation.warnings().iter().filter(|it| it.contains("succeeded for others")).count();
+    drop(simulation);
+    plan.judge(&setup, &record.into_inner(), missed)
+}
+
+async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
+    let (me, mut comm, mut legs) = (caller.me(), caller.world().await, 0);
+    let vote = async |repeats: bool, start: &dyn Fn(&mut Engine<Port>) -> Request| loop {
+        let since = caller.now();
+        let result = caller.run(start).await;
+        let has_no_quorum = result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoQuorum);
+        record.borrow_mut().note_vote(caller.now() - since, has_no_quorum);
+        if !(has_no_quorum && repeats) {
+            return result;
+        }
+        caller.compute(plan.nap).await;
+    };
+    loop {
+        // Legs begin on whole seconds, so that a fault can be aimed at their calls.
+        caller.compute(SECOND - Duration::from_nanos(caller.now().subsec_nanos().into())).await;
+        let is_sound = caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.is_ok();
+        if !is_sound {
+            caller.with(|engine| engine.revoke(comm));
+        }
+        let flags = u32::from(is_sound) | u32::from(caller.now() >= plan.end) << 1;
+        match vote(plan.repeats_agree, &|engine| engine.agree(comm, flags)).await {
+            Ok(Outcome::Agreed { flags: 3, unacknowledged: None }) => break,
+            Ok(Outcome::Agreed { flags: 1, unacknowledged: None }) => {
+                legs += 1;
+                continue;
+            }
+            _ => {}
+        }
+        let mut result = vote(true, &|engine| engine.rebuild(comm)).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::TooFewSpares) {
+            result = vote(true, &|engine| engine.shrink(comm)).await;
+        }
+        match result {
+            Ok(Outcome::Created(next)) => {
+                record.borrow_mut().legs.entry(comm).or_default().insert(me, legs);
+                (comm, legs) = (next, 0);
+            }
+            other => return drop(record.borrow_mut().outcasts.insert(me, other.unwrap_err())),
+        }
+    }
+    let members = caller.with(|engine| engine.group(comm).processes().collect());
+    record.borrow_mut().legs.entry(comm).or_default().insert(me, legs);
+    record.borrow_mut().finishers.insert(me, members);
+    drop(caller.run(Engine::finalize).await);
+}
+
+impl Record {
+    fn note_vote(&mut self, time: Duration, has_no_quorum: bool) {
+        self.slowest_vote = self.slowest_vote.max(time);
+        self.calls_without_quorum += usize::from(has_no_quorum);
+    }
+}
+
+impl Plan {
+    fn new(setup: &Setup, racks: usize, rng: &mut Rng) -> Self {
+        let nodes = setup.nodes.iter().max().map_or(0, |&last| last as usize + 1);
+        let rack = |index: usize| (index..nodes).step_by(racks).collect();
+        let (mut faults, mut calm_at) = (Vec::new(), Duration::ZERO);
+        for _ in 0..pick(rng, [1, 1, 2, 3]) {
+            let start = Duration::from_secs(calm_at.as_secs() + rng.u64(3..12))
+                + time_between(rng, Duration::from_micros(1), SECOND);
+            // Silence is found after 7.2 s, and the first calls fail 2 and 5 s later.
+            let any = rng.u64(3_000..OUTAGE_DEADLINE.as_millis() as u64);
+            let length = Duration::from_millis(pick(rng, [any, any, 6_800, 8_800, 11_800]) + rng.u64(..800));
+            let (stagger, both_ways) = (pick(rng, [Duration::ZERO, STAGGER]), rng.u8(..4) > 0);
+            let back_at: Vec<_> = (0..racks).map(|_| start + length + stagger.mul_f64(rng.f64())).collect();
+            for (a, b) in (0..racks).flat_map(|a| (0..a).map(move |b| (a, b))) {
+                let cut = Fault::Cut { from: rack(a), to: rack(b), both_ways };
+                faults.push((cut, start..back_at[a].max(back_at[b])));
+            }
+            calm_at = start + length + stagger;
+        }
+        // Of two racks, a death in one could give the other a majority.
+        let killed = (racks > 2 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
+        faults.extend(killed.map(|it| (Fault::Kill(vec![it]), calm_at.mul_f64(rng.f64())..Duration::MAX)));
+        let nap = pick(rng, [Duration::ZERO, Duration::ZERO, SECOND, 3 * SECOND]);
+        Self { faults, killed, repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND }
+    }
+
+    /// `missed` counts the ranks that have said that they did not repeat an agree which succeeded.
+    fn judge(&self, setup: &Setup, record: &Record, missed: usize) -> Tally {
+        let Record { legs, finishers, outcasts, slowest_vote, .. } = record;
+        assert!(*slowest_vote <= PROMISED_FOR_VOTES, "a vote took {slowest_vote:?}");
+        assert!(
+            outcasts.len() == missed && !(self.repeats_agree && missed > 0),
+            "an outage put out {outcasts:?}"
+        );
+        for legs in legs.values() {
+            assert!(
+                legs.values().min() == legs.values().max(),
+                "survivors committed different legs: {legs:?}"
+            );
+        }
+        for process in (0..setup.nodes.len() - setup.spares).filter(|&it| Some(it) != self.killed) {
+            assert!(
+                finishers.contains_key(&process) || outcasts.contains_key(&process),
+                "process {process} hangs"
+            );
+        }
+        assert!(finishers.values().min() == finishers.values().max(), "two groups went on: {finishers:?}");
+        Tally {
+            seeds: 1,
+            faults: self.faults.len(),
+            successes: legs.values().flat_map(BTreeMap::values).sum(),
+            errors: record.calls_without_quorum,
+            recoveries: legs.len().saturating_sub(1),
+            recruits: finishers.range(setup.nodes.len() - setup.spares..).count(),
+            outcasts: outcasts.len(),
+            slowest_vote: *slowest_vote,
+            most_processes: setup.nodes.len(),
+            ..Tally::default()
+        }
+    }
+}

@@ -1,0 +1,25 @@
+# Riding out an outage
+
+## The problem
+Three racks that lost each other for 15 s ended a job in which every process was healthy. A rank without a quorum withdrew after 2 to 5 s, since a decision might yet count it.
+And when the network healed after 8 s, the first two racks to hear each other evicted the third, whose heartbeats were a few ticks behind.
+
+## What a call without a quorum does
+These were weighed by argument. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Block for minutes | Calls must return within 30 s |
+| Take the entry back, and begin a new agreement on the next call | A decision may already count the entry. Ranks also time out different numbers of times, so they would disagree on which agreement is next |
+| Keep the agreement open, and hand it to the next call | Chosen. The agents cannot tell a repeated call from a long one, so the proof is unchanged |
+
+The hard case is a program that does not repeat an agree, as the documented recipe does not. One rank could then have had an error where another commits a leg.
+The first idea was to revoke the communicator in that case. That ends the waits, but leaves survivors on different legs. The second was to have such a rank withdraw whenever the agree
+succeeds. But a cut between a leg's last call and its vote leaves all flags at 1, so all ranks would withdraw. So an entry now says whether a call waits for it, the roll is called anew after an outage, and an agree
+with an unclaimed entry fails for all. A rank withdraws only if the decision was drafted before its call failed.
+
+The class is `MPI_ERR_OTHER`, which already meant that nobody was left out. But a loop on that class would also repeat a futile shrink for ever, so the error has a code of its own.
+
+## Healing
+A node proposes no eviction for `SILENCE` after it last distrusted half the electors. The test uses `DISTRUST` (5 s) and not silence, since an outage of 7 s silences only the rack that is heard last.
+
