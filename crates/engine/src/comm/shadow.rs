@@ -45,6 +45,7 @@ impl<F: Fabric> Engine<F> {
             }
         }
         self.worker.has_new_comm_error = false;
+        self.leave_stalled_quick_votes();
         self.worker.publish_report();
     }
 }

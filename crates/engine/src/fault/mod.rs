@@ -10,6 +10,7 @@
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`soundings`] | Tests the links of stalled waits with data of full size |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`quick_vote`] | Agrees without the agents while nothing fails |
 //! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
@@ -31,6 +32,7 @@ mod futility;
 mod long_lists;
 mod no_quorum;
 mod overflow;
+mod quick_vote;
 mod recovery;
 mod revocations;
 mod soundings;

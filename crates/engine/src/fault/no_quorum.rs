@@ -6,20 +6,28 @@
 //!
 //! A program may *abandon* the agreement instead, by freeing the communicator or by going on from an agree to a
 //! shrink or a rebuild. That is harmless if the agreement fails for all, as an agree does whose roll call finds
-//! it unclaimed. If the others get a result, this process withdraws from the job, so the survivors still agree.
+//! it unclaimed, or if all abandon it. If others take a result, this process withdraws, so the survivors still agree.
 
 use super::recovery::Call;
-use crate::agent::control::Purpose;
+use crate::agent::control::{Decision, Purpose};
+use crate::comm::CommState;
 use crate::error::Cause;
 use crate::limits::QUORUM_WAIT;
 use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Request};
 
+/// The flag of a member that enters a shrink or a rebuild without the result of the agree before it.
+const SKIPPED_AGREE: u32 = 1 << 31;
+
 /// An agreement whose call has failed for want of a quorum.
+#[derive(Clone, Copy)]
 pub(crate) struct Unclaimed {
     comm: CommId,
     purpose: Purpose,
     request: Request,
+    /// The program seems to have gone on without the result.
     is_abandoned: bool,
+    /// It has done so on this very communicator, so a later call is no repeat.
+    is_superseded: bool,
 }
 
 pub(super) fn no_quorum(purpose: Purpose) -> Error {
@@ -55,7 +63,13 @@ impl<F: Fabric> Engine<F> {
         if entered.request == awaited[0].request {
             entered.request = worker.requests.open(id, false);
             let Call { purpose, request, .. } = *entered;
-            unclaimed.push(Unclaimed { comm: id, purpose, request, is_abandoned: false });
+            unclaimed.push(Unclaimed {
+                comm: id,
+                purpose,
+                request,
+                is_abandoned: false,
+                is_superseded: false,
+            });
             self.report_unclaimed(id, true);
         }
         for Call { request, purpose, .. } in awaited {
@@ -79,9 +93,9 @@ impl<F: Fabric> Engine<F> {
     /// The request for a call on a communicator that has an unclaimed agreement, unless it is to begin a new one.
     pub(super) fn resume_agreement(&mut self, id: CommId, purpose: Purpose) -> Option<Request> {
         if purpose.makes_comm() {
-            self.abandon_agreements(|it| it.purpose == Purpose::Agree);
+            self.abandon_agreements(id, |it| it.purpose == Purpose::Agree);
         }
-        let index = self.unclaimed.iter().position(|it| it.comm == id && !it.is_abandoned)?;
+        let index = self.unclaimed.iter().position(|it| it.comm == id && !it.is_superseded)?;
         let open = self.unclaimed[index].purpose;
         if open != purpose {
             let reason =
@@ -104,38 +118,71 @@ impl<F: Fabric> Engine<F> {
 
     /// The program has freed the communicator, so it will claim no agreement of it.
     pub(crate) fn abandon_agreement_of(&mut self, id: CommId) {
-        self.abandon_agreements(|it| it.comm == id);
+        self.abandon_agreements(id, |it| it.comm == id);
     }
 
-    fn abandon_agreements(&mut self, picks: impl Fn(&Unclaimed) -> bool) {
-        for agreement in &mut self.unclaimed {
-            agreement.is_abandoned |= picks(agreement);
+    fn abandon_agreements(&mut self, id: CommId, picks: impl Fn(&Unclaimed) -> bool) {
+        for agreement in self.unclaimed.iter_mut().filter(|it| picks(it)) {
+            agreement.is_abandoned = true;
+            agreement.is_superseded |= agreement.comm == id;
         }
         self.judge_abandoned_agreements();
     }
 
-    /// Withdraws if the other members have had a result that the program here has not.
+    /// Withdraws if the other members may have had a result that the program here has not.
     pub(super) fn judge_abandoned_agreements(&mut self) {
-        let mut missed = None;
+        let mut missed = Vec::new();
         self.unclaimed.retain(|it| {
-            match it.is_abandoned.then(|| self.worker.requests.take(it.request)).flatten() {
-                None => return true,
+            match self.worker.requests.peek(it.request).filter(|_| it.is_abandoned) {
+                None => {}
                 // An agreement on 0 tells the others to commit nothing, as the error has told this process.
-                Some(
-                    Err(_)
-                    | Ok(Outcome::Agreed { flags: 0, .. } | Outcome::Agreed { unacknowledged: Some(_), .. }),
-                ) => {}
-                Some(Ok(_)) => missed = Some(it.purpose.name()),
+                Some(Ok(Outcome::Created(_) | Outcome::Agreed { flags: 1.., unacknowledged: None })) => {
+                    missed.push(*it)
+                }
+                Some(_) if it.is_superseded => {
+                    self.worker.requests.detach(it.request, None);
+                    return false;
+                }
+                Some(_) => {}
             }
-            false
+            true
         });
-        if let Some(call) = missed {
-            self.worker.async_events.push_back(AsyncEvent::Warning(format!(
-                "process {} leaves the job: its {call} had no quorum and was not called again, but succeeded for others",
-                self.worker.config.me
-            )));
-            self.withdraw();
+        for Unclaimed { comm, purpose, is_superseded, .. } in missed {
+            if !is_superseded || self.comms.get(&comm).is_none_or(|comm| comm.state != CommState::InUse) {
+                return self.withdraw_for_missing(purpose);
+            }
+            // The next decision shows whether anybody took the result. Whoever did must not wait for this process.
+            self.revoke(comm);
         }
+    }
+
+    /// The flag with which to enter a shrink or a rebuild of `id`.
+    pub(super) fn skipped_agree_flag(&self, id: CommId) -> u32 {
+        if self.unclaimed.iter().any(|it| it.comm == id && it.is_superseded) { SKIPPED_AGREE } else { 0 }
+    }
+
+    /// Takes the decision after an agree whose result the program has missed. Withdraws unless all have missed it.
+    pub(super) fn judge_skipped_agree(&mut self, id: CommId, decision: &Decision) {
+        self.judge_abandoned_agreements();
+        let is_missed = |it: &Unclaimed| it.comm == id && it.is_superseded && self.is_complete(it.request);
+        let Some(index) = self.unclaimed.iter().position(is_missed) else { return };
+        let request = self.unclaimed.remove(index).request;
+        self.detach(request);
+        let have_all_skipped = self.comms[&id].agreements.calls[0].purpose.makes_comm()
+            && decision.flags[0] & decision.flags[1] & SKIPPED_AGREE != 0
+            && decision.mismatch.is_none()
+            && decision.departed.is_empty();
+        if !have_all_skipped {
+            self.withdraw_for_missing(Purpose::Agree);
+        }
+    }
+
+    fn withdraw_for_missing(&mut self, purpose: Purpose) {
+        let (me, call) = (self.worker.config.me, purpose.name());
+        self.worker.async_events.push_back(AsyncEvent::Warning(format!(
+            "process {me} leaves the job: its {call} had no quorum and was not called again, but succeeded for others"
+        )));
+        self.withdraw();
     }
 
     /// For a process that is ending. If it is still without a quorum, it leaves the job, and so cannot end the

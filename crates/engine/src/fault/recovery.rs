@@ -11,14 +11,16 @@ use shoal_plan::Rank;
 
 use super::futility::Futility;
 use super::no_quorum::no_quorum;
+use super::quick_vote::QuickVote;
 use crate::agent::control::{
     AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
 use crate::comm::CommState;
 use crate::comm::create::PendingCreate;
 use crate::comm::create::failed::Origin;
+use crate::comm::peer_table::PeerTable;
 use crate::error::Cause;
-use crate::limits::LATE_WARNING;
+use crate::limits::{LATE_WARNING, QUICK_VOTE_TIME};
 use crate::range_set::RangeSet;
 use crate::worker::Fate;
 use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
@@ -26,6 +28,7 @@ use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, R
 /// A communicator's agreements, which run one after another.
 #[derive(Default)]
 pub(crate) struct Agreements {
+    pub quick_vote: QuickVote,
     futility: Futility,
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
@@ -174,7 +177,9 @@ impl<F: Fabric> Engine<F> {
         {
             return request;
         }
-        let request = self.worker.requests.open(id, false);
+        let (layout, rank) = (self.group(id).layout(), self.rank(id));
+        let awaits_frames = purpose == Purpose::Agree && layout.nodes() > 1 && layout.local_of(rank) == 0;
+        let request = self.worker.requests.open(id, awaits_frames);
         self.queue_agreement(id, Call { request, purpose, flags, made_at: self.worker.clock });
         request
     }
@@ -200,7 +205,7 @@ impl<F: Fabric> Engine<F> {
             None if is_first => self.enter_next_agreement(id),
             None => {}
         }
-        self.worker.publish_report();
+        self.end_quick_votes();
     }
 
     fn admit_latecomers(&mut self, id: CommId) {
@@ -214,6 +219,9 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn keep_agreement_waiting(&mut self, id: CommId, number: u64) {
         let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
         let agreements = &mut comm.agreements;
+        if agreements.number == number && agreements.quick_vote.entered_at.is_some() {
+            return self.report_entry(id);
+        }
         if agreements.number != number || agreements.is_pending() || comm.state != CommState::InUse {
             return;
         }
@@ -267,19 +275,60 @@ impl<F: Fabric> Engine<F> {
         *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_comm())
             && futility.is_too_soon(worker.outages, worker.clock)
             && has_lost_nobody();
-        if *is_put_off {
-            return;
+        let Agreements { calls, is_put_off, number, awaited, quick_vote, .. } = &mut comm.agreements;
+        let Some(call) = calls.front().filter(|_| !*is_put_off) else { return };
+        let is_sound = comm.error_state.comm_error.is_none() && comm.failed.is_empty();
+        if call.purpose == Purpose::Agree && is_sound && awaited.is_none() {
+            let flags = flags_by_side(&comm.peer_table, call.flags);
+            quick_vote.enter(worker, &mut comm.peer_table, *number, flags);
+        } else {
+            self.report_entry(id);
         }
+    }
+
+    /// Ends the calls whose quick votes have been committed.
+    #[inline(never)]
+    pub(crate) fn end_quick_votes(&mut self) {
+        while let Some((id, number)) = self.worker.committed_votes.pop() {
+            // The agents' decision may have come first.
+            if let Some(comm) = self.comms.get_mut(&id)
+                && comm.agreements.is_pending()
+                && comm.agreements.number == number
+                && let Some(flags) = comm.agreements.quick_vote.leave(number)
+            {
+                let key = AgreementKey { comm: comm.peer_table.key(&self.worker), number };
+                self.carry_out(key, &Decision::of_everybody(flags));
+            }
+        }
+        self.worker.publish_report();
+    }
+
+    /// Hands to the agents each quick vote that has lasted too long, or whose communicator has been closed.
+    pub(crate) fn leave_stalled_quick_votes(&mut self) {
+        let stalled = self.comms.iter().filter(|(_, comm)| {
+            comm.agreements.quick_vote.entered_at.is_some_and(|since| {
+                comm.error_state.comm_error.is_some() || self.worker.clock >= since + QUICK_VOTE_TIME
+            })
+        });
+        for id in stalled.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.report_entry(id);
+        }
+    }
+
+    /// Enters the agents' agreement with a communicator's first call.
+    fn report_entry(&mut self, id: CommId) {
+        let skipped_agree = self.skipped_agree_flag(id);
+        let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
+        let prepared = comm.agreements.quick_vote.leave(comm.agreements.number);
         let Agreements { calls, number, excluded, .. } = &comm.agreements;
         let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let group = &comm.peer_table.group;
-        let mut flags = [u32::MAX; 2];
         let own_flags = if purpose.makes_comm() {
-            comm.agreements.futility.flags(worker.outages, worker.clock)
+            comm.agreements.futility.flags(worker.outages, worker.clock) | skipped_agree
         } else {
             own_flags
         };
-        flags[usize::from(group.side_of(comm.peer_table.rank).start > 0)] = own_flags;
+        let flags = flags_by_side(&comm.peer_table, own_flags);
         let participants = Participants {
             members: group.sorted_indices(&worker.everybody).without(excluded),
             excluded: excluded.len(),
@@ -292,6 +341,7 @@ impl<F: Fabric> Engine<F> {
             flags,
             acknowledged: comm.acknowledged,
             is_unclaimed: false,
+            prepared,
         });
     }
 
@@ -307,6 +357,10 @@ impl<F: Fabric> Engine<F> {
         let (id, missing) = (key.comm.id, decision.failed.union(&decision.departed));
         if missing.contains(self.worker.sorted_index(self.worker.config.me)) {
             return self.exclude(Cause::LeftOut);
+        }
+        self.judge_skipped_agree(id, decision);
+        if self.excluded.is_some() {
+            return;
         }
         self.mark_failed(&decision.failed, Fate::LeftOut);
         self.worker.report.entries.retain(|entry| entry.key != key);
@@ -420,6 +474,13 @@ impl<F: Fabric> Engine<F> {
         }
         self.admit_latecomers(id);
     }
+}
+
+/// A member's flags for each side of an intercommunicator. The side that it is not on has all ones.
+fn flags_by_side(peer_table: &PeerTable, own_flags: u32) -> [u32; 2] {
+    let mut flags = [u32::MAX; 2];
+    flags[usize::from(peer_table.group.side_of(peer_table.rank).start > 0)] = own_flags;
+    flags
 }
 
 /// Fails unless the `spares` run the program that the `missing` ranks ran.

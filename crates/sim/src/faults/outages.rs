@@ -135,8 +135,8 @@ impl Plan {
             }
             calm_at = start + length + stagger;
         }
-        // Of two racks, a death in one could give the other a majority.
-        let killed = (racks > 2 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
+        // Among fewer racks, a death and a spare could give one a majority.
+        let killed = (racks > 3 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
         faults.extend(killed.map(|it| (Fault::Kill(vec![it]), calm_at.mul_f64(rng.f64())..Duration::MAX)));
         let nap = pick(rng, [Duration::ZERO, Duration::ZERO, SECOND, 3 * SECOND]);
         Self { faults, killed, repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND }

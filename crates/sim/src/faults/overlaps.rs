@@ -156,6 +156,8 @@ async fn vote_in_teams(caller: &Caller, world: CommId, plan: &Plan, record: &Ref
             record.borrow_mut().ends.push(end);
             false
         });
+        // Calls must be repeated in the order in which they were made.
+        open.sort_by_key(|&(.., repeated_at)| repeated_at);
         caller.compute(LOOK).await;
     }
 }

@@ -34,6 +34,7 @@ mod outages;
 mod overlaps;
 mod plans;
 mod planted_bugs;
+mod quick_votes;
 mod recoveries;
 mod reminders;
 mod renewals;

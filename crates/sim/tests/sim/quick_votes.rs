@@ -1,0 +1,127 @@
+//! An agree with no fault is quick, and a fault in any instant of it leaves one outcome.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rayon::prelude::*;
+use shoal_engine::{Engine, ErrorKind, Outcome};
+use shoal_plan::{Call, Layout};
+use shoal_sim::{Caller, Setup, Simulation};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_vote_with_no_fault_costs_a_few_barriers() {
+    for sizes in [&[12][..], &[3; 8], &[1; 256], &[16; 64]] {
+        let times = Cell::new([Duration::ZERO; 2]);
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            // The first round makes the connections.
+            for _ in 0..2 {
+                let start = caller.now();
+                for _ in 0..10 {
+                    caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+                }
+                let middle = caller.now();
+                for vote in 0..10 {
+                    let agreed =
+                        caller.run(|engine| engine.agree(world, !(1 << (vote + caller.me() % 2)))).await;
+                    assert_eq!(agreed, Ok(Outcome::Agreed { flags: !(3 << vote), unacknowledged: None }));
+                }
+                times.set([middle - start, caller.now() - middle].map(|time| time / 10));
+            }
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(60 * SECOND);
+        let [barrier, vote] = times.get();
+        println!("{}x{}: a barrier takes {barrier:?}, and a vote {vote:?}", sizes.len(), sizes[0]);
+        // Within a node a barrier needs no frames, and is nearly free.
+        assert!(vote < 8 * barrier.max(Duration::from_micros(1)));
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Pause,
+    CutOff,
+    /// No node reaches any other for 15 s.
+    Outage,
+}
+
+const SIZES: [usize; 4] = [2, 2, 1, 2];
+const PROCESSES: usize = 7;
+
+/// Strikes `victim` so many turns into a vote. Returns the one outcome, unless all had it by then.
+fn outcome(fault: Fault, victim: usize, turns: usize, frees: bool) -> Option<(u32, bool)> {
+    let (outcomes, has_begun) = (RefCell::new(BTreeMap::new()), Cell::new(false));
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        caller.run(|engine| engine.agree(world, 0)).await.unwrap();
+        caller.compute(SECOND - caller.now()).await;
+        has_begun.set(true);
+        loop {
+            match caller.run(|engine| engine.agree(world, !(1 << me))).await {
+                Err(error) if error.kind == ErrorKind::NoQuorum => continue,
+                Ok(Outcome::Agreed { flags, unacknowledged }) => {
+                    outcomes.borrow_mut().insert(me, (flags, unacknowledged.is_some()));
+                }
+                _ => {}
+            }
+            break;
+        }
+        if frees {
+            caller.with(|engine| engine.free(world));
+        }
+        caller.compute(60 * SECOND).await;
+    };
+    let layout = Layout::block(&SIZES);
+    let (mut simulation, node) = (Simulation::new(&Setup::new(&layout, 0), program), layout.node_of(victim));
+    while !has_begun.get() && simulation.step(2 * SECOND) {}
+    for _ in 0..turns {
+        simulation.step(2 * SECOND);
+    }
+    if outcomes.borrow().len() == PROCESSES {
+        return None;
+    }
+    for (begins, until) in [(true, 16), (false, 30)] {
+        let links = (0..SIZES.len()).flat_map(|a| (0..a).map(move |b| (a, b)));
+        match fault {
+            Fault::Kill if begins => simulation.kill(victim),
+            Fault::Kill => {}
+            Fault::Pause => simulation.set_paused(victim, begins),
+            Fault::CutOff | Fault::Outage => links
+                .filter(|&(a, b)| matches!(fault, Fault::Outage) || a == node || b == node)
+                .for_each(|(a, b)| simulation.set_cut(a, b, begins)),
+        }
+        while simulation.step(until * SECOND) {}
+    }
+    let outcomes = outcomes.borrow();
+    let is_spared = |&process: &usize| match fault {
+        Fault::Kill | Fault::Pause => process != victim,
+        Fault::CutOff => layout.node_of(process) != node,
+        Fault::Outage => true,
+    };
+    let is_whole = (0..PROCESSES).filter(is_spared).all(|process| outcomes.contains_key(&process));
+    let is_uniform = outcomes.values().min() == outcomes.values().max();
+    let is_exact = outcomes.iter().all(|(process, &(flags, has_failure))| {
+        flags & 1 << process == 0 && (has_failure || flags == u32::MAX << PROCESSES)
+    });
+    assert!(is_whole && is_uniform && is_exact, "{fault:?} of {victim} after {turns} turns: {outcomes:x?}");
+    outcomes.values().next().copied()
+}
+
+#[test]
+fn a_fault_after_any_turn_of_a_vote_leaves_one_outcome() {
+    let faults = [Fault::Kill, Fault::Pause, Fault::CutOff]
+        .into_iter()
+        .flat_map(|it| [0, 2, 3].map(|victim| (it, victim)));
+    let cases: Vec<_> =
+        faults.chain([(Fault::Outage, 0)]).flat_map(|case| [(case, false), (case, true)]).collect();
+    let sweep = |((fault, victim), frees)| (0..).map_while(move |turns| outcome(fault, victim, turns, frees));
+    let outcomes: Vec<_> = cases.into_par_iter().flat_map_iter(sweep).collect();
+    let kinds: BTreeSet<_> = outcomes.iter().map(|&(_, has_failure)| has_failure).collect();
+    println!("{} instants", outcomes.len());
+    assert_eq!(kinds.len(), 2, "the faults are too tame");
+}
