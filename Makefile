@@ -84,6 +84,8 @@ define install_tree
 	@for name in shoal-fort mpi-fort; do $(call pkg_config,-lmpi_fortran ,$(FORTRAN_FLAGS) ) > "$(1)/lib/pkgconfig/$$name.pc"; done
 	@for name in mpi_abi mpi shoal_mpi; do ln -sf libmpi_abi.so.1 "$(1)/lib/lib$$name.so"; done
 	@for name in libmpi.so libmpi_abi.so libmpi_abi.so.1 libmpi_fortran.so $(FORTRAN_LIBRARY); do ln -sf ../$$name "$(1)/lib/shoal/$$name"; done
+	@mkdir -p "$(1)/lib/python"
+	@$(call put,crates/mpi/python/shoal_checkpoint.py,"$(1)/lib/python/shoal_checkpoint.py")
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 

@@ -4,26 +4,14 @@
 #include <stdio.h>
 #include <stdlib.h>
 
-static void complain(const char *format, va_list arguments) {
-    char text[1024];
-    vsnprintf(text, sizeof text, format, arguments);
-    fprintf(stderr, "tidal: %s\n", text);
-}
-
 void fail(const char *format, ...) {
+    char text[1024];
     va_list arguments;
     va_start(arguments, format);
-    complain(format, arguments);
+    vsnprintf(text, sizeof text, format, arguments);
     va_end(arguments);
+    fprintf(stderr, "tidal: %s\n", text);
     MPI_Abort(MPI_COMM_WORLD, EXIT_FAILURE);
-    exit(EXIT_FAILURE);
-}
-
-void drop_out(const char *format, ...) {
-    va_list arguments;
-    va_start(arguments, format);
-    complain(format, arguments);
-    va_end(arguments);
     exit(EXIT_FAILURE);
 }
 

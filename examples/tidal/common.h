@@ -8,19 +8,8 @@
 #include <stdint.h>
 #include <string.h>
 
-/* Hands an MPI error to the caller. Every function here that communicates returns an MPI code. */
-#define TRY(call)                  \
-    do {                           \
-        int error_ = (call);       \
-        if (error_ != MPI_SUCCESS) \
-            return error_;         \
-    } while (0)
-
 /* Ends the whole job with one line of explanation. */
 _Noreturn void fail(const char *format, ...) __attribute__((format(printf, 1, 2)));
-
-/* Ends this rank alone. It may have been replaced long ago, and must not take a healthy job with it. */
-_Noreturn void drop_out(const char *format, ...) __attribute__((format(printf, 1, 2)));
 
 /* Zeroed memory, or the end of the job. */
 void *allocate(size_t count, size_t item_bytes);

@@ -15,5 +15,5 @@ forecast "Without faults" "$shoal" run $cluster -- "$tidal" $model
 forecast "Node 1 is killed and node 2 frozen. Later both come back, and must change nothing" \
     "$shoal" run $cluster --spares 4 \
     --fault kill:node=1@2s --fault pause:node=2@5s --fault resume:node=2@17s --fault restart:node=1@18s \
-    -- "$tidal" $model --pace 500 --checkpoints "$scratch/checkpoints"
+    -- "$tidal" $model --pace 500 --survive
 compare_digests

@@ -1,10 +1,13 @@
 #define _POSIX_C_SOURCE 200809L
 #include "forecast.h"
 
+#include <errno.h>
 #include <inttypes.h>
 #include <math.h>
 #include <stdio.h>
 #include <time.h>
+
+#include "output.h"
 
 enum { BUDGET_EVERY_STEPS = 10 };
 static const double MAX_IMBALANCE = 1e-9; /* far above rounding, far below one wrong halo */
@@ -33,46 +36,44 @@ static void time_transpose(Forecast *f) {
     meter_transpose(&f->meter, MPI_Wtime() - f->transpose_started_s);
 }
 
-static int poll_transpose(Forecast *f) {
+static void poll_transpose(Forecast *f) {
     int landed = false;
     if (transpose_in_flight(f))
-        TRY(MPI_Test(&f->transpose.request, &landed, MPI_STATUS_IGNORE));
+        MPI_Test(&f->transpose.request, &landed, MPI_STATUS_IGNORE);
     if (landed)
         time_transpose(f);
-    return MPI_SUCCESS;
 }
 
 /* Unpacking waits until here, where all ranks do it at once. Had each done it as its own blocks
  * landed, they would have held up the timestep one after another. */
-static int finish_transpose(Forecast *f) {
+static void finish_transpose(Forecast *f) {
     if (transpose_in_flight(f)) {
-        TRY(MPI_Wait(&f->transpose.request, MPI_STATUS_IGNORE));
+        MPI_Wait(&f->transpose.request, MPI_STATUS_IGNORE);
         time_transpose(f);
     }
     transpose_unpack(&f->transpose, &f->digest);
-    return MPI_SUCCESS;
 }
 
-static int start_transpose(Forecast *f) {
+static void start_transpose(Forecast *f) {
     Transpose *t = &f->transpose;
-    TRY(finish_transpose(f));
+    finish_transpose(f);
     transpose_pack(t, &f->ocean, f->step);
     f->transpose_started_s = MPI_Wtime();
-    if (!f->options.blocking)
-        return MPI_Ialltoall(t->outgoing, t->block_words, MPI_UINT64_T, t->incoming, t->block_words,
-                             MPI_UINT64_T, f->comm, &t->request);
-    TRY(MPI_Alltoall(t->outgoing, t->block_words, MPI_UINT64_T, t->incoming, t->block_words, MPI_UINT64_T,
-                     f->comm));
+    if (!f->options.blocking) {
+        MPI_Ialltoall(t->outgoing, t->block_words, MPI_UINT64_T, t->incoming, t->block_words, MPI_UINT64_T,
+                      f->comm, &t->request);
+        return;
+    }
+    MPI_Alltoall(t->outgoing, t->block_words, MPI_UINT64_T, t->incoming, t->block_words, MPI_UINT64_T,
+                     f->comm);
     time_transpose(f);
-    return MPI_SUCCESS;
 }
 
 /* The call that the whole machine waits for, every step. */
-static int agree_on_step(Forecast *f, double *step_s) {
+static void agree_on_step(Forecast *f, double *step_s) {
     double stable_s = ocean_stable_step_s(&f->ocean), called_s = MPI_Wtime();
-    TRY(MPI_Allreduce(&stable_s, step_s, 1, MPI_DOUBLE, MPI_MIN, f->comm));
+    MPI_Allreduce(&stable_s, step_s, 1, MPI_DOUBLE, MPI_MIN, f->comm);
     meter_allreduce(&f->meter, transpose_in_flight(f) ? IN_TRANSPOSE : ALONE, MPI_Wtime() - called_s);
-    return MPI_SUCCESS;
 }
 
 /* The water that has appeared or vanished, as a share of all that has crossed the mouth. */
@@ -81,27 +82,26 @@ static double imbalance(Budget budget) {
 }
 
 /* The sums go into the digest bit for bit, so it changes if the order of their additions does. */
-static int check_budget(Forecast *f) {
+static void check_budget(Forecast *f) {
     Budget own = ocean_budget(&f->ocean), *all = &f->budget;
-    TRY(MPI_Allreduce(&own, all, sizeof own / sizeof(double), MPI_DOUBLE, MPI_SUM, f->comm));
+    MPI_Allreduce(&own, all, sizeof own / sizeof(double), MPI_DOUBLE, MPI_SUM, f->comm);
     if (!(imbalance(*all) <= MAX_IMBALANCE))
         fail("at step %" PRId64 " the bay has gained %.9g m3, but %.9g m3 flowed in", f->step, all->volume_m3,
              all->inflow_m3);
     f->digest += mix(mix(f->step, bits_of(all->volume_m3)), bits_of(all->energy_j));
-    return MPI_SUCCESS;
 }
 
-static int take_step(Forecast *f) {
+static void take_step(Forecast *f) {
     if (f->options.transpose_bytes > 0 && f->step % f->options.transpose_every == 0)
-        TRY(start_transpose(f));
+        start_transpose(f);
     double step_s;
-    TRY(tile_exchange(&f->ocean.tile, f->ocean.now, f->comm));
-    TRY(agree_on_step(f, &step_s));
+    tile_exchange(&f->ocean.tile, f->ocean.now, f->comm);
+    agree_on_step(f, &step_s);
     ocean_advance(&f->ocean, step_s);
     f->step++;
     if (f->step % BUDGET_EVERY_STEPS == 0 || f->step == f->options.steps)
-        TRY(check_budget(f));
-    return poll_transpose(f);
+        check_budget(f);
+    poll_transpose(f);
 }
 
 static void show_progress(Forecast *f) {
@@ -119,23 +119,19 @@ static void sleep_until(double wake_s) {
         nanosleep(&(struct timespec){(time_t)left_s, (long)(1e9 * fmod(left_s, 1))}, NULL);
 }
 
-int forecast_advance(Forecast *f, int64_t last) {
+void forecast_advance(Forecast *f, int64_t last) {
     while (f->step < last) {
         double began_s = MPI_Wtime();
-        TRY(take_step(f));
+        take_step(f);
         show_progress(f);
         if (f->options.pace_per_s > 0)
             sleep_until(began_s + 1.0 / f->options.pace_per_s);
     }
-    return finish_transpose(f);
+    finish_transpose(f);
 }
 
-void forecast_abandon_transpose(Forecast *f) {
-    MPI_Wait(&f->transpose.request, MPI_STATUS_IGNORE);
-    f->transpose.unchecked = false;
-}
-
-uint64_t forecast_digest(const Forecast *f) {
+/* A hash of this rank's cells and of all that it has seen. */
+static uint64_t forecast_digest(const Forecast *f) {
     uint64_t digest = mix(f->digest, f->rank);
     for (int number = 0; number < f->ocean.tile.cells * f->ocean.tile.cells; number++) {
         const Cell *cell = ocean_cell(&f->ocean, number);
@@ -145,20 +141,22 @@ uint64_t forecast_digest(const Forecast *f) {
     return digest;
 }
 
-int forecast_summarise(Forecast *f, Summary *summary) {
+void forecast_finish(Forecast *f) {
+    forecast_advance(f, f->options.steps);
     f->meter.longest.run_s = MPI_Wtime() - f->started_s;
-    uint64_t digest = forecast_digest(f);
-    TRY(MPI_Reduce(&digest, &summary->digest, 1, MPI_UINT64_T, MPI_BXOR, 0, f->comm));
-    return meter_gather(&f->meter, &summary->meter, f->comm);
-}
-
-void forecast_print(const Forecast *f, const Summary *summary) {
+    uint64_t own = forecast_digest(f), digest;
+    MPI_Reduce(&own, &digest, 1, MPI_UINT64_T, MPI_BXOR, 0, f->comm);
+    Meter meter;
+    meter_gather(&f->meter, &meter, f->comm);
+    output_write(f);
     if (f->rank != 0)
         return;
     const Tile *tile = &f->ocean.tile;
     printf("%-22s %.1f hours in %" PRId64 " steps, on %d x %d ranks of %d x %d cells\n", "forecast",
            f->ocean.time_s / 3600, f->step, tile->columns, tile->rows, tile->cells, tile->cells);
-    meter_print(&summary->meter, f->step);
+    meter_print(&meter, f->step);
     printf("%-22s closes to %.1e\n", "water budget", imbalance(f->budget));
-    printf("%-22s %016" PRIx64 "\n", "digest", summary->digest);
+    printf("%-22s %016" PRIx64 "\n", "digest", digest);
+    if (fflush(stdout) != 0 || ferror(stdout))
+        fail("cannot print the result: %s", strerror(errno));
 }

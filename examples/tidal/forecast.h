@@ -22,25 +22,13 @@ typedef struct {
     double started_s, transpose_started_s, progress_shown_s;
 } Forecast;
 
-typedef struct {
-    uint64_t digest;
-    Meter meter;
-} Summary;
-
 Forecast forecast_create(Options options, MPI_Comm comm);
 void forecast_destroy(Forecast *forecast);
 
-/* Steps until `last` steps have been taken. On success no transpose is in flight. */
-int forecast_advance(Forecast *forecast, int64_t last);
+/* Steps until `last` steps have been taken. Then no transpose is in flight. */
+void forecast_advance(Forecast *forecast, int64_t last);
 
-/* After an error, and once the group is revoked: takes back the buffers of a transpose in flight. */
-void forecast_abandon_transpose(Forecast *forecast);
-
-/* A hash of this rank's cells and of all that it has seen. */
-uint64_t forecast_digest(const Forecast *forecast);
-
-/* Gathers the results to rank 0, which alone prints them. */
-int forecast_summarise(Forecast *forecast, Summary *summary);
-void forecast_print(const Forecast *forecast, const Summary *summary);
+/* Takes the steps that are left, writes the output, and has rank 0 print the results. */
+void forecast_finish(Forecast *forecast);
 
 #endif

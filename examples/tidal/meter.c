@@ -18,10 +18,10 @@ void meter_transpose(Meter *meter, double seconds) {
     meter->longest.transpose_s = fmax(meter->longest.transpose_s, seconds);
 }
 
-int meter_gather(const Meter *meter, Meter *total, MPI_Comm comm) {
+void meter_gather(const Meter *meter, Meter *total, MPI_Comm comm) {
     int sums = sizeof meter->sum / sizeof(double), maxima = sizeof meter->longest / sizeof(double);
-    TRY(MPI_Reduce(&meter->sum, &total->sum, sums, MPI_DOUBLE, MPI_SUM, 0, comm));
-    return MPI_Reduce(&meter->longest, &total->longest, maxima, MPI_DOUBLE, MPI_MAX, 0, comm);
+    MPI_Reduce(&meter->sum, &total->sum, sums, MPI_DOUBLE, MPI_SUM, 0, comm);
+    MPI_Reduce(&meter->longest, &total->longest, maxima, MPI_DOUBLE, MPI_MAX, 0, comm);
 }
 
 /* There is one allreduce a step, so this counts steps too. */

@@ -25,7 +25,7 @@ void meter_allreduce(Meter *meter, Phase phase, double seconds);
 void meter_transpose(Meter *meter, double seconds);
 
 /* Leaves all ranks' measurements in rank 0's `total`. */
-int meter_gather(const Meter *meter, Meter *total, MPI_Comm comm);
+void meter_gather(const Meter *meter, Meter *total, MPI_Comm comm);
 void meter_print(const Meter *total, int64_t steps);
 
 #endif

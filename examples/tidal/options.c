@@ -12,7 +12,8 @@ static const char USAGE[] =
     "  --blocking            wait for each transpose instead of stepping through it\n"
     "  --pace N              take at most N steps a second (no limit)\n"
     "  --output FILE         write the final state of the whole bay to one file\n"
-    "  --checkpoints DIR     survive failures, saving to a directory that all nodes share\n"
+    "  --survive             survive failures, with checkpoints in memory\n"
+    "  --checkpoints DIR     the same, and also save some to a directory that all nodes share\n"
     "  --checkpoint-every N  steps from one checkpoint to the next (500)\n";
 
 enum { MAX_TILE_CELLS = 16384 };
@@ -57,6 +58,7 @@ static bool set(Options *options, const char *name, const char *value) {
     }
     if (strcmp(name, "--checkpoints") == 0) {
         options->checkpoints = value;
+        options->survive = true;
         return *value != '\0';
     }
     return false;
@@ -78,6 +80,8 @@ Options options_parse(int argc, char **argv, int rank) {
             leave(EXIT_SUCCESS);
         } else if (strcmp(name, "--blocking") == 0) {
             options.blocking = true;
+        } else if (strcmp(name, "--survive") == 0) {
+            options.survive = true;
         } else {
             const char *value = ++i < argc ? argv[i] : "";
             if (set(&options, name, value))

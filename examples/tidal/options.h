@@ -10,6 +10,7 @@ typedef struct {
     int64_t transpose_bytes; /* that each rank sends; 0 for no transposes */
     int64_t transpose_every; /* in steps */
     bool blocking;
+    bool survive;
     int64_t pace_per_s;       /* 0 for as fast as it goes */
     const char *checkpoints;  /* a directory, or NULL to end at the first error */
     int64_t checkpoint_every; /* in steps */

@@ -5,6 +5,6 @@
 #include "forecast.h"
 
 /* Collective. Writes every rank's cells to the file of --output, if there is one. */
-int output_write(const Forecast *forecast);
+void output_write(const Forecast *forecast);
 
 #endif

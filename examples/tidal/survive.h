@@ -6,6 +6,6 @@
 
 /* Runs the forecast to its end, from checkpoint to checkpoint. A rank that cannot go on with the
  * others, because it was left out or there are no spares, says so and exits. */
-void survive(Forecast *forecast, Summary *summary);
+void survive(Forecast *forecast);
 
 #endif

@@ -42,36 +42,27 @@ int tile_halo(const Tile *tile, Side side, int i) {
 }
 
 /* A message's tag is the side through which it left its sender. */
-static int start_side(Tile *tile, const Cell *field, Side side, MPI_Comm comm, MPI_Request pair[2]) {
+static void start_side(Tile *tile, const Cell *field, Side side, MPI_Comm comm, MPI_Request pair[2]) {
     static const Side OPPOSITE[SIDES] = {EAST, WEST, NORTH, SOUTH};
     Cell *outgoing = tile->outgoing + side * tile->cells, *incoming = tile->incoming + side * tile->cells;
     int doubles = tile->cells * (int)(sizeof(Cell) / sizeof(double)), peer = tile->neighbours[side];
     for (int i = 0; i < tile->cells; i++)
         outgoing[i] = field[tile_edge(tile, side, i)];
-    TRY(MPI_Irecv(incoming, doubles, MPI_DOUBLE, peer, OPPOSITE[side], comm, &pair[0]));
-    return MPI_Isend(outgoing, doubles, MPI_DOUBLE, peer, side, comm, &pair[1]);
+    MPI_Irecv(incoming, doubles, MPI_DOUBLE, peer, OPPOSITE[side], comm, &pair[0]);
+    MPI_Isend(outgoing, doubles, MPI_DOUBLE, peer, side, comm, &pair[1]);
 }
 
-static void keep_first(int *error, int next) {
-    if (*error == MPI_SUCCESS)
-        *error = next;
-}
-
-int tile_exchange(Tile *tile, Cell *field, MPI_Comm comm) {
+void tile_exchange(Tile *tile, Cell *field, MPI_Comm comm) {
     MPI_Request requests[2 * SIDES];
     for (int i = 0; i < 2 * SIDES; i++)
         requests[i] = MPI_REQUEST_NULL;
 
-    /* Every request is seen to its end even after an error, so that none is left holding the buffers. */
-    int error = MPI_SUCCESS;
     for (Side side = WEST; side < SIDES; side++)
-        keep_first(&error, start_side(tile, field, side, comm, &requests[2 * side]));
+        start_side(tile, field, side, comm, &requests[2 * side]);
     for (int i = 0; i < 2 * SIDES; i++)
-        keep_first(&error, MPI_Wait(&requests[i], MPI_STATUS_IGNORE));
-    TRY(error);
+        MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
 
     for (Side side = WEST; side < SIDES; side++)
         for (int i = 0; i < tile->cells && tile->neighbours[side] != MPI_PROC_NULL; i++)
             field[tile_halo(tile, side, i)] = tile->incoming[side * tile->cells + i];
-    return MPI_SUCCESS;
 }

@@ -44,6 +44,6 @@ int tile_edge(const Tile *tile, Side side, int i);
 int tile_halo(const Tile *tile, Side side, int i);
 
 /* Fills the halo on every side that has a neighbour. */
-int tile_exchange(Tile *tile, Cell *field, MPI_Comm comm);
+void tile_exchange(Tile *tile, Cell *field, MPI_Comm comm);
 
 #endif

@@ -1,4 +1,4 @@
-/* To be preloaded into examples/tidal. Rank 0 dies as it removes the checkpoint of step 560, which is the last. It also says
+/* To be preloaded into examples/tidal. Rank 0 dies as it removes the mark of the only checkpoint on disk, which is the first of it to go. It also says
  * when it syncs the directory $PARENT. */
 #define _GNU_SOURCE
 #include <fcntl.h>
@@ -12,7 +12,7 @@
 
 int unlink(const char *path) {
     int result = unlinkat(AT_FDCWD, path, 0);
-    if (strstr(path, "/step-560-") && strcmp(strrchr(path, '.'), ".0") == 0)
+    if (strstr(path, "/confirmed"))
         raise(SIGKILL);
     return result;
 }

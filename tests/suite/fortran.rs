@@ -47,7 +47,7 @@ fn every_binding_works_with_default_reals_of_8_bytes() {
 }
 
 /// A name for each binding, and the flags that pick it in `binding.inc`.
-const BINDINGS: [(&str, &str); 3] =
+pub const BINDINGS: [(&str, &str); 3] =
     [("header", "-UBINDING"), ("mpi", "-DBINDING=mpi"), ("f08", "-DBINDING=mpi_f08 -DTYPED")];
 const UNKNOWN_SIZE: &str = "cannot tell which size MPI_REAL";
 const OTHER_SIZE: &str = "but its datatype has numbers of";

@@ -33,6 +33,7 @@ mod reductions;
 mod replay;
 mod report;
 mod requests;
+mod resilient;
 mod saving;
 mod scripts;
 mod seals;

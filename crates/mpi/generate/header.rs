@@ -185,7 +185,7 @@ fn unnamed(table: &Table, kind: &Kind) -> String {
         "buffer" | "pointer" => "void *",
         "string" => "char *",
         "strings" => "char **",
-        callback if table.is_callback(callback) => &format!("MPI_{callback} *"),
+        callback if table.is_callback(callback) => &format!("{} *", prefixed(callback)),
         named => &format!("MPI_{named} "),
     };
     format!("{base}{}", if kind.is_indirect() { "*" } else { "" })

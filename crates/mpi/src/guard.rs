@@ -13,6 +13,7 @@ use crate::comm;
 use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
+use crate::ft::resilient;
 
 /// A call's name, and its flags from `table/`.
 pub struct Entry {
@@ -116,6 +117,13 @@ fn raise(
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
+    if let Some(landing) = resilient::give_up_pass(&error)
+        && listener.is_unasked()
+    {
+        drop((error, listener, uncancellable));
+        // SAFETY: the landing is this thread's, and the call's work has returned, so it holds no lock.
+        unsafe { landing.jump() };
+    }
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);
     // Before the program's handler, which may never return.

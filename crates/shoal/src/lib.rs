@@ -37,7 +37,7 @@ pub use shoal_plan::{Machine, Rank};
 pub use shoal_transport::{control, directory, emulation};
 
 pub use crate::api::{
-    Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, init,
+    Agreement, Communicator, Data, InPlace, Input, Job, Number, Pending, Received, Scope, Shipment, init,
 };
 pub use crate::error::{Error, Result};
 

@@ -20,6 +20,7 @@
 //! | [`stalemate`] | Proves that no request to or from a departed member can end |
 //! | [`long_lists`] | Finds failures among more requests than a wait can watch |
 //! | [`spares`] | Brings standbys into a rebuilt communicator |
+//! | [`rollback`] | Revokes everything, for a program that goes back to a checkpoint |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
@@ -35,6 +36,7 @@ mod overflow;
 mod quick_vote;
 mod recovery;
 mod revocations;
+mod rollback;
 mod soundings;
 mod spares;
 pub(crate) mod stalemate;

@@ -138,6 +138,8 @@ impl Body {
         let Parameter { name, kind } = parameter;
         let argument = match &*kind.base {
             _ if procedure.is_command_line(parameter) => "std::mem::zeroed()".to_owned(),
+            "MPIX_Resilient_function" => "callback::pass as Ref".to_owned(),
+            "pointer" if *name == "context" => "model".to_owned(),
             "buffer" => self.buffer(procedure, parameter),
             "pointer" => self.pointer(procedure, parameter),
             "string" => self.string(procedure, parameter),

@@ -183,7 +183,7 @@ fn type_of(table: &Table, procedure: &Procedure, Parameter { name, kind }: &Para
             return if is_f08 { format!("type(MPI_{base})") } else { "integer".to_owned() };
         }
         base if table.is_callback(base) => {
-            return if is_f08 { format!("procedure(MPI_{base})") } else { "external".to_owned() };
+            return if is_f08 { format!("procedure({})", prefixed(base)) } else { "external".to_owned() };
         }
         _ => number_type(kind),
     }
@@ -214,18 +214,18 @@ fn dimensions(binding: Binding, kind: &Kind) -> &'static str {
 fn abstract_interface(table: &Table, callback: &Signature) -> String {
     let call = Call { signature: callback.clone(), function: None, flags: Vec::new() };
     let procedure = Procedure { call: &call, binding: Binding::F08, has_interface: true };
-    let mut names: Vec<&str> = callback.parameters.iter().map(|each| each.name).collect();
+    let mut names: Vec<&str> = procedure.arguments().map(|each| each.name).collect();
     let declare = |each: &Parameter| match &*each.kind.base {
         "buffer" => format!("type(c_ptr), value :: {}", each.name),
         _ => format!("{} :: {}", type_of(table, &procedure, each), each.name),
     };
-    let mut lines: Vec<String> = callback.parameters.iter().map(declare).collect();
-    if callback.result.is_none() {
+    let mut lines: Vec<String> = procedure.arguments().map(declare).collect();
+    if callback.result.is_none() && !names.is_empty() {
         names.push("ierror");
         lines.push("integer :: ierror".to_owned());
     }
     let body = interface_body(
-        &format!("subroutine MPI_{}({})", callback.name, names.join(", ")),
+        &format!("subroutine {}({})", prefixed(&callback.name), names.join(", ")),
         &lines,
         "subroutine",
     );

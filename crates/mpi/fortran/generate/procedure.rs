@@ -87,7 +87,9 @@ impl Procedure<'_> {
 
     /// Whether it goes on moving data after it has returned.
     pub fn is_nonblocking(&self) -> bool {
-        self.parameter("request").is_some() || self.name().contains("_begin")
+        self.parameter("request").is_some()
+            || self.name().contains("_begin")
+            || self.name().contains("_protect")
     }
 
     /// Whether the address of a buffer is used after the call, so that a copy would not do.
@@ -107,7 +109,8 @@ impl Procedure<'_> {
 
     /// The arguments before `ierror`.
     pub fn arguments(&self) -> impl Iterator<Item = &Parameter> {
-        self.signature().parameters.iter().filter(|parameter| !self.is_command_line(parameter))
+        // Fortran's procedure for the resilient loop has no context.
+        self.signature().parameters.iter().filter(|it| !self.is_command_line(it) && it.name != "context")
     }
 
     /// Fortran does not pass its command line.

@@ -107,6 +107,13 @@ pub unsafe extern "C" fn grequest_cancel(state: Ref, is_complete: c_int) -> c_in
     unsafe { invoke!(state[2](extra(state) => Aint, &mut is_complete => Int)) }
 }
 
+/// A pass of the resilient loop. C's context is the program's subroutine, which has no arguments.
+pub unsafe extern "C" fn pass(subroutine: unsafe extern "C" fn()) -> c_int {
+    // SAFETY: the caller's contract.
+    unsafe { subroutine() };
+    c::SUCCESS
+}
+
 /// The predefined callbacks are real procedures, since a program's own may call them.
 macro_rules! predefined {
     ($value:ty: $null_copy:ident $dup:ident $null_delete:ident) => {

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::ops::{Deref, Range};
+use std::sync::atomic::{AtomicPtr, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use shoal::Rank;
@@ -41,14 +42,41 @@ pub struct Communicator {
     annotations: Annotations,
 }
 
-static PREDEFINED: OnceLock<[Arc<Communicator>; 2]> = OnceLock::new();
-static COMMS: Table<Comm, Arc<Communicator>> = Table::new(ERR_COMM);
+/// `MPI_COMM_WORLD` and `MPI_COMM_SELF`, in boxes. Null until `MPI_Init`.
+static PREDEFINED: [AtomicPtr<Arc<Communicator>>; 2] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 2];
+pub static COMMS: Table<Comm, Arc<Communicator>> = Table::new(ERR_COMM);
 
 pub fn predefine(world: raw::Comm, alone: raw::Comm) {
-    let make = |(raw, handle): (raw::Comm, Comm)| {
-        Arc::new(Communicator { handle: handle.into(), ..Communicator::new(raw.into(), Handler::FATAL) })
-    };
-    PREDEFINED.get_or_init(|| [(world, COMM_WORLD), (alone, COMM_SELF)].map(make));
+    for (handle, raw) in [(COMM_WORLD, world), (COMM_SELF, alone)] {
+        define(handle, Communicator::new(raw.into(), Handler::FATAL));
+    }
+}
+
+/// Returns what the handle stood for until now.
+fn define(handle: Comm, comm: Communicator) -> *mut Arc<Communicator> {
+    let boxed = Box::new(Arc::new(Communicator { handle: handle.into(), ..comm }));
+    // Release: pairs with the acquire in `predefined`.
+    PREDEFINED[usize::from(handle == COMM_SELF)].swap(Box::into_raw(boxed), Ordering::AcqRel)
+}
+
+#[inline(always)]
+fn predefined(handle: Comm) -> Option<&'static Arc<Communicator>> {
+    // SAFETY: only `replace_world` frees one, when nothing refers to it.
+    unsafe { PREDEFINED[usize::from(handle == COMM_SELF)].load(Ordering::Acquire).as_ref() }
+}
+
+/// Gives a pass of the resilient loop its `MPI_COMM_WORLD`. What the pass before has made must have been freed.
+///
+/// Each has the error handler that the program had set before the loop, so that survivors and spares start alike.
+pub fn replace_world(raw: raw::Comm) {
+    /// The world that `MPI_Init` made, which is never freed.
+    static FIRST: OnceLock<&Arc<Communicator>> = OnceLock::new();
+    let first = *FIRST.get_or_init(|| predefined(COMM_WORLD).expect("MPI is initialised"));
+    let old = define(COMM_WORLD, first.child(raw.into()));
+    if !std::ptr::eq(old, first) {
+        // SAFETY: `define` made the box. Its requests are gone, and no other thread may be in a call between passes.
+        drop(unsafe { Box::from_raw(old) });
+    }
 }
 
 #[inline(always)]
@@ -64,9 +92,8 @@ pub fn is_inter(comm: Comm) -> bool {
 
 #[inline(always)]
 pub fn get_even_unfinished<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
-    match (comm, PREDEFINED.get()) {
-        (COMM_WORLD, Some([world, _])) => Ok(world),
-        (COMM_SELF, Some([_, alone])) => Ok(alone),
+    match comm {
+        COMM_WORLD | COMM_SELF => predefined(comm).ok_or_else(|| COMMS.invalid(comm)),
         // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
         _ => unsafe { COMMS.get(comm) },
     }
@@ -87,10 +114,11 @@ pub fn get_inter<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     }
 }
 
-/// Keeps a communicator alive. The predefined ones never end, which spares them two atomic operations.
+/// Keeps a communicator alive. The predefined ones outlast their requests, which spares them two atomic operations.
 #[inline]
 pub fn hold(comm: &Arc<Communicator>) -> Cow<'static, Arc<Communicator>> {
-    let predefined = PREDEFINED.get().into_iter().flatten().find(|other| Arc::ptr_eq(other, comm));
+    let predefined =
+        [COMM_WORLD, COMM_SELF].into_iter().filter_map(predefined).find(|other| Arc::ptr_eq(other, comm));
     predefined.map_or_else(|| Cow::Owned(comm.clone()), Cow::Borrowed)
 }
 

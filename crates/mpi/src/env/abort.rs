@@ -24,7 +24,7 @@ static HEAP: exit::Heap = exit::Heap;
 static ON_LOAD: extern "C" fn() = {
     extern "C" fn on_load() {
         // A program that calls none of the recovery functions has no use for one.
-        exit::raise_shield("libmpi", "MPIX_Comm_");
+        exit::raise_shield("libmpi", &["MPIX_Comm_", "MPIX_Run_resilient"]);
         exit::buffer_stdout_by_lines();
         shoal_os::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();

@@ -177,6 +177,11 @@ impl Listener {
         candidates.find(|listener| !listener.handler.is_fatal()).unwrap_or(fatal)
     }
 
+    /// Whether the program has not asked for this error's code, and so may well not look at it.
+    pub fn is_unasked(&self) -> bool {
+        self.handler.is_fatal() || self.handler.is_file_default && is_fatal(None)
+    }
+
     pub fn end_if_fatal(&self, error: &Error) {
         // A valid program that looks at no code would otherwise lose its output, and end with status 0.
         let may_go_unseen = self.handler.is_file_default

@@ -1,5 +1,7 @@
 //! Going on after a failure: ULFM's calls, and a rebuild with spares.
 
+pub(crate) mod resilient;
+
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::OnceLock;

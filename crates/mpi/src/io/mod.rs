@@ -37,7 +37,7 @@ pub struct OpenFile {
     split: Mutex<Option<Split>>,
 }
 
-static FILES: Table<File, Arc<OpenFile>> = Table::new(ERR_FILE);
+pub static FILES: Table<File, Arc<OpenFile>> = Table::new(ERR_FILE);
 static UNCLOSED: Mutex<Vec<Arc<shoal_io::File>>> = Mutex::new(Vec::new());
 
 pub fn get<'call>(file: File) -> Result<&'call Arc<OpenFile>> {
@@ -156,6 +156,13 @@ pub fn file_close(handle: Option<&Cell<File>>) -> Result {
     handle.set(FILE_NULL);
     lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
     file.raw.close().map_err(|error| Error::from(error).on_file(file))
+}
+
+/// For a pass of the resilient loop that has failed. The next will write its files again.
+pub fn forget_all_but(older: &[File]) {
+    for file in FILES.remove_all_but(older) {
+        lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
+    }
 }
 
 /// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.

@@ -3,6 +3,7 @@
 pub(crate) mod completion;
 pub(crate) mod generalized;
 pub(crate) mod persistent;
+mod rollback;
 
 use std::borrow::Cow;
 use std::cell::Cell;
@@ -16,6 +17,7 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
+pub use self::rollback::{end_all_but, free_all_but, is_any_active};
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
@@ -148,7 +150,7 @@ pub enum Kind {
     File(Box<FileRequest>),
 }
 
-static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
+pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
 
 /// The one handle of all requests that were done as soon as they started, as most short sends are.
 pub const DONE: Request = Request(UNTABLED);

@@ -34,7 +34,7 @@ pub struct Window {
     errhandler: Slot,
 }
 
-static WINDOWS: Table<Win, Window> = Table::new(ERR_WIN);
+pub static WINDOWS: Table<Win, Window> = Table::new(ERR_WIN);
 
 pub fn get<'call>(window: Win) -> Result<&'call Window> {
     // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.

@@ -28,13 +28,13 @@ unsafe extern "C" {
 
 /// For the moment at which the library is loaded. It returns in the rank.
 ///
-/// Only a program that names a function that starts with `prefix` gets a shield, and only if its executable is linked with a library whose
+/// Only a program that names a function that starts with one of `prefixes` gets a shield, and only if its executable is linked with a library whose
 /// name starts with `library`. That is how this knows that `main` has not begun, so that nothing but the loader has seen the process's number.
-pub fn raise_shield(library: &str, prefix: &str) {
+pub fn raise_shield(library: &str, prefixes: &[&str]) {
     let is_hydra =
         |pid: Pid| fs::read(format!("/proc/{pid}/comm")).is_ok_and(|it| it == b"hydra_pmi_proxy\n");
     if process::getppid().is_some_and(is_hydra)
-        && is_wanted(library, prefix)
+        && is_wanted(library, prefixes)
         && program_threads().is_ok_and(|threads| threads == 1)
     {
         // Without one the program runs as well.
@@ -49,12 +49,12 @@ pub fn hide_crash(is_hidden: bool) {
     }
 }
 
-fn is_wanted(library: &str, prefix: &str) -> bool {
+fn is_wanted(library: &str, prefixes: &[&str]) -> bool {
     let (mut is_linked, mut is_named) = (None, false);
     objects::for_each(Listing::Locked, None, &mut |object| {
         // The executable comes first.
         is_linked.get_or_insert_with(|| object.needs(library));
-        is_named |= !object.is_named(library) && object.has_name_like(prefix);
+        is_named |= !object.is_named(library) && prefixes.iter().any(|prefix| object.has_name_like(prefix));
     });
     is_linked == Some(true) && is_named
 }

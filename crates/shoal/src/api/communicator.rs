@@ -1,11 +1,11 @@
 //! Communicators and their blocking calls.
 
 use std::slice;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use shoal_engine::Outcome;
-use shoal_os::Operation;
-use shoal_plan::{Collective, Flow, Rank};
+use shoal_os::{Operation, RaceFreedom};
+use shoal_plan::{Collective, Flow, Layout, Rank};
 
 use super::arguments::{Arguments, check_envelope};
 use super::{Data, Input, Number, Received, Scope};
@@ -32,6 +32,18 @@ pub struct Agreement {
 }
 
 impl<'job> Communicator<'job> {
+    /// The world of a job that was joined through the untyped layer. The handle that joining gave must never be dropped.
+    pub fn world_of(job: &'job raw::Job) -> Self {
+        /// Dropping a handle would free the communicator under the other.
+        static KEPT: OnceLock<Arc<raw::Comm>> = OnceLock::new();
+        Self { job, raw: KEPT.get_or_init(|| job.world_again().into()).clone() }
+    }
+
+    /// The untyped communicator, unless this one has clones.
+    pub fn into_raw(self, _: RaceFreedom) -> Option<raw::Comm> {
+        Arc::into_inner(self.raw)
+    }
+
     /// This process's rank.
     pub fn rank(&self) -> Rank {
         self.raw.rank()
@@ -40,6 +52,21 @@ impl<'job> Communicator<'job> {
     /// The number of ranks.
     pub fn size(&self) -> usize {
         self.raw.size()
+    }
+
+    /// Which ranks share a node.
+    pub fn layout(&self) -> &Layout {
+        self.raw.group().layout()
+    }
+
+    /// Whether this process began as a spare.
+    pub fn is_replacement(&self) -> bool {
+        self.job.is_replacement()
+    }
+
+    /// Whether this rank has called a collective on it, or sent a message.
+    pub fn has_been_used(&self) -> bool {
+        self.raw.has_been_used()
     }
 
     /// Waits until every rank has entered.
@@ -276,6 +303,11 @@ impl<'job> Communicator<'job> {
     /// Closes the communicator on every rank, so that all of them come to rebuild it.
     pub fn revoke(&self) {
         self.raw.revoke();
+    }
+
+    /// Revokes this and every other communicator that this process shares with another.
+    pub fn revoke_all(&self) {
+        self.job.revoke_all();
     }
 
     /// Whether this rank has heard that the communicator is revoked.

@@ -6,8 +6,10 @@ mod data;
 mod job;
 mod limits;
 mod scope;
+mod shipment;
 
 pub use self::communicator::{Agreement, Communicator};
 pub use self::data::{Data, InPlace, Input, Number, Received};
 pub use self::job::{Job, init};
 pub use self::scope::{Pending, Scope};
+pub use self::shipment::Shipment;

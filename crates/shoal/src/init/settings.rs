@@ -21,10 +21,16 @@ pub struct Settings {
     pub addresses: Vec<Address>,
     /// `SHOAL_ALGORITHM`
     pub algorithm: Option<String>,
+    /// `SHOAL_CHECKPOINT_DIR`
+    pub checkpoint_directory: Option<PathBuf>,
+    /// `SHOAL_CHECKPOINT_INTERVAL`
+    pub checkpoint_interval: Duration,
     /// `SHOAL_DEADLINE`
     pub deadline: Duration,
     /// `SHOAL_EMULATION`
     pub emulation: Option<RawFd>,
+    /// `SHOAL_EXCUSED`
+    pub excused: Option<PathBuf>,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
     /// `SHOAL_MACHINE`
@@ -37,8 +43,12 @@ pub struct Settings {
     pub outage_deadline: Duration,
     /// `SHOAL_PORTS`
     pub ports: Option<RangeInclusive<u16>>,
+    /// `SHOAL_RACK`
+    pub rack: Option<String>,
     /// `SHOAL_REPORT`
     pub report: Option<PathBuf>,
+    /// `SHOAL_RESUME`
+    pub resume: bool,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_CONGESTION` and `SHOAL_DSCP`
@@ -102,6 +112,20 @@ pub const SETTINGS: &[Setting] = &[
         apply: |_, _| Some(()),
     },
     Setting {
+        name: "SHOAL_CHECKPOINT_DIR",
+        takes: "the name of a directory that all nodes share",
+        default: "checkpoints stay in memory",
+        about: "Where the resilient loop also saves checkpoints. Give it to every process.",
+        apply: |settings, text| text.parse().ok().map(|path| settings.checkpoint_directory = Some(path)),
+    },
+    Setting {
+        name: "SHOAL_CHECKPOINT_INTERVAL",
+        takes: "a duration such as 90s or 2h",
+        default: "10m",
+        about: "The first commit goes to disk, and then the next that comes this long after the last that did.",
+        apply: |settings, text| duration(text).map(|time| settings.checkpoint_interval = time),
+    },
+    Setting {
         name: "SHOAL_CONGESTION",
         takes: "a name such as cubic or bbr",
         default: "the system's own",
@@ -139,6 +163,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| {
             text.parse().ok().filter(|&fd| fd >= 0).map(|fd| settings.emulation = Some(fd))
         },
+    },
+    Setting {
+        name: "SHOAL_EXCUSED",
+        takes: "the name of a file that does not exist",
+        default: "no list",
+        about: "Under another launcher than Shoal's, where a job that has finished lists the processes whose statuses do not count: those that it recovered from, and idle spares.",
+        apply: |settings, text| path(text).map(|path| settings.excused = Some(path)),
     },
     Setting {
         name: "SHOAL_FC",
@@ -192,11 +223,25 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
     },
     Setting {
+        name: "SHOAL_RACK",
+        takes: "a name of up to 255 bytes",
+        default: "the node's switches in Slurm's topology, or else unknown",
+        about: "The rack of this node. The copy of a checkpoint is kept in another. Give it to every process or to none.",
+        apply: |settings, text| name(text).map(|name| settings.rack = Some(name)),
+    },
+    Setting {
         name: "SHOAL_REPORT",
         takes: "the name of a file",
         default: "no report",
         about: "Where rank 0 writes a page that shows where the job's time went. Give it to every process.",
         apply: |settings, text| path(text).map(|path| settings.report = Some(path)),
+    },
+    Setting {
+        name: "SHOAL_RESUME",
+        takes: "on or off",
+        default: "off",
+        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error.",
+        apply: |settings, text| switch(text).map(|on| settings.resume = on),
     },
     Setting {
         name: "SHOAL_SINGLE_COPY",
@@ -249,15 +294,20 @@ impl Default for Settings {
         Self {
             addresses: Vec::new(),
             algorithm: None,
+            checkpoint_directory: None,
+            checkpoint_interval: Duration::from_secs(10 * 60),
             deadline: Duration::from_secs(60 * 60),
             emulation: None,
+            excused: None,
             handover: None,
             machine: Given::default(),
             message_deadline: None,
             node: None,
             outage_deadline: shoal_engine::OUTAGE_DEADLINE,
             ports: None,
+            rack: None,
             report: None,
+            resume: false,
             single_copy: true,
             sockets: SocketOptions::default(),
             spares: 0,

@@ -3,6 +3,7 @@
 //! An abort goes: the report, the word to the other ranks, each rank's own output, and only then the launcher, which
 //! may kill them all as soon as it hears. Each launcher finds the job's status in its own way: see [`Launcher`].
 
+use std::io::Write;
 use std::os::fd::AsFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -141,11 +142,27 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
     }
     if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal) {
         MUST_EXIT_WITH_FAILURE.store(!has_succeeded, Relaxed);
+        if has_succeeded {
+            list_excused(runtime);
+        }
     } else if has_succeeded {
         let excused = runtime.with(|engine| engine.excused());
         runtime.with_launcher(|pmi| pmi.excuse(&excused));
     } else {
         runtime.with_launcher(|pmi| pmi.fail());
+    }
+}
+
+/// Writes `SHOAL_EXCUSED` for a batch script, since its launcher reports the worst status of any process. The first to come does it for all.
+fn list_excused(runtime: &Runtime) {
+    let Some(path) = crate::init::settings::Settings::from_env().ok().and_then(|it| it.excused) else {
+        return;
+    };
+    let lines: String = runtime.with(|engine| engine.excused()).iter().map(|it| format!("{it}\n")).collect();
+    if let Err(cause) = std::fs::File::create_new(&path).and_then(|mut file| file.write_all(lines.as_bytes()))
+        && cause.kind() != io::ErrorKind::AlreadyExists
+    {
+        report(&format!("cannot write {}: {cause}", path.display()));
     }
 }
 

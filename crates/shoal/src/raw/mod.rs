@@ -37,6 +37,7 @@ mod message;
 mod operator;
 mod partitioned;
 mod recorded;
+mod rollback;
 pub mod topology;
 pub mod window;
 

@@ -1,0 +1,345 @@
+//! Committing a checkpoint, and choosing the one from which a pass starts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::env;
+use std::path::Path;
+
+use shoal::init::settings::Settings;
+use shoal::{Communicator, Data, InPlace, Operation};
+use shoal_os::Region;
+use zerocopy::IntoBytes;
+
+use crate::disk::Disk;
+use crate::error::{Result, fail};
+use crate::image::{Header, Image, Label, checksum};
+use crate::memory::Memory;
+use crate::partners::Partners;
+use crate::saver::Saver;
+use crate::{announce, draw_id};
+
+/// Part of a rank's state, under its name.
+pub struct Array<'a>(&'a str, &'a [u8]);
+
+impl<'a> Array<'a> {
+    /// Names `values`.
+    pub fn new<T: Data>(name: &'a str, values: &'a [T]) -> Self {
+        Self(name, values.as_bytes())
+    }
+}
+
+/// Why the ranks meet.
+#[derive(Clone, Copy)]
+enum Occasion {
+    Commit,
+    Wait,
+    End,
+}
+
+/// This rank's checkpoints, and its copies of others'.
+pub struct Checkpoints<'job> {
+    /// The loop's own communicator. The program has a duplicate.
+    pub(crate) comm: Communicator<'job>,
+    /// The latest checkpoint. Its `run` is 0 until this rank has learnt it, and its `number` until there is one.
+    latest: Label,
+    /// The number of the latest that this rank knows to be safe.
+    pub(crate) confirmed: u64,
+    partners: Partners,
+    memory: Memory<'job>,
+    saver: Option<Saver>,
+    /// The names that this pass has restored.
+    restored: BTreeSet<String>,
+    /// What each array held when it was first named, until a confirmed checkpoint has it. A program may set its
+    /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
+    first_values: BTreeMap<String, Vec<u8>>,
+    rack: Option<String>,
+    may_resume: bool,
+    command: Vec<String>,
+}
+
+impl<'job> Checkpoints<'job> {
+    pub(crate) fn new(comm: Communicator<'job>) -> Result<Self> {
+        let settings = Settings::from_env().or_else(|error| -> Result<_> { fail!(Misuse, "{error}") })?;
+        let slurm_switches = || Some(env::var("SLURM_TOPOLOGY_ADDR").ok()?.rsplit_once('.')?.0.to_owned());
+        let mut command: Vec<String> = env::args_os().map(|word| word.to_string_lossy().into()).collect();
+        if let Some(program) = command.first_mut() {
+            *program = Path::new(program).file_name().unwrap_or_default().to_string_lossy().into();
+        }
+        Ok(Self {
+            comm,
+            latest: Label::default(),
+            confirmed: 0,
+            partners: Partners::default(),
+            memory: Memory::default(),
+            saver: settings
+                .checkpoint_directory
+                .map(|path| Saver::new(Disk(path), settings.checkpoint_interval)),
+            restored: BTreeSet::new(),
+            first_values: BTreeMap::new(),
+            rack: settings.rack.or_else(slurm_switches),
+            may_resume: settings.resume,
+            command,
+        })
+    }
+
+    /// Fills `values` from the checkpoint from which this pass starts. If that lacks the name, or there is none, they get
+    /// what they held when the name was first given. Each pass calls it for each array, before it commits that.
+    pub fn restore<T: Data>(&mut self, name: &str, values: &mut [T]) -> Result {
+        shoal_os::scope(|scope| self.restore_region(name, &scope.borrow_mut(values)))
+    }
+
+    /// Like [`restore`](Self::restore), for memory that is no slice.
+    pub fn restore_region(&mut self, name: &str, region: &Region) -> Result {
+        if self.restored.contains(name) {
+            fail!(Misuse, "two arrays have the name `{name}`");
+        }
+        let image = self.memory.image(self.latest.number, self.comm.rank());
+        match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(Vec::as_slice)) {
+            Some(saved) if saved.len() == region.len() => region.write(0, saved),
+            Some(saved) => {
+                fail!(
+                    Misuse,
+                    "the array `{name}` has {} bytes, but had {} when it was saved",
+                    region.len(),
+                    saved.len()
+                )
+            }
+            None => _ = self.first_values.insert(name.into(), region.to_vec(0, region.len())),
+        }
+        self.restored.insert(name.into());
+        Ok(())
+    }
+
+    /// Makes a checkpoint of `arrays`, which may change as soon as it returns. All ranks call it, with no message on its way.
+    ///
+    /// Copies travel in the background. The checkpoint is confirmed when the next commit or [`wait`](Self::wait) returns.
+    pub fn commit(&mut self, arrays: &[Array]) -> Result {
+        shoal_os::scope(|scope| {
+            let regions = BTreeMap::from_iter(arrays.iter().map(|it| (it.0.into(), scope.borrow(it.1))));
+            if regions.len() < arrays.len() {
+                fail!(Misuse, "two arrays have the same name");
+            }
+            self.commit_regions(&regions)
+        })
+    }
+
+    /// Like [`commit`](Self::commit), for memory that is no slice.
+    pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
+        self.check_names(regions)?;
+        self.confirm(Occasion::Commit)?;
+        self.latest.number += 1;
+        let header = Header {
+            label: self.latest,
+            rank: self.comm.rank(),
+            command: self.command.clone(),
+            arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
+        };
+        let image = Image::capture(header, regions.values(), self.memory.buffer());
+        if let Some(saver) = &mut self.saver {
+            saver.save_if_due(&image);
+        }
+        self.memory.add(&self.comm, &self.partners, image)
+    }
+
+    /// Waits until the last commit is confirmed, and any checkpoint that was on its way to disk is there. All ranks call it.
+    pub fn wait(&mut self) -> Result {
+        self.wait_for_disk();
+        self.confirm(Occasion::Wait)?;
+        match &self.saver {
+            Some(saver) if saver.has_failed => {
+                fail!(Io, "cannot write a checkpoint to {}", saver.disk.0.display())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An array that is saved and not restored, or the other way round, would change the result after a fault.
+    fn check_names(&self, regions: &BTreeMap<String, Region>) -> Result {
+        if let Some(name) = regions.keys().find(|&name| !self.restored.contains(name)) {
+            fail!(Misuse, "the array `{name}` is committed, but this pass has not restored it");
+        }
+        if let Some(name) = self.restored.iter().find(|&name| !regions.contains_key(name)) {
+            fail!(Misuse, "the array `{name}` was restored, but is not committed");
+        }
+        self.check_all_restored()
+    }
+
+    pub(crate) fn check_all_restored(&self) -> Result {
+        let Some(image) = self.memory.image(self.latest.number, self.comm.rank()) else { return Ok(()) };
+        match image.header.arrays.iter().find(|(name, bytes)| *bytes > 0 && !self.restored.contains(name)) {
+            Some((name, _)) => {
+                fail!(Misuse, "the checkpoint has an array `{name}`, which this pass has not named")
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until every copy of the latest checkpoint has arrived and been checked. Only then do the earlier ones go.
+    fn confirm(&mut self, occasion: Occasion) -> Result {
+        self.finish_copies(occasion)?;
+        if let Some(saver) = &mut self.saver {
+            saver.review(&self.comm)?;
+        }
+        self.confirmed = self.latest.number;
+        self.memory.keep_only(|number| number == self.confirmed);
+        if let Some(image) = self.memory.image(self.confirmed, self.comm.rank()) {
+            self.first_values.retain(|name, _| image.array(name).is_none());
+        }
+        Ok(())
+    }
+
+    /// Returns once all ranks have their copies.
+    fn finish_copies(&mut self, occasion: Occasion) -> Result {
+        self.memory.finish_copies()?;
+        let mut ranks_at = [0; 3];
+        ranks_at[occasion as usize] = 1;
+        self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
+        if ranks_at[occasion as usize] != self.comm.size() {
+            let [commit, wait, end] = ranks_at;
+            fail!(
+                Misuse,
+                "ranks disagree on when to commit: {commit} commit, {wait} wait and {end} have finished"
+            );
+        }
+        Ok(())
+    }
+
+    fn wait_for_disk(&self) {
+        if let Some(saver) = &self.saver {
+            saver.wait();
+        }
+    }
+
+    /// Leaves nothing under way, after a pass that has succeeded here.
+    pub(crate) fn end_pass(&mut self) -> Result {
+        self.check_all_restored()?;
+        self.wait_for_disk();
+        self.finish_copies(Occasion::End)
+    }
+
+    /// Removes the run from the disk, once all have agreed that it is finished.
+    pub(crate) fn end_run(&self) {
+        if let Some(saver) = self.saver.as_ref().filter(|_| self.comm.rank() == 0)
+            && let Err(error) = saver.disk.remove_run(self.latest.run)
+        {
+            announce(format_args!("{error}"));
+        }
+    }
+
+    /// Gives every rank its image of one checkpoint, and returns the number of that, or 0. All ranks call it.
+    ///
+    /// The caller must finish another collective before it commits. That shows that no rank still has an image with a later number.
+    pub(crate) fn begin_pass(&mut self) -> Result<u64> {
+        self.restored.clear();
+        self.meet()?;
+        let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);
+        self.latest.number = inventory.as_ref().map_or(0, |it| it.number());
+        self.memory.keep_only(|number| number <= self.latest.number);
+        match inventory {
+            Some(inventory) => self.memory.repair(&self.comm, &self.partners, &inventory)?,
+            None if self.confirmed > 0 => self.load()?,
+            None => {}
+        }
+        Ok(self.latest.number)
+    }
+
+    /// Tells the spares what the others know, and chooses partners.
+    fn meet(&mut self) -> Result {
+        let (has_disk, has_rack) = (self.saver.is_some(), self.rack.is_some());
+        let mut any = [!self.comm.is_replacement(), has_disk, !has_disk, has_rack, !has_rack].map(u8::from);
+        self.comm.allreduce(InPlace, &mut any, Operation::Max)?;
+        let any_founder = match any {
+            [_, 1, 1, ..] => fail!(Misuse, "only some processes have SHOAL_CHECKPOINT_DIR"),
+            [.., 1, 1] => fail!(Misuse, "only some processes have SHOAL_RACK"),
+            [any_founder, ..] => any_founder == 1,
+        };
+        let mut known = [self.latest.run, self.confirmed, draw_id()];
+        self.comm.allreduce(InPlace, &mut known, Operation::Max)?;
+        if known[0] == 0 {
+            if !any_founder {
+                fail!(Checkpoint, "every rank that knew of the checkpoints has been lost");
+            }
+            if self.comm.rank() == 0 {
+                (known[0], known[1]) = self.choose_run()?;
+            }
+            self.comm.broadcast(&mut known, 0)?;
+        }
+        [self.latest.run, self.confirmed, self.latest.pass] = known;
+        self.latest.ranks = self.comm.size() as u64;
+
+        if let Some(saver) = &mut self.saver {
+            saver.begin_pass();
+            // Once there is work to lose, a disk that has gone away must not end the job.
+            if self.confirmed == 0 && !saver.disk.run_folder(self.latest.run).is_dir() {
+                fail!(Io, "SHOAL_CHECKPOINT_DIR is {}, which not all nodes share", saver.disk.0.display());
+            }
+        }
+        let mut racks = vec![0; self.comm.size()];
+        self.comm.allgather(&[checksum(self.rack.as_deref().unwrap_or_default().as_bytes())], &mut racks)?;
+        let layout = self.comm.layout();
+        let nodes = (0..layout.size()).map(|rank| layout.node_of(rank));
+        self.partners =
+            Partners::new(&Vec::from_iter(nodes.map(|node| [racks[layout.rank_at(node, 0)], node as u64])));
+        Ok(())
+    }
+
+    /// The run that this job carries on or begins, and the number of its checkpoint on disk.
+    fn choose_run(&self) -> Result<(u64, u64)> {
+        let Some(Saver { disk, .. }) = &self.saver else { return Ok((draw_id(), 0)) };
+        let mut found = Vec::new();
+        for run in disk.runs()? {
+            found.extend(disk.latest(run)?);
+        }
+        let directory = disk.0.display();
+        match *found {
+            [] => {
+                if self.may_resume {
+                    announce(format_args!(
+                        "{directory} has no checkpoint, so the run starts from the beginning"
+                    ));
+                }
+                let run = draw_id();
+                disk.begin_run(run)?;
+                Ok((run, 0))
+            }
+            [label] if self.may_resume => Ok((label.run, label.number)),
+            [_] => fail!(
+                Checkpoint,
+                "{directory} has the checkpoint of an earlier job; set SHOAL_RESUME=on to go on from it, or else remove it"
+            ),
+            _ => fail!(Checkpoint, "{directory} has checkpoints of {} runs; leave one at most", found.len()),
+        }
+    }
+
+    /// Goes back to the disk's checkpoint, since memory lacks some of the last that was confirmed.
+    fn load(&mut self) -> Result {
+        let (lost, ranks) = (self.confirmed, self.latest.ranks);
+        let mut choice = [0; 3];
+        if let Some(saver) = self.saver.as_ref().filter(|_| self.comm.rank() == 0) {
+            choice = saver.disk.latest(self.latest.run)?.map_or(choice, |it| [it.number, it.pass, it.ranks]);
+        }
+        self.comm.broadcast(&mut choice, 0)?;
+        let label = Label { number: choice[0], pass: choice[1], ranks: choice[2], run: self.latest.run };
+        let Some(Saver { disk, .. }) = self.saver.as_ref().filter(|_| label.number > 0) else {
+            fail!(
+                Checkpoint,
+                "checkpoint {lost} was lost with a rank and its partner, and none is on disk (SHOAL_CHECKPOINT_DIR)"
+            );
+        };
+        let folder = disk.folder(label);
+        if label.ranks != ranks {
+            fail!(Checkpoint, "{} is of {} ranks, and this job has {ranks}", folder.display(), label.ranks);
+        }
+        let image = disk.read(label, self.comm.rank())?;
+        if image.header.command != self.command {
+            let [theirs, ours] = [&image.header.command, &self.command].map(|words| words.join(" "));
+            fail!(Checkpoint, "{} is of `{theirs}`, and this job runs `{ours}`", folder.display());
+        }
+        if self.comm.rank() == 0 {
+            let loss = format!("checkpoint {lost} is not whole in memory, so ");
+            let reason = if label.number < lost { &loss } else { "" };
+            announce(format_args!("{reason}checkpoint {} is read from {}", label.number, folder.display()));
+        }
+        (self.latest.number, self.confirmed) = (label.number, label.number);
+        self.memory.add(&self.comm, &self.partners, image)
+    }
+}

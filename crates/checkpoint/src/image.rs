@@ -1,0 +1,161 @@
+//! One rank's part of a checkpoint. It has the same bytes in memory, on the wire and in a file.
+//!
+//! | Bytes | Of version 1 |
+//! |---|---|
+//! | 8 | `SHOALCKP` |
+//! | 4 | The version, little-endian |
+//! | | The [`Header`], in postcard's encoding |
+//! | | The arrays' bytes, end to end |
+//! | 8 | The CRC-64/NVME of all before it, little-endian |
+
+use std::sync::Arc;
+
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::{Deserialize, Serialize};
+use shoal::Rank;
+use shoal_os::Region;
+
+use crate::limits::COPY_BYTES;
+
+const MAGIC: &[u8] = b"SHOALCKP";
+const VERSION: u32 = 1;
+const CRC: CrcAlgorithm = CrcAlgorithm::Crc64Nvme;
+
+pub fn checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(CRC, bytes)
+}
+
+/// Which checkpoint an image is part of. Later ones compare greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label {
+    /// Counts a run's commits, from 1.
+    pub number: u64,
+    /// Random, and the same for all jobs that carry on one run.
+    pub run: u64,
+    /// Random, since a number is used again after a rollback.
+    pub pass: u64,
+    pub ranks: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub label: Label,
+    pub rank: Rank,
+    /// The program's name and arguments.
+    pub command: Vec<String>,
+    /// The name of each array, and its size in bytes.
+    pub arrays: Vec<(String, usize)>,
+}
+
+#[derive(Clone)]
+pub struct Image {
+    pub header: Header,
+    pub bytes: Arc<Vec<u8>>,
+    data_offset: usize,
+}
+
+impl Image {
+    /// Copies `regions`, which are the header's arrays, into `buffer`.
+    pub fn capture<'a>(
+        header: Header,
+        regions: impl Iterator<Item = &'a Region>,
+        mut buffer: Vec<u8>,
+    ) -> Self {
+        let encoded = postcard::to_allocvec(&header).expect("a header is plain data");
+        let front = [MAGIC, &VERSION.to_le_bytes(), &encoded].concat();
+        let data_bytes: usize = header.arrays.iter().map(|array| array.1).sum();
+        fit(&mut buffer, front.len() + data_bytes + size_of::<u64>());
+        buffer[..front.len()].copy_from_slice(&front);
+
+        let (mut digest, mut end) = (Digest::new(CRC), front.len());
+        digest.update(&front);
+        for region in regions {
+            for (index, part) in buffer[end..][..region.len()].chunks_mut(COPY_BYTES).enumerate() {
+                region.read(index * COPY_BYTES, part);
+                digest.update(part);
+            }
+            end += region.len();
+        }
+        buffer[end..].copy_from_slice(&digest.finalize().to_le_bytes());
+        Self { header, bytes: buffer.into(), data_offset: front.len() }
+    }
+
+    /// Checks `bytes`. An error completes a sentence about them.
+    pub fn open(bytes: Arc<Vec<u8>>) -> Result<Self, String> {
+        const DAMAGED: &str = "is damaged or cut short";
+        let (covered, sum) = bytes.split_last_chunk().ok_or(DAMAGED)?;
+        let rest = covered.strip_prefix(MAGIC).ok_or("is not a checkpoint of Shoal's")?;
+        let (version, rest) = rest.split_first_chunk().ok_or(DAMAGED)?;
+        let version = u32::from_le_bytes(*version);
+        if version != VERSION {
+            return Err(format!("has format version {version}, and this Shoal reads version {VERSION}"));
+        }
+        if checksum(covered) != u64::from_le_bytes(*sum) {
+            return Err(DAMAGED.into());
+        }
+        let (header, data) = postcard::take_from_bytes::<Header>(rest).map_err(|_| DAMAGED)?;
+        if header.arrays.iter().try_fold(data.len(), |left, array| left.checked_sub(array.1)) != Some(0) {
+            return Err(DAMAGED.into());
+        }
+        Ok(Self { header, data_offset: covered.len() - data.len(), bytes })
+    }
+
+    pub fn number(&self) -> u64 {
+        self.header.label.number
+    }
+
+    pub fn array(&self, name: &str) -> Option<&[u8]> {
+        let arrays = &self.header.arrays;
+        let index = arrays.iter().position(|array| array.0 == name)?;
+        let offset: usize = arrays[..index].iter().map(|array| array.1).sum();
+        Some(&self.bytes[self.data_offset + offset..][..arrays[index].1])
+    }
+}
+
+/// Gives `buffer` a length, and any contents. Growing by `resize` would copy it, and might double it.
+pub fn fit(buffer: &mut Vec<u8>, bytes: usize) {
+    if buffer.capacity() < bytes {
+        *buffer = vec![0; bytes];
+    }
+    buffer.resize(bytes, 0);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Never make this file again: it stands for the checkpoints on users' disks.
+    const VERSION_1: &[u8] = include_bytes!("../tests/version-1.checkpoint");
+
+    fn refusal(bytes: &[u8]) -> String {
+        Image::open(bytes.to_vec().into()).err().expect("it is refused")
+    }
+
+    #[test]
+    fn a_file_of_version_1_opens() {
+        let image = Image::open(VERSION_1.to_vec().into()).unwrap();
+        assert_eq!(image.header.label, Label { number: 300, run: 0x0123_4567_89ab_cdef, pass: 7, ranks: 12 });
+        assert_eq!((image.header.rank, image.header.command.join(" ")), (5, "tidal --steps 600".into()));
+        assert_eq!(image.array("step").unwrap(), 560u64.to_le_bytes());
+        assert_eq!(image.array("level").unwrap(), [1.5f64, -0.25].map(f64::to_le_bytes).concat());
+        assert_eq!(image.array("flow"), None);
+    }
+
+    #[test]
+    fn any_flipped_bit_and_any_other_length_is_refused() {
+        for bit in 0..8 * VERSION_1.len() {
+            let mut bytes = VERSION_1.to_vec();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            refusal(&bytes);
+            refusal(&VERSION_1[..bit / 8]);
+        }
+        refusal(&[VERSION_1, &[0]].concat());
+    }
+
+    #[test]
+    fn a_later_version_is_refused_by_its_number() {
+        let mut bytes = VERSION_1.to_vec();
+        bytes[MAGIC.len()] = 2;
+        assert_eq!(refusal(&bytes), "has format version 2, and this Shoal reads version 1");
+    }
+}

@@ -1,0 +1,53 @@
+//! A time loop that outlives the loss of ranks and nodes. docs/recovery.md is the manual, and docs/design/checkpoints.md the protocol.
+//!
+//! ```
+//! use shoal::Operation;
+//! use shoal_checkpoint::{Array, run_resilient};
+//!
+//! # fn main() -> shoal_checkpoint::Result {
+//! let job = shoal::init()?;
+//! let total = run_resilient(job.world(), |world, checkpoints| {
+//!     let (mut step, mut total) = ([0u64], [0.0]);
+//!     checkpoints.restore("step", &mut step)?;
+//!     checkpoints.restore("total", &mut total)?;
+//!     while step[0] < 100 {
+//!         total[0] += world.allreduce_one(0.5, Operation::Min)?;
+//!         step[0] += 1;
+//!         if step[0] % 10 == 0 {
+//!             checkpoints.commit(&[Array::new("step", &step), Array::new("total", &total)])?;
+//!         }
+//!     }
+//!     Ok(total[0])
+//! })?;
+//! assert_eq!(total, 50.0);
+//! Ok(job.finalize()?)
+//! # }
+//! ```
+//!
+//! Each run of the program's function is a *pass*. One rank's part of a checkpoint is an *image*. A rank's *partner* keeps
+//! a copy of its image, and the rank is that partner's *ward*.
+
+mod checkpoints;
+mod disk;
+mod error;
+mod image;
+mod limits;
+mod memory;
+mod partners;
+mod resilient;
+mod saver;
+
+pub use crate::checkpoints::{Array, Checkpoints};
+pub use crate::error::{Error, ErrorKind, Result, is_fault};
+pub use crate::resilient::run_resilient;
+
+/// Prints a line in one write, so that ranks do not interleave.
+fn announce(text: std::fmt::Arguments) {
+    // If this fails there is nowhere to say so.
+    let _ = std::io::Write::write_all(&mut std::io::stderr(), format!("shoal: {text}\n").as_bytes());
+}
+
+/// A random number that is not 0.
+fn draw_id() -> u64 {
+    getrandom::u64().expect("start-up has drawn random numbers too").max(1)
+}

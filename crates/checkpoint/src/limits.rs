@@ -1,0 +1,11 @@
+//! The bounds of the loop and of its checkpoints.
+
+/// The loop gives up after this many passes in a row that neither confirmed a checkpoint nor lost a rank. Their
+/// fault is then one that rebuilding does not mend.
+pub const FUTILE_PASSES: usize = 10;
+
+/// An array is copied this much at a time, so that its checksum reads it from the cache.
+pub const COPY_BYTES: usize = 128 << 10;
+
+/// The stack of a thread that writes or removes files.
+pub const STACK_BYTES: usize = 256 << 10;

@@ -1,0 +1,98 @@
+//! Who keeps the copy of whose image.
+//!
+//! A *domain* is what may be lost at one blow: a rack if the ranks are in several, or else a node if they are on several, or else
+//! a rank. The ranks are lined up domain by domain, and each one's partner stands about half-way round the line:
+//!
+//! ```text
+//! domain    a a a b b c c
+//! rank      0 1 2 3 4 5 6
+//! partner   3 4 5 6 0 1 2        the shift is a multiple of the largest domain, so equal nodes pair off
+//! ```
+//!
+//! Then every rank has one ward. Only if a domain has more than half of the ranks do the others have several.
+
+use std::collections::HashMap;
+
+use shoal::Rank;
+
+/// Labels of a rank's rack and of its node.
+pub type Place = [u64; 2];
+
+#[derive(Default)]
+pub struct Partners {
+    /// Each rank's domain, which is known by its lowest rank.
+    domains: Vec<Rank>,
+    partners: Vec<Rank>,
+}
+
+impl Partners {
+    pub fn new(places: &[Place]) -> Self {
+        let size = places.len();
+        let [racks, nodes] = [0, 1].map(|level| {
+            let mut lowest = HashMap::new();
+            Vec::from_iter((0..size).map(|rank| *lowest.entry(places[rank][level]).or_insert(rank)))
+        });
+        let has_several = |domains: &Vec<Rank>| domains.iter().any(|&domain| domain > 0);
+        let domains =
+            [racks, nodes.clone()].into_iter().find(has_several).unwrap_or_else(|| (0..size).collect());
+
+        let mut members = vec![0; size];
+        for &domain in &domains {
+            members[domain] += 1;
+        }
+        let largest = (0..size).rev().max_by_key(|&domain| members[domain]).expect("there is a rank");
+        let most = members[largest];
+        let mut line: Vec<Rank> = (0..size).collect();
+        line.sort_by_key(|&rank| (domains[rank] != largest, domains[rank], nodes[rank]));
+
+        let shift = most * (size / 2 / most).max(1);
+        let mut partners = vec![0; size];
+        for (place, &rank) in line.iter().enumerate() {
+            let place = if place < most { place % (size - most).max(1) } else { place };
+            partners[rank] = line[(place + shift) % size];
+        }
+        Self { domains, partners }
+    }
+
+    /// In a job of one, it is the rank itself.
+    pub fn of(&self, rank: Rank) -> Rank {
+        self.partners[rank]
+    }
+
+    pub fn wards_of(&self, rank: Rank) -> impl Iterator<Item = Rank> {
+        (0..self.partners.len()).filter(move |&ward| ward != rank && self.of(ward) == rank)
+    }
+
+    /// Whether no one blow takes both.
+    pub fn are_apart(&self, one: Rank, other: Rank) -> bool {
+        self.domains[one] != self.domains[other]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn on_every_layout_of_up_to_eight_ranks_a_partner_is_elsewhere_and_wards_are_spread_evenly() {
+        for size in 2..=8 {
+            for layout in 0..4u64.pow(size) {
+                let labels = Vec::from_iter((0..size).map(|rank| layout >> (2 * rank) & 3));
+                let most =
+                    (0..4).map(|label| labels.iter().filter(|&&it| it == label).count()).max().unwrap();
+                let rest = labels.len() - most;
+                let as_nodes = labels.iter().map(|&node| [0, node]).collect();
+                let as_racks = labels.iter().zip(0..).map(|(&rack, node)| [rack, node]).collect();
+                for places in [as_nodes, as_racks] as [Vec<Place>; 2] {
+                    let partners = Partners::new(&places);
+                    for rank in 0..labels.len() {
+                        assert_ne!(partners.of(rank), rank, "{places:?}");
+                        assert!(rest == 0 || labels[partners.of(rank)] != labels[rank], "{places:?}");
+                        let bound = if rest == 0 { 1 } else { most.div_ceil(rest) };
+                        assert!(partners.wards_of(rank).count() <= bound, "{places:?}");
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! The loop itself.
+//!
+//! ```text
+//!  +--> restore --> the program's pass --> vote -- all succeeded --> done
+//!  |       |              | a fault         | |
+//!  |       +--------> revoke all -----------+ +--- one cannot go on --> all fail, with its reason
+//!  +------------ rebuild, with spares <-------+
+//! ```
+//!
+//! An error may reach only some ranks, but every path leads to the vote, which gives all the same answer. Restoring is
+//! part of a pass, so a fault during recovery is just another pass that failed.
+
+use shoal::{Communicator, FailureKind, Operation};
+
+use crate::announce;
+use crate::checkpoints::Checkpoints;
+use crate::error::{Error, ErrorKind, Result, fail};
+use crate::limits::FUTILE_PASSES;
+
+const HAS_SUCCEEDED: u32 = 1;
+const CAN_GO_ON: u32 = 2;
+
+/// Runs `pass` until it has succeeded on every rank. After a fault, spares take the places of the ranks that were lost,
+/// and all run it again from the last checkpoint. Any other error of any rank ends the loop for all.
+///
+/// `world` is the job's, and must be unused: a spare could not repeat what the others had done with it. Each pass gets
+/// a new communicator of the same ranks. Every other that has more than one member is revoked by a fault.
+pub fn run_resilient<'job, T>(
+    world: Communicator<'job>,
+    mut pass: impl FnMut(Communicator<'job>, &mut Checkpoints<'job>) -> Result<T>,
+) -> Result<T> {
+    if world.has_been_used() {
+        fail!(
+            Misuse,
+            "the program communicated before the resilient loop, which a spare could not do; move that inside"
+        );
+    }
+    let mut checkpoints = Checkpoints::new(world)?;
+    let (mut last_fault, mut futile_passes) = (None, 0);
+    loop {
+        let confirmed = checkpoints.confirmed;
+        let mut result = begin(&mut checkpoints, last_fault.as_ref())
+            .and_then(|world| pass(world, &mut checkpoints))
+            .and_then(|value| checkpoints.end_pass().map(|()| value));
+        futile_passes = if checkpoints.confirmed > confirmed { 0 } else { futile_passes + 1 };
+        if futile_passes >= FUTILE_PASSES {
+            let text = |error| format!("{FUTILE_PASSES} recoveries in a row have not helped: {error}");
+            result = result.map_err(|error| Error::Final(ErrorKind::Abandoned, text(error)));
+        }
+
+        let comm = &checkpoints.comm;
+        let own_flags = match &result {
+            Ok(_) => HAS_SUCCEEDED | CAN_GO_ON,
+            Err(error) => {
+                comm.revoke_all();
+                if error.is_fault() { CAN_GO_ON } else { 0 }
+            }
+        };
+        let vote = through_outages(|| comm.agree(own_flags))?;
+        if vote.flags & CAN_GO_ON == 0 {
+            return Err(share_reason(comm, result.err().filter(|error| !error.is_fault()))?);
+        }
+        if vote.unacknowledged.is_some() {
+            futile_passes = 0;
+        } else if vote.flags & HAS_SUCCEEDED != 0 {
+            checkpoints.end_run();
+            return result;
+        }
+        comm.revoke_all();
+        last_fault = vote.unacknowledged.map(Error::from).or(result.err());
+        checkpoints.comm = through_outages(|| comm.rebuild())?;
+    }
+}
+
+/// Restores the checkpoints, and makes the program's communicator.
+fn begin<'job>(
+    checkpoints: &mut Checkpoints<'job>,
+    last_fault: Option<&Error>,
+) -> Result<Communicator<'job>> {
+    let number = checkpoints.begin_pass()?;
+    let comm = &checkpoints.comm;
+    if let (true, Some(fault)) = (first_rank(comm, last_fault.is_some())? == comm.rank(), last_fault) {
+        let start = if number == 0 { "the beginning".into() } else { format!("checkpoint {number}") };
+        announce(format_args!("going on from {start}, after: {fault}"));
+    }
+    Ok(comm.duplicate()?)
+}
+
+/// The lowest rank that `applies` to, or else the size.
+fn first_rank(comm: &Communicator, applies: bool) -> Result<usize> {
+    Ok(comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, Operation::Min)?)
+}
+
+/// Gives all survivors the reason of the lowest rank that has one. Whichever of them then ends the job names the cause.
+fn share_reason(comm: &Communicator, own: Option<Error>) -> Result<Error> {
+    let survivors = comm.shrink()?;
+    let reason = match &own {
+        Some(Error::Final(kind, text)) => (*kind, text.clone()),
+        Some(error) => (ErrorKind::Abandoned, format!("rank {}: {error}", comm.rank())),
+        None => (ErrorKind::Abandoned, "a rank could not go on, and was lost before it said why".into()),
+    };
+    let root = first_rank(&survivors, own.is_some())? % survivors.size();
+    let mut bytes = postcard::to_allocvec(&reason).expect("a reason is plain data");
+    let mut length = [bytes.len()];
+    survivors.broadcast(&mut length, root)?;
+    bytes.resize(length[0], 0);
+    survivors.broadcast(&mut bytes, root)?;
+    let (kind, text) = postcard::from_bytes(&bytes).expect("the root has encoded it");
+    Ok(Error::Final(kind, text))
+}
+
+fn through_outages<T>(call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
+    let _ = FailureKind::NoMajority;
+    call()
+}

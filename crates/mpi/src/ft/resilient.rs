@@ -1,0 +1,187 @@
+//! The resilient loop of [`shoal_checkpoint`], for programs that check no error codes.
+//!
+//! When a call in a pass meets a fault, everything that the pass had under way is ended. If the error would have been
+//! fatal, the call then jumps out of the pass instead of returning. Otherwise the program gets the error, and leaves by itself.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ffi::c_int;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use shoal::{Communicator, Failure};
+use shoal_checkpoint::{Checkpoints, ErrorKind};
+use shoal_os::Region;
+use shoal_os::jump::{Landing, with_landing};
+
+use crate::abi::*;
+use crate::env::init;
+use crate::error::{Error, Result, fail};
+use crate::guard::lock;
+use crate::{comm, datatype, io, request, rma};
+
+/// What any thread may need of the pass that is running.
+struct Pass {
+    arrays: BTreeMap<String, Region>,
+    /// The first that a call has met. The pass has then failed, whatever it returns.
+    fault: Option<Failure>,
+    older: Handles,
+}
+
+static PASS: Mutex<Option<Pass>> = Mutex::new(None);
+
+thread_local! {
+    /// Set on the loop's thread, while it is in the program's function.
+    static OWN_PASS: Cell<Option<(Landing, *mut Checkpoints<'static>)>> = const { Cell::new(None) };
+}
+
+/// The objects that there were before a pass. Those that it makes do not outlive its failure.
+struct Handles {
+    requests: Vec<Request>,
+    files: Vec<File>,
+    windows: Vec<Win>,
+    comms: Vec<Comm>,
+}
+
+impl Handles {
+    fn now() -> Self {
+        Self {
+            requests: request::REQUESTS.handles_but(&[]),
+            files: io::FILES.handles_but(&[]),
+            windows: rma::WINDOWS.handles_but(&[]),
+            comms: comm::COMMS.handles_but(&[]),
+        }
+    }
+
+    /// No callback of the program's is run, since its state may have been on the stack.
+    fn free_newer(&self) {
+        request::free_all_but(&self.requests);
+        io::forget_all_but(&self.files);
+        rma::WINDOWS.remove_all_but(&self.windows);
+        comm::COMMS.remove_all_but(&self.comms);
+    }
+}
+
+impl From<shoal_checkpoint::Error> for Error {
+    fn from(error: shoal_checkpoint::Error) -> Self {
+        match error {
+            shoal_checkpoint::Error::Call(error) => error.into(),
+            shoal_checkpoint::Error::Final(ErrorKind::Misuse, text) => Self::new(ERR_ARG, text),
+            shoal_checkpoint::Error::Final(ErrorKind::Io, text) => Self::new(ERR_IO, text),
+            shoal_checkpoint::Error::Final(_, text) => Self::new(ERR_OTHER, text),
+        }
+    }
+}
+
+pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Result {
+    static HAS_RUN: AtomicBool = AtomicBool::new(false);
+    let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
+    if HAS_RUN.swap(true, Ordering::Relaxed) {
+        fail!(ERR_OTHER, "a process has only one resilient loop, since a spare would enter the first");
+    }
+    shoal::progress::ending::set_errors_fatal(false);
+    let mut older = Some(Handles::now());
+    let result =
+        shoal_checkpoint::run_resilient(Communicator::world_of(init::get()?), |world, checkpoints| {
+            let handles = older.take().expect("each pass gives them back");
+            handles.free_newer();
+            let rank = world.rank();
+            // SAFETY: `join_unchecked` was given the same word.
+            comm::replace_world(
+                world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new"),
+            );
+            *lock(&PASS) = Some(Pass { arrays: BTreeMap::new(), fault: None, older: handles });
+            let mut code = SUCCESS;
+            with_landing(&mut |landing| {
+                OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
+                // SAFETY: the program gave this function for this argument.
+                code = unsafe { function(context) };
+            });
+            OWN_PASS.set(None);
+            let pass = lock(&PASS).take().expect("only the loop ends a pass");
+            older = Some(pass.older);
+            match pass.fault {
+                Some(fault) => Err(fault.into()),
+                None if code == SUCCESS => Ok(()),
+                None => {
+                    let text = format!("the program's function returned {code} on rank {rank}");
+                    Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
+                }
+            }
+        });
+    Ok(result?)
+}
+
+/// If `error` is a fault in a pass, ends all that the pass has under way. Returns where to jump, if this thread can.
+pub fn give_up_pass(error: &Error) -> Option<Landing> {
+    let fault = error.failure().filter(|failure| shoal_checkpoint::is_fault(failure))?;
+    let older_requests = {
+        let mut pass = lock(&PASS);
+        let pass = pass.as_mut()?;
+        pass.fault.get_or_insert_with(|| fault.clone());
+        pass.older.requests.clone()
+    };
+    let job = init::get().ok()?;
+    job.revoke_all();
+    let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region())?;
+    // Their buffers may be on the stack that is about to be left.
+    request::end_all_but(job, &older_requests);
+    Some(landing)
+}
+
+/// A jump out of OpenMP's region would leave the rest of the team waiting in it.
+fn is_in_parallel_region() -> bool {
+    // SAFETY: the symbol is OpenMP's function of this type, or else null.
+    unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_level".as_ptr());
+        std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn() -> c_int>>(symbol)
+            .is_some_and(|level| level() > 0)
+    }
+}
+
+fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Region>) -> Result) -> Result {
+    let Some((_, checkpoints)) = OWN_PASS.get() else {
+        fail!(
+            ERR_OTHER,
+            "only the function that MPIX_Run_resilient runs may call this, and on its own thread"
+        );
+    };
+    let with_pass = |act: &mut dyn FnMut(&mut Pass)| act(lock(&PASS).as_mut().expect("a pass is running"));
+    let (mut arrays, mut fault) = (BTreeMap::new(), None);
+    // The lock is not kept meanwhile, since another thread that meets a fault must be able to revoke.
+    with_pass(&mut |pass| (arrays, fault) = (std::mem::take(&mut pass.arrays), pass.fault.clone()));
+    // SAFETY: the loop has lent them to this thread for the pass, and `work` runs nothing of the program's that could come here.
+    let result =
+        fault.map_or_else(|| work(unsafe { &mut *checkpoints }, &mut arrays), |fault| Err(fault.into()));
+    with_pass(&mut |pass| pass.arrays = std::mem::take(&mut arrays));
+    result
+}
+
+pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Datatype) -> Result {
+    let (name, region) = (name.read()?, datatype::get_for(count, datatype)?.output(start, count)?);
+    in_pass(|checkpoints, arrays| {
+        // An array moves by way of a count of 0. Any other second use of a name is refused.
+        if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
+            checkpoints.restore_region(&name, &region)?;
+        }
+        arrays.insert(name, region);
+        Ok(())
+    })
+}
+
+pub fn checkpoint_commit() -> Result {
+    in_pass(|checkpoints, arrays| {
+        if request::is_any_active() {
+            let text = "a request is active, and a checkpoint cannot save it; complete it first";
+            return Err(Error::new(ERR_PENDING, text).made_fatal("the other ranks wait in the commit"));
+        }
+        checkpoints.commit_regions(arrays).map_err(|error| match Error::from(error) {
+            error if error.failure().is_some() => error,
+            error => error.made_fatal("the other ranks wait in the commit"),
+        })
+    })
+}
+
+pub fn checkpoint_wait() -> Result {
+    in_pass(|checkpoints, _| Ok(checkpoints.wait()?))
+}

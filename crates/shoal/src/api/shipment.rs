@@ -1,0 +1,55 @@
+//! Transfers that own their buffers, and so may go on beyond any scope.
+
+use std::sync::Arc;
+
+use shoal_os::{Loan, Region};
+use shoal_plan::{Flow, Rank};
+
+use super::Communicator;
+use crate::Result;
+use crate::raw::{self, Action};
+
+/// What [`Communicator::ship`] has started. If it is dropped, the transfer ends unseen.
+pub struct Shipment<'job> {
+    job: &'job raw::Job,
+    request: raw::Request,
+    spaces: Vec<Loan>,
+}
+
+impl<'job> Communicator<'job> {
+    /// Starts a collective in which this rank sends a block to each of a few ranks, and receives one from each of a few.
+    /// The two ends of a block must agree on its length. It takes the bulk lane, so small calls pass it.
+    ///
+    /// # Panics
+    /// If a rank does not exist.
+    pub fn ship(&self, sends: Vec<(Rank, Arc<Vec<u8>>)>, receives: Vec<(Rank, Vec<u8>)>) -> Shipment<'job> {
+        let [mut inputs, mut outputs] = [(); 2].map(|()| vec![Region::default(); self.size()]);
+        for (to, block) in sends {
+            inputs[to] = Region::sharing(block);
+        }
+        let mut spaces = Vec::new();
+        for (from, space) in receives {
+            let (loan, region) = Loan::new(space);
+            outputs[from] = region;
+            spaces.push(loan);
+        }
+        let request =
+            self.raw.start_on_own_memory(Action::vector_coll(Flow::AllToAll, Some(inputs), outputs));
+        Shipment { job: self.job, request, spaces }
+    }
+}
+
+impl Shipment<'_> {
+    /// Waits for the end, and gives the blocks that were received, in the order in which they were listed.
+    pub fn wait(mut self) -> Result<Vec<Vec<u8>>> {
+        let request = std::mem::replace(&mut self.request, raw::Request::DONE);
+        self.job.wait_any(std::iter::once(((), request))).1?;
+        Ok(self.spaces.drain(..).map(|loan| loan.end().expect("a finished action has no region")).collect())
+    }
+}
+
+impl Drop for Shipment<'_> {
+    fn drop(&mut self) {
+        self.job.discard(self.request);
+    }
+}

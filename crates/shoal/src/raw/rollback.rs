@@ -1,0 +1,39 @@
+//! What the resilient loop needs beyond the calls of MPI.
+
+use super::{Act, Action, Comm, Job, Request};
+
+impl Job {
+    /// Revokes every communicator that this process shares with another.
+    pub fn revoke_all(&self) {
+        self.runtime.with(|engine| engine.revoke_all());
+    }
+
+    /// Like [`detach`](Self::detach), but nothing hears of the request's error.
+    pub fn discard(&self, request: Request) {
+        if let Some(request) = request.0 {
+            self.runtime.with(|engine| engine.detach(request));
+        }
+    }
+
+    /// A second handle on the communicator that joining gave. Neither may be dropped.
+    pub(crate) fn world_again(&self) -> Comm {
+        let world = self.runtime.with(|engine| engine.world()).expect("joining waits for a world");
+        Comm::new(self.runtime.clone(), world)
+    }
+}
+
+impl Comm {
+    /// Whether this process has called a collective on it, or sent a message.
+    pub(crate) fn has_been_used(&self) -> bool {
+        self.runtime.with(|engine| engine.has_used(self.comm))
+    }
+
+    /// Like [`start`](Self::start), for buffers that no program can reach, and that so need no guard.
+    pub(crate) fn start_on_own_memory(&self, action: Action) -> Request {
+        let mut locked = self.runtime.lock_engine();
+        locked.note(self.comm, action.call_kind(&locked, self.comm));
+        let request = action.start(&mut locked, self.comm);
+        locked.end();
+        request
+    }
+}

@@ -1,0 +1,117 @@
+/* A model in the resilient loop, whose state at each step is known. Its halos go over a grid, and its sums over rows.
+ *
+ * The environment has the script, so that every job has the same command line:
+ *   VICTIMS  the ranks whose first processes get SIGNAL (SIGKILL unless given) at step AT, as a mask of bits
+ *   TWIST    something unusual to do; see `has_twist` below
+ */
+#include "check.h"
+
+#include <signal.h>
+
+enum { STEPS = 50, COMMIT_EVERY = 10, HALO_BYTES = 300000, MOST_BYTES = 1 << 20 };
+
+/* Set before the loop, so the first values must come back if there is no checkpoint. */
+static int step;
+static char field[MOST_BYTES];
+
+static long setting(const char *name, long otherwise) {
+    return getenv(name) ? strtol(getenv(name), NULL, 0) : otherwise;
+}
+
+static bool has_twist(const char *name) {
+    return getenv("TWIST") && strcmp(getenv("TWIST"), name) == 0;
+}
+
+static int field_bytes(void) {
+    return rank == 1 ? 0 : MOST_BYTES / (rank + 1);
+}
+
+/* The lowest victim signals the others and then itself, since its death might take them out of the pass first. */
+static void meet_fate(void) {
+    static bool has_met;
+    int replacement, pids[size];
+    MPIX_Is_replacement(&replacement);
+    if (step != setting("AT", -1) || replacement || has_met)
+        return;
+    has_met = true;
+    if (!has_twist("unconfirmed"))
+        MPIX_Checkpoint_wait();
+    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
+    if (has_twist("idles") && !getenv("SLURM_RESTART_COUNT"))
+        puts("ready"), pause();
+    long victims = setting("VICTIMS", 0);
+    for (int victim = size - 1; victims && rank == __builtin_ctzl(victims) && victim >= 0; victim--)
+        if (victims >> victim & 1)
+            kill(pids[victim], setting("SIGNAL", SIGKILL));
+}
+
+static void take_step(MPI_Comm grid, MPI_Comm row) {
+    char outgoing[HALO_BYTES], incoming[HALO_BYTES];
+    int halo_bytes = has_twist("unconfirmed") ? 8 : HALO_BYTES; /* that twist needs a slow link */
+    int west, east, echo = -1, least = -1;
+    MPI_Request requests[4] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    MPI_Cart_shift(grid, 0, 1, &west, &east);
+    fill(outgoing, halo_bytes, mix(rank, step));
+    MPI_Irecv(&echo, 1, MPI_INT, 0, 0, MPI_COMM_SELF, &requests[0]);
+    MPI_Irecv(incoming, halo_bytes, MPI_BYTE, west, 0, grid, &requests[1]);
+    meet_fate();
+    MPI_Isend(outgoing, halo_bytes, MPI_BYTE, east, 0, grid, &requests[2]);
+    MPI_Iallreduce(&step, &least, 1, MPI_INT, MPI_MIN, row, &requests[3]);
+    MPI_Waitall(3, requests + 1, MPI_STATUSES_IGNORE);
+    if (!has_twist("ignores_codes"))
+        MPI_Send(&step, 1, MPI_INT, 0, 0, MPI_COMM_SELF);
+    else
+        echo = step, MPI_Cancel(&requests[0]);
+    MPI_Wait(&requests[0], MPI_STATUS_IGNORE);
+    bool is_right = is_filled(field, field_bytes(), mix(rank, step)) &&
+                    is_filled(incoming, halo_bytes, mix(west, step)) && echo == step && least == step;
+    CHECK(is_right || has_twist("ignores_codes"), "at step %d", step);
+    fill(field, field_bytes(), mix(rank, ++step) + !is_right);
+}
+
+static int model(void *context) {
+    CHECK(context == &step, "the context is %p", context);
+    MPI_Comm grid, row;
+    MPI_Cart_create(WORLD, 1, &size, (int[]){true}, false, &grid);
+    MPI_Comm_split(grid, rank / 2, 0, &row);
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_INT);
+    if (has_twist("forgets"))
+        MPIX_Checkpoint_commit();
+    else
+        MPIX_Checkpoint_protect(has_twist("same_name") ? "step" : "field", field,
+                                field_bytes() / (has_twist("shrinks") ? 2 : 1), MPI_BYTE);
+    if (rank == 0)
+        printf("from %d\n", step);
+    if (has_twist("pending"))
+        MPI_Irecv(NULL, 0, MPI_INT, 0, 1, grid, &(MPI_Request){0});
+    if (has_twist("revokes") && rank == 0)
+        MPIX_Comm_revoke(grid);
+    if (has_twist("gives_up") && rank == 2)
+        return 7;
+    while (step < STEPS) {
+        take_step(grid, row);
+        if (step % COMMIT_EVERY == 0 && !(has_twist("commits_less") && rank == 2 && step == STEPS))
+            MPIX_Checkpoint_commit();
+        if (has_twist("waits"))
+            MPIX_Checkpoint_wait();
+    }
+    return MPI_SUCCESS;
+}
+
+static void loop(void) {
+    /* Without racks, partners would be half-way round, and so in the same one. */
+    if (has_twist("racks"))
+        setenv("SHOAL_RACK", rank / 2 % 2 ? "odd" : "even", true);
+    if (has_twist("ignores_codes"))
+        MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (has_twist("early"))
+        MPI_Barrier(WORLD);
+    fill(field, field_bytes(), mix(rank, 0));
+    CHECK(MPIX_Run_resilient(model, &step) == MPI_SUCCESS, "the loop failed");
+    CHECK(step == STEPS && is_filled(field, field_bytes(), mix(rank, STEPS)), "at the end");
+    CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the world is closed");
+}
+
+int main(int argc, char **argv) {
+    return run_case(argc, argv, (Case[]){CASE(loop)}, 1);
+}
