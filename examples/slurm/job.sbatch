@@ -5,7 +5,44 @@
 #SBATCH --nodes=3
 #SBATCH --ntasks-per-node=4
 #SBATCH --no-kill
+#SBATCH --requeue
+#SBATCH --open-mode=append
+
+# If the node that runs this script is lost, Slurm starts it again with the same job id, and it resumes from disk.
+export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
+[ "${SLURM_RESTART_COUNT:-0}" = 0 ] || export SHOAL_RESUME=on
+
+# Each task that ends with status 0 leaves a file here, and Shoal lists the tasks that the job has done without.
+mkdir -p "$SHOAL_CHECKPOINT_DIR" && ENDINGS=$(mktemp -d "$SHOAL_CHECKPOINT_DIR/endings-XXXXXX") || exit
+export ENDINGS SHOAL_EXCUSED="$ENDINGS/excused"
+trap 'rm -r "$ENDINGS"; rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT
+
+has_succeeded() {
+    [ -e "$SHOAL_EXCUSED" ] &&
+        [ "$({ cat "$SHOAL_EXCUSED"; ls "$ENDINGS"; } | sort -u | grep -c '^[0-9]')" = "$(cat "$ENDINGS/tasks")" ]
+}
+
+# After a crash it waits a second, since Slurm might otherwise kill the node's witness before that has spoken.
+# shellcheck disable=SC2016 # Each task expands it.
+task='trap : HUP INT QUIT TERM USR1 USR2 XCPU ALRM
+[ -s "$ENDINGS/tasks" ] || echo "$SLURM_NTASKS" > "$ENDINGS/tasks"
+"$@"
+status=$?
+[ $status != 0 ] || : > "$ENDINGS/$SLURM_PROCID"
+[ $status -le 128 ] || sleep 1
+exit $status'
 
 # Whatever the site's defaults, the step goes on when a node fails (--no-kill), when a task fails
 # (--kill-on-bad-exit=0), and for as long as it likes after the first task has ended (--wait=0).
-exec srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 "$@"
+{ srun --mpi=pmi2 --no-kill --kill-on-bad-exit=0 --wait=0 sh -c "$task" task "$@" <&3 & } 3<&0
+step=$!
+trap 'kill -USR1 $step' USR1
+trap 'kill -USR2 $step' USR2
+
+# srun would wait for ever for a frozen task. Once the rest have succeeded, it gets 30 s to pass on their output.
+patience=30
+while [ $patience -gt 0 ] && kill -0 $step 2> /dev/null; do
+    sleep 1
+    ! has_succeeded || patience=$((patience - 1))
+done
+has_succeeded || wait $step

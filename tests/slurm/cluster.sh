@@ -59,7 +59,7 @@ furnish() {
     # The tests may themselves be running in a real Slurm's job.
     # shellcheck disable=SC2046 # One word for each variable.
     unset $(env | grep -oE '^(SLURMD?|SBATCH|SRUN|SINFO)_\w+')
-    export SLURM_CONF=/run/slurm/slurm.conf TMPDIR=/run/tmp
+    export SLURM_CONF=/run/slurm/slurm.conf TMPDIR=/run/tmp SHOAL_CHECKPOINT_DIR=/run/checkpoints
     mkdir -p /run/slurm/state $TMPDIR
     { cat "$(dirname "$0")/slurm.conf"; echo "SlurmUser=$(id -un)"; echo "SlurmdUser=$(id -un)"; } > $SLURM_CONF
 }

@@ -35,7 +35,7 @@ fn block_and_cyclic_distributions_give_the_bits_of_shoal_run() {
 fn the_survivors_of_a_killed_rank_get_errors_and_shrink() {
     for victim in [0, 6] {
         let run = case(&format!("killed_rank {victim}")).run_under_slurm(SBATCH);
-        assert_eq!(run.assert_passed_with_status(KILLED), 11);
+        assert_eq!(run.assert_passed(), 11);
     }
 }
 
@@ -50,7 +50,7 @@ fn a_paused_node_is_left_out_and_learns_so_when_it_thaws() {
 fn a_spare_takes_a_killed_ranks_place_and_idle_spares_leave() {
     let job = case("replaced_rank 5").env("SHOAL_SPARES", "4");
     let run = job.run_under_slurm("sbatch --nodes=4 examples/slurm/job.sbatch");
-    assert_eq!(run.assert_passed_with_status(KILLED), 12);
+    assert_eq!(run.assert_passed(), 12);
 }
 
 #[test]
@@ -84,4 +84,33 @@ fn mpirun_refuses_to_put_a_job_on_one_node_of_an_allocation() {
     let job = Program::test("collectives").job("ragged 100");
     let run = job.run_under_slurm("salloc --nodes=2 build/prefix/bin/mpirun -n 8");
     assert!(run.status.code() == Some(2) && run.stderr.contains("several nodes"), "{run}");
+}
+
+fn resilient(victims: &str) -> Job {
+    Program::test("resilient").job("loop").env("VICTIMS", victims).env("AT", "15")
+}
+
+#[test]
+fn a_job_that_has_replaced_a_crashed_or_frozen_node_is_completed() {
+    for signal in ["9", "19"] {
+        let job = resilient("0xf0").env("SIGNAL", signal).env("SHOAL_SPARES", "4");
+        let run = job.run_under_slurm("sbatch --nodes=4 examples/slurm/job.sbatch");
+        assert!(run.status.success() && run.stdout.matches("of 12 passed").count() == 12, "{run}");
+    }
+}
+
+#[test]
+fn a_job_that_has_no_spares_or_no_survivors_is_not() {
+    for victims in ["0x10", "0xfff"] {
+        let run = resilient(victims).run_under_slurm(SBATCH);
+        assert_eq!(run.status.code(), Some(KILLED), "{run}");
+    }
+}
+
+#[test]
+fn a_job_that_loses_its_batch_host_resumes_from_disk() {
+    let job = resilient("0").env("TWIST", "idles");
+    let run = job.run_under_slurm("tests/slurm/lose-batch-host.sh examples/slurm/job.sbatch");
+    assert_eq!(run.value("state"), "COMPLETED", "{run}");
+    assert!(run.stdout.contains("from 10\n") && run.stdout.matches("of 12 passed").count() == 12, "{run}");
 }
