@@ -89,6 +89,11 @@ fn the_forecast_survives_a_frozen_node() {
 }
 
 #[test]
+fn the_forecast_rides_out_an_outage_in_which_no_side_has_a_majority() {
+    survives("--fault cut:node=0,1@1s --fault heal@20s");
+}
+
+#[test]
 fn the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced() {
     let shim = Program::fortran("liblast_unlink.so", "-shared -fPIC tests/programs/last_unlink.c");
     let parent = tempfile::tempdir().unwrap();

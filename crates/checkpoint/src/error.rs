@@ -40,7 +40,7 @@ pub(crate) use fail;
 /// Whether a process or a link has failed, and not the program. The loop recovers from these alone.
 pub fn is_fault(failure: &Failure) -> bool {
     use FailureKind::*;
-    matches!(failure.kind, ProcessFailed | Revoked | Damaged | NoMajority | Evicted)
+    matches!(failure.kind, ProcessFailed | Revoked | Damaged | NoQuorum | NoMajority | Evicted)
 }
 
 impl Error {

@@ -109,7 +109,12 @@ fn share_reason(comm: &Communicator, own: Option<Error>) -> Result<Error> {
     Ok(Error::Final(kind, text))
 }
 
+/// Repeats a vote until the network is back. The library ends the attempts at `SHOAL_OUTAGE_DEADLINE`, with another error.
 fn through_outages<T>(call: impl Fn() -> shoal::Result<T>) -> shoal::Result<T> {
-    let _ = FailureKind::NoMajority;
-    call()
+    loop {
+        match call() {
+            Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::NoQuorum => {}
+            result => return result,
+        }
+    }
 }
