@@ -536,24 +536,15 @@ impl<F: Fabric> Engine<F> {
     /// number.
     #[inline]
     pub fn poll(&mut self, sources: Sources) -> bool {
-        self.pass(sources, if sources == Sources::All { POLLED_STALLS } else { 1 })
-    }
-
-    /// Like [`poll`](Self::poll), but bulk data is left for a later pass.
-    pub fn poll_small_lane(&mut self, sources: Sources) -> bool {
-        self.worker.holds_bulk = true;
-        let moved = self.poll(sources);
-        self.worker.holds_bulk = false;
-        moved
-    }
-
-    /// `None` unless a small collective is running beside a large one. If so, whether it waits for another node.
-    #[inline]
-    pub fn overtaking(&self) -> Option<bool> {
-        if self.worker.requests.pending < 2 {
-            return None;
+        match self.worker.pacing.background {
+            None => self.poll_freely(sources),
+            Some(_) => self.poll_between_waits(sources),
         }
-        self.active_comms.overtaking(&self.comms)
+    }
+
+    #[inline]
+    pub(crate) fn poll_freely(&mut self, sources: Sources) -> bool {
+        self.pass(sources, if sources == Sources::All { POLLED_STALLS } else { 1 })
     }
 
     fn pass(&mut self, sources: Sources, most_stalled: usize) -> bool {

@@ -24,8 +24,8 @@ impl<F: Fabric> Engine<F> {
         let ended = self.worker.requests.ended;
         let is_for_requests = self.worker.requests.pending > 0 && sources != Sources::All;
         self.worker.fabric.gather(sources);
-        if self.worker.holds_bulk {
-            self.worker.fabric.hold_bulk();
+        if let Some(bytes) = self.worker.pacing.allowance.read_bytes {
+            self.worker.fabric.limit_bulk(bytes);
         }
         while let Some(event) = self.worker.fabric.next_event() {
             self.handle(&event);

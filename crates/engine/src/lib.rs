@@ -20,6 +20,7 @@ pub mod limits;
 mod losses;
 mod missed;
 mod p2p;
+mod pacing;
 mod parting;
 mod peer_map;
 mod range_set;

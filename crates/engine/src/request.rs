@@ -240,6 +240,16 @@ impl Requests {
         self.is_unattended || self.insisted == Some(request) && request.serial + 1 == self.next_serial
     }
 
+    /// Whether `whole` is a task that waits for `part`.
+    pub fn is_part_of(&self, part: Request, whole: Option<Request>) -> bool {
+        whole.is_some_and(|whole| self.slots[part.index].waiter == Some(whole.index as u32))
+    }
+
+    /// The communicator of a request whose result has not been taken.
+    pub fn comm_of(&self, request: Request) -> Option<CommId> {
+        self.slot(request).map(|slot| slot.comm)
+    }
+
     /// The communicator of a request that has not ended.
     pub fn pending_in(&self, request: Request) -> Option<CommId> {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.comm)

@@ -15,6 +15,7 @@ use crate::fault::Outages;
 use crate::fault::{Answer, DeadlockProbes, MessageDeadlines, Revocations};
 use crate::in_place::InPlace;
 use crate::limits::{ABSENCE, LONGEST_GAP, PINNED_BYTES, POOLED_BYTES, REPORTED_ERRORS};
+use crate::pacing::Pacing;
 use crate::range_set::RangeSet;
 use crate::request::Requests;
 use crate::wire::Header;
@@ -129,8 +130,7 @@ pub(crate) struct Worker<F: Fabric> {
     pub is_guarding: bool,
     /// The collective that has just started, if its guards have been deferred.
     pub unguarded: Option<(CommId, Request)>,
-    /// Whether this pass leaves bulk data for a later one.
-    pub holds_bulk: bool,
+    pub pacing: Pacing,
     pub in_place: InPlace<F::Region>,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
@@ -194,7 +194,7 @@ impl<F: Fabric> Worker<F> {
             is_finalizing: false,
             is_guarding: false,
             unguarded: None,
-            holds_bulk: false,
+            pacing: Pacing::default(),
             in_place: InPlace::default(),
             is_seeking_afar: false,
             loopback: VecDeque::new(),
@@ -291,6 +291,7 @@ impl<F: Fabric> Worker<F> {
         }
         // Pack fragmented data once, or the checksum and the socket would each pack it.
         let bytes = header.length();
+        self.pacing.note_sent(bytes);
         let packed = self.fabric.is_fragmented(payload.0).then(|| self.keep(payload, bytes));
         let (payload, lifetime) =
             packed.as_ref().map_or((payload, lifetime), |packed| (At(&packed.memory, 0), Lifetime::Call));

@@ -57,6 +57,7 @@ const PACKET_BYTES: usize = 1500;
 
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
+const SHORT_SLABS_PER_WINDOW: usize = 9;
 
 /// How much more slowly a rank writes slabs than the calibration's short message in its own cache. The write itself
 /// takes three times as long, and the rank has packing to do besides. See journal/forecast.md.
@@ -112,9 +113,22 @@ impl Machine {
         WINDOW_ROUND_TRIPS * (2 * self.hop_ns * self.link_bytes_per_ms / NS_PER_MS)
     }
 
+    /// By how many halves a window must grow if ranks compute for `absence_ns` between their calls. A grant and its
+    /// slab may each wait that long.
+    pub fn widening(&self, absence_ns: usize) -> usize {
+        let window_ns = self.link_ns(self.window_bytes()).max(1);
+        (4 * absence_ns + window_ns / 2) / window_ns
+    }
+
     /// The size of one message of a long stream.
     pub(crate) fn slab_bytes(&self) -> usize {
         (self.window_bytes() / SLABS_PER_WINDOW).max(1)
+    }
+
+    /// The same for a stream that steps often run beside. A small message may wait for a whole slab, so each takes
+    /// little longer than a hop.
+    pub(crate) fn short_slab_bytes(&self) -> usize {
+        (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(1)
     }
 
     /// How many ranks must write to sockets at once to fill the link, given that they may have to wait for a core.
@@ -156,7 +170,8 @@ impl Machine {
         (self.fetch_bytes_per_ms > 0).then_some(fetches * FETCH_NS + bytes_ns)
     }
 
-    pub(crate) fn link_ns(&self, bytes: usize) -> usize {
+    /// The time for which `bytes` occupy a link.
+    pub fn link_ns(&self, bytes: usize) -> usize {
         transfer_ns(bytes, self.link_bytes_per_ms)
     }
 

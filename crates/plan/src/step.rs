@@ -95,8 +95,9 @@ pub enum Step {
     /// `Expose`, like any other read after a write.
     Fetch { local: usize, offset: usize, to: BufferOffset, bytes: usize },
     /// Waits like `Await`, but only to keep a link's queue short for the sake of other traffic. It orders nothing, and
-    /// a rank that expects no other traffic passes it at once.
-    Pace { local: usize, strand: usize, mark: usize },
+    /// a rank that expects no other traffic passes it at once. So does one that computes for so long between its calls
+    /// that the window has to grow by more than `widening` halves.
+    Pace { local: usize, strand: usize, mark: usize, widening: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: BufferOffset, bytes: usize },
     /// Says where a message goes, and does not wait. It may be written there at any time until it has been awaited, in this round or
@@ -109,6 +110,18 @@ pub enum Step {
     /// Fails the call unless the stamp that came from a rank has this digest. So does a message of another length
     /// than its `PostReceive`.
     Verify { from: Rank, at: BufferOffset, digest: u64 },
+}
+
+impl Step {
+    /// About how long it keeps a core, as the bytes that could be sent in that time.
+    pub fn work_bytes(&self) -> usize {
+        match *self {
+            Self::Send { bytes, .. } => bytes,
+            Self::Copy { count, bytes, .. } | Self::Fold { count, bytes, .. } => count * bytes / 2,
+            Self::Combine { bytes, .. } | Self::Fetch { bytes, .. } => bytes / 2,
+            _ => 0,
+        }
+    }
 }
 
 /// The two classes of traffic. Each has its own connections, and each communicator runs one call at a time on each, so

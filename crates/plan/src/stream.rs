@@ -23,6 +23,14 @@ const SPARED_ONE_IN: usize = 8;
 /// busy while a sender is held up for a few milliseconds.
 pub(crate) const WIDEST_WINDOWS: usize = 8;
 
+/// The windows among which a rank [chooses](Step::Pace), widest first: by how many halves each exceeds the narrowest.
+pub(crate) const WIDENINGS: [usize; 6] = [8, 5, 3, 2, 1, 0];
+
+/// A window that has grown by `widening` halves.
+pub(crate) fn widened(window: usize, widening: usize) -> usize {
+    window + window * widening / 2
+}
+
 /// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
 pub(crate) const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
 
@@ -148,14 +156,16 @@ impl Stream {
         await_one(self.leader(self.node, slab), self.first_strand, slab.slab_index + 1)
     }
 
-    /// Lets an earlier outgoing slab go first. Slabs that share the link all arrive at the same late moment, and it
-    /// then idles until the next are granted.
-    pub fn pace_behind(&self, slab: Slab) -> Step {
-        Step::Pace {
-            local: self.leader(self.node, slab),
-            strand: self.first_strand,
-            mark: slab.slab_index + 1,
-        }
+    /// Keeps outgoing slabs in order, but for those of so many `writers`. Out of order, two nodes send to one at once.
+    pub fn pace_behind(&self, slab: Slab, writers: usize) -> impl Iterator<Item = Step> {
+        WIDENINGS.into_iter().filter_map(move |widening| {
+            let earlier = self.outgoing_at(slab.slab_index.checked_sub(widened(writers, widening))?);
+            Some(self.pace(earlier, self.first_strand, widening))
+        })
+    }
+
+    fn pace(&self, slab: Slab, strand: usize, widening: usize) -> Step {
+        Step::Pace { local: self.leader(self.node, slab), strand, mark: slab.slab_index + 1, widening }
     }
 
     /// Waits until an incoming slab is in its receive slot.
@@ -210,17 +220,15 @@ impl Stream {
 
     fn grant(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && slab_source.bytes(slab) > 0) {
-            let Some(oldest) = slab.slab_index.checked_sub(self.window_slabs) else { continue };
-            let widest = slab
-                .slab_index
-                .checked_sub(self.widest_slabs)
-                .and_then(|slab_index| self.incoming_up_to(slab_index));
-            steps.extend(widest.map(|slab| self.await_received(slab)));
-            steps.extend(self.incoming_up_to(oldest).map(|slab| Step::Pace {
-                local: self.leader(self.node, slab),
-                strand: self.first_strand + 1,
-                mark: slab.slab_index + 1,
-            }));
+            if slab.slab_index < self.window_slabs {
+                continue;
+            }
+            let before = |slabs| self.incoming_up_to(slab.slab_index.checked_sub(slabs)?);
+            steps.extend(before(self.widest_slabs).map(|slab| self.await_received(slab)));
+            for widening in WIDENINGS {
+                let oldest = before(widened(self.window_slabs, widening));
+                steps.extend(oldest.map(|slab| self.pace(slab, self.first_strand + 1, widening)));
+            }
             let to = self.rank_on(slab.from, slab);
             steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
         }

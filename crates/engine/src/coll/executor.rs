@@ -17,6 +17,7 @@ use crate::error::{Cause, Failure};
 use crate::limits::{
     PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES,
 };
+use crate::pacing::Stage;
 use crate::wire::signature::Signature;
 use crate::wire::{CollFrame, Frame, Header};
 use crate::worker::Worker;
@@ -199,6 +200,8 @@ pub(super) struct Context<'a, F: Fabric> {
 pub(super) struct RunningPlan<M> {
     strand_states: Vec<StrandState<M>>,
     unfinished: usize,
+    /// The strand that was next when a pass ran out of time.
+    first_turn: usize,
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
     pub is_output_uncached: bool,
@@ -244,6 +247,7 @@ impl<M: Clone> RunningPlan<M> {
         Self {
             strand_states: strand_states.collect(),
             unfinished: 0,
+            first_turn: 0,
             scratch_bytes,
             shared_bytes,
             is_output_uncached,
@@ -276,12 +280,43 @@ impl<M: Clone> RunningPlan<M> {
 
     /// Gives each strand one turn. Returns whether any moved.
     pub fn advance<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        if context.lane == Lane::Bulk {
+            return self.advance_in_slices(context);
+        }
         let mut moved = false;
         for strand_state in self.strand_states.iter_mut().filter(|strand_state| !strand_state.is_finished()) {
             moved |= strand_state.advance(context)?;
             self.unfinished -= usize::from(strand_state.is_finished());
         }
         Ok(moved)
+    }
+
+    /// Gives the strands turns for as long as the pass's [allowance](crate::pacing::Allowance) lasts.
+    fn advance_in_slices<F: Fabric<Region = M>>(
+        &mut self,
+        context: &mut Context<F>,
+    ) -> Result<bool, Failure> {
+        context.worker.pacing.background = Some(context.spaces.request);
+        let (first, mut moved) = (std::mem::take(&mut self.first_turn), false);
+        for index in (first..self.strand_states.len()).chain(0..first) {
+            if context.worker.pacing.allowance.is_spent() {
+                self.first_turn = index;
+                break;
+            }
+            let strand_state = &mut self.strand_states[index];
+            if !strand_state.is_finished() {
+                moved |= strand_state.advance(context)?;
+                self.unfinished -= usize::from(strand_state.is_finished());
+            }
+        }
+        Ok(moved)
+    }
+
+    /// What the plan waits for.
+    pub fn stage(&self) -> Stage {
+        let position = self.strand_states.iter().map(|strand_state| strand_state.next).sum();
+        let is_gathering = !self.needs_network() && self.expects_network();
+        if is_gathering { Stage::Gathering(position) } else { Stage::Awaiting(position) }
     }
 
     /// Where a frame belongs, if a strand is listening for it. It then counts as received.
@@ -404,11 +439,17 @@ impl<M: Clone> StrandState<M> {
                 {
                     break;
                 }
+                Some(step) if context.lane == Lane::Bulk && !context.worker.pacing.allowance.admits(step) => {
+                    break;
+                }
                 Some(_) => match self.perform(context)? {
                     Some(bytes) => work_bytes += bytes,
                     None => break,
                 },
             }
+        }
+        if context.lane == Lane::Bulk {
+            context.worker.pacing.allowance.spend(work_bytes);
         }
         while let Some(Receive { from, tag, to, bytes }) = self.receives.next_for_transport() {
             let Context { worker, peer_table, spaces, lane, .. } = context;
@@ -486,8 +527,9 @@ impl<M: Clone> StrandState<M> {
                 worker.fabric.signal(spaces.at(self.counter), counter);
                 0
             }
-            Step::Pace { local, strand, mark } => {
-                let is_paced = !worker.requests.may_fill_link(spaces.request);
+            Step::Pace { local, strand, mark, widening } => {
+                let is_paced =
+                    widening >= worker.pacing.widening && !worker.requests.may_fill_link(spaces.request);
                 if is_paced && !self.has_reached(context, local, strand, mark)? {
                     return Ok(None);
                 }
@@ -541,7 +583,10 @@ impl<M: Clone> StrandState<M> {
             }
             Step::Send { to, tag, from, bytes } => {
                 let lane = if bytes == 0 { Lane::Small } else { context.lane };
-                if lane == Lane::Bulk && peer_table.is_congested(worker, to, lane) {
+                if lane == Lane::Bulk
+                    && (peer_table.is_congested(worker, to, lane)
+                        || !worker.pacing.may_send(&mut worker.fabric, &worker.config.machine, bytes))
+                {
                     return Ok(None);
                 }
                 let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });

@@ -29,6 +29,7 @@ use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
 use crate::limits::{GUARDED_SLICE_BYTES, REMEMBERED_EXCHANGE_RUNS};
+use crate::pacing::Stage;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{At, Fabric, Memory, Observation, Outcome, Request};
@@ -473,6 +474,7 @@ impl<F: Fabric> Collectives<F> {
                 && let Some(to) = running_plan.claim(from, tag, bytes)
             {
                 let to = to.map_err(|cause| peer_table.blame(from, cause))?;
+                worker.pacing.allowance.spend(bytes / 2);
                 if !worker.in_place.is_delivering {
                     spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
                 }
@@ -526,9 +528,18 @@ impl<F: Fabric> Collectives<F> {
         self.lane_queues.iter().filter_map(LaneQueue::running_plan).any(RunningPlan::expects_network)
     }
 
-    /// Whether the lane's running call waits for another node. `None` if no call is running on the lane.
-    pub fn lane_needs_network(&self, lane: Lane) -> Option<bool> {
-        self.lane_queues[lane as usize].running_plan().map(RunningPlan::needs_network)
+    /// What the small lane's running call waits for, if there is one.
+    pub fn small_stage(&self) -> Option<Stage> {
+        self.lane_queues[Lane::Small as usize].running_plan().map(RunningPlan::stage)
+    }
+
+    pub fn queued_on(&self, lane: Lane) -> usize {
+        self.lane_queues[lane as usize].queue.len()
+    }
+
+    pub fn is_queued_on(&self, lane: Lane, request: Request) -> bool {
+        let queue = &self.lane_queues[lane as usize].queue;
+        queue.binary_search_by_key(&request.serial, |pending| pending.request.serial).is_ok()
     }
 
     pub fn needs_network(&self) -> bool {

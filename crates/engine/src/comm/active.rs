@@ -53,20 +53,18 @@ impl ActiveComms {
         self.stalled.retain(|&id| id != comm);
     }
 
+    pub fn active<'a, F: Fabric>(&self, comms: &'a Comms<F>) -> impl Iterator<Item = &'a Comm<F>> {
+        self.active.iter().map(|id| &*comms[id])
+    }
+
     pub fn all<'a, F: Fabric>(&self, comms: &'a Comms<F>) -> impl Iterator<Item = &'a Comm<F>> {
         let stalled = self.stalled.iter().map(|id| &*comms[id]).filter(|comm| !comm.listing.is_active);
-        self.active.iter().map(|id| &*comms[id]).chain(stalled)
+        self.active(comms).chain(stalled)
     }
 
     #[inline]
     pub fn needs_network<F: Fabric>(&self, comms: &Comms<F>) -> bool {
         self.stalled_need_network || self.active.iter().any(|id| comms[id].collectives.needs_network())
-    }
-
-    /// See [`Engine::overtaking`](crate::Engine::overtaking).
-    pub fn overtaking<F: Fabric>(&self, comms: &Comms<F>) -> Option<bool> {
-        let running = |lane| self.active.iter().find_map(|id| comms[id].collectives.lane_needs_network(lane));
-        running(Lane::Bulk).and_then(|_| running(Lane::Small))
     }
 
     /// Tries the active communicators, and up to `most_stalled` stalled ones. Returns whether anything moved.
@@ -88,7 +86,7 @@ impl ActiveComms {
                 comm.listing.is_active
             });
             // Somebody may be waiting for that small call, and bulk data can wait for the next pass.
-            if worker.requests.pending < pending || worker.holds_bulk {
+            if worker.requests.pending < pending {
                 break;
             }
         }

@@ -1,5 +1,7 @@
 //! Memory that the processes of one node have in common.
 
+use std::time::Duration;
+
 use super::{At, Memory, Process};
 
 /// A single-writer counter in shared memory, and the signature of the call that raised it.
@@ -45,6 +47,11 @@ pub trait SharedMemory: Memory {
     fn signal(&mut self, at: At<Self::Region>, counter: Counter);
     /// Reads a counter with acquire order.
     fn observe(&mut self, at: At<Self::Region>) -> Counter;
+    /// Books `time` more on the link that the node's processes share, and returns how far ahead that is then booked, up
+    /// to `most`. A fabric that keeps no such book is never paced.
+    fn book_link(&mut self, _time: Duration, _most: Duration) -> Duration {
+        Duration::ZERO
+    }
     /// Lets processes of this node read memory directly, from this position on, where the system allows that.
     /// Whether it does never changes.
     fn expose(&mut self, from: At<Self::Region>) -> Option<ExposedBuffer>;

@@ -102,8 +102,8 @@ pub trait Transport<M> {
     fn next_event(&mut self) -> Option<Event<M>>;
     /// Allows frames that this pass has yet to hand out to be left for the next, if they cost nothing where they are.
     fn cut_pass_short(&mut self) {}
-    /// Allows the bulk lane's connections to be left for the next pass.
-    fn hold_bulk(&mut self) {}
+    /// Allows the bulk lane's connections to be left for the next pass, once they have moved `bytes`.
+    fn limit_bulk(&mut self, _bytes: usize) {}
     /// Lets the fabric leave for a later pass what comes from the same sender as the last event.
     fn cut_burst_short(&mut self) {}
     /// Whether any frame is still queued here.

@@ -136,9 +136,7 @@ impl Staging {
 
     /// Lets earlier slabs go first, on a node that sends at every slab index.
     fn pace(&self, slab: Slab, steps: &mut Vec<Step>) {
-        let earlier =
-            slab.slab_index.checked_sub(self.writers).map(|slab_index| self.stream.outgoing_at(slab_index));
-        steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
+        steps.extend(self.stream.pace_behind(slab, self.writers));
     }
 
     /// The strands up to the barrier, given the steps of each of the first three without their signals.

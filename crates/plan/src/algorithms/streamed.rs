@@ -88,7 +88,8 @@ impl Shape {
         };
         let locals = layout.most_locals();
         let run_bytes = call.bytes * if addressed { locals } else { 1 };
-        let rounds = run_bytes.div_ceil((machine.slab_bytes().min(PACKED_SLAB_BYTES) / locals).max(1));
+        let most_bytes = if addressed { machine.short_slab_bytes() } else { machine.slab_bytes() };
+        let rounds = run_bytes.div_ceil((most_bytes.min(PACKED_SLAB_BYTES) / locals).max(1));
         let slab_bytes = locals * run_bytes.div_ceil(rounds);
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
@@ -324,11 +325,7 @@ impl SlabSource for Remote {
 
     fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
         steps.push(self.builder.await_all(PACK, slab.slab_index + 1));
-        let earlier = slab
-            .slab_index
-            .checked_sub(self.shape.writers)
-            .map(|slab_index| self.stream.outgoing_at(slab_index));
-        steps.extend(earlier.map(|slab| self.stream.pace_behind(slab)));
+        steps.extend(self.stream.pace_behind(slab, self.shape.writers));
         self.outbox.slot(slab.slab_index)
     }
 

@@ -11,7 +11,7 @@ use super::count_table::Run;
 use super::{STREAM, Shape};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one, cut, stride};
 use crate::limits::{LINE_BYTES, RING_BYTES};
-use crate::stream::{RING_WINDOWS, WIDEST_WINDOWS};
+use crate::stream::{RING_WINDOWS, WIDENINGS, WIDEST_WINDOWS, widened};
 use crate::{Rank, Space, Step, Strand};
 
 pub(super) const STRANDS: usize = 5;
@@ -105,7 +105,7 @@ impl Way {
         let (to, from, bytes) =
             (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
         steps.push(self.builder.await_all(PACK, slab_index + 1));
-        steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier)));
+        steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier, 0)));
         steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
         steps.extend([Step::Send { to, tag: DATA_TAG, from, bytes }, Step::Signal { mark: slab_index + 1 }]);
     }
@@ -128,7 +128,10 @@ impl Way {
         steps.extend(
             self.before(slab_index, WIDEST_WINDOWS * window_bytes).map(|old| self.awaiting(RECEIVE, old)),
         );
-        steps.extend(self.before(slab_index, window_bytes).map(|old| self.pacing(RECEIVE, old)));
+        for widening in WIDENINGS {
+            let old = self.before(slab_index, widened(window_bytes, widening));
+            steps.extend(old.map(|old| self.pacing(RECEIVE, old, widening)));
+        }
         steps.push(Step::Send {
             to: self.counterpart(slab_index),
             tag: GRANT_TAG,
@@ -154,8 +157,8 @@ impl Way {
         await_one(self.leader(slab_index), strand, slab_index + 1)
     }
 
-    fn pacing(&self, strand: usize, slab_index: usize) -> Step {
-        Step::Pace { local: self.leader(slab_index), strand, mark: slab_index + 1 }
+    fn pacing(&self, strand: usize, slab_index: usize, widening: usize) -> Step {
+        Step::Pace { local: self.leader(slab_index), strand, mark: slab_index + 1, widening }
     }
 
     fn leader(&self, slab_index: usize) -> usize {

@@ -2,6 +2,9 @@
 //!
 //! It is a watchdog. A caller that leaves work behind keeps putting it off, at one system call a millisecond
 //! however often it calls. So the service thread never wakes to see whether it is needed, only when it is.
+//!
+//! The system call is dear whenever the alarm is the core's next timer, since the kernel must then set the hardware's.
+//! So a caller that has long kept coming back gets an alarm beyond the next clock tick.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -13,7 +16,9 @@ use rustix::time::{
 use shoal_os::descriptor::{Checked, LOST};
 
 use super::housekeeping_timer::HousekeepingTimer;
-use super::limits::{FLURRY_LEAVES, FLURRY_TIME, ROUND_INTERVAL, TAKEOVER_TIME};
+use super::limits::{
+    FLURRY_LEAVES, FLURRY_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL, TAKEOVER_TIME,
+};
 
 pub struct Alarm {
     timer: Checked,
@@ -22,6 +27,8 @@ pub struct Alarm {
     /// When the caller last handed over, and how many more times it may leave before it does so again.
     handed_over_at: Instant,
     free_leaves: u32,
+    /// How long the caller may stay away before the service thread takes over.
+    patience: Duration,
     /// Where the caller was when it last left work behind.
     pub callers_core: Option<usize>,
 }
@@ -36,6 +43,7 @@ impl Alarm {
             rings_at: Instant::now(),
             handed_over_at: Instant::now(),
             free_leaves: 0,
+            patience: TAKEOVER_TIME,
             callers_core: None,
         })
     }
@@ -54,8 +62,10 @@ impl Alarm {
     #[inline]
     pub fn hand_over(&mut self, now: Instant) {
         self.callers_core = Some(sched_getcpu());
+        let gap = now.saturating_duration_since(std::mem::replace(&mut self.handed_over_at, now));
+        self.patience = patience_after(self.patience, gap);
         self.arm_takeover(now);
-        if now < std::mem::replace(&mut self.handed_over_at, now) + FLURRY_TIME {
+        if gap < FLURRY_TIME {
             self.free_leaves = FLURRY_LEAVES;
         }
     }
@@ -79,8 +89,8 @@ impl Alarm {
     /// Has the service thread take over soon, unless a caller does.
     #[inline]
     pub fn arm_takeover(&mut self, now: Instant) {
-        if !(TAKEOVER_TIME / 2..=TAKEOVER_TIME).contains(&self.time_left(now)) {
-            self.set(now, self.housekeeping_timer.next_beat(now) - now + (TAKEOVER_TIME - ROUND_INTERVAL));
+        if !(self.patience / 2..=self.patience).contains(&self.time_left(now)) {
+            self.set(now, self.housekeeping_timer.next_beat(now) - now + (self.patience - ROUND_INTERVAL));
         }
     }
 
@@ -96,7 +106,7 @@ impl Alarm {
 
     /// Whether it is about to ring, or has rung.
     pub fn is_near(&self, now: Instant) -> bool {
-        self.time_left(now) <= TAKEOVER_TIME
+        self.time_left(now) <= self.patience
     }
 
     /// Whether the caller left so lately that it may well be back.
@@ -118,6 +128,13 @@ impl Alarm {
         self.rings_at = now + delay;
         self.go_stale();
     }
+}
+
+/// Patience grows slowly while the `gap`s between hand-overs are short, and is halved by a long one.
+#[inline]
+fn patience_after(patience: Duration, gap: Duration) -> Duration {
+    let next = if gap < TAKEOVER_TIME { patience + gap / PATIENCE_ONE_IN } else { patience / 2 };
+    next.clamp(TAKEOVER_TIME, LONGEST_TAKEOVER_TIME)
 }
 
 pub fn timespec(duration: Duration) -> Timespec {

@@ -17,7 +17,7 @@ use shoal_plan::limits::MESSAGE_BYTES;
 
 use crate::control::{EventFd, HeartbeatThread};
 use crate::diagnose::crash_report::Leases;
-use crate::diagnose::recorder::{Recorder, Slot};
+use crate::diagnose::recorder::{self, Recorder, Slot};
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
 use crate::shm::{Doorbell, Futex, Node, Withdrawal};
@@ -327,6 +327,10 @@ impl SharedMemory for RealFabric {
         Node::observe(at)
     }
 
+    fn book_link(&mut self, time: Duration, most: Duration) -> Duration {
+        self.node.node_memory().book_link(recorder::now(), time, most)
+    }
+
     fn expose(&mut self, from: At<Region>) -> Option<ExposedBuffer> {
         self.node.expose(from)
     }
@@ -441,8 +445,8 @@ impl Transport<Region> for RealFabric {
         Some(event)
     }
 
-    fn hold_bulk(&mut self) {
-        self.network.hold_bulk();
+    fn limit_bulk(&mut self, bytes: usize) {
+        self.network.limit_bulk(bytes);
     }
 
     #[inline]

@@ -28,20 +28,6 @@ pub const LONG_HOP: Duration = Duration::from_micros(300);
 /// How long a waiter then yields before a short sleep. It covers a barrier inside the node.
 pub const WAKEFUL_TIME: Duration = Duration::from_micros(100);
 
-/// How long a small call may hold up the bulk work beside it at first. It covers a barrier inside the node.
-pub const SHIFT_DELAY: Duration = Duration::from_micros(10);
-
-/// For how long the small call's waiter then takes up more bulk work. With the last slab, that is about a
-/// hop.
-pub const SHIFT_TIME: Duration = Duration::from_micros(30);
-
-/// How long the waiter then waits for the other ranks to finish their shifts. A call that takes longer has
-/// some other cause.
-pub const SHIFT_PAUSE: Duration = Duration::from_micros(200);
-
-/// After so many calls that ended before their shifts, a rank does some bulk work at once.
-pub const MISSED_SHIFTS: u32 = 4;
-
 /// The longest sleep between two looks at something that wakes nobody, such as a window's lock.
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -56,6 +42,11 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The service thread takes over pending work between half of this and all of it after the caller has left.
 pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
+
+/// That time grows by one part in this many of the time for which the caller keeps coming back sooner, which bounds
+/// what a late takeover can cost. Half of the longest is beyond the next tick of a clock of 250 Hz.
+pub const PATIENCE_ONE_IN: u32 = 8;
+pub const LONGEST_TAKEOVER_TIME: Duration = Duration::from_millis(10);
 
 /// A caller that hands work over twice in this time does not read the clock for the next so many times that it leaves.
 pub const FLURRY_TIME: Duration = Duration::from_micros(100);

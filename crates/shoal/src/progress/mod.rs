@@ -16,7 +16,6 @@ mod lock;
 mod membership;
 mod policy;
 mod service;
-mod shifts;
 mod standstill;
 mod state;
 #[cfg(test)]

@@ -120,6 +120,12 @@ impl Service {
         let has_sleepers = !state.parked.is_empty();
         let mut announced = None;
         state.alarm.go_stale();
+        let now = Instant::now();
+        if !has_sleepers && state.alarm.is_takeover_pending(now) {
+            // The caller will be back soon, and would lose its core for as long as this thread moved data.
+            state.look_around(now);
+            return Sleep::default();
+        }
         loop {
             let has_moved = self.drive(state);
             answer_questions(&mut state.engine, &mut state.queues);

@@ -18,7 +18,6 @@ use super::limits::{
     CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
 };
 use super::lock::Lock;
-use super::shifts::Shifts;
 use super::standstill::{self, Copies, Standstill};
 use super::warnings;
 use crate::control::ControlQueues;
@@ -53,7 +52,6 @@ pub struct State {
     /// The first hand-over since any thread last made a pass.
     pub(super) undriven_since: Option<Instant>,
     futex: Futex,
-    shifts: Shifts,
     idle_memory: IdleMemory,
 }
 
@@ -75,7 +73,6 @@ impl State {
             next_doubtful_wait: Timespec::default(),
             is_dozing: true,
             passes: 0,
-            shifts: Shifts::default(),
             idle_memory: IdleMemory::default(),
             next_round: Instant::now(),
             undriven_since: None,
@@ -90,16 +87,16 @@ impl State {
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
         self.undriven_since = None;
-        let holds_bulk = blocking.is_some() && self.holds_bulk();
         let has_moved =
-            if holds_bulk { self.engine.poll_small_lane(sources) } else { self.engine.poll(sources) };
+            if blocking.is_some() { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };
         if has_moved {
             // Thousands that wait for one rank, and stayed awake after each answer, would starve it.
             if self.engine.has_worked() {
                 self.backoff.renew();
             }
             self.wake_parked();
-        } else if holds_bulk {
+        } else if blocking.is_some() && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded()
+        {
             hint::spin_loop();
         } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
             self.short_sleep(lock);
@@ -110,14 +107,6 @@ impl State {
             self.round_if_due();
         }
         should_yield
-    }
-
-    /// On a shared core no [shift](super::shifts) is kept: the core is not this process's to leave idle.
-    #[inline]
-    fn holds_bulk(&mut self) -> bool {
-        let Some(is_on_network) = self.engine.overtaking() else { return false };
-        self.engine.config().machine.crowding == 1
-            && self.shifts.holds_bulk(self.engine.requests_made(), is_on_network, Instant::now())
     }
 
     #[inline]
@@ -197,11 +186,16 @@ impl State {
         self.next_round = self.alarm.housekeeping_timer.next_beat(now);
         self.undriven_since = None;
         self.expect_tick(now);
+        self.look_around(now);
+        self.alarm.put_off(now, LAST_LOOK_TIME);
+    }
+
+    /// Makes one pass over all sources, runs the timers and answers `shoal status`.
+    pub fn look_around(&mut self, now: Instant) {
         if self.engine.poll(Sources::All) || self.is_tick_due(now) {
             self.tick(now);
         }
         answer_questions(&mut self.engine, &mut self.queues);
-        self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
     /// A caller returns to its own work.

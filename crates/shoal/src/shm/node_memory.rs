@@ -11,6 +11,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
 
 use rustix::fs::fstat;
 use shoal_os::Region;
@@ -46,6 +47,8 @@ const FIELDS: usize = 6;
 
 /// Where the number of processes is, for readers from outside the job.
 const LOCALS_OFFSET: usize = 0;
+/// Where the time is until which the node's link is booked, in nanoseconds of the machine's monotonic clock.
+const LINK_OFFSET: usize = size_of::<u64>();
 const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 
 #[derive(Clone)]
@@ -79,6 +82,15 @@ impl NodeMemory {
 
     pub fn leases(&self) -> Leases {
         Leases::new(self.store.head.slice(LEASES_OFFSET, Leases::BYTES))
+    }
+
+    /// See [`SharedMemory::book_link`](shoal_engine::SharedMemory::book_link).
+    pub fn book_link(&self, now: Duration, time: Duration, most: Duration) -> Duration {
+        let ahead = |until_ns| (Duration::from_nanos(until_ns).saturating_sub(now) + time).min(most);
+        let book = |until_ns| (!time.is_zero()).then(|| (now + ahead(until_ns)).as_nanos() as u64);
+        let (Ok(before_ns) | Err(before_ns)) =
+            self.store.head.word(LINK_OFFSET).fetch_update(Relaxed, Relaxed, book);
+        ahead(before_ns)
     }
 
     pub fn slot(&self, owner: Local) -> Slot {

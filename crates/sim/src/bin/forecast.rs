@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use shoal_plan::{Call, Collective, Layout, Reduction, choose};
-use shoal_sim::forecast::{Hardware, Network, Record, Trial};
+use shoal_sim::forecast::{Hardware, Model, Network, Noise, Record, Trial};
 
 /// A trial of steps alone lasts as long as the cost model predicts for this many.
-const STEPS_ALONE: u64 = 20;
+const STEPS_ALONE: u32 = 20;
 
 /// Simulates the main job: the production plans and engine in every rank, on virtual time.
 #[derive(Parser)]
@@ -26,6 +26,27 @@ struct Options {
     /// Each node's link, each way
     #[arg(long, default_value_t = 100_000)]
     mbit: usize,
+    /// Let small messages pass the switch's queues
+    #[arg(long)]
+    priorities: bool,
+    /// How long each rank computes in each step
+    #[arg(long, default_value_t = 0)]
+    compute_us: u64,
+    /// By how many percent that varies either way
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(..=100))]
+    spread: u32,
+    /// What each rank then exchanges with each of four neighbours
+    #[arg(long, default_value_t = 0)]
+    halo_bytes: usize,
+    /// How many times a second each core is interrupted
+    #[arg(long, default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=1000))]
+    noise_hz: u32,
+    /// The mean length of an interruption
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u64).range(..=500))]
+    noise_us: u64,
+    /// Force an algorithm, as SHOAL_ALGORITHM does
+    #[arg(long)]
+    force: Option<String>,
     /// What each rank transposes
     #[arg(long, default_value_t = 48)]
     mib: usize,
@@ -79,7 +100,14 @@ fn allreduce(ordered: bool) -> Call {
 impl Options {
     fn hardware(&self) -> Hardware {
         let latency = Duration::from_micros(self.latency_us);
-        Hardware { network: self.network, latency, link_bytes_per_ms: 125 * self.mbit }
+        let noise = Noise { per_second: self.noise_hz, length: Duration::from_micros(self.noise_us) };
+        Hardware {
+            network: self.network,
+            latency,
+            link_bytes_per_ms: 125 * self.mbit,
+            has_priorities: self.priorities,
+            noise,
+        }
     }
 
     fn trial(&self, algorithms: Algorithms, part: Part) -> Trial {
@@ -87,7 +115,7 @@ impl Options {
         let layout = Arc::new(place(&self.layout));
         let radices = vec!["2"; layout.nodes().next_power_of_two().ilog2() as usize].join("x");
         let algorithm = match algorithms {
-            Algorithms::Shoal => None,
+            Algorithms::Shoal => self.force.clone(),
             Algorithms::Doubling => Some(format!("exchange:radix={radices},leaders=1")),
             Algorithms::Flat => Some("flat".to_owned()),
         };
@@ -100,14 +128,17 @@ impl Options {
             Part::Both => (Some(allreduce(false)), Some(transpose)),
         };
         let limit = if self.first_ms == 0 { Duration::MAX } else { Duration::from_millis(self.first_ms) };
-        Trial { layout, hardware: self.hardware(), algorithm, transpose, step, limit }
+        let computing = Duration::from_micros(self.compute_us);
+        let model = Model { computing, spread_percent: self.spread, halo_bytes: self.halo_bytes };
+        Trial { layout, hardware: self.hardware(), algorithm, transpose, step, model, limit }
     }
 
     fn forecast(&self, mut trial: Trial) -> String {
         let pick = |call| choose(&trial.layout, &call, &trial.hardware.machine(), trial.algorithm.as_deref());
         let (step, transpose) = (trial.step.clone().map(pick), trial.transpose.clone().map(pick));
         if let (Some(step), None) = (&step, &transpose) {
-            trial.limit = Duration::from_nanos(STEPS_ALONE * step.cost.time_ns as u64);
+            trial.limit =
+                STEPS_ALONE * (Duration::from_nanos(step.cost.time_ns as u64) + 2 * trial.model.computing);
         }
         let record = trial.run(self.threads);
         let step = step.map(|step| format!("{}, {} hops ({})", steps(&record), step.cost.hops, step.name));

@@ -222,7 +222,7 @@ impl<'a> NodeRun<'a> {
                 return self.counters.acquire(clock, runner, (&locals, strand, mark));
             }
             // A `Pace` may be honoured, so it must not deadlock, and it may be passed, so it must order nothing.
-            Step::Pace { local, strand, mark } => {
+            Step::Pace { local, strand, mark, .. } => {
                 return self.counters.wait(runner, (&(local..local + 1), strand, mark));
             }
             Step::Stamp { to, digest } => self.write(runner, to, vector::stamp(digest))?,

@@ -411,8 +411,8 @@ impl Transport<Memory> for Port {
         }
     }
 
-    fn hold_bulk(&mut self) {
-        self.channels.hold_bulk();
+    fn limit_bulk(&mut self, bytes: usize) {
+        self.channels.limit_bulk(bytes);
     }
 
     fn next_event(&mut self) -> Option<Event<Memory>> {

@@ -57,6 +57,9 @@ pub(super) const SHAPER_TIMER: Duration = Duration::from_micros(28);
 const COLLECT: Price = Price::new(1_500, 190);
 const DELIVER: Price = Price::new(3_200, 270);
 
+/// The payload of one frame on the wire.
+pub(super) const SEGMENT_BYTES: usize = 8_948;
+
 /// The kinds of network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Network {
@@ -64,6 +67,17 @@ pub enum Network {
     Switched,
     /// bench/testbed: the kernel's shaper, and a thread for each node that copies every packet in and out
     Testbed,
+    /// bench/testbed with `--direct`: a kernel bridge, where the sender's core does the work of both ends' TCP
+    Bridge,
+}
+
+/// What takes a core from its rank now and then: clock ticks, daemons and the library's own threads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Noise {
+    /// How often each core is interrupted, at random times. 0 for never.
+    pub per_second: u32,
+    /// The mean length of an interruption. The lengths are uniform, from zero to twice that.
+    pub length: Duration,
 }
 
 /// A cluster whose cores are those of the machine that the journal describes.
@@ -75,6 +89,10 @@ pub struct Hardware {
     pub latency: Duration,
     /// Each node's link, each way.
     pub link_bytes_per_ms: usize,
+    /// Whether the switch lets the small lane pass its queues.
+    pub has_priorities: bool,
+    /// The interruptions of each core.
+    pub noise: Noise,
 }
 
 impl Hardware {
@@ -92,7 +110,6 @@ impl Hardware {
 
     /// The most that the network stack hands over at once: whole segments, within 64 KiB or the testbed's 32.
     pub(super) fn packet_bytes(&self) -> usize {
-        const SEGMENT_BYTES: usize = 8_948;
         SEGMENT_BYTES * if self.network == Network::Testbed { 3 } else { 7 }
     }
 
@@ -110,12 +127,15 @@ impl Hardware {
         [COLLECT, DELIVER].map(|price| match self.network {
             Network::Testbed => price.of(bytes),
             Network::Switched if starts_frame => price.of(0),
-            Network::Switched => Duration::ZERO,
+            Network::Switched | Network::Bridge => Duration::ZERO,
         })
     }
 
     /// What TCP does for a packet that has come in, unless the interface has done it. The socket's owner pays.
     pub(super) fn stack_time(&self, starts_frame: bool) -> Duration {
+        if self.network == Network::Bridge {
+            return Duration::ZERO;
+        }
         DELIVER.of(0).saturating_sub(self.interface_times(0, starts_frame)[1])
     }
 }

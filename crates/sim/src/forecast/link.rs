@@ -12,6 +12,7 @@ use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::Hardware;
+use super::hardware::SEGMENT_BYTES;
 use super::port::Arrival;
 
 /// The headers of Ethernet, IP and TCP.
@@ -58,12 +59,13 @@ pub struct Link {
     waiting: [VecDeque<Box<Packet>>; 2],
     last_way: Way,
     port_free_at: Duration,
+    express_free_at: Duration,
 }
 
 impl Link {
     pub fn new(hardware: Hardware) -> Self {
-        let (outgoing, paid_until, waiting, port_free_at) = Default::default();
-        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at }
+        let (outgoing, paid_until, waiting, port_free_at, express_free_at) = Default::default();
+        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at, express_free_at }
     }
 
     pub fn enqueue(&mut self, packet: Box<Packet>) {
@@ -84,10 +86,17 @@ impl Link {
         }
     }
 
-    /// When a packet that reaches the switch now will have come in. The switch knows no lanes.
+    /// When a packet that reaches the switch now will have come in. With priorities, one of the small lane waits only
+    /// for its like, and for the frame that is on the wire.
     pub fn enter(&mut self, packet: &Packet, now: Duration) -> Duration {
-        self.port_free_at = self.port_free_at.max(now) + self.length(packet);
-        self.port_free_at
+        let (length, is_busy) = (self.length(packet), self.port_free_at > now);
+        self.port_free_at = self.port_free_at.max(now) + length;
+        if !self.hardware.has_priorities || packet.lane == Lane::Bulk {
+            return self.port_free_at;
+        }
+        let start = now + self.hardware.time_on_link(if is_busy { SEGMENT_BYTES / 2 } else { 0 });
+        self.express_free_at = self.express_free_at.max(start) + length;
+        self.express_free_at
     }
 
     pub fn receive(&mut self, packet: Box<Packet>) {

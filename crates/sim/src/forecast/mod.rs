@@ -3,7 +3,7 @@
 //!
 //! Where the [`fabric`](crate::fabric) carries real bytes through faults, this carries no bytes through none, and so
 //! reaches 32,768 ranks. Every rank has a core. Its work costs what the [`Hardware`] says, links are limited both ways,
-//! and the switch's queues are first in, first out.
+//! and the switch may have priorities. Cores are interrupted at random.
 //!
 //! Nothing that a node does can affect another in less than a packet's flight. So all nodes run that far by themselves,
 //! on several threads, and then trade packets (Nicol, JACM 1993). The result does not depend on the number of threads.
@@ -24,10 +24,11 @@ use std::time::Duration;
 use shoal_engine::{Engine, Group, JobConfig};
 use shoal_plan::{Call, Layout};
 
-pub use self::hardware::{Hardware, Network};
+pub use self::hardware::{Hardware, Network, Noise};
 use self::link::Packet;
 use self::node::{Happening, Node};
 use self::port::Port;
+pub use self::rank::Model;
 use self::rank::{Rank, TICK};
 pub use self::record::Record;
 use crate::Setup;
@@ -45,6 +46,8 @@ pub struct Trial {
     pub transpose: Option<Call>,
     /// A small call that is made again and again meanwhile.
     pub step: Option<Call>,
+    /// What each step does before that call.
+    pub model: Model,
     /// When the trial ends at the latest.
     pub limit: Duration,
 }

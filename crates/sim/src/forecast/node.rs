@@ -58,6 +58,8 @@ pub struct Node {
     pub departed: Vec<(Duration, Box<Packet>)>,
     /// The payload that its ranks have read on the bulk lane.
     pub bulk_bytes: usize,
+    /// The ranks' own book of what they have given the link.
+    pub link_booked_until: Duration,
     link: Link,
     link_free_at: Option<Duration>,
     is_interface_busy: bool,
@@ -75,6 +77,7 @@ impl Node {
             cores: (0..locals).map(|_| Core::default()).collect(),
             departed: Vec::new(),
             bulk_bytes: 0,
+            link_booked_until: Duration::ZERO,
             link: Link::new(hardware),
             link_free_at: None,
             is_interface_busy: false,

@@ -1,6 +1,7 @@
 //! The forecast's fabric. Memory holds counters and nothing else, and work only moves a clock.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use shoal_plan::Lane;
 use shoal_plan::limits::{COUNTER_STRIDE_BYTES, MESSAGE_BYTES, SHARED_BYTES, exposed_buffer_offset};
 
 use super::hardware::{
-    COLD_CHECKSUM, COPY, JITTER_PERCENT, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
+    COLD_CHECKSUM, COPY, JITTER_PERCENT, Noise, PASS, POLL, READ, SIGNAL, TOUCH, WARM_CHECKSUM, WRITE,
 };
 use super::link::Packet;
 use super::node::{Happening, Node};
@@ -38,6 +39,9 @@ pub struct Port {
     observed: Vec<(usize, Duration)>,
     /// What that pass has read from sockets.
     read_bytes: usize,
+    /// How much it may read before it leaves the bulk lane alone.
+    bulk_limit_bytes: usize,
+    next_interruption: Duration,
 }
 
 impl Port {
@@ -53,21 +57,61 @@ impl Port {
             lines_per_space,
             observed: Vec::new(),
             read_bytes: 0,
+            bulk_limit_bytes: TURN_BYTES,
+            next_interruption: Duration::ZERO,
         }
     }
 
     pub fn begin_turn(&mut self) {
         self.clock = self.node.borrow().cores[self.local].clock;
+        self.suffer_noise();
     }
 
-    /// A rank that has got no further waits for a frame, or for the counters that held it up.
-    pub fn end_turn(&mut self, is_stuck: bool) {
+    /// The program computes for about `time`.
+    pub fn compute(&mut self, time: Duration, spread_percent: u32) {
+        self.clock += time * self.rng.u32(1000 - 10 * spread_percent..=1000 + 10 * spread_percent) / 1000;
+        while let Some(interruption) = self.take_interruption() {
+            self.clock += interruption.end - interruption.start;
+        }
+    }
+
+    /// A rank that was idle loses only what is left of an interruption.
+    fn suffer_noise(&mut self) {
+        while let Some(interruption) = self.take_interruption() {
+            self.clock = self.clock.max(interruption.end);
+        }
+    }
+
+    /// The next interruption, if it has begun by now.
+    fn take_interruption(&mut self) -> Option<Range<Duration>> {
+        let (Noise { per_second, length }, start) =
+            (self.node.borrow().hardware.noise, self.next_interruption);
+        if per_second == 0 || start > self.clock {
+            return None;
+        }
+        self.next_interruption += Duration::from_secs_f64((1.0 - self.rng.f64()).ln().abs()) / per_second;
+        // The first only draws the time of the second.
+        Some(start..if start.is_zero() { start } else { start + length.mul_f64(2.0 * self.rng.f64()) })
+    }
+
+    /// The rank goes on at once.
+    pub fn end_turn(&mut self) {
         let node = &mut *self.node.borrow_mut();
         node.cores[self.local].clock = self.clock;
-        if is_stuck && node.cores[self.local].inbox.iter().all(|lane| lane.is_empty()) {
-            self.observed.iter().for_each(|&(line, seen_at)| node.watch(self.local, line, seen_at));
-        } else {
-            node.wake(self.local, self.clock);
+        node.wake(self.local, self.clock);
+    }
+
+    /// The rank has got no further. It waits for a frame, for the counters that held it up, or until `timeout`.
+    pub fn end_turn_stuck(&mut self, timeout: Option<Duration>) {
+        let node = &mut *self.node.borrow_mut();
+        node.cores[self.local].clock = self.clock;
+        let [small, bulk] = &node.cores[self.local].inbox;
+        if !small.is_empty() || !bulk.is_empty() && self.bulk_limit_bytes > 0 {
+            return node.wake(self.local, self.clock);
+        }
+        self.observed.iter().for_each(|&(line, seen_at)| node.watch(self.local, line, seen_at));
+        if let Some(timeout) = timeout {
+            node.wake(self.local, timeout);
         }
     }
 
@@ -110,7 +154,7 @@ impl Port {
     /// The small lane comes first.
     fn next_packet(&mut self) -> Option<Box<Packet>> {
         let [small, bulk] = &mut self.node.borrow_mut().cores[self.local].inbox;
-        small.pop_front().or_else(|| (self.read_bytes < TURN_BYTES).then(|| bulk.pop_front())?)
+        small.pop_front().or_else(|| (self.read_bytes < self.bulk_limit_bytes).then(|| bulk.pop_front())?)
     }
 
     fn read_socket(&mut self, packet: &Packet) {
@@ -180,6 +224,15 @@ impl SharedMemory for Port {
         self.node.borrow().observe(self.line(at), self.clock)
     }
 
+    fn book_link(&mut self, time: Duration, most: Duration) -> Duration {
+        let booked_until = &mut self.node.borrow_mut().link_booked_until;
+        let ahead = (booked_until.saturating_sub(self.clock) + time).min(most);
+        if !time.is_zero() {
+            *booked_until = self.clock + ahead;
+        }
+        ahead
+    }
+
     /// Ranks may not read each other's memory here, so every byte takes the slower way.
     fn expose(&mut self, _: At<Memory>) -> Option<ExposedBuffer> {
         None
@@ -210,8 +263,12 @@ impl Transport<Memory> for Port {
 
     fn gather(&mut self, _: Sources) {
         self.clock += PASS;
-        self.read_bytes = 0;
+        (self.read_bytes, self.bulk_limit_bytes) = (0, TURN_BYTES);
         self.observed.clear();
+    }
+
+    fn limit_bulk(&mut self, bytes: usize) {
+        self.bulk_limit_bytes = bytes;
     }
 
     fn next_event(&mut self) -> Option<Arrival> {

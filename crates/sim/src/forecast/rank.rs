@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_engine::{Control, Engine, Invocation, Request, Sources};
+use shoal_engine::{Buffer, Control, Engine, Invocation, Request, SendMode, Sources};
 use shoal_plan::Call;
 
 use super::port::{Memory, Port};
@@ -14,10 +14,32 @@ pub const TICK: Duration = Duration::from_millis(20);
 /// How far a rank may work ahead of its node in one turn, blind to what arrives meanwhile.
 const TURN: Duration = Duration::from_micros(1);
 
+/// What a step does before its collective.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Model {
+    /// How long a rank computes.
+    pub computing: Duration,
+    /// By how much that varies either way, from rank to rank and from step to step. At most 100.
+    pub spread_percent: u32,
+    /// What it then exchanges with each of four neighbours. 0 for no halo.
+    pub halo_bytes: usize,
+}
+
+/// Where a rank is in its step.
+enum Phase {
+    /// The trial has no steps.
+    Idle,
+    Computing,
+    Halo(Vec<Request>),
+    Collective(Request),
+}
+
 pub struct Rank {
     engine: Engine<Port>,
     transpose: Option<Request>,
-    step: Option<(Call, Request)>,
+    step: Option<Call>,
+    model: Model,
+    phase: Phase,
     steps: usize,
     step_began: Duration,
     tick_due: Duration,
@@ -26,9 +48,14 @@ pub struct Rank {
 impl Rank {
     pub fn new(mut engine: Engine<Port>, trial: &Trial) -> Self {
         let transpose = trial.transpose.clone().map(|call| start(&mut engine, call));
-        let step = trial.step.clone().map(|call| (call.clone(), start(&mut engine, call)));
-        engine.fabric().end_turn(false);
-        Self { engine, transpose, step, steps: 0, step_began: Duration::ZERO, tick_due: Duration::ZERO }
+        let (step, model, [step_began, tick_due]) = (trial.step.clone(), trial.model, [Duration::ZERO; 2]);
+        let mut rank =
+            Self { engine, transpose, step, model, phase: Phase::Idle, steps: 0, step_began, tick_due };
+        if rank.step.is_some() {
+            rank.phase = rank.compute();
+        }
+        rank.engine.fabric().end_turn();
+        rank
     }
 
     pub fn turn(&mut self, record: &mut Record) {
@@ -38,28 +65,69 @@ impl Rank {
             self.tick_due += TICK;
             self.engine.tick();
         }
-        let mut moved = true;
-        while moved && self.now() < began + TURN {
-            self.engine.insist(self.step.clone().map(|(_, request)| request).or(self.transpose));
-            moved = self.engine.progress(Sources::All) | self.collect(record);
+        if let Phase::Computing = self.phase {
+            self.phase = if self.model.halo_bytes > 0 { self.start_halo() } else { self.start_collective() };
         }
-        self.engine.fabric().end_turn(!moved);
+        while self.now() < began + TURN {
+            let awaited = match &self.phase {
+                Phase::Idle => self.transpose,
+                Phase::Computing => break,
+                Phase::Halo(requests) => requests.first().copied(),
+                Phase::Collective(request) => Some(*request),
+            };
+            self.engine.insist(awaited);
+            if !(self.engine.poll_blocked(Sources::Network) | self.collect(record)) {
+                let timeout = self.engine.bulk_held_until();
+                return self.engine.fabric().end_turn_stuck(timeout);
+            }
+        }
+        self.engine.fabric().end_turn();
     }
 
-    /// Notes the calls that have ended. A step is followed by the next at once, and then this returns true.
+    /// Notes the calls that have ended. Returns whether the step has gone on to its next phase.
     fn collect(&mut self, record: &mut Record) -> bool {
         let now = self.now();
         if self.transpose.take_if(|request| has_ended(&mut self.engine, *request)).is_some() {
             record.note_transpose(now);
         }
-        let Some((call, _)) = self.step.clone().filter(|&(_, request)| has_ended(&mut self.engine, request))
-        else {
-            return false;
+        if let Phase::Halo(requests) = &mut self.phase {
+            requests.retain(|&request| !has_ended(&mut self.engine, request));
+        }
+        self.phase = match self.phase {
+            Phase::Halo(ref requests) if requests.is_empty() => self.start_collective(),
+            Phase::Collective(request) if has_ended(&mut self.engine, request) => {
+                record.note_step(self.steps, self.step_began..now);
+                (self.steps, self.step_began) = (self.steps + 1, now);
+                self.compute()
+            }
+            _ => return false,
         };
-        record.note_step(self.steps, self.step_began..now);
-        (self.steps, self.step_began) = (self.steps + 1, now);
-        self.step = Some((call.clone(), start(&mut self.engine, call)));
         true
+    }
+
+    fn compute(&mut self) -> Phase {
+        self.engine.fabric().compute(self.model.computing, self.model.spread_percent);
+        Phase::Computing
+    }
+
+    /// The ranks lie on a spiral of about square shape. Sides 0 and 1 face each other, as do 2 and 3.
+    fn start_halo(&mut self) -> Phase {
+        let (engine, bytes) = (&mut self.engine, self.model.halo_bytes);
+        let world = engine.world().expect("there are no spares");
+        let (rank, size) = (engine.rank(world), engine.config().nodes.len());
+        let neighbours = [size - 1, 1, size - size.isqrt(), size.isqrt()].map(|shift| (rank + shift) % size);
+        let (buffer, mut requests) = (|| Buffer { memory: Memory::default(), bytes }, Vec::new());
+        for (side, from) in (0..).zip(neighbours) {
+            requests.push(engine.receive(world, Some(from), Some(side ^ 1), buffer()));
+        }
+        for (side, to) in (0..).zip(neighbours) {
+            requests.push(engine.send(world, to, side, buffer(), SendMode::Standard));
+        }
+        Phase::Halo(requests)
+    }
+
+    fn start_collective(&mut self) -> Phase {
+        Phase::Collective(start(&mut self.engine, self.step.clone().expect("the trial has steps")))
     }
 
     fn now(&mut self) -> Duration {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_plan::{Call, Collective, Layout, Machine, Reduction, choose};
-use shoal_sim::forecast::{Hardware, Network, Trial};
+use shoal_sim::forecast::{Hardware, Model, Network, Noise, Trial};
 
 const MIN: Call = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
 
@@ -13,7 +13,13 @@ fn transpose(bytes: usize) -> Call {
 }
 
 fn switched(link_bytes_per_ms: usize) -> Hardware {
-    Hardware { network: Network::Switched, latency: Duration::from_micros(50), link_bytes_per_ms }
+    Hardware {
+        network: Network::Switched,
+        latency: Duration::from_micros(50),
+        link_bytes_per_ms,
+        has_priorities: false,
+        noise: Noise::default(),
+    }
 }
 
 fn main_cluster() -> Hardware {
@@ -22,7 +28,15 @@ fn main_cluster() -> Hardware {
 
 fn trial(sizes: &[usize], hardware: Hardware, transpose: Option<Call>, step: Option<Call>) -> Trial {
     let layout = Arc::new(Layout::block(sizes));
-    Trial { layout, hardware, algorithm: None, transpose, step, limit: Duration::from_secs(1) }
+    Trial {
+        layout,
+        hardware,
+        algorithm: None,
+        transpose,
+        step,
+        model: Model::default(),
+        limit: Duration::from_secs(1),
+    }
 }
 
 #[test]
@@ -42,12 +56,25 @@ fn every_byte_crosses_and_no_link_exceeds_its_rate() {
 }
 
 #[test]
-fn a_shaper_s_burst_moves_the_queue_to_where_steps_cannot_pass_it() {
+fn a_paced_sender_keeps_a_shaper_s_burst_out_of_the_switch_s_queue() {
     let step = |network| {
         let hardware = Hardware { network, ..switched(125_000) };
         trial(&[2; 6], hardware, Some(transpose(512 << 10)), Some(MIN)).run(1).mean_step().unwrap()
     };
-    assert!(step(Network::Testbed) > step(Network::Switched) * 5 / 4);
+    assert!(step(Network::Testbed) < step(Network::Switched) * 5 / 4);
+}
+
+#[test]
+fn a_step_that_computes_hardly_notices_a_transpose_that_fills_the_link() {
+    let (block_bytes, hardware) = (512 << 10, Hardware { has_priorities: true, ..switched(312_500) });
+    let model = Model { computing: Duration::from_micros(300), spread_percent: 5, halo_bytes: 64 };
+    let beside = Trial { model, ..trial(&[4; 5], hardware, Some(transpose(block_bytes)), Some(MIN)) };
+    let alone = Trial { transpose: None, limit: Duration::from_millis(20), ..beside.clone() }.run(1);
+    let beside = beside.run(1);
+    let [alone_step, step] = [&alone, &beside].map(|record| record.mean_step().unwrap());
+    assert!(step < alone_step * 115 / 100, "{step:?} against {alone_step:?}");
+    let least = Duration::from_millis(1) * (block_bytes * 4 * 16) as u32 / 312_500;
+    assert!(beside.transposed_at().unwrap() < least * 11 / 10, "{:?} for {least:?}", beside.transposed_at());
 }
 
 #[test]

@@ -358,7 +358,7 @@ fn an_await_of_a_signal_long_past_learns_exactly_what_that_signal_published() {
         writer.extend([Step::Signal { mark }, await_own(1, mark)]);
     }
     let echo: Vec<_> = (1..=MARKS).flat_map(|mark| [await_own(0, mark), Step::Signal { mark }]).collect();
-    let late = Step::Pace { local: 0, strand: 1, mark: MARKS };
+    let late = Step::Pace { local: 0, strand: 1, mark: MARKS, widening: 0 };
     for (mark, expected) in [(5, Ok(())), (4, Err(Rule::Race))] {
         let reader = vec![late.clone(), await_own(0, mark), copy(SCRATCH, OUTPUT, 32)];
         assert_eq!(verdict(&lone_allgather(), vec![vec![writer.clone(), echo.clone(), reader]]), expected);

@@ -356,9 +356,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.ready = ready;
     }
 
-    /// Leaves the bulk lane's connections until after the next `gather`.
-    pub fn hold_bulk(&mut self) {
-        self.turns.exhaust(Lane::Bulk);
+    /// Leaves the bulk lane's connections until after the next `gather`, once they have moved `bytes`.
+    pub fn limit_bulk(&mut self, bytes: usize) {
+        self.turns.limit(Lane::Bulk, bytes);
     }
 
     /// Sends the acknowledgements that no frame has carried since the last `gather`.

@@ -28,8 +28,8 @@ impl Turns {
         self.lanes.iter_mut().for_each(|line| line.spent_bytes = 0);
     }
 
-    pub fn exhaust(&mut self, lane: Lane) {
-        self.lanes[lane as usize].spent_bytes = TURN_BYTES;
+    pub fn limit(&mut self, lane: Lane, bytes: usize) {
+        self.lanes[lane as usize].spent_bytes = TURN_BYTES.saturating_sub(bytes);
     }
 
     pub fn join(&mut self, route: Route) {

@@ -126,8 +126,8 @@ impl Transport<Region> for TcpNetwork {
         self.channels.next_arrival().map(Event::from)
     }
 
-    fn hold_bulk(&mut self) {
-        self.channels.hold_bulk();
+    fn limit_bulk(&mut self, bytes: usize) {
+        self.channels.limit_bulk(bytes);
     }
 
     fn has_backlog(&self) -> bool {

@@ -25,7 +25,7 @@ use crate::algorithms::streamed::{LOCAL_STRANDS, Shape, Streamed};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one, cut};
 use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, STRANDS, TRANSPOSE_WINDOW_BYTES};
 use crate::machine::side_by_side_ns;
-use crate::stream::WIDEST_WINDOWS;
+use crate::stream::{WIDENINGS, WIDEST_WINDOWS, widened};
 use crate::{Algorithm, Candidate, Cost, Node, Problem, Rank, Space, Step, Strand};
 
 const SEND: usize = LOCAL_STRANDS;
@@ -192,13 +192,17 @@ impl Pairs {
             let ((tag, grant_tag), piece) = (self.tags(turn), self.piece(turn));
             let (number, window) =
                 (self.number(builder.node, builder.local, turn), self.schedule.window_pieces);
-            if let Some(oldest) = number.checked_sub(window) {
+            if number >= window {
                 if let Some(widest) = number.checked_sub(WIDEST_WINDOWS * window) {
                     let (local, strand, mark) = self.arrival(widest);
                     steps.push(await_one(local, strand, mark));
                 }
-                let (local, strand, mark) = self.arrival(oldest);
-                steps.push(Step::Pace { local, strand, mark });
+                for widening in WIDENINGS {
+                    if let Some(old) = number.checked_sub(widened(window, widening)) {
+                        let (local, strand, mark) = self.arrival(old);
+                        steps.push(Step::Pace { local, strand, mark, widening });
+                    }
+                }
                 steps.push(Step::Send { to: from, tag: grant_tag, from: Space::Shared.at(0), bytes: 0 });
             }
             let to = Space::Output.at(from * builder.call.bytes + piece.start);

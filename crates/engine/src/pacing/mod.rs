@@ -1,0 +1,283 @@
+//! Large collectives in the background of a program's steps.
+//!
+//! Every core has a rank, and every step waits for the slowest. But each rank is idle while a step's messages are on
+//! their way. So a rank that waits for something else does its bulk work in slices that [fit into that wait](waits), and
+//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait.
+//!
+//! None of this orders anything, and [`Engine::progress`] ignores it. So a wrong prediction costs only time.
+
+mod limits;
+mod waits;
+
+use std::time::Duration;
+
+use shoal_plan::{Lane, Machine, Step};
+
+use self::limits::{
+    BOOKED_PER_MILLE, CREDIT_WRITES, DRY_WRITES, FRAMING_BYTES, LEAD_WRITES, LONGEST_GAP_NS, PASS_BYTES,
+    URGENT_FRAME_BYTES,
+};
+pub(crate) use self::waits::Stage;
+use self::waits::{Room, Waits};
+use crate::limits::SLICE_BYTES;
+use crate::worker::Worker;
+use crate::{Engine, Fabric, Request, Sources};
+
+/// What a process knows of its steps, and what the present pass may do for large collectives.
+#[derive(Default)]
+pub(crate) struct Pacing {
+    /// A large collective that was running when it was last tried.
+    pub background: Option<Request>,
+    pub allowance: Allowance,
+    /// How many half windows of credit are added to cover the time for which the program computes.
+    pub widening: usize,
+    /// What has been sent to other nodes, less what has been booked on the link.
+    unbooked_bytes: isize,
+    /// The size of the last large frame that was to be sent. The next read is taken to be as long.
+    frame_bytes: usize,
+    held_until_ns: Option<u64>,
+    speed: Speed,
+    waits: Waits,
+}
+
+/// How fast the latest slices went. What start-up measures is no guide, since that data is in the cache.
+struct Speed {
+    ps_per_byte: u64,
+}
+
+impl Default for Speed {
+    fn default() -> Self {
+        Self { ps_per_byte: 500 }
+    }
+}
+
+impl Speed {
+    fn add(&mut self, bytes: usize, time_ns: u64) {
+        // A shorter slice is mostly the cost of a pass.
+        if bytes >= SLICE_BYTES / 2 {
+            let sample = (1000 * time_ns / bytes as u64).min(2 * self.ps_per_byte);
+            self.ps_per_byte = ((7 * self.ps_per_byte + sample) / 8).max(10);
+        }
+    }
+
+    fn time_ns(&self, bytes: usize) -> u64 {
+        bytes as u64 * self.ps_per_byte / 1000
+    }
+
+    fn bytes_in(&self, time_ns: u64) -> usize {
+        (1000 * time_ns / self.ps_per_byte) as usize
+    }
+}
+
+/// The limits of one pass, in [bytes of work](Step::work_bytes), and what it has met. The default has no limits.
+pub(crate) struct Allowance {
+    /// The largest step that would end in time.
+    step_bytes: usize,
+    /// No step starts once this much has been spent.
+    pass_bytes: usize,
+    spent_bytes: usize,
+    /// How much may be read from the bulk lane's connections, if that is limited.
+    pub read_bytes: Option<usize>,
+    /// How far ahead the link may be booked.
+    lead_ns: u64,
+    /// Whether anything has been left for lack of time.
+    is_exceeded: bool,
+    /// If a send has been left because the link is booked too far ahead: by how much.
+    overbooked_ns: Option<u64>,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self {
+            step_bytes: usize::MAX,
+            pass_bytes: usize::MAX,
+            spent_bytes: 0,
+            read_bytes: None,
+            lead_ns: u64::MAX,
+            is_exceeded: false,
+            overbooked_ns: None,
+        }
+    }
+}
+
+impl Allowance {
+    #[inline]
+    pub fn is_spent(&self) -> bool {
+        self.spent_bytes >= self.pass_bytes
+    }
+
+    /// Whether there is time for a step.
+    #[inline]
+    pub fn admits(&mut self, step: &Step) -> bool {
+        let is_urgent = matches!(*step, Step::Send { bytes, .. } if bytes <= URGENT_FRAME_BYTES);
+        let fits = is_urgent || step.work_bytes() <= self.step_bytes;
+        self.is_exceeded |= !fits;
+        fits
+    }
+
+    #[inline]
+    pub fn spend(&mut self, bytes: usize) {
+        self.spent_bytes = self.spent_bytes.wrapping_add(bytes);
+    }
+}
+
+impl Pacing {
+    /// A frame with `bytes` of payload has left for another node.
+    #[inline(always)]
+    pub fn note_sent(&mut self, bytes: usize) {
+        if self.background.is_some() {
+            self.unbooked_bytes += (bytes + FRAMING_BYTES) as isize;
+        }
+    }
+
+    /// Whether the link would run dry without a frame of `bytes`. If so, the caller must send it. It is booked before
+    /// it is written, or all the node's ranks would fill the same gap.
+    pub fn may_send(&mut self, fabric: &mut impl Fabric, machine: &Machine, bytes: usize) -> bool {
+        self.frame_bytes = bytes;
+        let excess_ns = self.book(fabric, machine, 0).saturating_sub(self.allowance.lead_ns);
+        if excess_ns > 0 {
+            self.allowance.overbooked_ns = Some(excess_ns);
+            return false;
+        }
+        self.book(fabric, machine, bytes);
+        true
+    }
+
+    /// Books what has been sent, and `coming_bytes` more. Returns how many nanoseconds ahead the link is then booked.
+    fn book(&mut self, fabric: &mut impl Fabric, machine: &Machine, coming_bytes: usize) -> u64 {
+        let sent_bytes = std::mem::replace(&mut self.unbooked_bytes, -(coming_bytes as isize));
+        let time_ns = machine.link_ns(coming_bytes.saturating_add_signed(sent_bytes)) as u64;
+        let [time, most] = [time_ns * 1000 / BOOKED_PER_MILLE, 2 * LONGEST_GAP_NS].map(Duration::from_nanos);
+        fabric.book_link(time, most).as_nanos() as u64
+    }
+
+    /// How far ahead the link must be booked to stay busy until this rank can send again.
+    fn lead_ns(&self) -> u64 {
+        self.waits.coming_absence_ns() + LEAD_WRITES * self.speed.time_ns(self.frame_bytes)
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Like [`poll`](Self::poll), for a caller that is blocked. If that waits for something short, large collectives
+    /// get only as much of its time as it has to spare.
+    #[inline]
+    pub fn poll_blocked(&mut self, sources: Sources) -> bool {
+        match self.worker.pacing.background {
+            None => self.poll_freely(sources),
+            Some(_) => self.poll_in_wait(sources),
+        }
+    }
+
+    /// If the last [`poll_blocked`](Self::poll_blocked) held bulk work back: until when, by the fabric's clock, unless
+    /// the wait ends first.
+    #[inline]
+    pub fn bulk_held_until(&self) -> Option<Duration> {
+        self.worker.pacing.held_until_ns.map(Duration::from_nanos)
+    }
+
+    #[inline(never)]
+    fn poll_in_wait(&mut self, sources: Sources) -> bool {
+        self.worker.pacing.held_until_ns = None;
+        let Some(stage) = self.foreground() else { return self.poll_freely(sources) };
+        let (now_ns, shares_bulk_lane) = (self.now_ns(), self.awaits_long_messages());
+        let Worker { pacing, fabric, config, requests, .. } = &mut self.worker;
+        let write_ns = pacing.speed.time_ns(pacing.frame_bytes);
+        let mut room = pacing.waits.room(requests.next_serial, stage, write_ns / 2, now_ns);
+        // A link that is about to run dry is worth one slice of each wait, whether or not that fits.
+        if pacing.waits.is_before_first_slice()
+            && pacing.book(fabric, &config.machine, 0) < DRY_WRITES * write_ns
+        {
+            room = Room::Any;
+        }
+        let step_bytes = match room {
+            Room::Any => usize::MAX,
+            Room::Ns(time_ns) => pacing.speed.bytes_in(time_ns),
+        };
+        let may_read = pacing.frame_bytes <= URGENT_FRAME_BYTES || pacing.frame_bytes / 2 <= step_bytes;
+        let delay_ns = pacing.waits.longest_absence_ns() + CREDIT_WRITES * write_ns;
+        pacing.widening = config.machine.widening(delay_ns as usize);
+        let allowance = Allowance {
+            step_bytes,
+            pass_bytes: PASS_BYTES,
+            read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
+            lead_ns: if pacing.waits.is_stepping(now_ns) { pacing.lead_ns() } else { u64::MAX },
+            is_exceeded: !may_read,
+            ..Allowance::default()
+        };
+        let (has_moved, Allowance { is_exceeded, overbooked_ns, spent_bytes, .. }) =
+            self.poll_within(allowance, sources);
+        let time_ns = if spent_bytes > 0 { self.now_ns() - now_ns } else { 0 };
+        let Pacing { waits, speed, held_until_ns, .. } = &mut self.worker.pacing;
+        speed.add(spent_bytes, time_ns);
+        waits.note_work(time_ns);
+        if !has_moved && !is_exceeded {
+            waits.note_drained(now_ns);
+        }
+        let link_free_ns = overbooked_ns.map(|excess_ns| now_ns + excess_ns);
+        *held_until_ns = is_exceeded.then_some(waits.overdue_ns).into_iter().chain(link_free_ns).min();
+        has_moved
+    }
+
+    /// A pass outside a wait does all that is ready, but keeps to the link's rate while the program steps.
+    #[inline(never)]
+    pub(crate) fn poll_between_waits(&mut self, sources: Sources) -> bool {
+        if !self.has_background() || !self.worker.pacing.waits.is_stepping(self.now_ns()) {
+            return self.poll_freely(sources);
+        }
+        let allowance = match sources {
+            // Housekeeping leaves the bulk work to the steps' waits.
+            Sources::All => Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() },
+            _ => Allowance { lead_ns: self.worker.pacing.lead_ns(), ..Allowance::default() },
+        };
+        self.poll_within(allowance, sources).0
+    }
+
+    /// Returns whether anything moved, and what became of the allowance.
+    fn poll_within(&mut self, allowance: Allowance, sources: Sources) -> (bool, Allowance) {
+        self.worker.pacing.allowance = allowance;
+        let has_moved = self.poll_freely(sources);
+        let worker = &mut self.worker;
+        if worker.pacing.unbooked_bytes > 0 {
+            worker.pacing.book(&mut worker.fabric, &worker.config.machine, 0);
+        }
+        (has_moved, std::mem::take(&mut worker.pacing.allowance))
+    }
+
+    fn has_background(&mut self) -> bool {
+        let (pacing, requests) = (&mut self.worker.pacing, &self.worker.requests);
+        if pacing.background.take_if(|request| requests.pending_in(*request).is_none()).is_some() {
+            (pacing.held_until_ns, pacing.unbooked_bytes) = (None, 0);
+        }
+        // A shared core is not this process's to leave idle.
+        pacing.background.is_some() && self.worker.config.machine.crowding == 1
+    }
+
+    /// What the caller waits for, unless that is a large collective or none is running.
+    fn foreground(&mut self) -> Option<Stage> {
+        if !self.has_background() || self.worker.requests.pending < 2 {
+            return None;
+        }
+        // The caller insists on one request at a time, and may not have noticed yet that it has ended.
+        let (awaited, mut stage, mut bulk_calls) = (self.worker.requests.insisted, Stage::Messages, 0);
+        for comm in self.active_comms.active(&self.comms) {
+            if awaited.is_some_and(|request| comm.collectives.is_queued_on(Lane::Bulk, request)) {
+                return None;
+            }
+            bulk_calls += comm.collectives.queued_on(Lane::Bulk);
+            stage = comm.collectives.small_stage().unwrap_or(stage);
+        }
+        let is_part = self.worker.requests.is_part_of(self.worker.pacing.background?, awaited);
+        (self.worker.requests.pending > bulk_calls && !is_part).then_some(stage)
+    }
+
+    /// Whether the caller may be waiting for messages that share the bulk lane's connections.
+    fn awaits_long_messages(&self) -> bool {
+        let awaited = self.worker.requests.insisted.and_then(|it| self.worker.requests.comm_of(it));
+        let comm = awaited.and_then(|id| self.comms.get(&id));
+        comm.is_some_and(|comm| comm.incoming.has_transfers() || comm.outgoing.is_streaming())
+    }
+
+    fn now_ns(&self) -> u64 {
+        self.worker.fabric.now().as_nanos() as u64
+    }
+}

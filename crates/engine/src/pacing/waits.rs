@@ -1,0 +1,237 @@
+//! Predicts how long a rank will be idle, from the waits of its earlier steps.
+//!
+//! A *wait* is one blocking call. It passes through [stages](Stage), and the rank is needed at the end of each. Models
+//! repeat their steps, so a stage lasts about as long as it did the last few times:
+//!
+//! ```text
+//! | the least that it usually takes | until it is overdue | for as long as it lasts
+//! | slices that will end in time    | no bulk work        | any slice
+//! ```
+//!
+//! A rank whose waits are too short for its bulk work begins each with a *shift*, in which any slice may start. All
+//! ranks then lose the same part of the step, and not each another part.
+
+use super::limits::{
+    CAUTION_PERCENT, FITTED_ONE_IN, HARMLESS_NS, LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS,
+    SHIFT_PERCENT, WAITS_BEFORE_SHIFTS,
+};
+
+/// What a blocked rank waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Stage {
+    /// Messages, such as a halo's.
+    #[default]
+    Messages,
+    /// Ranks of its node, whose values it has to send on. The number is that of the step in a small collective's plan.
+    Gathering(usize),
+    /// Other nodes, or the ranks that deal with them.
+    Awaiting(usize),
+}
+
+/// How long a slice may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Room {
+    Ns(u64),
+    Any,
+}
+
+/// A running mean and mean deviation, as TCP keeps of its round trips.
+#[derive(Clone, Copy, Default)]
+struct Estimate {
+    mean_ns: u64,
+    deviation_ns: u64,
+}
+
+impl Estimate {
+    fn add(&mut self, sample_ns: u64) {
+        // One stall says little about the next step.
+        let sample_ns = sample_ns.min(2 * self.mean_ns + 50_000).min(LONGEST_GAP_NS);
+        self.deviation_ns = (7 * self.deviation_ns + sample_ns.abs_diff(self.mean_ns)) / 8;
+        self.mean_ns = (7 * self.mean_ns + sample_ns) / 8;
+    }
+}
+
+/// Estimates for the keys that were used last.
+struct History<K>(Vec<(K, Estimate)>);
+
+impl<K> Default for History<K> {
+    fn default() -> Self {
+        Self(Vec::new())
+    }
+}
+
+impl<K: PartialEq> History<K> {
+    fn of(&mut self, key: K) -> &mut Estimate {
+        let index = self.0.iter().position(|(known, _)| *known == key).unwrap_or_else(|| {
+            self.0.truncate(REMEMBERED_WAITS - 1);
+            self.0.push((key, Estimate::default()));
+            self.0.len() - 1
+        });
+        self.0[..=index].rotate_right(1);
+        &mut self.0[0].1
+    }
+}
+
+/// Tells the waits of a step apart: how many requests were made for this one, and for the one before.
+type Site = [u64; 2];
+
+#[derive(Default)]
+pub(super) struct Waits {
+    stages: History<(Site, Stage)>,
+    /// From the end of a wait to the start of the next.
+    absences: History<Site>,
+    coming_absence_ns: u64,
+    longest_absence_ns: u64,
+
+    /// How many requests had been made when the present wait began.
+    requests: u64,
+    site: Site,
+    began_ns: u64,
+    last_pass_ns: u64,
+    stage: Stage,
+    stage_began_ns: u64,
+    expected: Estimate,
+    /// When the present stage will have lasted so long that its end can no longer be predicted.
+    pub overdue_ns: u64,
+    /// Whether the last pass could start only slices that fit.
+    is_fitting: bool,
+    /// The time that bulk work has had of the present wait.
+    worked_ns: u64,
+
+    /// How many waits have begun since one last had time for all the bulk work.
+    waits_behind: u64,
+    /// The time that has passed, and how much bulk work has fitted into it. Both fade with each wait.
+    recent_ns: u64,
+    fitted_ns: u64,
+    is_shift_due: bool,
+    shift_end_ns: u64,
+}
+
+impl Waits {
+    /// Notes a pass of a blocked rank that has made so many `requests`. A usual slice takes `slice_ns`.
+    pub fn room(&mut self, requests: u64, stage: Stage, slice_ns: u64, now_ns: u64) -> Room {
+        if (requests, stage) != (self.requests, self.stage) {
+            self.stages.of((self.site, self.stage)).add(self.last_pass_ns - self.stage_began_ns);
+            if requests != self.requests {
+                self.begin_wait(requests, now_ns);
+            }
+            (self.stage, self.stage_began_ns) = (stage, now_ns);
+            self.expected = *self.stages.of((self.site, stage));
+        }
+        self.last_pass_ns = now_ns;
+        if self.is_shift_due && !self.is_gathering() {
+            let since_ns = (now_ns - self.shift_end_ns).min(LONGEST_GAP_NS);
+            (self.is_shift_due, self.shift_end_ns) = (false, now_ns + 1 + since_ns * SHIFT_PERCENT / 100);
+        }
+        let Estimate { mean_ns, deviation_ns } = self.expected;
+        let usual_end_ns = self.stage_began_ns + mean_ns;
+        self.overdue_ns = usual_end_ns + 2 * deviation_ns + OVERDUE_SLICES * slice_ns;
+        self.is_fitting = (self.shift_end_ns..self.overdue_ns).contains(&now_ns);
+        let left_ns = usual_end_ns.saturating_sub(now_ns + deviation_ns * CAUTION_PERCENT / 100);
+        if self.is_fitting { Room::Ns(left_ns + HARMLESS_NS) } else { Room::Any }
+    }
+
+    fn begin_wait(&mut self, requests: u64, now_ns: u64) {
+        self.absences.of(self.site).add(now_ns - self.last_pass_ns);
+        self.site = [requests - self.requests, self.site[0]];
+        self.coming_absence_ns = self.absences.of(self.site).mean_ns;
+        self.longest_absence_ns = self.coming_absence_ns.max(faded(self.longest_absence_ns));
+        self.recent_ns = faded(self.recent_ns) + (now_ns - self.began_ns).min(LONGEST_GAP_NS);
+        self.fitted_ns = faded(self.fitted_ns);
+        self.is_shift_due =
+            self.waits_behind >= WAITS_BEFORE_SHIFTS && self.fitted_ns < self.recent_ns / FITTED_ONE_IN;
+        self.shift_end_ns = self.shift_end_ns.clamp(self.began_ns, now_ns);
+        self.waits_behind += 1;
+        (self.requests, self.began_ns, self.worked_ns) = (requests, now_ns, 0);
+    }
+
+    fn is_gathering(&self) -> bool {
+        matches!(self.stage, Stage::Gathering(_))
+    }
+
+    /// Whether the rank has played its part, is in the first half of its wait, and has done no bulk work to speak of.
+    pub fn is_before_first_slice(&self) -> bool {
+        let is_early = self.last_pass_ns - self.stage_began_ns <= self.expected.mean_ns / 2;
+        !self.is_gathering() && is_early && self.worked_ns < 2 * HARMLESS_NS
+    }
+
+    /// The last pass has spent `time_ns` on bulk work.
+    pub fn note_work(&mut self, time_ns: u64) {
+        self.worked_ns += time_ns;
+        if self.is_fitting {
+            self.fitted_ns += time_ns;
+        }
+    }
+
+    /// The last pass has found no work, and has left none for lack of time.
+    pub fn note_drained(&mut self, now_ns: u64) {
+        self.shift_end_ns = self.shift_end_ns.min(now_ns);
+        if self.is_fitting {
+            self.waits_behind = 0;
+        }
+    }
+
+    pub fn is_stepping(&self, now_ns: u64) -> bool {
+        self.requests > 0 && now_ns < self.began_ns + LONGEST_GAP_NS
+    }
+
+    /// For how long the program usually computes after the present wait. 0 while this rank has yet to send its part.
+    pub fn coming_absence_ns(&self) -> u64 {
+        if self.is_gathering() { 0 } else { self.coming_absence_ns }
+    }
+
+    /// The longest that the program usually computes between two waits.
+    pub fn longest_absence_ns(&self) -> u64 {
+        self.longest_absence_ns
+    }
+}
+
+fn faded(time_ns: u64) -> u64 {
+    time_ns - time_ns / 16
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE_NS: u64 = 30_000;
+    const STAGE: Stage = Stage::Awaiting(0);
+
+    /// A rank that has taken 100 steps with work left over, and is at the start of the next wait. Returns the time.
+    fn after_steps(waits: &mut Waits, wait_ns: u64, computing_ns: u64) -> u64 {
+        for step in 0..100 {
+            let start_ns = step * (wait_ns + computing_ns);
+            waits.room(step + 1, STAGE, SLICE_NS, start_ns);
+            waits.note_work(if wait_ns > SLICE_NS { wait_ns / 2 } else { 0 });
+            waits.room(step + 1, STAGE, SLICE_NS, start_ns + wait_ns);
+        }
+        100 * (wait_ns + computing_ns)
+    }
+
+    #[test]
+    fn slices_fill_a_wait_stop_before_its_usual_end_and_resume_once_it_is_overdue() {
+        let mut waits = Waits::default();
+        let start_ns = after_steps(&mut waits, 200_000, 300_000);
+        let mut room_after = |time_ns| waits.room(101, STAGE, SLICE_NS, start_ns + time_ns);
+        assert!(matches!(room_after(0), Room::Ns(200_000..=210_000)));
+        assert_eq!(room_after(200_000), Room::Ns(HARMLESS_NS));
+        assert_eq!(room_after(400_000), Room::Any);
+        assert!((299_000..=300_000).contains(&waits.coming_absence_ns()));
+    }
+
+    #[test]
+    fn waits_that_are_too_short_for_a_slice_begin_with_a_shift() {
+        let mut waits = Waits::default();
+        let start_ns = after_steps(&mut waits, 1_000, 300_000);
+        assert_eq!(waits.room(101, STAGE, SLICE_NS, start_ns), Room::Any);
+    }
+
+    #[test]
+    fn a_rank_sends_its_part_before_its_shift() {
+        let mut waits = Waits::default();
+        let start_ns = after_steps(&mut waits, 1_000, 300_000);
+        assert_eq!(waits.room(101, Stage::Gathering(0), SLICE_NS, start_ns), Room::Ns(HARMLESS_NS));
+        assert_eq!(waits.coming_absence_ns(), 0);
+        assert_eq!(waits.room(101, STAGE, SLICE_NS, start_ns + 5_000), Room::Any);
+    }
+}
