@@ -46,5 +46,5 @@ In transposes of 1.5 MiB on 8x32 with slow links, the worst rank had 2,568 and 3
 **Test.** `repeated_sums_reuse_their_pages_and_give_them_back_while_the_program_computes`. The best of its 20 sums had 202 faults before, and has none.
 It then weighs the rank after a sleep, with no call in between.
 
-**Tried and not taken:** one fence for each run of uncached copies, in place of one for each block ([the patch](one-fence.patch)). A bare C loop with blocks of 1,536 bytes
-went from 7 to between 11 and 15 GB/s, but a transpose of 16 MiB on 2x8 showed nothing above the noise of a loaded machine. It needs a quiet measurement.
+**Tried and not taken:** one fence for each run of uncached copies, in place of one for each block. A bare C loop with blocks of 1,536 bytes
+went from 7 to between 11 and 15 GB/s, but a transpose of 16 MiB on 2x8 showed nothing above the noise of a loaded machine. It was [taken later](transposes.md).

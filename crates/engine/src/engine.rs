@@ -600,6 +600,13 @@ impl<F: Fabric> Engine<F> {
             || self.active_comms.needs_network(&self.comms)
     }
 
+    /// Whether a large all-to-all is running over a fast link. Its data comes from many peers at once, and its credit runs far
+    /// ahead, so none of them is held up if this process looks for work only now and then.
+    pub fn is_transposing(&self) -> bool {
+        self.worker.config.machine.has_fast_link()
+            && self.active_comms.all(&self.comms).any(|comm| comm.collectives.is_transposing())
+    }
+
     /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
     pub fn expects_network(&self) -> bool {
         self.worker.requests.pending_remote + self.worker.buffered_remote > 0

@@ -174,6 +174,11 @@ pub(crate) enum Cause {
     },
     /// What the culprit's node sends is not what the witness's expects.
     Counts,
+    /// The culprit's node sends data to the receiver's, which expects none, or the reverse. There is no receiver if that
+    /// holds for several pairs of nodes, which then cannot be named.
+    Unbalanced {
+        receiver: Option<Process>,
+    },
     /// The culprit's message in an exchange did not fit the witness's buffer.
     Length {
         expected_bytes: usize,
@@ -236,6 +241,14 @@ impl Finding {
         let name = |rank, process| name_of(config, rank, process);
         let (culprit, witness) = (name(ranks[0], failure.culprit), name(ranks[1], failure.witness));
         let seconds = SILENCE.as_secs_f64();
+        // Counts are compared node by node, so the culprit and the receiver only stand for their nodes.
+        let other_counts = |receiver| {
+            let (from, to) = (node_of(failure.culprit), node_of(receiver));
+            let reason = format!(
+                "{witness} found that the counts sent from node {from} are not those expected on node {to}"
+            );
+            (ErrorKind::Mismatch, reason)
+        };
         let (kind, reason) = match failure.cause {
             Cause::Dead => (ErrorKind::ProcessFailed, format!("{culprit} has died")),
             Cause::Silent { whole_node } => {
@@ -282,14 +295,14 @@ impl Finding {
                     [culprits, witnesses].map(|call| call.describe(config.describe_operator));
                 (ErrorKind::Mismatch, format!("{culprit} called {theirs}, but {witness} called {ours}"))
             }
-            Cause::Counts => {
-                // Counts are compared node by node, so the culprit only stands for its node.
-                let (from, to) = (node_of(failure.culprit), node_of(failure.witness));
-                let reason = format!(
-                    "{witness} found that the counts sent from node {from} are not those expected on node {to}"
-                );
-                (ErrorKind::Mismatch, reason)
-            }
+            Cause::Counts => other_counts(failure.witness),
+            Cause::Unbalanced { receiver: Some(receiver) } => other_counts(receiver),
+            Cause::Unbalanced { receiver: None } => (
+                ErrorKind::Mismatch,
+                format!(
+                    "{witness} found that several nodes send data where none is expected, or the reverse"
+                ),
+            ),
             Cause::Length { expected_bytes, is_longer } => {
                 let amount = if is_longer { "more" } else { "less" };
                 let reason = format!(

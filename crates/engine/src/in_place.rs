@@ -21,7 +21,8 @@ pub(crate) struct InPlace<M> {
     /// The held transfers, by [`Transfer::id`], which is the request's serial number and then a count. A receive has
     /// its buffer here.
     transfers: BTreeMap<[u64; 2], Held<M>>,
-    started: u64,
+    /// How many transfers have been started, which is the count of the latest.
+    pub started: u64,
     /// Whether the frame that is being handled has completed a posted receive, so that its payload is where it belongs.
     pub is_delivering: bool,
 }
@@ -86,6 +87,16 @@ impl<F: Fabric> Worker<F> {
     pub fn release_buffers(&mut self, request: Request) {
         if !self.in_place.is_empty() {
             self.release_between(request.serial, request.serial);
+        }
+    }
+
+    /// Takes back the sources of a request's sends, up to the one whose count is `last`.
+    pub fn release_sends(&mut self, request: Request, last: u64) {
+        let ids = [request.serial, 0]..=[request.serial, last];
+        let sends = self.in_place.transfers.range(ids).filter(|(_, (_, buffer))| buffer.is_none());
+        for transfer in Vec::from_iter(sends.map(|(_, (transfer, _))| *transfer)) {
+            self.in_place.transfers.remove(&transfer.id);
+            self.fabric.release(transfer);
         }
     }
 

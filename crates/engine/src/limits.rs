@@ -261,6 +261,9 @@ pub(crate) const RETIRED_COMMS: usize = table(64, 1);
 /// Older freed communicators of which a few numbers are kept, for the same reason. No result depends on either limit.
 pub(crate) const TOMBSTONES: usize = table(4096, 2);
 
+/// An all-to-all with this much for a rank keeps shared cores busy for milliseconds.
+pub(crate) const TRANSPOSE_BYTES: usize = 256 << 10;
+
 /// The blocks of an output this large are stored round the cache. See journal/one-copy-or-two.md.
 pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 
@@ -311,6 +314,13 @@ pub(crate) const LEADER_QUERY_PERIOD: Duration = Duration::from_millis(500);
 /// How long a leader waits for the other before it asks for a forecast, which may be about a communicator that is not
 /// the one meant.
 pub(crate) const FORECAST_AFTER: Duration = Duration::from_secs(5);
+
+/// The frames that a plan's long send is cut into: while other calls may be waiting behind it, and while none can be. With
+/// their headers they fill two and four of a network stack's largest packets.
+pub(crate) const FRAME_BYTES: [usize; 2] = [table(122 << 10, 1 << 10), table(244 << 10, 3 << 10)];
+
+/// The same for the parts of a long fetch, each of which is a system call.
+pub(crate) const FETCHED_BYTES: [usize; 2] = [64 << 10, 256 << 10];
 
 /// A plan's receive of at least this size is posted in the transport, which then saves a copy but makes one more system call.
 pub(crate) const POSTED_RECEIVE_BYTES: usize = table(32 << 10, 64);

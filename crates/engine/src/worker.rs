@@ -152,6 +152,8 @@ pub(crate) struct Worker<F: Fabric> {
     pool: Vec<Vec<F::Region>>,
     pooled_bytes: usize,
     pub pooled_buffers: usize,
+    /// An uncached copy has been made since the last fence.
+    needs_store_fence: bool,
 }
 
 /// What a copy of `bytes` occupies.
@@ -205,6 +207,7 @@ impl<F: Fabric> Worker<F> {
             pool: vec![Vec::new(); usize::BITS as usize],
             pooled_bytes: 0,
             pooled_buffers: 0,
+            needs_store_fence: false,
         }
     }
 
@@ -348,6 +351,21 @@ impl<F: Fabric> Worker<F> {
     pub fn empty_pool(&mut self) -> Vec<F::Region> {
         (self.pooled_bytes, self.pooled_buffers) = (0, 0);
         self.pool.iter_mut().flat_map(std::mem::take).collect()
+    }
+
+    /// A copy that others may not see until [`store_fence`](Self::store_fence).
+    #[inline]
+    pub fn copy_uncached(&mut self, from: At<F::Region>, to: At<F::Region>, bytes: usize) {
+        self.needs_store_fence = true;
+        self.fabric.copy_uncached(from, to, bytes);
+    }
+
+    /// Publishes the uncached copies, if there have been any.
+    #[inline(always)]
+    pub fn store_fence(&mut self) {
+        if std::mem::take(&mut self.needs_store_fence) {
+            self.fabric.store_fence();
+        }
     }
 
     /// An empty range need not lie inside its memory.

@@ -44,3 +44,4 @@ pub use region::Region;
 pub use scatter::{Runs, Shape, ShapeBuilder};
 pub use scope::{Scope, scope};
 pub use token::{Peer, Token};
+pub use uncached::store_fence;

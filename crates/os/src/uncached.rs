@@ -2,23 +2,32 @@
 
 use crate::Region;
 
+/// Makes what this thread has [streamed](Region::stream_to) visible to others before anything that it stores later.
+#[inline]
+pub fn store_fence() {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_sfence();
+    }
+}
+
 impl Region {
     /// Like [`copy_to`](Self::copy_to), for a destination that would not stay in the cache anyway.
+    /// Other threads may see the old bytes until this one has called [`store_fence`].
     #[cfg(target_arch = "x86_64")]
     pub fn stream_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
-        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
-        /// The fence orders the stores before any later access.
+        use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_stream_si128};
         unsafe fn stream(source: *const __m128i, target: *mut __m128i, count: usize) {
             // SAFETY: the caller's ranges, of which the target is aligned. Every x86-64 has SSE2.
             unsafe {
                 for index in 0..count {
                     _mm_stream_si128(target.add(index), _mm_loadu_si128(source.add(index)));
                 }
-                _mm_sfence();
             }
         }
         const LINE_BYTES: usize = 64;
-        /// Below this, the fence costs more than the stores save.
+        /// Below this, a fence would cost more than the stores save.
         const LEAST_BYTES: usize = 1024;
 
         to.check_writable(bytes);

@@ -59,7 +59,8 @@ fn report(layout: &Arc<Layout>, call: &Call) {
 fn report_vector(layout: &Arc<Layout>, bytes: usize) {
     let counts = std::iter::repeat_n(bytes, 2 * layout.size()).collect();
     let call = Call::vector_coll(Flow::AllToAll, counts);
-    let tallies: Vec<_> = layout.ranks_on(0).map(|rank| CountExchange::new(layout, &call, rank)).collect();
+    let tallies: Vec<_> =
+        layout.ranks_on(0).map(|rank| CountExchange::new(layout, &call, rank, &Machine::default())).collect();
     let start = Instant::now();
     let entries: Vec<_> = tallies.iter().map(CountExchange::entries).collect();
     let words = entries[0].len() / tallies.len();
@@ -69,7 +70,7 @@ fn report_vector(layout: &Arc<Layout>, bytes: usize) {
     };
     let sums: Vec<_> = tallies.iter().enumerate().flat_map(sums_from).collect();
     let all_tallied = start.elapsed();
-    tallies[0].plan(&sums, &Machine::default()).expect("the counts agree");
+    tallies[0].plan(&sums).expect("the counts agree");
     let times = [all_tallied / tallies.len() as u32, start.elapsed() - all_tallied];
     let [tallied_ms, planned_ms] = times.map(|time| 1e3 * time.as_secs_f64());
     println!("tally  {tallied_ms:6.1} ms  plan {planned_ms:5.1} ms");

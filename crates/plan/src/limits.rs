@@ -7,7 +7,7 @@ pub const MESSAGE_BYTES: usize = 1 << 20;
 pub const SHARED_BYTES: usize = 64 << 20;
 
 /// The most strands in one plan.
-pub const STRANDS: usize = 12;
+pub const STRANDS: usize = 14;
 
 /// A cache line. What different ranks write is kept this far apart.
 pub(crate) const LINE_BYTES: usize = 64;
@@ -49,6 +49,13 @@ pub(crate) const HEAD_BYTES: usize = 1 << 10;
 /// The most that one staging ring may take of shared space. No plan has more than four.
 pub(crate) const RING_BYTES: usize = 12 << 20;
 
+/// The same for each of the two rings of an all-to-all between nodes, which has only one more. They bound its credit, and
+/// hold 1.7 ms of a link of 100 Gbit/s.
+pub(crate) const TRANSPOSE_RING_BYTES: usize = 20 << 20;
+
+/// The most that one rank may be sent on the [direct route](crate::direct) without having granted credit for it.
+pub(crate) const RANK_UNCREDITED_BYTES: usize = 1 << 20;
+
 /// The most ranks that may each talk to every other. Each then holds thousands of connections.
 pub(crate) const PAIRWISE_RANKS: usize = 4096;
 
@@ -56,8 +63,8 @@ pub(crate) const PAIRWISE_RANKS: usize = 4096;
 /// meanwhile. With its headers it fits in three of a network stack's largest packets. See journal/forecast.md.
 pub(crate) const PACKED_SLAB_BYTES: usize = 176 << 10;
 
-/// The most that one step reads of an exposed buffer, and so keeps a small call waiting.
-pub(crate) const FETCH_BYTES: usize = 64 << 10;
+/// The most that one step reads of an exposed buffer. The engine reads it in parts while small calls may be waiting.
+pub(crate) const FETCH_BYTES: usize = 256 << 10;
 
 /// The widest window of an all-to-all while other calls go on. A step among hundreds of nodes waits, at each hop, for
 /// the longest of all their queues. See journal/forecast.md.

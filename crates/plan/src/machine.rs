@@ -55,6 +55,9 @@ const BUSY_HOP_NS: usize = 50_000;
 /// A packet of ordinary Ethernet. Interfaces are built to carry these at the link's rate.
 const PACKET_BYTES: usize = 1500;
 
+/// 8 Gbit/s: under any link of 10, and far under what start-up reads on a faster one, however noisy it is.
+const FAST_LINK_BYTES_PER_MS: usize = 1_000_000;
+
 /// The window is cut into this many slabs, so that it never drains while one of them is being granted.
 const SLABS_PER_WINDOW: usize = 5;
 const SHORT_SLABS_PER_WINDOW: usize = 9;
@@ -129,6 +132,11 @@ impl Machine {
     /// little longer than a hop.
     pub(crate) fn short_slab_bytes(&self) -> usize {
         (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(1)
+    }
+
+    /// Whether the link is so fast that a copy of each byte is worth saving.
+    pub fn has_fast_link(&self) -> bool {
+        self.link_bytes_per_ms >= FAST_LINK_BYTES_PER_MS
     }
 
     /// How many ranks must write to sockets at once to fill the link, given that they may have to wait for a core.

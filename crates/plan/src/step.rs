@@ -100,6 +100,9 @@ pub enum Step {
     Pace { local: usize, strand: usize, mark: usize, widening: usize },
     /// Sends to a rank on another node. It waits for nothing but room on the link.
     Send { to: Rank, tag: u8, from: BufferOffset, bytes: usize },
+    /// In a strand that [sends in place](Strand::sending_in_place): frees the sources of all its sends but the last `kept`. It does
+    /// not wait, since one that may yet have to be sent again is copied.
+    Release { kept: usize },
     /// Says where a message goes, and does not wait. It may be written there at any time until it has been awaited, in this round or
     /// a later one. Messages with the same sender and tag arrive in order, provided that all or none of them are empty.
     PostReceive { from: Rank, tag: u8, to: BufferOffset, bytes: usize },
@@ -110,6 +113,10 @@ pub enum Step {
     /// Fails the call unless the stamp that came from a rank has this digest. So does a message of another length
     /// than its `PostReceive`.
     Verify { from: Rank, at: BufferOffset, digest: u64 },
+    /// Replaces the first of `count` stamps by the wrapping sum of them all.
+    AddStamps { rows: Rows, count: usize },
+    /// Fails the call unless a stamp is zero, which shows that no [run is unpaired](crate::unpaired_run).
+    VerifyBalance { at: BufferOffset },
 }
 
 impl Step {
@@ -139,6 +146,10 @@ pub enum Lane {
 pub struct Strand {
     rounds: usize,
     source: Source,
+    /// The strand that awaits the receives which this one posts, if that is another.
+    pub awaiter: Option<usize>,
+    /// Whether the source of a send is in use until it is [released](Step::Release), or the call ends.
+    pub sends_in_place: bool,
 }
 
 enum Source {
@@ -152,13 +163,28 @@ type RoundWriter = dyn Fn(usize, &mut Vec<Step>) + Send + Sync;
 impl Strand {
     /// A strand whose steps in each round are what `write` appends, as a pure function of the round.
     pub fn repeat(rounds: usize, write: impl Fn(usize, &mut Vec<Step>) + Send + Sync + 'static) -> Self {
-        Self { rounds, source: Source::Writer(Box::new(write)) }
+        Self::new(rounds, Source::Writer(Box::new(write)))
     }
 
     /// A strand of one round, or of none if there are no steps.
     pub fn once(mut steps: Vec<Step>) -> Self {
         steps.shrink_to_fit();
-        Self { rounds: usize::from(!steps.is_empty()), source: Source::List(steps) }
+        Self::new(usize::from(!steps.is_empty()), Source::List(steps))
+    }
+
+    fn new(rounds: usize, source: Source) -> Self {
+        Self { rounds, source, awaiter: None, sends_in_place: false }
+    }
+
+    /// Leaves this strand's receives for strand number `awaiter` to await, so that it can go on posting more. The other must
+    /// learn of each by a counter first.
+    pub fn posting_for(self, awaiter: usize) -> Self {
+        Self { awaiter: Some(awaiter), ..self }
+    }
+
+    /// Has the sources of this strand's sends serve as the copies for sending again.
+    pub fn sending_in_place(self) -> Self {
+        Self { sends_in_place: true, ..self }
     }
 
     /// Gives up the steps of a strand that was made by [`once`](Self::once), which can be as many as the communicator

@@ -11,6 +11,7 @@
 use std::sync::Arc;
 
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, await_one};
+use crate::hold::Hold;
 use crate::{BufferOffset, Layout, Node, Rank, Space, Step, Strand};
 
 /// Enough ranks to saturate all but the fastest links, and few enough to keep their connections warm.
@@ -71,6 +72,10 @@ pub(crate) struct Stream {
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
     spares_first_ranks: bool,
+    /// Whether [every rank](Self::carried_by_all) has a slab for every other node.
+    is_carried_by_all: bool,
+    posts_ahead: bool,
+    hold: Hold,
     /// The distances to this node's targets and from its sources, ascending.
     target_shifts: Arc<[usize]>,
     source_shifts: Arc<[usize]>,
@@ -109,6 +114,9 @@ impl Stream {
             widest_slabs: windows * window_slabs,
             spread: leaders(builder.layout.most_locals(), sources).div_ceil(sources),
             spares_first_ranks: false,
+            is_carried_by_all: false,
+            posts_ahead: false,
+            hold: Hold::default(),
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
             first_strand: schedule.first_strand,
@@ -125,6 +133,29 @@ impl Stream {
     pub fn among(self, ranks: usize) -> Self {
         let spread = ranks.min(self.layout.most_locals()).div_ceil(self.peers().max(1));
         Self { spread: self.spread.max(spread), ..self }
+    }
+
+    /// Has a node's ranks take turns with each pair of nodes: a slab's leader is its [turn](Self::turn), modulo their number.
+    pub fn carried_by_all(self) -> Self {
+        Self { is_carried_by_all: true, ..self }
+    }
+
+    /// Posts each receive as soon as its slot is free, and grants credit only then. So a slab that overtakes others still goes
+    /// straight to its slot. The ring should be as deep as the widest window.
+    pub fn posting_ahead(self) -> Self {
+        Self { posts_ahead: true, ..self }
+    }
+
+    /// Lets the slots of a ring of `depth` [serve as the copies](Hold) for sending again.
+    pub fn holding_slots(self, depth: usize) -> Self {
+        Self { hold: Hold::new(depth, self.slab_count()), ..self }
+    }
+
+    /// Numbers the slabs of a pair of nodes, as their rounds do. But each pair starts at another number, so that slabs whose
+    /// indices are close have different ranks to carry, pack or unpack them.
+    pub fn turn(&self, slab: Slab) -> usize {
+        let gap = self.layout.most_locals().min(self.rounds).div_ceil(self.peers());
+        (slab.round + slab.slab_index % self.peers() * gap) % self.rounds
     }
 
     /// The number of slab indices, whether or not this node has a slab at each.
@@ -153,7 +184,11 @@ impl Stream {
 
     /// Waits until an outgoing slab's memory may be used again.
     pub fn await_sent(&self, slab: Slab) -> Step {
-        await_one(self.leader(self.node, slab), self.first_strand, slab.slab_index + 1)
+        let leader = self.leader(self.node, slab);
+        let releasing = self
+            .hold
+            .releasing(slab.slab_index, |slab_index| self.leader(self.node, self.outgoing_at(slab_index)));
+        await_one(leader, self.first_strand, releasing + 1)
     }
 
     /// Keeps outgoing slabs in order, but for those of so many `writers`. Out of order, two nodes send to one at once.
@@ -176,11 +211,13 @@ impl Stream {
     /// This rank's sending, receiving and granting.
     pub fn strands(&self, slab_source: Arc<impl SlabSource>) -> [Strand; STREAM_STRANDS] {
         type Write = fn(&Stream, &dyn SlabSource, usize, &mut Vec<Step>);
-        [Self::send as Write, Self::receive, Self::grant].map(|write| {
+        let [send, receive, grant] = [Self::send as Write, Self::receive, Self::grant].map(|write| {
             let (stream, slab_source) = (self.clone(), slab_source.clone());
             let rounds = if self.peers() == 0 { 0 } else { self.rounds };
             Strand::repeat(rounds, move |round, steps| write(&stream, &*slab_source, round, steps))
-        })
+        });
+        let send = self.hold.apply(send);
+        [send, receive, if self.posts_ahead { grant.posting_for(self.first_strand + 1) } else { grant }]
     }
 
     fn send(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
@@ -196,30 +233,48 @@ impl Stream {
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
+            steps.extend(self.hold.release_after(slab.slab_index, |slab_index| {
+                let slab = self.outgoing_at(slab_index);
+                self.leads(slab).then(|| slab_source.bytes(slab))
+            }));
             steps.push(Step::Signal { mark: slab.slab_index + 1 });
         }
     }
 
     fn receive(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab)) {
-            let (to, bytes) = (slab_source.receive_slot(slab, steps), slab_source.bytes(slab));
-            if bytes > 0 {
-                steps.extend([
-                    Step::PostReceive {
-                        from: self.rank_on(slab.from, slab),
-                        tag: self.data_tag(),
-                        to,
-                        bytes,
-                    },
-                    AWAIT_RECEIVE,
-                ]);
+            if !self.posts_ahead {
+                self.post(slab_source, slab, steps);
+            }
+            if slab_source.bytes(slab) > 0 {
+                steps.extend(
+                    self.posts_ahead
+                        .then(|| await_one(self.local, self.first_strand + 2, slab.slab_index + 1)),
+                );
+                steps.push(AWAIT_RECEIVE);
             }
             steps.push(Step::Signal { mark: slab.slab_index + 1 });
         }
     }
 
+    fn post(&self, slab_source: &dyn SlabSource, slab: Slab, steps: &mut Vec<Step>) {
+        let (to, bytes) = (slab_source.receive_slot(slab, steps), slab_source.bytes(slab));
+        if bytes > 0 {
+            steps.push(Step::PostReceive {
+                from: self.rank_on(slab.from, slab),
+                tag: self.data_tag(),
+                to,
+                bytes,
+            });
+        }
+    }
+
     fn grant(&self, slab_source: &dyn SlabSource, round: usize, steps: &mut Vec<Step>) {
         for slab in self.incoming(round).filter(|&slab| self.leads(slab) && slab_source.bytes(slab) > 0) {
+            if self.posts_ahead {
+                self.post(slab_source, slab, steps);
+                steps.push(Step::Signal { mark: slab.slab_index + 1 });
+            }
             if slab.slab_index < self.window_slabs {
                 continue;
             }
@@ -251,6 +306,9 @@ impl Stream {
 
     fn leader(&self, node: Node, slab: Slab) -> usize {
         let locals = self.layout.locals(node);
+        if self.is_carried_by_all {
+            return self.turn(slab) % locals;
+        }
         let spared = if self.spares_first_ranks {
             locals.saturating_sub(LEAST_LEADERS).min(locals / SPARED_ONE_IN)
         } else {

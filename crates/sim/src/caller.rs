@@ -112,6 +112,7 @@ impl Caller {
     /// Waits for a request and takes its buffers back. Returns the output too.
     pub async fn finish(&self, pending: Pending) -> Result<(Outcome, Vec<u8>), Error> {
         let outcome = self.complete(pending.request).await;
+        self.with(|engine| engine.fabric().assert_fenced());
         for memory in [&pending.input, &pending.output] {
             let is_held = self.with(|engine| engine.fabric().holds_payload_in(memory));
             assert!(!is_held, "a request has ended while a payload is held in its buffer");

@@ -64,8 +64,10 @@ pub fn call(flow: Flow, size: usize, rank: Rank, bytes: impl Fn(Rank, Rank) -> u
 /// Every rank's plan. The all-to-alls of each node's tally, which are proved elsewhere, are done here by hand.
 pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<Vec<Plan>, Discord> {
     let of_node = |node| {
-        let tallies: Vec<_> =
-            layout.ranks_on(node).map(|rank| CountExchange::new(layout, &calls[rank], rank)).collect();
+        let tallies: Vec<_> = layout
+            .ranks_on(node)
+            .map(|rank| CountExchange::new(layout, &calls[rank], rank, machine))
+            .collect();
         let slices = transposed(tallies.iter().map(CountExchange::entries).collect());
         let add_up =
             |(tally, slices): (&CountExchange, Vec<_>)| tally.add_up(&slices, machine.fetch_bytes_per_ms > 0);
@@ -74,7 +76,7 @@ pub fn plans(layout: &Arc<Layout>, calls: &[Call], machine: &Machine) -> Result<
             .ranks_on(node)
             .zip(tallies)
             .zip(sums)
-            .map(|((rank, tally), sums)| Ok((rank, tally.plan(&sums, machine)?)))
+            .map(|((rank, tally), sums)| Ok((rank, tally.plan(&sums)?)))
     };
     let mut plans: Vec<_> =
         (0..layout.nodes()).into_par_iter().flat_map_iter(of_node).collect::<Result<_, _>>()?;

@@ -42,9 +42,7 @@ fn a_transpose_stays_within_the_budget() {
     assert_within_budget(Duration::ZERO);
 }
 
-/// A known issue: the slabs that overtake a late one are copied and kept. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "over the budget")]
 fn it_does_so_though_one_link_is_held_up() {
     assert_within_budget(Duration::from_millis(200));
 }

@@ -1,6 +1,7 @@
 //! Runs the steps of one plan.
 
 use std::cell::OnceCell;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -9,13 +10,14 @@ use shoal_plan::limits::{STAMP_BYTES, counter_offset, exposed_buffer_offset};
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Plan, Rank, Space, Step, Strand};
 
 use super::buffer_guard::{BufferGuards, Excerpt};
-use super::receives::{Receive, Receives};
+use super::receives::{Envelope, Receive, Receives};
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::{Cause, Failure};
 use crate::limits::{
-    PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS, UNCACHED_OUTPUT_BYTES,
+    FETCHED_BYTES, FRAME_BYTES, PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS,
+    TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
 };
 use crate::pacing::Stage;
 use crate::wire::signature::Signature;
@@ -25,9 +27,7 @@ use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
 
 /// A frame that came before its `PostReceive`.
 pub(super) struct Unexpected<M> {
-    pub from: Rank,
-    pub signature: Signature,
-    pub tag: u8,
+    pub envelope: Envelope,
     pub data: Buffer<M>,
 }
 
@@ -171,11 +171,17 @@ impl<'a, F: Fabric> Spaces<'a, F> {
         if bytes > 0 {
             self.writing(worker, to, bytes, |worker, at| {
                 match is_output_uncached && to.space == Space::Output {
-                    true => worker.fabric.copy_uncached(payload, at, bytes),
+                    true => worker.copy_uncached(payload, at, bytes),
                     false => worker.fabric.copy(payload, at, bytes),
                 }
             });
         }
+    }
+
+    fn stamp(&self, worker: &mut Worker<F>, at: BufferOffset) -> u64 {
+        let mut stamp = [0; STAMP_BYTES];
+        worker.fabric.read(self.at(at), &mut stamp);
+        u64::from_le_bytes(stamp)
     }
 
     fn operator(&self) -> &'a OperatorOf<F> {
@@ -205,6 +211,8 @@ pub(super) struct RunningPlan<M> {
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
     pub is_output_uncached: bool,
+    /// See [`Engine::is_transposing`](crate::Engine::is_transposing).
+    pub is_transpose: bool,
     partners: [OnceCell<Vec<Rank>>; 2],
 }
 
@@ -219,8 +227,13 @@ impl<M: Clone> RunningPlan<M> {
                 | Collective::VectorColl(Flow::AllToAll)
         ) && call.output_bytes(peer_table.rank, peer_table.size())
             >= UNCACHED_OUTPUT_BYTES;
+        // Strands with nothing to do have no state.
+        let is_used =
+            plan.strands.iter().rev().fold(0u64, |bits, strand| bits << 1 | u64::from(strand.rounds() > 0));
+        let index_of = |number: usize| (is_used & ((1 << number) - 1)).count_ones() as usize;
         let strand_state = |(number, strand): (usize, Strand)| {
-            let rounds = strand.rounds();
+            let (rounds, awaiter, sends_in_place) =
+                (strand.rounds(), strand.awaiter.map(index_of), strand.sends_in_place);
             let (steps, strand) = match strand.into_steps() {
                 Ok(steps) => (steps, None),
                 Err(strand) => (Vec::new(), Some(strand)),
@@ -236,6 +249,9 @@ impl<M: Clone> RunningPlan<M> {
                 steps,
                 next: 0,
                 ready: 0,
+                done_bytes: 0,
+                awaiter,
+                held_sends: sends_in_place.then(VecDeque::new),
                 receives: Receives::default(),
                 reader: SingleCopyReader::default(),
                 upcall: None,
@@ -251,6 +267,11 @@ impl<M: Clone> RunningPlan<M> {
             scratch_bytes,
             shared_bytes,
             is_output_uncached,
+            is_transpose: matches!(
+                call.collective,
+                Collective::Alltoall | Collective::VectorColl(Flow::AllToAll)
+            ) && locals < peer_table.size()
+                && call.output_bytes(peer_table.rank, peer_table.size()) >= TRANSPOSE_BYTES,
             partners: Default::default(),
         }
     }
@@ -270,7 +291,12 @@ impl<M: Clone> RunningPlan<M> {
     }
 
     pub fn rewind(&mut self) {
-        self.strand_states.iter_mut().for_each(|strand_state| strand_state.enter(0));
+        for strand_state in &mut self.strand_states {
+            strand_state.enter(0);
+            if let Some(held_sends) = &mut strand_state.held_sends {
+                held_sends.clear();
+            }
+        }
         self.unfinished = self.strand_states.len();
     }
 
@@ -284,9 +310,34 @@ impl<M: Clone> RunningPlan<M> {
             return self.advance_in_slices(context);
         }
         let mut moved = false;
-        for strand_state in self.strand_states.iter_mut().filter(|strand_state| !strand_state.is_finished()) {
-            moved |= strand_state.advance(context)?;
-            self.unfinished -= usize::from(strand_state.is_finished());
+        for index in 0..self.strand_states.len() {
+            moved |= self.take_turn(index, context)?;
+        }
+        Ok(moved)
+    }
+
+    /// Lets one strand go on, unless it has finished. Returns whether it moved.
+    #[inline(always)]
+    fn take_turn<F: Fabric<Region = M>>(
+        &mut self,
+        index: usize,
+        context: &mut Context<F>,
+    ) -> Result<bool, Failure> {
+        let strand_state = &mut self.strand_states[index];
+        if strand_state.is_finished() {
+            return Ok(false);
+        }
+        let moved = strand_state.advance(context)?;
+        self.unfinished -= usize::from(strand_state.is_finished());
+        match strand_state.awaiter {
+            None => strand_state.offer_receives(context),
+            Some(awaiter) if moved => {
+                let [poster, awaiter] =
+                    self.strand_states.get_disjoint_mut([index, awaiter]).expect("it is another strand");
+                awaiter.receives.append(&mut poster.receives);
+                awaiter.offer_receives(context);
+            }
+            Some(_) => {}
         }
         Ok(moved)
     }
@@ -303,11 +354,7 @@ impl<M: Clone> RunningPlan<M> {
                 self.first_turn = index;
                 break;
             }
-            let strand_state = &mut self.strand_states[index];
-            if !strand_state.is_finished() {
-                moved |= strand_state.advance(context)?;
-                self.unfinished -= usize::from(strand_state.is_finished());
-            }
+            moved |= self.take_turn(index, context)?;
         }
         Ok(moved)
     }
@@ -320,8 +367,8 @@ impl<M: Clone> RunningPlan<M> {
     }
 
     /// Where a frame belongs, if a strand is listening for it. It then counts as received.
-    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
-        self.strand_states.iter_mut().find_map(|strand_state| strand_state.receives.claim(from, tag, bytes))
+    pub fn claim(&mut self, envelope: Envelope, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
+        self.strand_states.iter_mut().find_map(|strand_state| strand_state.receives.claim(envelope, bytes))
     }
 
     /// Whether any strand has a message ahead of it in its present round.
@@ -397,6 +444,12 @@ struct StrandState<M> {
     next: usize,
     /// At an `Await`: how many of its ranks have been seen.
     ready: usize,
+    /// At a `Send` or a `Fetch`: how much of it has been done.
+    done_bytes: usize,
+    /// Where the [awaiter](Strand::awaiter) is among the plan's states.
+    awaiter: Option<usize>,
+    /// If the strand sends in place: the last transfer of each send that it has not released.
+    held_sends: Option<VecDeque<u64>>,
     receives: Receives,
     reader: SingleCopyReader,
     /// Set while a step waits for a user's operation.
@@ -419,8 +472,8 @@ impl<M: Clone> StrandState<M> {
     }
 
     /// Posting an upcall counts as moving, so that a caller wakes up for it.
-    fn position(&self) -> (usize, usize, bool) {
-        (self.round, self.next, self.upcall.is_some())
+    fn position(&self) -> (usize, usize, usize, bool) {
+        (self.round, self.next, self.done_bytes, self.upcall.is_some())
     }
 
     fn step(&self) -> Option<&Step> {
@@ -439,31 +492,88 @@ impl<M: Clone> StrandState<M> {
                 {
                     break;
                 }
-                Some(step) if context.lane == Lane::Bulk && !context.worker.pacing.allowance.admits(step) => {
-                    break;
-                }
-                Some(_) => match self.perform(context)? {
-                    Some(bytes) => work_bytes += bytes,
-                    None => break,
+                Some(step) if context.lane == Lane::Bulk && !self.is_admitted(context, step) => break,
+                Some(_) => match self.perform(context) {
+                    Ok(Some(bytes)) => work_bytes += bytes,
+                    Ok(None) => break,
+                    Err(failure) => {
+                        context.worker.store_fence();
+                        return Err(failure);
+                    }
                 },
             }
         }
+        context.worker.store_fence();
         if context.lane == Lane::Bulk {
             context.worker.pacing.allowance.spend(work_bytes);
         }
+        Ok(self.position() != start)
+    }
+
+    /// Whether the pass's allowance has room for a step, or for its next part.
+    #[inline(always)]
+    fn is_admitted<F: Fabric>(&self, Context { worker, spaces, .. }: &mut Context<F>, step: &Step) -> bool {
+        let mut part = step.clone();
+        match &mut part {
+            Step::Send { bytes, .. } => {
+                *bytes = self.next_part(worker, spaces.request, *bytes, FRAME_BYTES).len()
+            }
+            Step::Fetch { bytes, .. } => {
+                *bytes = self.next_part(worker, spaces.request, *bytes, FETCHED_BYTES).len()
+            }
+            _ => {}
+        }
+        worker.pacing.allowance.admits(&part)
+    }
+
+    #[inline(always)]
+    fn offer_receives<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) {
         while let Some(Receive { from, tag, to, bytes }) = self.receives.next_for_transport() {
             let Context { worker, peer_table, spaces, lane, .. } = context;
-            let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });
+            let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes: bytes });
             let (from, header) =
                 (peer_table.group.process(from), Header::new(peer_table.id, frame, bytes, 0));
             worker.post_receive(spaces.request, (from, *lane), &header, spaces.at(to));
         }
-        Ok(self.position() != start)
+    }
+
+    fn is_uncached(&self, place: BufferOffset) -> bool {
+        self.is_output_uncached && place.space == Space::Output
+    }
+
+    /// The next part of a step of `bytes`. Of the `usual` sizes, the first is for a call that others may be waiting behind.
+    #[inline(always)]
+    fn next_part<F: Fabric>(
+        &self,
+        worker: &Worker<F>,
+        request: Request,
+        bytes: usize,
+        usual: [usize; 2],
+    ) -> Range<usize> {
+        // A short rest is not worth a part of its own.
+        let fits = |usual: usize| bytes - self.done_bytes <= usual + usual / 2;
+        if fits(usual[0]) {
+            return self.done_bytes..bytes;
+        }
+        let usual = usual[usize::from(worker.requests.may_fill_link(request))];
+        self.done_bytes..if fits(usual) { bytes } else { self.done_bytes + usual }
+    }
+
+    /// Notes that `part` of a step of `bytes` is done, and returns its length.
+    #[inline(always)]
+    fn finish_part(&mut self, part: Range<usize>, bytes: usize) -> usize {
+        self.next += usize::from(part.end == bytes);
+        self.done_bytes = if part.end == bytes { 0 } else { part.end };
+        part.len()
     }
 
     /// Does the next step and returns the bytes that it touched, or `None` if it has to wait.
     fn perform<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<Option<usize>, Failure> {
         let Context { worker, peer_table, spaces, .. } = context;
+        // Copies in a row share one fence. Any other step may publish them.
+        if self.is_output_uncached && !matches!(self.steps[self.next], Step::Copy { .. }) {
+            worker.store_fence();
+        }
         let work_bytes = match self.steps[self.next] {
             Step::Copy { from, to, count, bytes } => {
                 for row in 0..count {
@@ -566,32 +676,38 @@ impl<M: Clone> StrandState<M> {
             Step::Fetch { local, offset, to, bytes } => {
                 let exposer =
                     peer_table.layout().rank_at(peer_table.layout().node_of(peer_table.rank), local);
-                let (board, to) = (spaces.board(self.locals, local), spaces.at(to));
+                let part = self.next_part(worker, spaces.request, bytes, FETCHED_BYTES);
+                let is_uncached = self.is_uncached(to);
+                let (board, to) = (spaces.board(self.locals, local), spaces.at(to + part.start));
                 let reading = Reading {
                     request: spaces.request,
                     lane: context.lane,
                     exposer,
                     board,
-                    offset,
+                    offset: offset + part.start,
                     to,
-                    bytes,
+                    bytes: part.len(),
+                    is_uncached,
                 };
                 if !self.reader.fetch(worker, peer_table, reading) {
                     return Ok(None);
                 }
-                bytes
+                return Ok(Some(self.finish_part(part, bytes)));
             }
             Step::Send { to, tag, from, bytes } => {
                 let lane = if bytes == 0 { Lane::Small } else { context.lane };
+                let (part, whole_bytes) = (self.next_part(worker, spaces.request, bytes, FRAME_BYTES), bytes);
+                let (from, bytes, left_bytes) = (from + part.start, part.len(), bytes - part.start);
                 if lane == Lane::Bulk
                     && (peer_table.is_congested(worker, to, lane)
                         || !worker.pacing.may_send(&mut worker.fabric, &worker.config.machine, bytes))
                 {
                     return Ok(None);
                 }
-                let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag });
+                let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes });
                 // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
-                let is_steady = lane == Lane::Bulk && from.space == Space::Input;
+                let is_steady =
+                    lane == Lane::Bulk && (from.space == Space::Input || self.held_sends.is_some());
                 let lifetime = if is_steady {
                     Lifetime::Request(spaces.request, spaces.at(from))
                 } else {
@@ -607,7 +723,19 @@ impl<M: Clone> StrandState<M> {
                 let summed = Payload { at: payload.at(), bytes, checksum: payload.checksum(bytes) };
                 peer_table.send_for(lifetime, worker, (to, lane), frame, summed);
                 payload.release(worker);
-                bytes
+                if let Some(held_sends) = &mut self.held_sends
+                    && bytes == left_bytes
+                {
+                    held_sends.push_back(worker.in_place.started);
+                }
+                return Ok(Some(self.finish_part(part, whole_bytes)));
+            }
+            Step::Release { kept } => {
+                let held_sends = self.held_sends.as_mut().expect("the strand sends in place");
+                if let Some(last) = held_sends.drain(..held_sends.len().saturating_sub(kept)).next_back() {
+                    worker.release_sends(spaces.request, last);
+                }
+                0
             }
             Step::PostReceive { from, tag, to, bytes } => {
                 self.post_receive(context, Receive { from, tag, to, bytes })?
@@ -622,13 +750,19 @@ impl<M: Clone> StrandState<M> {
                 worker.fabric.write(spaces.at(to), &digest.to_le_bytes());
                 0
             }
-            Step::Verify { from, at, digest } => {
-                let mut stamp = [0; STAMP_BYTES];
-                worker.fabric.read(spaces.at(at), &mut stamp);
-                (stamp == digest.to_le_bytes())
-                    .then_some(0)
-                    .ok_or_else(|| peer_table.blame(from, Cause::Counts))?
+            Step::Verify { from, at, digest } => (spaces.stamp(worker, at) == digest)
+                .then_some(0)
+                .ok_or_else(|| peer_table.blame(from, Cause::Counts))?,
+            Step::AddStamps { rows, count } => {
+                let sum =
+                    (0..count).map(|row| spaces.stamp(worker, rows.row(row))).fold(0, u64::wrapping_add);
+                worker.fabric.write(spaces.at(rows.first), &sum.to_le_bytes());
+                0
             }
+            Step::VerifyBalance { at } => match spaces.stamp(worker, at) {
+                0 => 0,
+                balance => return Err(super::vector::blame_for_balance(peer_table, balance)),
+            },
         };
         self.next += 1;
         Ok(Some(work_bytes))
@@ -667,18 +801,28 @@ impl<M: Clone> StrandState<M> {
         receive: Receive,
     ) -> Result<usize, Failure> {
         let Receive { from, tag, to, bytes } = receive;
+        // Read into a warm buffer and stored round the cache, the data costs less than if the kernel wrote it to cold memory.
         let wants_in_place = bytes >= POSTED_RECEIVE_BYTES
+            && !self.is_uncached(to)
             && spaces.guarded_part(to, bytes).is_none()
             && !worker.fabric.is_scattered(spaces.at(to).0);
         self.receives.post(receive, wants_in_place);
-        let is_ours = |it: &Unexpected<M>| (it.from, it.tag, it.signature) == (from, tag, spaces.signature);
-        let Some(index) = unexpected.iter().position(is_ours) else { return Ok(0) };
-        let data = unexpected.remove(index).data;
-        let claimed = self.receives.claim(from, tag, data.bytes).expect("it has just been posted");
-        let to = claimed.map_err(|cause| peer_table.blame(from, cause))?;
-        spaces.store(worker, At(&data.memory, 0), to, bytes, self.is_output_uncached);
-        worker.recycle(data);
-        Ok(bytes)
+        let is_ours = |Unexpected { envelope: it, .. }: &Unexpected<M>| {
+            (it.from, it.tag, it.signature) == (from, tag, spaces.signature)
+        };
+        let mut copied_bytes = 0;
+        while let Some(index) = unexpected.iter().position(is_ours) {
+            let Unexpected { envelope, data } = unexpected.remove(index);
+            let claimed = self.receives.claim(envelope, data.bytes).expect("it has just been posted");
+            let to = claimed.map_err(|cause| peer_table.blame(from, cause))?;
+            spaces.store(worker, At(&data.memory, 0), to, data.bytes, self.is_output_uncached);
+            copied_bytes += data.bytes;
+            worker.recycle(data);
+            if !self.receives.is_latest_open() {
+                break;
+            }
+        }
+        Ok(copied_bytes)
     }
 
     /// Whether a counter has reached `mark` in this very call.

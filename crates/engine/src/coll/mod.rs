@@ -24,6 +24,7 @@ use self::executor::{Context, RunningPlan, Spaces, Unexpected};
 use self::memory::LaneMemory;
 pub(crate) use self::memory::{LargeLanes, SEGMENT_BYTES};
 use self::plans::Plans;
+pub(crate) use self::receives::Envelope;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
@@ -315,9 +316,9 @@ impl<F: Fabric> Collectives<F> {
                 self.exchanges.push_back(self.calls..self.calls + 1);
             }
         }
-        self.unexpected
-            .iter()
-            .try_for_each(|unexpected| self.compare(peer_table, unexpected.from, unexpected.signature))
+        self.unexpected.iter().try_for_each(|unexpected| {
+            self.compare(peer_table, unexpected.envelope.from, unexpected.envelope.signature)
+        })
     }
 
     /// This member's call in the same position as `theirs`, if it is remembered as an exchange.
@@ -354,9 +355,9 @@ impl<F: Fabric> Collectives<F> {
             pending.guard(worker, peer_table, worker.unguarded.is_none());
         }
         self.lane_queues[lane as usize].queue.push_back(pending);
-        self.unexpected
-            .iter()
-            .try_for_each(|unexpected| self.compare(peer_table, unexpected.from, unexpected.signature))
+        self.unexpected.iter().try_for_each(|unexpected| {
+            self.compare(peer_table, unexpected.envelope.from, unexpected.envelope.signature)
+        })
     }
 
     /// Lets a held call run. Returns its lane, unless it has failed.
@@ -464,25 +465,26 @@ impl<F: Fabric> Collectives<F> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &PeerTable,
-        (from, signature, tag): (Rank, Signature, u8),
+        envelope @ Envelope { from, signature, .. }: Envelope,
         payload: At<F::Region>,
         bytes: usize,
     ) -> Result<(), Failure> {
         for lane_queue in &mut self.lane_queues {
             if let Some((running_plan, spaces)) = lane_queue.running()
                 && spaces.signature == signature
-                && let Some(to) = running_plan.claim(from, tag, bytes)
+                && let Some(to) = running_plan.claim(envelope, bytes)
             {
                 let to = to.map_err(|cause| peer_table.blame(from, cause))?;
                 worker.pacing.allowance.spend(bytes / 2);
                 if !worker.in_place.is_delivering {
                     spaces.store(worker, payload, to, bytes, running_plan.is_output_uncached);
+                    worker.store_fence();
                 }
                 return Ok(());
             }
         }
         self.compare(peer_table, from, signature)?;
-        self.unexpected.push(Unexpected { from, signature, tag, data: worker.keep(payload, bytes) });
+        self.unexpected.push(Unexpected { envelope, data: worker.keep(payload, bytes) });
         Ok(())
     }
 
@@ -522,6 +524,12 @@ impl<F: Fabric> Collectives<F> {
     pub fn is_latest(&self, request: Request) -> bool {
         let mut backs = self.lane_queues.iter().filter_map(|lane_queue| lane_queue.queue.back());
         backs.any(|it| it.request == request && it.signature.has_number(self.calls))
+    }
+
+    pub fn is_transposing(&self) -> bool {
+        self.lane_queues[Lane::Bulk as usize]
+            .running_plan()
+            .is_some_and(|running_plan| running_plan.is_transpose)
     }
 
     pub fn expects_network(&self) -> bool {

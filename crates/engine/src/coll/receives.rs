@@ -5,8 +5,19 @@ use std::collections::VecDeque;
 use shoal_plan::{BufferOffset, Rank};
 
 use crate::error::Cause;
+use crate::wire::signature::Signature;
 
-/// What a [`PostReceive`](shoal_plan::Step::PostReceive) has said.
+/// Says which message a frame is part of.
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope {
+    pub from: Rank,
+    pub signature: Signature,
+    pub tag: u8,
+    /// The length of the message, from this frame's start on.
+    pub left_bytes: usize,
+}
+
+/// What has yet to come of a [`PostReceive`](shoal_plan::Step::PostReceive).
 #[derive(Clone, Copy)]
 pub(super) struct Receive {
     pub from: Rank,
@@ -19,6 +30,7 @@ pub(super) struct Receive {
 enum State {
     /// The transport should write the payload in place, and has yet to be asked.
     ToOffer,
+    Offered,
     Open,
     Arrived,
 }
@@ -42,6 +54,18 @@ impl Receives {
         self.queue.push_back((receive, if wants_in_place { State::ToOffer } else { State::Open }));
     }
 
+    /// Takes over the receives that another strand has posted.
+    pub fn append(&mut self, other: &mut Self) {
+        self.queue.append(&mut other.queue);
+        self.to_offer += std::mem::take(&mut other.to_offer);
+    }
+
+    /// Whether the receive that was posted last waits for more.
+    #[inline]
+    pub fn is_latest_open(&self) -> bool {
+        self.queue.back().is_some_and(|(_, state)| *state != State::Arrived)
+    }
+
     /// The next receive to post in the transport. Only the oldest open one of each sender and tag may be there, since the
     /// transport knows nothing of those that it is not given, and would let a later one take their message.
     #[inline]
@@ -53,7 +77,7 @@ impl Receives {
             *state == State::ToOffer && self.oldest_open(receive.from, receive.tag) == Some(index)
         })?;
         self.to_offer -= 1;
-        self.queue[index].1 = State::Open;
+        self.queue[index].1 = State::Offered;
         Some(self.queue[index].0)
     }
 
@@ -62,13 +86,24 @@ impl Receives {
         self.queue.iter().position(|(it, state)| *state != State::Arrived && (it.from, it.tag) == (from, tag))
     }
 
-    /// Where a message belongs, if a receive is open for it. It then counts as arrived.
+    /// Where a frame of `bytes` belongs, if a receive is open for it. It then counts as arrived.
     #[inline]
-    pub fn claim(&mut self, from: Rank, tag: u8, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
-        let index = self.oldest_open(from, tag)?;
+    pub fn claim(&mut self, envelope: Envelope, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
+        let index = self.oldest_open(envelope.from, envelope.tag)?;
         let (receive, state) = &mut self.queue[index];
-        self.to_offer -= usize::from(std::mem::replace(state, State::Arrived) == State::ToOffer);
-        Some(if receive.bytes == bytes { Ok(receive.to) } else { Err(Cause::Counts) })
+        if receive.bytes != envelope.left_bytes || receive.bytes < bytes {
+            return Some(Err(Cause::Counts));
+        }
+        let to = receive.to;
+        (receive.to, receive.bytes) = (to + bytes, receive.bytes - bytes);
+        self.to_offer -= usize::from(*state == State::ToOffer);
+        if receive.bytes == 0 {
+            *state = State::Arrived;
+        } else if *state != State::Open {
+            *state = State::ToOffer;
+            self.to_offer += 1;
+        }
+        Some(Ok(to))
     }
 
     /// The senders that the oldest `count` receives still wait for.
@@ -101,14 +136,39 @@ mod tests {
         Receive { from, tag: 0, to: Space::Scratch.at(offset), bytes: 8 }
     }
 
+    fn envelope(from: Rank, left_bytes: usize) -> Envelope {
+        Envelope { from, signature: Signature([0; 2]), tag: 0, left_bytes }
+    }
+
+    #[test]
+    fn the_frames_of_a_message_fill_its_receive_in_turn() {
+        let mut receives = Receives::default();
+        receives.post(receive(1, 0), true);
+        assert!(receives.next_for_transport().is_some());
+        assert_eq!(receives.claim(envelope(1, 8), 3), Some(Ok(Space::Scratch.at(0))));
+        assert!(!receives.take(1));
+        assert_eq!(receives.next_for_transport().map(|it| (it.to.offset, it.bytes)), Some((3, 5)));
+        assert_eq!(receives.claim(envelope(1, 5), 5), Some(Ok(Space::Scratch.at(3))));
+        assert!(receives.take(1));
+    }
+
+    #[test]
+    fn the_first_frame_of_a_message_of_another_length_is_refused() {
+        for (left_bytes, bytes) in [(9, 3), (7, 3), (8, 9)] {
+            let mut receives = Receives::default();
+            receives.post(receive(1, 0), false);
+            assert_eq!(receives.claim(envelope(1, left_bytes), bytes), Some(Err(Cause::Counts)));
+        }
+    }
+
     #[test]
     fn a_message_may_overtake_those_of_other_senders() {
         let mut receives = Receives::default();
         receives.post(receive(1, 0), false);
         receives.post(receive(2, 8), false);
-        assert_eq!(receives.claim(2, 0, 8), Some(Ok(Space::Scratch.at(8))));
+        assert_eq!(receives.claim(envelope(2, 8), 8), Some(Ok(Space::Scratch.at(8))));
         assert!(!receives.take(1) && receives.missing(2).eq([1]));
-        assert_eq!(receives.claim(1, 0, 8), Some(Ok(Space::Scratch.at(0))));
+        assert_eq!(receives.claim(envelope(1, 8), 8), Some(Ok(Space::Scratch.at(0))));
         assert!(receives.take(1) && receives.take(1));
     }
 
@@ -118,7 +178,7 @@ mod tests {
         receives.post(receive(1, 0), false);
         receives.post(receive(1, 8), true);
         assert!(receives.next_for_transport().is_none());
-        assert_eq!(receives.claim(1, 0, 8), Some(Ok(Space::Scratch.at(0))));
+        assert_eq!(receives.claim(envelope(1, 8), 8), Some(Ok(Space::Scratch.at(0))));
         assert_eq!(receives.next_for_transport().map(|it| it.to.offset), Some(8));
         assert!(receives.next_for_transport().is_none());
     }

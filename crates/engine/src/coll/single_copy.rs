@@ -194,8 +194,19 @@ impl<F: Fabric> Worker<F> {
         exposed_buffer: ExposedBuffer,
         board: At<F::Region>,
         part: Range<usize>,
-        to: At<F::Region>,
+        (to, is_uncached): (At<F::Region>, bool),
     ) -> bool {
+        // By way of a warm buffer, the data costs less than if the kernel wrote it to cold memory.
+        if is_uncached {
+            let warm = self.spare_buffer(part.len());
+            let was_read =
+                self.read_exposed(exposer, exposed_buffer, board, part, (At(&warm.memory, 0), false));
+            if was_read {
+                self.copy_uncached(At(&warm.memory, 0), to, warm.bytes);
+            }
+            self.recycle(warm);
+            return was_read;
+        }
         let mut trailer = Trailer::new_zeroed();
         self.fabric.read(At(board.0, board.1 + COUNTER_BYTES), trailer.as_mut_bytes());
         if trailer.guarded_bytes == 0 {
@@ -260,6 +271,8 @@ pub(crate) struct Reading<'a, M> {
     pub offset: usize,
     pub to: At<'a, M>,
     pub bytes: usize,
+    /// Whether `to` would leave the cache before it is read.
+    pub is_uncached: bool,
 }
 
 /// How far one strand has got with a [`Reading`].
@@ -277,7 +290,8 @@ impl SingleCopyReader {
         peer_table: &mut PeerTable,
         reading: Reading<F::Region>,
     ) -> bool {
-        let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes } = reading;
+        let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes, is_uncached } =
+            reading;
         if let Some(number) = self.fallback {
             let is_back =
                 |fallback: &CopyFallback<_>| fallback.number == number && fallback.fragment.is_some();
@@ -299,7 +313,7 @@ impl SingleCopyReader {
                 posting.signature,
                 board,
                 offset..offset + bytes,
-                to,
+                (to, is_uncached),
             )
         {
             self.done_bytes = 0;

@@ -36,6 +36,19 @@ impl<M> Stock<M> {
     }
 }
 
+/// The failure of a call whose [balance](shoal_plan::Step::VerifyBalance) is not zero.
+#[cold]
+pub(super) fn blame_for_balance(peer_table: &PeerTable, balance: u64) -> Failure {
+    let layout = peer_table.layout();
+    match shoal_plan::unpaired_run(layout.nodes(), balance) {
+        Some((from, to)) => {
+            let receiver = Some(peer_table.group.process(layout.rank_at(to, 0)));
+            peer_table.blame(layout.rank_at(from, 0), Cause::Unbalanced { receiver })
+        }
+        None => peer_table.blame(peer_table.rank, Cause::Unbalanced { receiver: None }),
+    }
+}
+
 /// A lane's vector collectives.
 pub(super) struct VectorColl<F: Fabric> {
     pub stage: Stage,
@@ -109,7 +122,8 @@ impl<F: Fabric> VectorColl<F> {
         peer_table: &PeerTable,
         call: &Call,
     ) -> Result<bool, Failure> {
-        let count_exchange = || CountExchange::new(peer_table.layout(), call, peer_table.rank);
+        let machine = worker.config.machine;
+        let count_exchange = || CountExchange::new(peer_table.layout(), call, peer_table.rank, &machine);
         match self.stage {
             Stage::Poll => match self.answer(worker).into_iter().fold(u64::MAX, |all, ballot| all & ballot) {
                 0 => self.run_prelude(worker, peer_table, Stage::Deal, &count_exchange().entries()),
@@ -120,7 +134,7 @@ impl<F: Fabric> VectorColl<F> {
                 self.run_prelude(worker, peer_table, Stage::Return, &replies);
             }
             Stage::Return => {
-                let plan = count_exchange().plan(&self.answer(worker), &worker.config.machine);
+                let plan = count_exchange().plan(&self.answer(worker));
                 let plan = plan.map_err(|_| peer_table.blame(peer_table.rank, Cause::Counts))?;
                 self.kept[self.oldest] = Some(RunningPlan::new(plan, call, peer_table));
                 self.calls[self.oldest] = Some((call.clone(), self.may_expose));

@@ -17,7 +17,7 @@ use self::create::intercomm_failure::Joining;
 pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
 use self::peer_table::PeerTable;
-use crate::coll::{Collectives, SEGMENT_BYTES};
+use crate::coll::{Collectives, Envelope, SEGMENT_BYTES};
 use crate::error::{Cause, Failure};
 use crate::fault::Agreements;
 use crate::fault::departure::Departure;
@@ -214,9 +214,10 @@ impl<F: Fabric> Comm<F> {
             _ if self.state == CommState::Retired
                 || comm_error.is_some_and(|comm_error| comm_error.revoked) => {}
             Frame::Coll(CollFrame::Data { .. }) if comm_error.is_some() => {}
-            Frame::Coll(CollFrame::Data { signature, tag }) => {
+            Frame::Coll(CollFrame::Data { signature, tag, left_bytes }) => {
+                let envelope = Envelope { from, signature, tag, left_bytes };
                 if let Err(failure) =
-                    self.collectives.deliver(worker, &self.peer_table, (from, signature, tag), payload, bytes)
+                    self.collectives.deliver(worker, &self.peer_table, envelope, payload, bytes)
                 {
                     self.close(worker, failure);
                 }

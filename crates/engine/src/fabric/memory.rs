@@ -28,9 +28,12 @@ pub trait Memory {
     /// Copies between ranges that do not overlap.
     fn copy(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize);
     /// Like [`copy`](Self::copy), to memory that would leave the cache before it is read.
+    /// A [`store_fence`](Self::store_fence) must follow before a signal, a send or the end of the pass.
     fn copy_uncached(&mut self, from: At<Self::Region>, to: At<Self::Region>, bytes: usize) {
         self.copy(from, to, bytes);
     }
+    /// Makes the uncached copies so far visible to other threads and processes.
+    fn store_fence(&mut self) {}
     /// Whether the bytes lie in many short runs, which makes each pass over them dear, and a fetch very dear.
     fn is_fragmented(&self, _memory: &Self::Region) -> bool {
         false

@@ -87,7 +87,7 @@ pub trait Transport<M> {
     fn release(&mut self, _transfer: Transfer) {}
 
     /// Posts a receive, and returns whether the transport has taken it. If so, the next frame from that peer and lane that
-    /// [is like](Header::is_like) `header` comes as [`Event::Received`], with its payload at `to`. Until then, `to` holds rubbish.
+    /// `header` [admits](Header::admits) comes as [`Event::Received`], with its payload at `to`. Until then, `to` holds rubbish.
     fn post(&mut self, _transfer: Transfer, _header: &Header, _to: At<M>) -> bool {
         false
     }

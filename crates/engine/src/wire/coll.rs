@@ -5,8 +5,8 @@ use super::signature::Signature;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum CollFrame {
-    /// The payload of a plan's `Send`.
-    Data { signature: Signature, tag: u8 },
+    /// The next part of a plan's `Send`, of which `left_bytes` had yet to go.
+    Data { signature: Signature, tag: u8, left_bytes: usize },
     /// Where the communicator's shared memory is, from its first rank on the node.
     SharedSegment { key: u64 },
     /// Asks for the start of these bytes of an [exposed buffer](crate::coll::single_copy) that could not be read. It goes on its call's lane.
@@ -19,7 +19,9 @@ impl CollFrame {
     #[inline(always)]
     pub(super) fn encode(self) -> Encoded {
         match self {
-            Self::Data { signature: Signature([a, b]), tag } => (0, [a, b, tag.into()]),
+            Self::Data { signature: Signature([a, b]), tag, left_bytes } => {
+                (0, [a, b, (left_bytes as u64) << u8::BITS | u64::from(tag)])
+            }
             Self::SharedSegment { key } => (1, [key, 0, 0]),
             Self::Fetch { fallback, offset, bytes } => (2, [fallback, offset as u64, bytes as u64]),
             Self::Fetched { fallback } => (3, [fallback, 0, 0]),
@@ -29,7 +31,11 @@ impl CollFrame {
     #[inline(always)]
     pub(super) fn decode((kind, [a, b, c]): Encoded) -> Option<Self> {
         Some(match kind {
-            0 => Self::Data { signature: Signature([a, b]), tag: c as u8 },
+            0 => Self::Data {
+                signature: Signature([a, b]),
+                tag: c as u8,
+                left_bytes: (c >> u8::BITS) as usize,
+            },
             1 => Self::SharedSegment { key: a },
             2 => Self::Fetch { fallback: a, offset: b as usize, bytes: c as usize },
             3 => Self::Fetched { fallback: a },

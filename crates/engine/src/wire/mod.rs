@@ -71,9 +71,20 @@ impl Header {
         (self.kind_and_length & 0xff_ffff) as usize
     }
 
-    /// Whether two headers differ at most in their numbers and checksums.
-    pub fn is_like(&self, other: &Self) -> bool {
-        (self.comm, self.words, self.kind_and_length) == (other.comm, other.words, other.kind_and_length)
+    /// For a frame with part of a collective's message: how much of that message comes after it.
+    #[inline]
+    pub fn following_bytes(&self) -> Option<usize> {
+        match Frame::decode(self)? {
+            Frame::Coll(CollFrame::Data { left_bytes, .. }) => left_bytes.checked_sub(self.length()),
+            _ => None,
+        }
+    }
+
+    /// Whether `frame` differs from this header at most in its number and checksums, and in having only the start of the message.
+    pub fn admits(&self, frame: &Self) -> bool {
+        (self.comm, self.words) == (frame.comm, frame.words)
+            && self.kind_and_length as usize
+                == frame.kind_and_length as usize + frame.following_bytes().unwrap_or(0)
     }
 
     pub(crate) fn with_checksum(self) -> Self {

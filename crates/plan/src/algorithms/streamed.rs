@@ -1,25 +1,29 @@
 //! All-to-all and allgather as one [stream](crate::stream) between each pair of nodes (after Kumar et al.,
 //! ICPP 2008, and Kinkead et al., arXiv 2601.17606).
 //!
-//! What a rank has for a node is one run of bytes: its blocks for that node's ranks, end to end, or in an
-//! allgather its only block. A slab holds the same part of that run from every rank of the sending node. With
-//! ranks `a b` sending to `x y z` in two rounds:
+//! What a rank has for a node is one *run* of bytes: its blocks for that node's ranks, end to end, or in an allgather its
+//! only block. A slab holds the whole runs of a few senders, or a part of one long run. With ranks `a b c d` sending to `x y`:
 //!
 //! ```text
-//! slab 0   [a>x  a>y..]  [b>x  b>y..]         x and y unpack
-//! slab 1   [..a>y  a>z]  [..b>y  b>z]         y and z unpack
+//! slab 0   [a>x a>y] [b>x b>y]         a and b pack, and x and y unpack
+//! slab 1   [c>x c>y] [d>x d>y]         c and d pack, and x and y unpack
 //! ```
 //!
-//! Every rank packs and unpacks its own data, through rings whose size does not depend on the buffers'. Ranks of
-//! one node trade their blocks through a third ring meanwhile, or read them [directly](crate::single_copy).
+//! Where a slab has one sender and the link is fast, nothing is packed: the sender carries the slab itself, straight from its
+//! buffer. Each rank then needs a connection to every node, so the largest jobs pack all the same.
+//!
+//! A slab is received straight into its slot, in a ring whose size does not depend on the buffers'. Ranks of one node trade
+//! their blocks through another ring meanwhile, or read them [directly](crate::single_copy).
 //!
 //! Serves any size and layout. Costs one hop, and each byte crosses the network once.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::builder::{PlanBuilder, Ring, copy, cut, stride};
-use crate::limits::{LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
+use crate::builder::{PlanBuilder, Ring, copy, cut};
+use crate::limits::{
+    DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_RING_BYTES, TRANSPOSE_WINDOW_BYTES,
+};
 use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
@@ -36,6 +40,12 @@ const UNPACK: usize = STREAM + STREAM_STRANDS;
 /// What a rank writes for its own node in a round: enough to amortise a node barrier, and still in its cache.
 const LOCAL_ROUND_BYTES: usize = 128 << 10;
 const LOCAL_DEPTH: usize = 3;
+
+/// A shorter run is not worth a message of its own.
+const LEAST_UNPACKED_BYTES: usize = 16 << 10;
+
+/// A rank unpacks several slabs at a time, until it has about this much to copy.
+const UNPACK_BATCH_BYTES: usize = 24 << 10;
 
 /// What a core can count on having to itself.
 const CORE_CACHE_BYTES: usize = 1 << 20;
@@ -69,8 +79,8 @@ pub(super) struct Shape {
     /// Whether a rank has a different block for each rank.
     addressed: bool,
     rounds: usize,
-    /// How many parts of a run lie between those of two rounds.
-    stride: usize,
+    /// Whether slabs are packed. If not, each is carried by its only sender.
+    is_packed: bool,
     slab_bytes: usize,
     window_slabs: usize,
     /// How many slabs a node writes to its sockets at once.
@@ -88,9 +98,17 @@ impl Shape {
         };
         let locals = layout.most_locals();
         let run_bytes = call.bytes * if addressed { locals } else { 1 };
-        let most_bytes = if addressed { machine.short_slab_bytes() } else { machine.slab_bytes() };
-        let rounds = run_bytes.div_ceil((most_bytes.min(PACKED_SLAB_BYTES) / locals).max(1));
-        let slab_bytes = locals * run_bytes.div_ceil(rounds);
+        let most_bytes =
+            PACKED_SLAB_BYTES.min(if addressed { machine.short_slab_bytes() } else { machine.slab_bytes() });
+        let is_one_piece = !addressed || layout.is_block();
+        let is_packed = locals > 1
+            && !(is_one_piece
+                && run_bytes >= LEAST_UNPACKED_BYTES
+                && machine.has_fast_link()
+                && layout.nodes() <= DIRECT_PEERS);
+        let most_senders = if is_packed { (most_bytes / run_bytes).max(1) } else { 1 };
+        let (groups, parts) = (locals.div_ceil(most_senders), run_bytes.div_ceil(most_bytes));
+        let (rounds, slab_bytes) = (groups * parts, locals.div_ceil(groups) * run_bytes.div_ceil(parts));
         // Slabs from smaller nodes are smaller, and the window is meant in bytes.
         let mean_slab_bytes = (slab_bytes * layout.size() / (locals * layout.nodes())).max(1);
         let window_bytes =
@@ -98,7 +116,7 @@ impl Shape {
         Some(Self {
             addressed,
             rounds,
-            stride: stride(rounds),
+            is_packed,
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
             writers: machine.writers(),
@@ -146,12 +164,15 @@ impl Shape {
     }
 
     /// The cost of the whole call, of which the blocks that stay on their node take `local_ns`.
-    fn cost(&self, Problem { layout, call, machine }: &Problem, local_ns: usize) -> Cost {
+    pub fn cost(&self, Problem { layout, call, machine }: &Problem, local_ns: usize) -> Cost {
         let (locals, peers) = (layout.most_locals(), layout.nodes() - 1);
         let link_bytes = call.bytes * locals * if self.addressed { layout.size() - locals } else { peers };
-        let sockets_ns = machine.socket_ns(self.rounds * peers, link_bytes, stream::leaders(locals, peers));
-        let copied_bytes =
-            call.bytes * (layout.size() - locals + self.blocks(layout.size()) - self.blocks(locals));
+        let (carriers, packed_blocks) = match self.is_packed {
+            true => (stream::leaders(locals, peers), self.blocks(layout.size()) - self.blocks(locals)),
+            false => (locals, 0),
+        };
+        let sockets_ns = machine.socket_ns(self.rounds * peers, link_bytes, carriers);
+        let copied_bytes = call.bytes * (layout.size() - locals + packed_blocks);
         let copies_ns = local_ns + machine.together_ns(locals, machine.copy_ns(copied_bytes));
         let hops = usize::from(peers > 0);
         let start_ns = hops * machine.hop_ns + (2 + 2 * hops) * machine.node_barrier_ns(locals - 1);
@@ -237,44 +258,68 @@ impl Local {
     }
 }
 
+/// What a slab holds: the same part of the run of each of these ranks of the sending node.
+struct Contents {
+    senders: Range<usize>,
+    part: Range<usize>,
+}
+
 /// The exchange between nodes.
 struct Remote {
     builder: PlanBuilder,
     shape: Shape,
     stream: Stream,
-    outbox: Ring,
+    /// Only if slabs are packed.
+    outbox: Option<Ring>,
     inbox: Ring,
+    /// How many slabs are unpacked at a time.
+    batch_slabs: usize,
 }
 
 impl Remote {
     fn new(builder: &mut PlanBuilder, shape: Shape) -> Arc<Self> {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, builder.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
-        let stream = Stream::new(builder, schedule, |_, _| true)
-            .among(shape.carriers)
-            .sparing_leaders_of_small_calls();
-        let depth =
-            (RING_WINDOWS * window_slabs).min(Ring::most_slots(shape.slab_bytes)).min(stream.slab_count());
-        let (outbox, inbox) = (builder.ring(depth, shape.slab_bytes), builder.ring(depth, shape.slab_bytes));
-        Arc::new(Self { builder: builder.clone(), shape, stream, outbox, inbox })
+        let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
+        let most_slots = TRANSPOSE_RING_BYTES / shape.slab_bytes.next_multiple_of(LINE_BYTES);
+        let depth = (RING_WINDOWS * window_slabs).min(most_slots).min(stream.slab_count());
+        let stream = match shape.is_packed {
+            true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(depth),
+            false => stream.carried_by_all(),
+        };
+        let outbox = shape.is_packed.then(|| builder.ring(depth, shape.slab_bytes));
+        let inbox = builder.ring(depth, shape.slab_bytes);
+        let share_bytes = shape.slab_bytes.div_ceil(shape.blocks(builder.layout.most_locals()));
+        let batch_slabs = (UNPACK_BATCH_BYTES / share_bytes).min(depth / RING_WINDOWS).max(1);
+        Arc::new(Self { builder: builder.clone(), shape, stream, outbox, inbox, batch_slabs })
     }
 
     fn strands(self: Arc<Self>) -> Vec<Strand> {
         let (packer, slab_count) = (self.clone(), self.stream.slab_count());
-        let mut strands =
-            vec![Strand::repeat(slab_count, move |slab_index, steps| packer.pack(slab_index, steps))];
+        let mut strands = vec![match self.outbox {
+            Some(outbox) => {
+                Strand::repeat(slab_count, move |slab_index, steps| packer.pack(outbox, slab_index, steps))
+            }
+            None => Strand::once(Vec::new()),
+        }];
         strands.extend(self.stream.strands(self.clone()));
-        strands.push(Strand::repeat(slab_count, move |slab_index, steps| self.unpack(slab_index, steps)));
+        strands.push(Strand::repeat(slab_count.div_ceil(self.batch_slabs), move |batch, steps| {
+            self.unpack(batch, steps)
+        }));
         strands
     }
 
-    /// The part of each sender's run that a slab holds. Each round goes on to another block, and each pair of nodes
-    /// starts at another. Otherwise the same few ranks would have to unpack slab after slab while the others idle.
-    fn part(&self, slab: Slab) -> Range<usize> {
+    /// A node's senders take the turns in groups, or one by one. Those of a smaller node have more turns each, and so cut
+    /// their runs finer.
+    fn contents(&self, slab: Slab) -> Contents {
         let PlanBuilder { layout, call, .. } = &self.builder;
-        let (rounds, shift) = (self.shape.rounds, slab.slab_index % (layout.nodes() - 1));
-        let index = (slab.round + shift) * self.shape.stride % rounds;
-        cut(self.shape.blocks(layout.locals(slab.to)) * call.bytes, rounds, index)
+        let (locals, rounds, turn) = (layout.locals(slab.from), self.shape.rounds, self.stream.turn(slab));
+        let groups = locals.min(rounds);
+        let (group, run_bytes) = (turn % groups, self.shape.blocks(layout.locals(slab.to)) * call.bytes);
+        Contents {
+            senders: cut(locals, groups, group),
+            part: cut(run_bytes, (rounds - group).div_ceil(groups), turn / groups),
+        }
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.
@@ -284,13 +329,15 @@ impl Remote {
         (start < end).then(|| (start - part.start, start - block.start, end - start))
     }
 
-    fn pack(&self, slab_index: usize, steps: &mut Vec<Step>) {
+    fn pack(&self, outbox: Ring, slab_index: usize, steps: &mut Vec<Step>) {
         let (builder, slab) = (&self.builder, self.stream.outgoing_at(slab_index));
-        let earlier =
-            self.outbox.predecessor(slab_index).map(|slab_index| self.stream.outgoing_at(slab_index));
+        let Contents { senders, part } = self.contents(slab);
+        if !senders.contains(&builder.local) {
+            return;
+        }
+        let earlier = outbox.predecessor(slab_index).map(|slab_index| self.stream.outgoing_at(slab_index));
         steps.extend(earlier.map(|slab| self.stream.await_sent(slab)));
-        let part = self.part(slab);
-        let share = self.outbox.slot(slab_index) + builder.local * part.len();
+        let share = outbox.slot(slab_index) + (builder.local - senders.start) * part.len();
         for block in part.start / builder.call.bytes..part.end.div_ceil(builder.call.bytes) {
             if let Some((in_part, in_block, bytes)) = self.overlap(&part, block) {
                 let source = self.shape.source(builder, builder.layout.rank_at(slab.to, block));
@@ -300,33 +347,47 @@ impl Remote {
         steps.push(Step::Signal { mark: slab_index + 1 });
     }
 
-    fn unpack(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        let (builder, slab) = (&self.builder, self.stream.incoming_at(slab_index));
-        let part = self.part(slab);
-        let overlap = self.overlap(&part, self.shape.block_for(builder.local));
-        // The first rank sees every slab land, so that its counter orders successive uses of a receive slot.
-        if overlap.is_some() || builder.local == 0 {
-            steps.push(self.stream.await_received(slab));
-        }
-        if let Some((in_part, in_block, bytes)) = overlap {
-            for (local, rank) in builder.layout.ranks_on(slab.from).enumerate() {
-                let output = Space::Output.at(rank * builder.call.bytes + in_block);
-                copy(steps, self.inbox.slot(slab_index) + local * part.len() + in_part, output, bytes);
+    fn unpack(&self, batch: usize, steps: &mut Vec<Step>) {
+        let (builder, end) = (&self.builder, ((batch + 1) * self.batch_slabs).min(self.stream.slab_count()));
+        let mut waits = 0;
+        for slab in (batch * self.batch_slabs..end).map(|slab_index| self.stream.incoming_at(slab_index)) {
+            let Contents { senders, part } = self.contents(slab);
+            let overlap = self.overlap(&part, self.shape.block_for(builder.local));
+            // The first rank sees every slab land, so that its counter orders successive uses of a receive slot.
+            if overlap.is_some() || builder.local == 0 {
+                // The waits come first, so that the copies share a fence.
+                steps.insert(waits, self.stream.await_received(slab));
+                waits += 1;
+            }
+            let Some((in_part, in_block, bytes)) = overlap else { continue };
+            let rows = (self.inbox.slot(slab.slab_index) + in_part).every(part.len());
+            for (row, local) in senders.enumerate() {
+                let block = builder.layout.rank_at(slab.from, local) * builder.call.bytes;
+                copy(steps, rows.row(row), Space::Output.at(block + in_block), bytes);
             }
         }
-        steps.push(Step::Signal { mark: slab_index + 1 });
+        steps.push(Step::Signal { mark: end });
     }
 }
 
 impl SlabSource for Remote {
     fn bytes(&self, slab: Slab) -> usize {
-        self.builder.layout.locals(slab.from) * self.part(slab).len()
+        let Contents { senders, part } = self.contents(slab);
+        senders.len() * part.len()
     }
 
     fn load(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {
-        steps.push(self.builder.await_all(PACK, slab.slab_index + 1));
+        let Contents { senders, part } = self.contents(slab);
+        steps.extend(self.outbox.map(|_| Step::Await {
+            locals: senders,
+            strand: PACK,
+            mark: slab.slab_index + 1,
+        }));
         steps.extend(self.stream.pace_behind(slab, self.shape.writers));
-        self.outbox.slot(slab.slab_index)
+        match self.outbox {
+            Some(outbox) => outbox.slot(slab.slab_index),
+            None => self.shape.source(&self.builder, self.builder.layout.rank_at(slab.to, 0)) + part.start,
+        }
     }
 
     fn receive_slot(&self, slab: Slab, steps: &mut Vec<Step>) -> BufferOffset {

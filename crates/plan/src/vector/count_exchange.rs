@@ -10,10 +10,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::Flow;
 use super::count_table::{CountTable, LocalRuns, Run};
 use super::single_copy::{self, Reading, SingleCopy};
+use super::{DIRECT, Flow, Shape};
 use crate::builder::PlanBuilder;
+use crate::direct::Direct;
 use crate::{Call, Collective, Lane, Layout, Machine, Node, Plan, Rank};
 
 /// Takes the place of an offset, from a rank that does not expose its input.
@@ -23,6 +24,8 @@ const NOT_EXPOSED: u64 = u64::MAX;
 pub struct CountExchange {
     builder: PlanBuilder,
     flow: Flow,
+    machine: Machine,
+    shape: Shape,
     /// The ranks that this node receives from and their nodes, and the nodes that it sends to.
     senders: Range<Rank>,
     sources: Range<Node>,
@@ -35,7 +38,7 @@ pub struct Discord;
 
 impl CountExchange {
     /// For a call of [`Collective::VectorColl`] that is not in place.
-    pub fn new(layout: &Arc<Layout>, call: &Call, rank: Rank) -> Self {
+    pub fn new(layout: &Arc<Layout>, call: &Call, rank: Rank, machine: &Machine) -> Self {
         let Collective::VectorColl(flow) = call.collective else { panic!("{call:?} needs no tally") };
         let (builder, size) = (PlanBuilder::new(layout.clone(), call.clone(), rank), layout.size());
         let nodes_of = |ranks: Range<Rank>| match ranks.len() {
@@ -51,6 +54,8 @@ impl CountExchange {
             targets: only_if(sends, targets),
             builder,
             flow,
+            machine: *machine,
+            shape: Shape::new(layout, flow, machine),
         }
     }
 
@@ -61,13 +66,13 @@ impl CountExchange {
         let mut add = |entry: usize, word: u64| entries[entry] = entries[entry].wrapping_add(word);
         for node in self.sources.clone() {
             for (from, block) in layout.ranks_on(node).filter_map(|from| Some((from, self.received(from)?))) {
-                add(from - self.senders.start, if from == *rank { 0 } else { block.len() as u64 });
+                add(from - self.senders.start, self.staged(from, block.clone()).len() as u64);
                 add(self.source_entry(node), digest(from, *rank, block.len()));
             }
         }
         for node in self.targets.clone() {
             for (to, block) in layout.ranks_on(node).filter_map(|to| Some((to, self.sent(to)?))) {
-                add(self.target_entry(node), block.len() as u64);
+                add(self.target_entry(node), self.staged(to, block.clone()).len() as u64);
                 add(self.target_entry(node) + 1, digest(*rank, to, block.len()));
             }
         }
@@ -97,7 +102,7 @@ impl CountExchange {
     }
 
     /// This rank's plan, given the reply that each rank of the node has for it, end to end.
-    pub fn plan(&self, replies: &[u64], machine: &Machine) -> Result<Plan, Discord> {
+    pub fn plan(&self, replies: &[u64]) -> Result<Plan, Discord> {
         let (replies, mut builder) =
             (replies.chunks(replies.len() / self.builder.locals), self.builder.clone());
         let sums: &Vec<[u64; 2]> = &replies.clone().flat_map(|reply| reply.as_chunks().0).copied().collect();
@@ -113,7 +118,17 @@ impl CountExchange {
             local,
             single_copy,
         };
-        let strands = super::strands(&mut builder, count_table, machine);
+        let mut strands = super::strands(&mut builder, self.shape, count_table, &self.machine);
+        let counts = &builder.call.counts;
+        if (0..counts.blocks()).any(|block| counts.bytes(block) >= self.shape.least_direct_bytes) {
+            let direct = |peer, block: Option<_>| {
+                block.filter(|block| self.is_direct(peer, block)).unwrap_or_default()
+            };
+            let (sent, received) = (|to| direct(to, self.sent(to)), |from| direct(from, self.received(from)));
+            strands.extend(
+                Direct::new(&builder.layout, &self.machine).strands(&builder, DIRECT, sent, received),
+            );
+        }
         Ok(builder.plan(Lane::Bulk, strands))
     }
 
@@ -126,8 +141,8 @@ impl CountExchange {
     /// The run up to the end of what this rank has for the others on `node`, which lies from `start` on.
     fn blocks_for(&self, node: Node, start: usize) -> Run {
         let mut run = Run { bytes: start, ..Run::default() };
-        let others = self.builder.layout.ranks_on(node).filter(|&to| to != self.builder.rank);
-        for block in others.filter_map(|to| self.sent(to)) {
+        for block in self.builder.layout.ranks_on(node).filter_map(|to| Some(self.staged(to, self.sent(to)?)))
+        {
             run.push(run.bytes, block.clone());
             run.bytes += block.len();
         }
@@ -144,7 +159,7 @@ impl CountExchange {
     fn append(&self, run: &mut Run, from: Rank, sums: &[[u64; 2]]) {
         if self.senders.contains(&from) {
             let [start, bytes] = sums[from - self.senders.start];
-            let block = self.received(from).filter(|_| from != self.builder.rank);
+            let block = self.received(from).map(|block| self.staged(from, block));
             run.push(run.bytes + start as usize, block.unwrap_or_default());
             run.bytes += bytes as usize;
         }
@@ -202,6 +217,16 @@ impl CountExchange {
         blocks.map(move |block| if exposes { block.start as u64 } else { NOT_EXPOSED })
     }
 
+    /// Whether this rank's block for or from `peer` takes the direct route.
+    fn is_direct(&self, peer: Rank, block: &Range<usize>) -> bool {
+        block.len() >= self.shape.least_direct_bytes && self.builder.layout.node_of(peer) != self.builder.node
+    }
+
+    /// What a run has of this rank's block for or from `peer`: all or nothing.
+    fn staged(&self, peer: Rank, block: Range<usize>) -> Range<usize> {
+        if peer == self.builder.rank || self.is_direct(peer, &block) { 0..0 } else { block }
+    }
+
     /// Where this rank's block for `to` lies in its input, if it has one.
     fn sent(&self, to: Rank) -> Option<Range<usize>> {
         let (PlanBuilder { call, rank, .. }, size) = (&self.builder, self.builder.layout.size());
@@ -233,7 +258,7 @@ impl CountExchange {
 }
 
 /// For one pair, no two counts have the same digest, and that of zero is zero.
-fn digest(from: Rank, to: Rank, bytes: usize) -> u64 {
+pub(super) fn digest(from: Rank, to: Rank, bytes: usize) -> u64 {
     scramble((bytes as u64).wrapping_mul(scramble(!((from as u64) << 32 | to as u64)) | 1))
 }
 

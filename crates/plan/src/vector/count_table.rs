@@ -28,6 +28,11 @@ pub(super) struct Run {
 }
 
 impl Run {
+    /// Whether any rank of the one node has data for any of the other, by whichever route.
+    pub fn has_blocks(&self) -> bool {
+        self.bytes > 0 || self.digest != 0
+    }
+
     /// Whether any of this rank's bytes are in `part`.
     pub fn touches(&self, part: Range<usize>) -> bool {
         self.within(part).next().is_some()

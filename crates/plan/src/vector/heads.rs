@@ -1,6 +1,6 @@
 //! The start of every run, which needs no credit and is all there is of a small call.
 //!
-//! A head is sent even if its run is empty. It bears the run's digest, which the receiving node compares with its own,
+//! Among a few nodes, a head is sent even if its run is empty. It bears the run's digest, which the receiving node compares with its own,
 //! and no rank of that node finishes before every head has passed.
 
 use super::count_table::Run;

@@ -12,7 +12,11 @@
 //! That takes no message. The [head](heads) of each run goes at once, so a small call costs one hop. The
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
 //! through a ring for each sender meanwhile, or are read [directly](single_copy).
+//!
+//! A block that is large enough is in no run, and takes the [direct route](crate::direct). Both its ends know its size, so
+//! they choose alike.
 
+mod balance;
 mod count_exchange;
 mod count_table;
 mod heads;
@@ -24,18 +28,23 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::balance::unpaired_run;
 pub use self::count_exchange::{CountExchange, Discord};
-use self::count_table::CountTable;
+use self::count_table::{CountTable, Run};
 use crate::builder::PlanBuilder;
 use crate::hierarchical::Hierarchical;
-use crate::limits::{HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
+use crate::limits::{DIRECT_PEERS, HEAD_BYTES, PACKED_SLAB_BYTES, UNCREDITED_BYTES};
 use crate::{Counts, Layout, Machine, Node, Problem, Rank, Strand};
 
 const HEADS: usize = 0;
 const BARRIER: usize = 1;
 const STREAM: usize = 2;
 const LOCAL: usize = STREAM + stream::STRANDS;
-const DIRECT: usize = LOCAL + 2;
+const SINGLE_COPY: usize = LOCAL + 2;
+const DIRECT: usize = SINGLE_COPY + 2;
+
+/// A smaller block is packed and unpacked in less time than its own message, grant and acknowledgement take.
+const LEAST_DIRECT_BYTES: usize = 32 << 10;
 
 /// Who may send to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -92,16 +101,30 @@ struct Shape {
     spread: usize,
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
+    /// Blocks from this size on take the direct route.
+    least_direct_bytes: usize,
+    /// Whether empty runs have no heads, so that a [balance] is needed.
+    is_sparse: bool,
 }
 
 impl Shape {
-    fn new(layout: &Layout, machine: &Machine) -> Self {
+    fn new(layout: &Layout, flow: Flow, machine: &Machine) -> Self {
         let (peers, locals) = ((layout.nodes() - 1).max(1), layout.most_locals());
         let (slab_bytes, window_bytes) =
             (machine.slab_bytes().min(PACKED_SLAB_BYTES), machine.window_bytes());
         let writers = machine.writers();
+        let head_bytes = (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes);
+        let least_direct_bytes = match flow {
+            // A run is then one block, and there is nobody to share its sending with.
+            Flow::AllToAll if locals == 1 => LEAST_DIRECT_BYTES.min(head_bytes + 1),
+            Flow::AllToAll if machine.has_fast_link() && layout.size() <= DIRECT_PEERS => LEAST_DIRECT_BYTES,
+            _ => usize::MAX,
+        };
         Self {
-            head_bytes: (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes),
+            head_bytes,
+            least_direct_bytes,
+            // A few empty heads, or one for each rank, are the cheapest barrier there is.
+            is_sparse: flow == Flow::AllToAll && layout.nodes() > balance::RADIX.max(locals),
             slab_bytes,
             window_bytes,
             // One run may be all that a link carries.
@@ -121,15 +144,24 @@ impl Shape {
     }
 }
 
-fn strands(builder: &mut PlanBuilder, count_table: CountTable, machine: &Machine) -> Vec<Strand> {
-    let CountTable { outgoing, incoming, local, single_copy } = count_table;
-    let (shape, is_alone) = (Shape::new(&builder.layout, machine), builder.layout.nodes() == 1);
-    // In an all-to-all the heads show that everybody has entered.
-    let barrier = if builder.call.collective.root().is_some() && !is_alone {
+/// All strands but those of the direct route.
+fn strands(
+    builder: &mut PlanBuilder,
+    shape: Shape,
+    count_table: CountTable,
+    machine: &Machine,
+) -> Vec<Strand> {
+    let CountTable { mut outgoing, mut incoming, local, single_copy } = count_table;
+    let barrier = if shape.is_sparse {
+        outgoing.retain(Run::has_blocks);
+        incoming.retain(Run::has_blocks);
+        balance::strand(builder, &outgoing, &incoming)
+    } else if builder.call.collective.root().is_some() && builder.layout.nodes() > 1 {
         let problem =
             Problem { layout: builder.layout.clone(), call: builder.call.clone(), machine: *machine };
         Hierarchical::barrier(&problem)(builder, BARRIER)
     } else {
+        // The heads show that everybody has entered.
         Strand::once(Vec::new())
     };
     let mut strands = vec![heads::strand(builder, shape, &outgoing, &incoming), barrier];

@@ -3,13 +3,13 @@
 
 use std::ops::Range;
 
-use super::DIRECT;
+use super::SINGLE_COPY;
 use crate::builder::{PlanBuilder, await_one, copy, cut};
 use crate::limits::FETCH_BYTES;
 use crate::{Space, Step, Strand};
 
-const EXPOSE: usize = DIRECT;
-const FETCH: usize = DIRECT + 1;
+const EXPOSE: usize = SINGLE_COPY;
+const FETCH: usize = SINGLE_COPY + 1;
 
 /// Smaller blocks are not worth a system call each. See journal/one-copy-or-two.md.
 const LEAST_EXPOSED_BYTES: usize = 32 << 10;

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use super::count_table::Run;
 use super::{STREAM, Shape};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one, cut, stride};
-use crate::limits::{LINE_BYTES, RING_BYTES};
+use crate::hold::Hold;
+use crate::limits::{LINE_BYTES, TRANSPOSE_RING_BYTES};
 use crate::stream::{RING_WINDOWS, WIDENINGS, WIDEST_WINDOWS, widened};
 use crate::{Rank, Space, Step, Strand};
 
@@ -19,6 +20,7 @@ pub(super) const STRANDS: usize = 5;
 const PACK: usize = STREAM;
 const SEND: usize = STREAM + 1;
 const RECEIVE: usize = STREAM + 2;
+const GRANT: usize = STREAM + 3;
 const UNPACK: usize = STREAM + 4;
 
 const DATA_TAG: u8 = 2;
@@ -40,6 +42,7 @@ struct Way {
     runs: Vec<Run>,
     slabs: Vec<Slab>,
     ring: Ring,
+    hold: Hold,
     /// The indices of the slabs in which this rank has bytes, and those that it leads.
     handled: Vec<usize>,
     led: Vec<usize>,
@@ -54,9 +57,9 @@ pub(super) fn strands(
     let [out, back] = [outgoing, incoming].map(|runs| Arc::new(Way::new(builder, shape, runs)));
     [
         out.handling(Way::pack),
-        out.leading(Way::send),
+        out.hold.apply(out.leading(Way::send)),
         back.leading(Way::receive),
-        back.leading(Way::grant),
+        back.leading(Way::grant).posting_for(RECEIVE),
         back.handling(Way::unpack),
     ]
 }
@@ -67,11 +70,19 @@ impl Way {
     fn new(builder: &mut PlanBuilder, shape: Shape, runs: Vec<Run>) -> Self {
         let slabs = slabs_in_order(shape, &runs);
         let slot_bytes = slabs.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
-        let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(RING_BYTES);
-        let ring =
-            builder.ring((ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slabs.len()), slot_bytes);
-        let mut way =
-            Self { builder: builder.clone(), shape, runs, slabs, ring, handled: Vec::new(), led: Vec::new() };
+        let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(TRANSPOSE_RING_BYTES);
+        let depth = (ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slabs.len());
+        let (ring, hold) = (builder.ring(depth, slot_bytes), Hold::new(depth, slabs.len()));
+        let mut way = Self {
+            builder: builder.clone(),
+            shape,
+            runs,
+            slabs,
+            ring,
+            hold,
+            handled: Vec::new(),
+            led: Vec::new(),
+        };
         let has_bytes = |slab: &Slab| way.runs[slab.run].touches(slab.part.clone());
         way.handled = (0..way.slabs.len()).filter(|&slab_index| has_bytes(&way.slabs[slab_index])).collect();
         way.led =
@@ -96,7 +107,11 @@ impl Way {
     }
 
     fn pack(&self, slab_index: usize, steps: &mut Vec<Step>) {
-        steps.extend(self.ring.predecessor(slab_index).map(|earlier| self.awaiting(SEND, earlier)));
+        if let Some(earlier) = self.ring.predecessor(slab_index) {
+            steps.push(
+                self.awaiting(SEND, self.hold.releasing(earlier, |slab_index| self.leader(slab_index))),
+            );
+        }
         let slab = &self.slabs[slab_index];
         self.runs[slab.run].pack(slab.part.clone(), self.ring.slot(slab_index), steps);
     }
@@ -107,10 +122,23 @@ impl Way {
         steps.push(self.builder.await_all(PACK, slab_index + 1));
         steps.extend(slab_index.checked_sub(self.shape.writers).map(|earlier| self.pacing(SEND, earlier, 0)));
         steps.extend([Step::PostReceive { from: to, tag: GRANT_TAG, to: from, bytes: 0 }, AWAIT_RECEIVE]);
-        steps.extend([Step::Send { to, tag: DATA_TAG, from, bytes }, Step::Signal { mark: slab_index + 1 }]);
+        steps.push(Step::Send { to, tag: DATA_TAG, from, bytes });
+        steps.extend(self.hold.release_after(slab_index, |other| {
+            (self.leader(other) == self.builder.local).then(|| self.slabs[other].part.len())
+        }));
+        steps.push(Step::Signal { mark: slab_index + 1 });
     }
 
     fn receive(&self, slab_index: usize, steps: &mut Vec<Step>) {
+        steps.extend([
+            self.awaiting(GRANT, slab_index),
+            AWAIT_RECEIVE,
+            Step::Signal { mark: slab_index + 1 },
+        ]);
+    }
+
+    /// A slab is granted only once its receive is posted, so one that overtakes others still goes straight to its slot.
+    fn grant(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let (from, to, bytes) =
             (self.counterpart(slab_index), self.ring.slot(slab_index), self.slabs[slab_index].part.len());
         steps.extend(
@@ -118,12 +146,8 @@ impl Way {
         );
         steps.extend([
             Step::PostReceive { from, tag: DATA_TAG, to, bytes },
-            AWAIT_RECEIVE,
             Step::Signal { mark: slab_index + 1 },
         ]);
-    }
-
-    fn grant(&self, slab_index: usize, steps: &mut Vec<Step>) {
         let window_bytes = self.shape.window_bytes;
         steps.extend(
             self.before(slab_index, WIDEST_WINDOWS * window_bytes).map(|old| self.awaiting(RECEIVE, old)),

@@ -49,6 +49,12 @@ impl Backoff {
         self.is_exhausted |= self.first_yield.is_some_and(|start| start.elapsed() >= YIELD_TIME);
     }
 
+    /// A nap has ended. After many in a row it is time to sleep.
+    pub fn count_nap(&mut self) {
+        self.is_exhausted |=
+            self.first_yield.get_or_insert_with(Instant::now).elapsed() >= LONGEST_YIELD_TIME;
+    }
+
     /// Whether it is time for a short sleep, even with no poller.
     #[inline]
     pub fn is_drowsy(&self) -> bool {

@@ -217,6 +217,11 @@ impl Memory for RealFabric {
     }
 
     #[inline]
+    fn store_fence(&mut self) {
+        shoal_os::store_fence();
+    }
+
+    #[inline]
     fn is_fragmented(&self, memory: &Region) -> bool {
         memory.is_fragmented()
     }

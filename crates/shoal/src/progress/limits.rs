@@ -22,6 +22,9 @@ pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 /// How long a waiter sleeps instead of yielding, where its poll group has a poller.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
+/// How long a rank on a shared core sleeps when a transpose has nothing for it. See journal/transposes.md.
+pub const NAP_TIME: Duration = Duration::from_micros(500);
+
 /// A hop that dwarfs a wake-up. Beyond it, polling gains nothing, and may starve whatever carries the packets.
 pub const LONG_HOP: Duration = Duration::from_micros(300);
 

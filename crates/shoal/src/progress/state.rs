@@ -15,7 +15,7 @@ use super::backoff::Backoff;
 use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
-    CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
+    CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
 };
 use super::lock::Lock;
 use super::standstill::{self, Copies, Standstill};
@@ -98,6 +98,8 @@ impl State {
         } else if blocking.is_some() && self.engine.bulk_held_until().is_some() && !self.backoff.is_crowded()
         {
             hint::spin_loop();
+        } else if blocking.is_some() && self.may_nap() {
+            self.nap();
         } else if let Some(lock) = blocking.filter(|_| self.may_sleep()) {
             self.short_sleep(lock);
         } else {
@@ -112,6 +114,21 @@ impl State {
     #[inline]
     fn may_sleep(&mut self) -> bool {
         (self.backoff.is_drowsy() || self.has_poller()) && self.parked.is_empty()
+    }
+
+    /// Where ranks share cores and a yield does not hand the core on, a rank that polls takes time from those with data to move.
+    #[inline]
+    fn may_nap(&mut self) -> bool {
+        self.engine.fabric().has_poll_group() && self.parked.is_empty() && self.engine.is_transposing()
+    }
+
+    /// Sleeps by the clock, holding the lock. Being woken for each frame and counter would cost more than handling it.
+    #[cold]
+    fn nap(&mut self) {
+        self.engine.fabric().stand_down();
+        std::thread::sleep(NAP_TIME);
+        self.backoff.count_nap();
+        self.round_if_due();
     }
 
     /// Whether another process will poll for this one. If its poll group has no poller, this one becomes it.

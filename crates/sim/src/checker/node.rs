@@ -32,6 +32,8 @@ struct Runner<'a> {
     posted: VecDeque<Posted>,
     /// At an `AwaitReceive`: how many of its messages have come.
     arrived: usize,
+    /// The sources of the sends in place that have not been released, oldest first, and what was sent.
+    held: VecDeque<(BufferOffset, Value)>,
 }
 
 #[derive(Clone, Copy)]
@@ -133,6 +135,7 @@ impl<'a> NodeRun<'a> {
                     clock,
                     posted: VecDeque::new(),
                     arrived: 0,
+                    held: VecDeque::new(),
                 });
             }
         }
@@ -187,11 +190,27 @@ impl<'a> NodeRun<'a> {
             *index += 1;
             self.steps += 1;
         }
+        self.release(runner, 0)?;
+        self.require_all_awaited(runner)
+    }
+
+    fn require_all_awaited(&mut self, runner: usize) -> Result<(), Breach> {
+        let runner = &mut self.runners[runner];
         require!(
-            self.runners[runner].posted.is_empty(),
+            runner.posted.is_empty() || runner.step().is_some(),
             Unpaired,
             "a strand ends with a receive that it has not awaited"
         );
+        Ok(())
+    }
+
+    /// A source may be read again until it is released.
+    fn release(&mut self, runner: usize, kept: usize) -> Result<(), Breach> {
+        while self.runners[runner].held.len() > kept {
+            let (from, sent) = self.runners[runner].held.pop_front().expect("there are some");
+            let value = self.read(runner, from.every(0), 1, sent.bytes())?;
+            require!(value == sent, Race, "a source has changed before its release");
+        }
         Ok(())
     }
 
@@ -230,6 +249,14 @@ impl<'a> NodeRun<'a> {
                 let stamp = self.read(runner, at.every(0), 1, STAMP_BYTES)?;
                 require!(stamp == vector::stamp(digest), Unpaired, "it finds another stamp");
             }
+            Step::AddStamps { rows, count } => {
+                let stamps = self.read(runner, rows, count, STAMP_BYTES)?;
+                self.write(runner, rows.first, vector::sum_of_stamps(&stamps)?)?
+            }
+            Step::VerifyBalance { at } => {
+                let stamp = self.read(runner, at.every(0), 1, STAMP_BYTES)?;
+                require!(stamp == vector::stamp(0), Unpaired, "the balance is not zero");
+            }
             Step::Expose { from, bytes } => self.ranks[local].exposed_buffer.expose(from, bytes, clock)?,
             Step::Fetch { local, offset, to, bytes } => self.fetch(runner, (local, offset), to, bytes)?,
             Step::Send { to, tag, from, bytes } => {
@@ -239,6 +266,14 @@ impl<'a> NodeRun<'a> {
                 runner,
                 Posted { route: Route { from, to: rank, tag }, to, bytes, is_checked: false },
             )?,
+            Step::Release { kept } => {
+                require!(
+                    self.runners[runner].strand.sends_in_place,
+                    Malformed,
+                    "the strand holds no sources"
+                );
+                self.release(runner, kept)?
+            }
             Step::AwaitReceive { count } => return self.await_receives(runner, count),
         }
         Ok(true)
@@ -266,7 +301,10 @@ impl<'a> NodeRun<'a> {
         self.check_route(route)?;
         require!(bytes <= MESSAGE_BYTES, Malformed, "a message holds at most {MESSAGE_BYTES} bytes");
         let value = self.read(runner, from.every(0), 1, bytes)?;
-        let sender = &self.runners[runner];
+        let sender = &mut self.runners[runner];
+        if sender.strand.sends_in_place {
+            sender.held.push_back((from, value.clone()));
+        }
         let sent_at = sender.site().expect("the strand is at a send");
         let mut started = sender.clock.started().clone();
         started.add(self.layout.first_sorted_rank(self.node) + sender.local);
@@ -281,7 +319,14 @@ impl<'a> NodeRun<'a> {
             self.posted_buffers.insert(buffer_key(local, to), to.offset + bytes);
         }
         self.runners[runner].posted.push_back(posted);
-        Ok(())
+        let Runner { number, strand, .. } = self.runners[runner];
+        let Some(awaiter) = strand.awaiter.map(|awaiter| runner - number + awaiter) else { return Ok(()) };
+        let is_sibling = awaiter != runner && self.runners.get(awaiter).is_some_and(|it| it.local == local);
+        require!(is_sibling, Malformed, "the rank has no such other strand");
+        self.check_posted(runner)?;
+        let handed = std::mem::take(&mut self.runners[runner].posted);
+        self.runners[awaiter].posted.extend(handed);
+        self.require_all_awaited(awaiter)
     }
 
     fn await_receives(&mut self, runner: usize, count: usize) -> Result<bool, Breach> {

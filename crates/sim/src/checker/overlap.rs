@@ -24,7 +24,8 @@ pub fn check(step: &Step) -> Result<(), Breach> {
         Step::Fold { from, count, to, bytes } => {
             require_same_or_apart((0..count).map(|row| from.row(row)), to, bytes)?;
         }
-        Step::PostReceive { .. } | Step::AwaitReceive { .. } => {}
+        Step::PostReceive { .. } | Step::AwaitReceive { .. } | Step::Release { .. } => {}
+        Step::AddStamps { .. } | Step::VerifyBalance { .. } => {}
         Step::Expose { .. } | Step::Fetch { .. } | Step::Stamp { .. } | Step::Verify { .. } => {}
         Step::Signal { .. } | Step::Await { .. } | Step::Pace { .. } | Step::Send { .. } => {}
     }

@@ -32,7 +32,7 @@ struct Piece {
 }
 
 /// The contents of some memory, in as few pieces as possible. So equal contents are equal values.
-#[derive(Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Value {
     pieces: SmallVec<[Piece; 2]>,
     /// The symbol that would continue the last piece.

@@ -6,6 +6,7 @@ use shoal_plan::{Call, Flow, Rank};
 
 use super::extent::Extent;
 use super::symbol::{Symbol, Value};
+use super::{Breach, require};
 
 const FIRST_STAMP: usize = 1 << 62;
 
@@ -61,6 +62,18 @@ pub fn stamp(digest: u64) -> Value {
     value
         .push(symbol(FIRST_STAMP + digest as usize % (FIRST_STAMP / STAMP_BYTES) * STAMP_BYTES), STAMP_BYTES);
     value
+}
+
+pub fn sum_of_stamps(stamps: &Value) -> Result<Value, Breach> {
+    let mut sum = 0u64;
+    for start in (0..stamps.bytes()).step_by(STAMP_BYTES) {
+        let one = stamps.slice(start..start + STAMP_BYTES);
+        let position = one.runs().next().map_or(0, |(first, _)| first.position);
+        let digest = (position.saturating_sub(FIRST_STAMP) / STAMP_BYTES) as u64;
+        require!(one == stamp(digest), Misaligned, "it adds something that is no stamp");
+        sum = sum.wrapping_add(digest);
+    }
+    Ok(stamp(sum))
 }
 
 fn symbol(position: usize) -> Symbol {

@@ -71,6 +71,12 @@ pub struct Port {
     unreleased: BTreeMap<[u64; 2], (Memory, usize, Header)>,
     /// The buffer and offset of each posted receive, and the real memory that the channels fill in its place.
     posted: BTreeMap<[u64; 2], (Memory, usize, Region)>,
+    /// The uncached copies since the last fence.
+    unfenced_copies: usize,
+    /// How many uncached copies have been fenced.
+    pub fenced_copies: usize,
+    /// How many fences that took.
+    pub store_fences: usize,
 }
 
 impl Port {
@@ -83,7 +89,15 @@ impl Port {
             on_show: None,
             unreleased: BTreeMap::new(),
             posted: BTreeMap::new(),
+            unfenced_copies: 0,
+            fenced_copies: 0,
+            store_fences: 0,
         }
+    }
+
+    /// For the moments at which another thread or process may go on to read what this one has copied.
+    pub(crate) fn assert_fenced(&self) {
+        assert_eq!(self.unfenced_copies, 0, "uncached copies are published without a fence");
     }
 
     /// Whether a frame's payload is still held in place in `memory`, to be sent again if need be.
@@ -113,6 +127,7 @@ impl Port {
 
     /// Checks a frame, and sends it if it stays in the node. If not, returns its payload in real memory, for a channel.
     fn stage(&mut self, to: Process, lane: Lane, header: &Header, payload: At<Memory>) -> Option<Region> {
+        self.assert_fenced();
         assert_ne!(to, self.me, "frames go to other processes");
         let most = if self.is_local(to) { self.frame_bytes(to) } else { MESSAGE_BYTES };
         assert!(header.length() <= most, "a frame of {} bytes is too large", header.length());
@@ -226,6 +241,16 @@ impl shoal_engine::Memory for Port {
         to.0.write(to.1, &from.0.read(from.1, bytes));
     }
 
+    fn copy_uncached(&mut self, from: At<Memory>, to: At<Memory>, bytes: usize) {
+        self.unfenced_copies += 1;
+        self.copy(from, to, bytes);
+    }
+
+    fn store_fence(&mut self) {
+        self.fenced_copies += std::mem::take(&mut self.unfenced_copies);
+        self.store_fences += 1;
+    }
+
     fn combine(&mut self, operator: &Operator, operands: [At<Memory>; 2], to: At<Memory>, bytes: usize) {
         self.work(2 * bytes);
         to.0.write(to.1, &operator.fold(&operands.map(|At(memory, offset)| memory.read(offset, bytes))));
@@ -282,6 +307,7 @@ impl SharedMemory for Port {
     }
 
     fn signal(&mut self, at: At<Memory>, Counter { value, signature: [a, b] }: Counter) {
+        self.assert_fenced();
         assert!(value >= self.observe(at).value, "a counter went back");
         at.0.write(at.1, [value, a, b].map(u64::to_le_bytes).as_flattened());
         self.world.borrow_mut().signal(self.me);
@@ -398,6 +424,7 @@ impl Transport<Memory> for Port {
     }
 
     fn gather(&mut self, sources: Sources) {
+        self.assert_fenced();
         self.on_show.take().map(Memory::withdraw);
         let mut world = self.world.borrow_mut();
         for route in world.hosts[self.me].backlogged.clone() {

@@ -45,6 +45,8 @@ mod spares;
 mod succession;
 mod swaps;
 mod ten_seconds;
+mod transposes;
+mod uncached;
 mod uneven;
 mod weather;
 mod welcomes;

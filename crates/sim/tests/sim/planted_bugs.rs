@@ -35,7 +35,10 @@ fn rewrite(plans: &[Plan], edit: &mut impl FnMut(Rank, Step) -> Vec<Step>) -> Ve
             edited
         };
         let rounds: Vec<Vec<Step>> = (0..strand.rounds()).map(round).collect();
-        Strand::repeat(rounds.len(), move |round, steps| steps.extend_from_slice(&rounds[round]))
+        let mut edited =
+            Strand::repeat(rounds.len(), move |round, steps| steps.extend_from_slice(&rounds[round]));
+        (edited.awaiter, edited.sends_in_place) = (strand.awaiter, strand.sends_in_place);
+        edited
     };
     let rewrite_plan = |(rank, plan): (Rank, &Plan)| Plan {
         strands: plan.strands.iter().map(|strand| rewrite_strand(rank, strand)).collect(),
@@ -149,6 +152,15 @@ fn a_race_is_caught_although_the_checkers_own_schedule_gets_the_right_answer() {
     assert!(check([&put, &signal, &wait]).is_ok());
     let flaw = check([&signal, &put, &wait]).unwrap_err();
     assert!(flaw.to_string().starts_with("Race on rank 1, strand 0, round 0, step 2"), "{flaw}");
+}
+
+#[test]
+fn a_slot_that_is_filled_again_before_its_release_is_caught() {
+    assert_change_caught(transpose(), &[Rule::Race], |step| {
+        if let Step::Release { kept } = step {
+            *kept += 1;
+        }
+    });
 }
 
 #[test]

@@ -228,7 +228,7 @@ impl Window {
         if self.posted.is_none()
             && prefix.number == number
             && prefix.flags & BARE == 0
-            && let Some(receive) = posted.iter().find(|receive| receive.header.is_like(&prefix.header))
+            && let Some(receive) = posted.iter().find(|receive| receive.header.admits(&prefix.header))
         {
             self.buffer.copy_to(self.start + PREFIX_BYTES, &receive.buffer, 0, self.payload_bytes());
             self.posted = Some(receive.buffer.clone());
@@ -238,9 +238,11 @@ impl Window {
 
     /// Where the next read goes.
     fn room(&self, is_for_prefix: bool) -> Result<Span<'_>, End> {
-        if let Some(region) = &self.posted {
+        if let Some(region) = &self.posted
+            && let Some(prefix) = self.prefix()?
+        {
             let offset = self.payload_bytes();
-            return Ok(Span { region, offset, bytes: region.len() - offset });
+            return Ok(Span { region, offset, bytes: prefix.header.length() - offset });
         }
         let reach = if is_for_prefix { self.start + PREFIX_BYTES } else { self.reach()? };
         Ok(Span { region: &self.buffer, offset: self.end, bytes: reach - self.end })

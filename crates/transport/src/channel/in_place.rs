@@ -15,7 +15,7 @@ use crate::link::{Clock, Link, Span};
 pub struct PostedReceive {
     pub(super) transfer: Transfer,
     pub(super) header: Header,
-    /// Just as long as the payload.
+    /// At least as long as the payload.
     pub(super) buffer: Arc<Region>,
 }
 
@@ -43,7 +43,7 @@ impl PostedReceives {
     #[inline]
     pub fn complete(&mut self, route: Route, record: Record) -> Arrival {
         let header = &record.prefix.header;
-        let Some(receive) = self.take(route, |receive| receive.header.is_like(header)) else {
+        let Some(receive) = self.take(route, |receive| receive.header.admits(header)) else {
             return Arrival::Frame(route, record);
         };
         // The payload is elsewhere if it was read before the receive was posted.

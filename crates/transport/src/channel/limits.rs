@@ -142,6 +142,10 @@ pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
 /// A sender asks for an acknowledgement at once each time that it has sent this much.
 pub const ACK_BYTES: usize = 512 << 10;
 
+/// It asks after this much of a collective's data that it keeps in place. Copying more when the call ends would cost more than
+/// the acknowledgement does.
+pub const IN_PLACE_ACK_BYTES: usize = 64 << 10;
+
 /// While a process keeps more than this for resending, it asks after every [`LARGE_FRAME_BYTES`] instead.
 pub const KEPT_BYTES: usize = 2 << 20;
 

@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use shoal_engine::wire::Header;
 use shoal_engine::{CommId, Transfer};
 use shoal_os::{Region, drop_with_pages};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::limits::{ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
+use super::limits::{ACK_BYTES, IN_PLACE_ACK_BYTES, KEPT_BYTES, LARGE_FRAME_BYTES, POOLED_BYTES};
 use super::record::{PREFIX_BYTES, Prefix};
 use crate::link::Span;
 
@@ -122,12 +123,18 @@ impl Outbox {
         self.first.wrapping_add(self.frames.len() as u32)
     }
 
-    /// Whether so much is kept that the next frame, of `payload_bytes`, should ask for an acknowledgement.
+    /// Whether so much is kept that the next frame should ask for an acknowledgement.
     #[inline]
-    pub fn should_ask(&mut self, payload_bytes: usize, store: &Store) -> bool {
-        self.unasked_bytes += PREFIX_BYTES + payload_bytes + OVERHEAD_BYTES;
-        let is_due =
-            self.unasked_bytes >= if store.kept_bytes > KEPT_BYTES { LARGE_FRAME_BYTES } else { ACK_BYTES };
+    pub fn should_ask(&mut self, header: &Header, is_in_place: bool, store: &Store) -> bool {
+        self.unasked_bytes += PREFIX_BYTES + header.length() + OVERHEAD_BYTES;
+        let is_due = self.unasked_bytes >= LARGE_FRAME_BYTES
+            && match header.following_bytes() {
+                // One acknowledgement serves a whole message.
+                Some(1..) if is_in_place => false,
+                _ if store.kept_bytes > KEPT_BYTES => true,
+                Some(0) if is_in_place => self.unasked_bytes >= IN_PLACE_ACK_BYTES,
+                _ => self.unasked_bytes >= ACK_BYTES,
+            };
         if is_due {
             self.unasked_bytes = 0;
         }

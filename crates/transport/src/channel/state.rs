@@ -171,7 +171,7 @@ impl<S> Channel<S> {
         payload: Span,
         source: Option<(Transfer, At<Region>)>,
     ) -> bool {
-        let should_ask = self.outbox.should_ask(payload.bytes, &cx.store) || self.is_retiring;
+        let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
         if self.outbox.is_empty() {

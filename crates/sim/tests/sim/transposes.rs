@@ -1,0 +1,143 @@
+//! The routes of an all-to-all on fast links: their plans, their repair, and who talks to whom.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use shoal_engine::{Engine, ErrorKind};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine, Rank};
+use shoal_sim::cases::{Case, Placement, narrow_machine, with_single_copy};
+use shoal_sim::traffic::{self, Traffic};
+use shoal_sim::{Caller, Damage, Setup, Simulation, checker};
+
+const LIMIT: Duration = Duration::from_secs(600);
+
+fn fast_machine() -> Machine {
+    with_single_copy(Machine { link_bytes_per_ms: 1_250_000, ..Machine::default() })
+}
+
+fn messages_of(layout: Layout, traffic: &Traffic) -> usize {
+    let (calls, layout): (Vec<_>, _) =
+        ((0..layout.size()).map(|rank| traffic.call(rank)).collect(), Arc::new(layout));
+    let plans = traffic::plans(&layout, &calls, &fast_machine()).unwrap();
+    checker::check(&layout, &calls, &plans).unwrap_or_else(|flaw| panic!("{flaw}\n{layout:?}")).messages
+}
+
+#[test]
+fn plans_for_a_fast_link_are_exact() {
+    for seed in 0..200 {
+        let rng = &mut Rng::with_seed(seed);
+        let layout = Placement::ALL[seed as usize % 4].layout(rng.usize(2..20), rng);
+        let block_bytes = rng.usize(1 << 10..2 << 10) << rng.usize(..10);
+        for collective in [Collective::Alltoall, Collective::Allgather] {
+            let case = Case::new(layout.clone(), collective, block_bytes).on(fast_machine());
+            for (name, plans) in case.candidates() {
+                case.check(&plans).unwrap_or_else(|flaw| panic!("{name} fails for {case}\n{flaw}"));
+            }
+        }
+        messages_of(layout.clone(), &Traffic::random(layout.size(), layout.size() * block_bytes, rng));
+    }
+}
+
+/// Makes a call again and again with fresh data, while connections are reset and frames damaged.
+fn assert_repaired(setup: Setup, traffic: &Traffic, call: impl Fn(Rank) -> Call) {
+    const CALLS: u64 = 4;
+    let (size, finished) = (traffic.bytes.len(), Cell::new(0));
+    let inputs_of = |seed| {
+        let (mut rng, mut inputs) =
+            (Rng::with_seed(seed), Vec::from_iter(traffic.bytes.iter().map(|row| vec![0; row.iter().sum()])));
+        inputs.iter_mut().for_each(|input| rng.fill(input));
+        inputs
+    };
+    let inputs: Vec<_> = (0..CALLS).map(inputs_of).collect();
+    let program = async |caller: Caller| {
+        let (world, rank) = (caller.world().await, caller.me());
+        for inputs in &inputs {
+            let (_, output) =
+                caller.finish(caller.collective(world, call(rank), &inputs[rank])).await.unwrap();
+            assert!(output == traffic.output(inputs, rank), "rank {rank} is wrong");
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(LIMIT).await;
+    };
+    let (mut simulation, mut rng, mut faults) = (Simulation::new(&setup, program), Rng::with_seed(1), 0);
+    while finished.get() < size && simulation.step(LIMIT) {
+        let (a, b) = (rng.usize(..size), rng.usize(..size));
+        // Ever more rarely, so that the calls can end.
+        if rng.usize(..10 + faults) == 0 && a / 2 != b / 2 {
+            faults += 1;
+            if rng.bool() { simulation.reset(a, b) } else { simulation.damage(a, Damage::OneFrame) }
+        }
+    }
+    assert!(finished.get() == size && faults >= 20, "{} ranks finished, in {faults} faults", finished.get());
+}
+
+fn pairs_of_ranks(machine: Machine, algorithm: Option<&str>) -> Setup {
+    Setup { machine, algorithm: algorithm.map(str::to_owned), ..Setup::new(&Layout::block(&[2; 3]), 1) }
+}
+
+fn assert_alltoall_repaired(machine: Machine, algorithm: &str, block_bytes: usize) {
+    let traffic = Traffic::new(Flow::AllToAll, 6, |_, _| block_bytes);
+    assert_repaired(pairs_of_ranks(machine, Some(algorithm)), &traffic, |_| {
+        Call::new(Collective::Alltoall, block_bytes)
+    });
+}
+
+#[test]
+fn packed_slabs_are_sent_again_from_their_slots() {
+    assert_alltoall_repaired(narrow_machine(1000), "streamed", 50_001);
+}
+
+#[test]
+fn slabs_that_their_senders_carry_are_repaired() {
+    assert_alltoall_repaired(fast_machine(), "streamed", 400_001);
+}
+
+#[test]
+fn direct_pieces_of_several_frames_are_repaired() {
+    assert_alltoall_repaired(Machine { link_bytes_per_ms: 12_500_000, ..fast_machine() }, "flat", 1_100_001);
+}
+
+#[test]
+fn an_alltoallv_that_takes_both_routes_is_repaired() {
+    let traffic =
+        Traffic::new(Flow::AllToAll, 6, |from, to| [0, 20_001, 600_001][(from + 2 * to + from * to) % 3]);
+    assert_repaired(pairs_of_ranks(fast_machine(), None), &traffic, |rank| traffic.call(rank));
+}
+
+fn ring(size: usize) -> Traffic {
+    Traffic::new(Flow::AllToAll, size, |from, to| if to == (from + 1) % size { 100 } else { 0 })
+}
+
+#[test]
+fn an_alltoallv_with_few_neighbours_talks_only_to_those_beside_its_barrier() {
+    // The barrier among 64 nodes is two rounds with seven others.
+    assert_eq!(messages_of(Layout::block(&[2; 64]), &ring(128)), 64 * (1 + 2 * 7));
+}
+
+#[test]
+fn a_block_between_nodes_that_only_one_end_knows_of_fails_the_call_everywhere_and_is_named() {
+    let layout = Layout::block(&[2; 10]);
+    for (bytes, knower) in [(8, 5), (8, 14), (500_000, 5), (500_000, 14)] {
+        let (mut odd, errors) = (ring(20), RefCell::new(Vec::new()));
+        odd.bytes[5][14] = bytes;
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            let call = if rank == knower { odd.call(rank) } else { ring(20).call(rank) };
+            let input = vec![0; call.input_bytes(rank, 20)];
+            let error = caller.finish(caller.collective(world, call, &input)).await.unwrap_err();
+            errors.borrow_mut().push(error);
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup { machine: fast_machine(), ..Setup::new(&layout, 1) }, program).run(LIMIT);
+        assert_eq!(errors.borrow().len(), 20);
+        for error in errors.take() {
+            assert_eq!(error.kind, ErrorKind::Mismatch);
+            assert!(
+                error.to_string().contains("from node node2 are not those expected on node node7"),
+                "{error}"
+            );
+        }
+    }
+}
