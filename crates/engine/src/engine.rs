@@ -595,7 +595,7 @@ impl<F: Fabric> Engine<F> {
     /// Whether something outstanding waits for another node.
     #[inline]
     pub fn needs_network(&self) -> bool {
-        self.worker.requests.pending_remote + self.worker.buffered_remote > 0
+        self.worker.requests.pending_remote + self.worker.buffered_remote + self.worker.remote_windows > 0
             || self.worker.is_seeking_afar
             || self.active_comms.needs_network(&self.comms)
     }
@@ -609,7 +609,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether something outstanding will need the network before long, so that shared memory alone must not be slept on.
     pub fn expects_network(&self) -> bool {
-        self.worker.requests.pending_remote + self.worker.buffered_remote > 0
+        self.worker.requests.pending_remote + self.worker.buffered_remote + self.worker.remote_windows > 0
             || self.worker.is_seeking_afar
             || self.worker.fabric.has_backlog()
             || self.active_comms.all(&self.comms).any(|comm| comm.collectives.expects_network())
@@ -618,8 +618,8 @@ impl<F: Fabric> Engine<F> {
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.
     #[inline]
     pub fn is_busy(&self) -> bool {
-        let Worker { requests, buffered_bytes, loopback, fabric, .. } = &self.worker;
-        requests.pending > 0
+        let Worker { requests, buffered_bytes, loopback, fabric, served_windows, .. } = &self.worker;
+        requests.pending + served_windows > 0
             || *buffered_bytes > 0
             || !loopback.is_empty()
             || fabric.has_backlog()

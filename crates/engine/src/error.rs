@@ -71,6 +71,8 @@ pub enum ErrorKind {
     BrokenLink,
     /// A member could not get shared memory, or read another's buffer.
     Exhausted,
+    /// A one-sided call reached outside the memory that its target has attached.
+    OutsideWindow,
 }
 
 impl Error {
@@ -202,6 +204,11 @@ pub(crate) enum Cause {
     TooManyRounds,
     /// What the culprit gave to a collective no longer fits its [guards](crate::coll::buffer_guard).
     Changed,
+    /// The buffer of the culprit's put no longer fitted its guard.
+    ChangedPut,
+    FreedInEpoch,
+    /// The culprit's one-sided call reached outside the witness's part of a window.
+    OutsideWindow,
 }
 
 impl Cause {
@@ -351,6 +358,16 @@ impl Finding {
             Cause::Changed => (
                 ErrorKind::Damaged,
                 format!("{culprit} changed or freed a buffer while its collective was pending"),
+            ),
+            Cause::ChangedPut => {
+                (ErrorKind::Damaged, format!("{culprit} changed or freed a buffer while its put was pending"))
+            }
+            Cause::FreedInEpoch => {
+                (ErrorKind::ProcessFailed, format!("{culprit} freed the window in the middle of an epoch"))
+            }
+            Cause::OutsideWindow => (
+                ErrorKind::OutsideWindow,
+                format!("{culprit} reached outside the memory that {witness} has attached to the window"),
             ),
             Cause::Revoked => (ErrorKind::Revoked, format!("{culprit} revoked the group")),
             Cause::Exhausted => {

@@ -324,3 +324,12 @@ pub(crate) const FETCHED_BYTES: [usize; 2] = [64 << 10, 256 << 10];
 
 /// A plan's receive of at least this size is posted in the transport, which then saves a copy but makes one more system call.
 pub(crate) const POSTED_RECEIVE_BYTES: usize = table(32 << 10, 64);
+
+/// The largest batch of one-sided commands.
+pub const BATCH_BYTES: usize = 64 << 10;
+
+/// An origin waits for its targets once it has sent this much in batches on one window, and they have not confirmed it.
+pub const UNCONFIRMED_BYTES: usize = 1 << 20;
+
+/// An origin also waits once so many sends and receives of one window are under way.
+pub const OUTSTANDING_ACCESSES: usize = 256;

@@ -134,6 +134,9 @@ pub(crate) struct Worker<F: Fabric> {
     pub in_place: InPlace<F::Region>,
     /// Whether a probe has lately looked in vain for a message that may come from another node.
     pub is_seeking_afar: bool,
+    /// How many windows this process serves commands for, and how many of those have members on other nodes.
+    pub served_windows: usize,
+    pub remote_windows: usize,
     /// What the process has sent to itself.
     pub loopback: VecDeque<Event<F::Region>>,
     /// Stands in for a buffer that a call does not have.
@@ -199,6 +202,8 @@ impl<F: Fabric> Worker<F> {
             pacing: Pacing::default(),
             in_place: InPlace::default(),
             is_seeking_afar: false,
+            served_windows: 0,
+            remote_windows: 0,
             loopback: VecDeque::new(),
             buffered_bytes: 0,
             buffered_remote: 0,

@@ -5,12 +5,8 @@ use crate::table::{Call, Table, prefixed};
 const WIDTH_COLUMNS: usize = 120;
 
 /// The families of calls that are left out, by how their names begin. The first that fits counts.
-const FAMILIES: [(&str, &[&str]); 6] = [
+const FAMILIES: [(&str, &[&str]); 5] = [
     ("Files", &["File_", "Register_datarep"]),
-    (
-        "One-sided transfers",
-        &["Win_", "Put", "Get", "Accumulate", "Rput", "Rget", "Raccumulate", "Fetch", "Compare"],
-    ),
     (
         "Spawning and connecting",
         &[

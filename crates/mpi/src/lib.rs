@@ -13,7 +13,7 @@
 //! - `datatype`: datatypes and packing.
 //! - `env`: `MPI_Init`, `MPI_Finalize`, `MPI_Abort` and info objects.
 //! - `error`, `ft`: error codes and handlers, and recovery from failures.
-//! - `rma`: shared-memory windows.
+//! - `rma`: windows and one-sided calls.
 //! - `io`: files, above [`shoal_io`].
 //!
 //! Every call passes through `guard`, and converts its arguments with `argument`, `address` and `handle`.

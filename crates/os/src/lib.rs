@@ -41,7 +41,7 @@ pub use mapping::drop_with_pages;
 pub use racy::RaceFreedom;
 pub use reduction::{Element, Operation, Operator};
 pub use region::Region;
-pub use scatter::{Runs, Shape, ShapeBuilder};
+pub use scatter::{Rule, Runs, Shape, ShapeBuilder, Update};
 pub use scope::{Scope, scope};
 pub use token::{Peer, Token};
 pub use uncached::store_fence;

@@ -166,3 +166,6 @@ pub const QUICKEST_OPEN_NS: u64 = 50;
 
 /// How many numbers below the limit on open files are kept for new connections, in case the program uses up the rest.
 pub const SPARE_DESCRIPTORS: usize = 16;
+
+/// How much of a region an accumulate stages on the stack at a time.
+pub const UPDATED_BYTES: usize = 1 << 10;

@@ -174,7 +174,7 @@ impl<F: Fabric> Comm<F> {
     #[inline(always)]
     pub(super) fn obstacle(&self, peer: Option<Rank>) -> Option<Failure> {
         let comm_error = self.error_state.comm_error?;
-        if comm_error.revoked {
+        if self.ends_messages(comm_error) {
             Some(comm_error.failure)
         } else {
             peer.map_or(self.unacknowledged, |peer| self.peer_table.broken(peer))

@@ -25,6 +25,7 @@ use crate::fault::error_state::ErrorState;
 use crate::fault::stalled_waits::Watch;
 use crate::limits::RAISED_ALLOWANCE_BYTES;
 use crate::p2p::{Incoming, Outgoing};
+use crate::rma::Window;
 use crate::wire::signature::Signature;
 use crate::wire::{CollFrame, Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
@@ -46,6 +47,8 @@ pub(crate) struct Comm<F: Fabric> {
     pub collectives: Collectives<F>,
     pub incoming: Incoming<F::Region>,
     pub outgoing: Outgoing<F::Region>,
+    /// Set if this is the communicator of a [window](crate::rma).
+    pub window: Option<Box<Window<F::Region>>>,
     pub error_state: ErrorState,
     pub(crate) watch: Watch,
     pub(crate) departure: Option<Box<Departure>>,
@@ -77,6 +80,7 @@ impl<F: Fabric> Comm<F> {
             peer_table,
             collectives: Collectives::new(),
             outgoing: Outgoing::new(),
+            window: None,
             error_state: ErrorState::default(),
             watch: Watch::default(),
             departure: None,
@@ -167,7 +171,14 @@ impl<F: Fabric> Comm<F> {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.collectives.is_idle() || self.outgoing.is_streaming() || self.incoming.has_work()
+        !self.collectives.is_idle()
+            || self.outgoing.is_streaming()
+            || self.incoming.has_work()
+            || self.window_has_work()
+    }
+
+    fn window_has_work(&self) -> bool {
+        self.window.as_ref().is_some_and(|window| window.has_work())
     }
 
     pub fn advance(&mut self, worker: &mut Worker<F>, lane: Lane) -> bool {
@@ -179,6 +190,9 @@ impl<F: Fabric> Comm<F> {
         if lane == Lane::Bulk {
             moved |= self.outgoing.advance(worker, &mut self.peer_table)
                 | self.incoming.advance(worker, &mut self.peer_table);
+        }
+        if self.window_has_work() {
+            moved |= self.advance_window(worker);
         }
         moved
     }
@@ -212,7 +226,7 @@ impl<F: Fabric> Comm<F> {
                 self.peer_table.tell(worker, from, Frame::Receiver(FromReceiver::Retracted { number }));
             }
             _ if self.state == CommState::Retired
-                || comm_error.is_some_and(|comm_error| comm_error.revoked) => {}
+                || comm_error.is_some_and(|comm_error| self.ends_messages(comm_error)) => {}
             Frame::Coll(CollFrame::Data { .. }) if comm_error.is_some() => {}
             Frame::Coll(CollFrame::Data { signature, tag, left_bytes }) => {
                 let envelope = Envelope { from, signature, tag, left_bytes };
@@ -235,6 +249,7 @@ impl<F: Fabric> Comm<F> {
             Frame::Sender(frame) => {
                 self.incoming.hear(worker, &mut self.peer_table, from, frame, payload, bytes)
             }
+            Frame::Rma(frame) => self.hear_rma(worker, from, frame, payload, bytes),
             Frame::Receiver(frame) => self.outgoing.hear(worker, &mut self.peer_table, from, frame),
         }
     }

@@ -169,12 +169,24 @@ impl<F: Fabric> Comm<F> {
         self.collectives.fail(worker, &self.peer_table, comm_error.failure);
         if comm_error.revoked {
             self.peer_table.is_revoked = true;
-            self.incoming.fail(worker, &self.peer_table, comm_error.failure);
-            self.outgoing.fail(worker, &self.peer_table, comm_error.failure, |_| true);
+            self.fail_messages(worker, comm_error.failure);
             worker.requests.losses.note_revocation(self.peer_table.id);
+        } else if self.ends_messages(comm_error) {
+            self.fail_messages(worker, comm_error.failure);
         } else if news.cause.loses_messages() || matches!(news.cause, Cause::Unmade { .. }) {
             self.fail_wildcards(worker, news);
         }
+    }
+
+    /// Whether the error stops messages between all members. Any does in a window, which no program can revoke.
+    #[inline(always)]
+    pub(crate) fn ends_messages(&self, comm_error: CommError) -> bool {
+        comm_error.revoked || self.window.is_some()
+    }
+
+    pub(crate) fn fail_messages(&mut self, worker: &mut Worker<F>, failure: Failure) {
+        self.incoming.fail(worker, &self.peer_table, failure);
+        self.outgoing.fail(worker, &self.peer_table, failure, |_| true);
     }
 
     /// Takes note that a process has failed for good, if it is a member.

@@ -33,6 +33,7 @@ pub use crate::comm::create::invalid::PartialPeerComm;
 pub(crate) use crate::comm::create::query::{CreateQueries, CreateQuery};
 pub(crate) use crate::comm::create::roll_call::{RollCall, RollCalls};
 use crate::request::ALL_TASKS;
+use crate::rma::Completion;
 use crate::{CommId, Engine, Error, Fabric, Outcome, Request};
 
 pub(crate) struct Task<M> {
@@ -46,6 +47,7 @@ pub(crate) enum Work<M> {
     Exchange(Exchange),
     Sequence(Sequence<M>),
     Watch(Watch),
+    Completion(Completion),
     Partitioned(Partitioned<M>),
     CreateFromGroup(CreateFromGroup<M>),
     Connection(Connection<M>),
@@ -61,6 +63,7 @@ impl<M> Work<M> {
             Self::Exchange(exchange) => exchange.parts().for_each(each),
             Self::Sequence(sequence) => sequence.parts().for_each(each),
             Self::Watch(watch) => watch.parts().for_each(each),
+            Self::Completion(completion) => completion.parts().for_each(each),
             Self::Partitioned(partitioned) => partitioned.parts().for_each(each),
             Self::CreateFromGroup(create_from_group) => create_from_group.parts().for_each(each),
             Self::Connection(connection) => connection.parts().into_iter().for_each(each),
@@ -126,6 +129,7 @@ impl<F: Fabric> Engine<F> {
             Work::Exchange(exchange) => exchange.advance(self, comm),
             Work::Sequence(sequence) => sequence.advance(self, comm),
             Work::Watch(watch) => watch.advance(self),
+            Work::Completion(completion) => completion.advance(self, comm),
             Work::Partitioned(partitioned) => partitioned.advance(self, comm),
             Work::CreateFromGroup(create_from_group) => create_from_group.advance(self, comm),
             Work::Connection(connection) => connection.advance(self, comm),
@@ -168,7 +172,7 @@ impl<F: Fabric> Engine<F> {
                     Some(*request)
                 }
                 Work::CreateFromGroup(_) | Work::Connection(_) | Work::Continuation(..) => None,
-                Work::Watch(_) => continue,
+                Work::Watch(_) | Work::Completion(_) => continue,
             };
             work.awaited(|part| _ = owners.insert(part, owner));
             if let Work::Sequence(sequence) = work {
@@ -188,7 +192,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The error for `call`, if the communicator is closed.
-    fn refusal(&self, comm: CommId, call: &str) -> Option<Error> {
+    pub(crate) fn refusal(&self, comm: CommId, call: &str) -> Option<Error> {
         let comm = &self.comms[&comm];
         Some(comm.peer_table.error(&self.worker, comm.error_state.comm_error?.failure, call))
     }

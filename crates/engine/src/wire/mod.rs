@@ -4,6 +4,7 @@ mod coll;
 mod crc;
 mod fault;
 mod p2p;
+mod rma;
 pub(crate) mod signature;
 
 use shoal_plan::limits::MESSAGE_BYTES;
@@ -14,6 +15,7 @@ pub use self::crc::checksum;
 pub(crate) use self::crc::{ChecksumJoiner, extend_checksum, join_checksums};
 pub(crate) use self::fault::{FaultFrame, VotePass};
 pub(crate) use self::p2p::{FromReceiver, FromSender};
+pub(crate) use self::rma::RmaFrame;
 use crate::CommId;
 
 /// The size of a [`Header`].
@@ -101,6 +103,7 @@ pub(crate) enum Frame {
     /// Point to point: from its receiver.
     Receiver(FromReceiver),
     Fault(FaultFrame),
+    Rma(RmaFrame),
 }
 
 /// A frame's kind within its protocol, and the header's words.
@@ -112,6 +115,7 @@ const COLL: u8 = KINDS;
 const SENDER: u8 = 2 * KINDS;
 const RECEIVER: u8 = 3 * KINDS;
 const FAULT: u8 = 4 * KINDS;
+const RMA: u8 = 5 * KINDS;
 
 impl Frame {
     #[inline(always)]
@@ -126,6 +130,7 @@ impl Frame {
             Self::Sender(frame) => (SENDER, frame.encode()),
             Self::Receiver(frame) => (RECEIVER, frame.encode()),
             Self::Fault(frame) => (FAULT, frame.encode()),
+            Self::Rma(frame) => (RMA, frame.encode()),
         };
         debug_assert!(kind < KINDS);
         (first + kind, words)
@@ -140,6 +145,7 @@ impl Frame {
             SENDER => FromSender::decode(encoded).map(Self::Sender),
             RECEIVER => FromReceiver::decode(encoded).map(Self::Receiver),
             FAULT => FaultFrame::decode(encoded).map(Self::Fault),
+            RMA => RmaFrame::decode(encoded).map(Self::Rma),
             _ => None,
         }
     }
@@ -160,6 +166,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 26);
+        assert_eq!(known, 30);
     }
 }

@@ -443,6 +443,12 @@ fn is_used(procedure: &Procedure, buffer: &str) -> String {
             None => "read::<c_int>(root) != c::PROC_NULL".to_owned(),
         });
     }
+    if procedure.parameter("target_rank").is_some() {
+        conditions.push("read::<c_int>(target_rank) != c::PROC_NULL".to_owned());
+        if buffer == "origin_addr" && procedure.has("Op") {
+            conditions.push("handle::widen(read(op)) != c::NO_OP".to_owned());
+        }
+    }
     let mut has_peer = Vec::new();
     for (peer, its_buffer) in [("dest", "sendbuf"), ("source", "recvbuf")] {
         if procedure.parameter(peer).is_some() && ["buf", its_buffer].contains(&buffer) {

@@ -90,11 +90,12 @@ impl Procedure<'_> {
         self.parameter("request").is_some()
             || self.name().contains("_begin")
             || self.name().contains("_protect")
+            || self.has("Win")
     }
 
     /// Whether the address of a buffer is used after the call, so that a copy would not do.
     pub fn keeps_addresses(&self) -> bool {
-        self.is_nonblocking() || self.has("Win") || !(self.has("Datatype") || self.has("Status"))
+        self.is_nonblocking() || !(self.has("Datatype") || self.has("Status"))
     }
 
     /// C takes their values as bytes of any size, and Fortran as default logicals.

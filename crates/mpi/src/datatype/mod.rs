@@ -49,7 +49,7 @@ pub struct Type {
     /// What a predefined operation sees, if one can apply.
     pub element: Option<Element>,
     /// `None` for a predefined type without gaps.
-    typemap: Option<&'static Typemap>,
+    pub typemap: Option<&'static Typemap>,
 }
 
 /// What a call does with a buffer.

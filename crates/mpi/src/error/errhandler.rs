@@ -150,7 +150,7 @@ impl Listener {
         if let Some(file) = error.file() {
             return Self { handler: file.errhandler.get(), object_bits: file.handle.bits() };
         }
-        let own = match (error.comm(), owner) {
+        let own = match (error.comm(), error.0.window.map_or(owner, Owner::Win)) {
             (Some(comm), _) => Ok(Self::of_communicator(comm)),
             (None, Owner::Comm(comm)) => Self::of(comm),
             (None, Owner::Win(window)) => Self::of(window),

@@ -43,6 +43,8 @@ struct Details {
     comm: Option<Arc<Communicator>>,
     /// The file whose handler applies. It comes before the communicator's.
     file: Option<Arc<OpenFile>>,
+    /// The window whose handler applies, if the call's arguments do not say.
+    window: Option<Win>,
     failure: Option<shoal::Failure>,
     /// The communicators of the persistent collectives that the call has failed to start.
     unstarted: Vec<Arc<Communicator>>,
@@ -77,6 +79,7 @@ impl Error {
                 exact_code: None,
                 comm: None,
                 file: None,
+                window: None,
                 failure: None,
                 unstarted: Vec::new(),
                 is_fatal: false,
@@ -134,6 +137,11 @@ impl Error {
 
     pub fn file(&self) -> Option<&OpenFile> {
         self.0.file.as_deref()
+    }
+
+    pub fn on_window(mut self, window: Win) -> Self {
+        self.0.window = Some(window);
+        self
     }
 
     pub fn on(mut self, comm: Arc<Communicator>) -> Self {
@@ -222,6 +230,7 @@ fn class_and_cause(kind: FailureKind) -> (c_int, Cause) {
         FailureKind::InvalidArgument => (ERR_ARG, Cause::Failure),
         FailureKind::TooFewSpares => (ERR_SPAWN, Cause::Failure),
         FailureKind::Exhausted => (ERR_NO_MEM, Cause::Failure),
+        FailureKind::OutsideWindow => (ERR_RMA_RANGE, Cause::Failure),
         FailureKind::Damaged | FailureKind::Late | FailureKind::BrokenLink | FailureKind::NoQuorum => {
             (ERR_OTHER, Cause::Failure)
         }

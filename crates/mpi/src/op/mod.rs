@@ -41,7 +41,7 @@ pub fn resolve(op: Op, handle: Datatype, count: Count, comm: &Communicator) -> R
 }
 
 #[inline]
-fn predefined(op: Op) -> Option<Operation> {
+pub fn predefined(op: Op) -> Option<Operation> {
     Some(match op {
         SUM => Operation::Sum,
         PROD => Operation::Product,
@@ -60,7 +60,7 @@ fn predefined(op: Op) -> Option<Operation> {
 }
 
 #[inline]
-fn kernel(operation: Operation, datatype: Type) -> Result<shoal_os::Operator> {
+pub fn kernel(operation: Operation, datatype: Type) -> Result<shoal_os::Operator> {
     match datatype.element.and_then(|element| shoal_os::Operator::new(operation, element)) {
         Some(kernel) => Ok(kernel),
         None => fail!(ERR_OP, "{operation:?} is not defined on this datatype"),

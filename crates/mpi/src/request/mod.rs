@@ -148,6 +148,8 @@ pub enum Kind {
     Persistent(Box<Standing>),
     Generalized(Arc<Generalized>),
     File(Box<FileRequest>),
+    /// A one-sided call on this window.
+    Window(Win),
 }
 
 pub static REQUESTS: Table<Request, Pending> = Table::new(ERR_REQUEST);
@@ -178,7 +180,10 @@ impl Pending {
 
     #[cold]
     fn blame(&self, error: Error) -> Error {
-        error.on(Arc::clone(&self.comm))
+        match self.kind {
+            Kind::Window(window) => error.on_window(window),
+            _ => error.on(Arc::clone(&self.comm)),
+        }
     }
 }
 

@@ -1,44 +1,91 @@
-//! Fences, locks and flushes on windows. With no transfers to complete, they only order loads and stores.
+//! The calls that open and close epochs, and this process's record of which are open.
 
+use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::ops::Range;
-use std::sync::Mutex;
 
 use shoal::Rank;
-use shoal::raw::window::Access;
+use shoal::raw::{self, window::Access};
 
 use crate::abi::*;
+use crate::comm::group;
 use crate::error::{Result, fail};
-use crate::guard;
-use crate::guard::lock;
+use crate::guard::{self, lock};
 use crate::rma::{self, Window};
 
-/// For each target, the call by which this process has locked it or is about to.
-pub struct Epochs(Mutex<Vec<Option<Opener>>>);
+/// The epochs that this process has open on a window, or is about to.
+#[derive(Default)]
+pub struct Epochs {
+    locks: BTreeMap<Rank, Hold>,
+    lock_all: Option<Hold>,
+    is_fenced: bool,
+    /// The targets of `MPI_Win_start`, sorted.
+    started: Option<Vec<Rank>>,
+    /// What `MPI_Win_wait` waits for.
+    posted: Option<raw::Request>,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Opener {
-    Lock,
-    LockAll,
+enum Hold {
+    Locked(Access),
+    /// The program has said `MPI_MODE_NOCHECK`, so no lock is taken.
+    Asserted,
 }
 
 impl Epochs {
-    pub fn new(ranks: usize) -> Self {
-        Self(Mutex::new(vec![None; ranks]))
+    fn is_passive(&self, targets: Range<Rank>) -> bool {
+        self.lock_all.is_some() || self.locks.range(targets).next().is_some()
     }
 
-    fn any_is_open(&self, targets: Range<Rank>) -> bool {
-        lock(&self.0)[targets].iter().any(Option::is_some)
-    }
-
-    fn change(&self, targets: Range<Rank>, from: Option<Opener>, to: Option<Opener>) -> Result {
-        let epochs = &mut lock(&self.0)[targets];
-        match from {
-            _ if epochs.iter().all(|&epoch| epoch == from) => epochs.fill(to),
-            None => fail!(ERR_RMA_SYNC, "this process has locked the target already"),
-            Some(_) => fail!(ERR_RMA_SYNC, "this process has made no matching call to lock the target"),
+    fn refuse_second_epoch(&self, targets: Range<Rank>) -> Result {
+        if self.is_passive(targets) {
+            fail!(ERR_RMA_SYNC, "this process has locked the target already");
+        }
+        if self.started.is_some() {
+            fail!(ERR_RMA_SYNC, "this process has called MPI_Win_start, and not yet MPI_Win_complete");
         }
         Ok(())
+    }
+}
+
+impl Window {
+    /// Checks that an epoch allows an access to `target`.
+    #[inline]
+    pub fn admit(&self, target: Rank) -> Result {
+        let epochs = lock(&self.epochs);
+        if let Some(Hold::Locked(_)) = epochs.lock_all {
+            drop(epochs);
+            return Ok(self.raw.lock_lazily(target)?);
+        }
+        let is_started = || epochs.started.as_ref().is_some_and(|it| it.binary_search(&target).is_ok());
+        if !epochs.is_fenced && !epochs.is_passive(target..target + 1) && !is_started() {
+            fail!(ERR_RMA_SYNC, "no fence, start or lock has opened an epoch on rank {target}");
+        }
+        Ok(())
+    }
+
+    /// Waits until no other rank needs the window. Freeing is never refused, so a failure only ends the wait.
+    pub fn wind_up(&self) {
+        let Epochs { locks, lock_all, started, posted, .. } = std::mem::take(&mut *lock(&self.epochs));
+        // Others may be waiting for such an epoch to end, and what it guards may be half written.
+        if started.is_some() || locks.values().any(|&hold| hold == Hold::Locked(Access::Exclusive)) {
+            self.raw.abandon();
+        }
+        for (target, hold) in locks {
+            drop(self.release(target, hold));
+        }
+        drop(lock_all.map(|hold| self.release_all(hold)));
+        drop(self.raw.quiesce());
+        drop(posted.map(|exposure| self.raw.test(exposure)));
+    }
+
+    fn release(&self, target: Rank, hold: Hold) -> raw::Result<()> {
+        if hold == Hold::Asserted { self.raw.flush(target..target + 1) } else { self.raw.unlock(target) }
+    }
+
+    fn release_all(&self, hold: Hold) -> raw::Result<()> {
+        if hold == Hold::Asserted { self.raw.flush(all(self)) } else { self.raw.unlock_all() }
     }
 }
 
@@ -47,11 +94,55 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
     let may_enter = check(assertions, MODE_NOSTORE | MODE_NOPUT | MODE_NOPRECEDE | MODE_NOSUCCEED);
     // The others would wait for this rank.
     may_enter.inspect_err(|_| window.raw.comm().reject())?;
+    lock(&window.epochs).is_fenced = assertions & MODE_NOSUCCEED == 0;
     Ok(window.raw.fence()?)
 }
 
 pub fn win_sync(window: Win) -> Result {
     Ok(rma::get(window)?.raw.sync()?)
+}
+
+pub fn win_post(origins: Group, assertions: c_int, window: Win) -> Result {
+    let window = rma::get(window)?;
+    let origins = ranks_of(window, origins)?;
+    check(assertions, MODE_NOCHECK | MODE_NOSTORE | MODE_NOPUT)?;
+    let posted = &mut lock(&window.epochs).posted;
+    if posted.is_some() {
+        fail!(ERR_RMA_SYNC, "this process has called MPI_Win_post, and not yet MPI_Win_wait");
+    }
+    *posted = Some(window.raw.post(&origins)?);
+    Ok(())
+}
+
+pub fn win_start(targets: Group, assertions: c_int, window: Win) -> Result {
+    let window = rma::get(window)?;
+    let targets = ranks_of(window, targets)?;
+    check(assertions, MODE_NOCHECK)?;
+    lock(&window.epochs).refuse_second_epoch(all(window))?;
+    window.raw.start(&targets)?;
+    lock(&window.epochs).started = Some(targets);
+    Ok(())
+}
+
+pub fn win_complete(window: Win) -> Result {
+    let window = rma::get(window)?;
+    let Some(targets) = lock(&window.epochs).started.take() else { return unmatched("MPI_Win_start") };
+    Ok(window.raw.end_access(&targets)?)
+}
+
+pub fn win_wait(window: Win) -> Result {
+    let window = rma::get(window)?;
+    let Some(exposure) = lock(&window.epochs).posted.take() else { return unmatched("MPI_Win_post") };
+    Ok(window.raw.wait(exposure)?)
+}
+
+pub fn win_test(window: Win, has_ended: &Cell<c_int>) -> Result {
+    let window = rma::get(window)?;
+    let posted = &mut lock(&window.epochs).posted;
+    let Some(exposure) = *posted else { return unmatched("MPI_Win_post") };
+    let ending = window.raw.test(exposure).inspect(|_| *posted = None);
+    has_ended.set(ending.is_some().into());
+    Ok(ending.unwrap_or(Ok(()))?)
 }
 
 pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Result {
@@ -61,66 +152,93 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
         LOCK_EXCLUSIVE => Access::Exclusive,
         _ => fail!(ERR_LOCKTYPE, "{kind} is not a type of lock"),
     };
-    open(window, only(window, rank)?, Opener::Lock, access, assertions)
+    let (Some(target), hold) = (window.target(rank)?, hold(access, assertions)?) else { return Ok(()) };
+    let mut epochs = lock(&window.epochs);
+    epochs.refuse_second_epoch(target..target + 1)?;
+    epochs.locks.insert(target, hold);
+    drop(epochs);
+    let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock(target, access) };
+    Ok(locked
+        .and_then(|()| window.raw.sync())
+        .inspect_err(|_| _ = lock(&window.epochs).locks.remove(&target))?)
 }
 
 pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
-    let window = rma::get(window)?;
-    open(window, all(window), Opener::LockAll, Access::Shared, assertions)
+    let (window, hold) = (rma::get(window)?, hold(Access::Shared, assertions)?);
+    let mut epochs = lock(&window.epochs);
+    epochs.refuse_second_epoch(all(window))?;
+    epochs.lock_all = Some(hold);
+    drop(epochs);
+    let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock_all() };
+    Ok(locked.and_then(|()| window.raw.sync()).inspect_err(|_| lock(&window.epochs).lock_all = None)?)
 }
 
+/// The epoch ends last, so that no other thread can open the next while the lock is still this one's.
 pub fn win_unlock(rank: c_int, window: Win) -> Result {
     let window = rma::get(window)?;
-    close(window, only(window, rank)?, Opener::Lock)
+    let Some(target) = window.target(rank)? else { return Ok(()) };
+    let Some(&hold) = lock(&window.epochs).locks.get(&target) else { return unmatched("MPI_Win_lock") };
+    let released = window.release(target, hold);
+    lock(&window.epochs).locks.remove(&target);
+    Ok(released?)
 }
 
 pub fn win_unlock_all(window: Win) -> Result {
     let window = rma::get(window)?;
-    close(window, all(window), Opener::LockAll)
+    let Some(hold) = lock(&window.epochs).lock_all else { return unmatched("MPI_Win_lock_all") };
+    let released = window.release_all(hold);
+    lock(&window.epochs).lock_all = None;
+    Ok(released?)
 }
 
 pub fn win_flush(rank: c_int, window: Win) -> Result {
     let window = rma::get(window)?;
-    flush(window, only(window, rank)?)
+    Ok(window.raw.flush(locked(window, only(window, rank)?)?)?)
 }
 
 pub fn win_flush_all(window: Win) -> Result {
     let window = rma::get(window)?;
-    flush(window, all(window))
+    Ok(window.raw.flush(locked(window, all(window))?)?)
 }
 
-fn open(window: &Window, targets: Range<Rank>, opener: Opener, access: Access, assertions: c_int) -> Result {
-    check(assertions, MODE_NOCHECK)?;
-    window.epochs.change(targets.clone(), None, Some(opener))?;
-    let locked = if assertions == MODE_NOCHECK { Ok(()) } else { window.raw.lock(targets.clone(), access) };
-    if let Err(failure) = locked.and_then(|()| window.raw.sync()) {
-        window.raw.unlock(targets.clone());
-        return window.epochs.change(targets, Some(opener), None).and(Err(failure.into()));
-    }
-    Ok(())
+pub fn win_flush_local(rank: c_int, window: Win) -> Result {
+    let window = rma::get(window)?;
+    Ok(window.raw.flush_local(locked(window, only(window, rank)?)?)?)
 }
 
-/// The epoch ends last, so that no other thread can open the next while the lock is still this one's.
-fn close(window: &Window, targets: Range<Rank>, opener: Opener) -> Result {
-    window.epochs.change(targets.clone(), Some(opener), Some(opener))?;
-    window.raw.unlock(targets.clone());
-    window.epochs.change(targets, Some(opener), None)?;
-    Ok(window.raw.sync()?)
+pub fn win_flush_local_all(window: Win) -> Result {
+    let window = rma::get(window)?;
+    Ok(window.raw.flush_local(locked(window, all(window))?)?)
 }
 
-fn flush(window: &Window, targets: Range<Rank>) -> Result {
-    if !targets.is_empty() && !window.epochs.any_is_open(targets) {
+fn locked(window: &Window, targets: Range<Rank>) -> Result<Range<Rank>> {
+    if !targets.is_empty() && !lock(&window.epochs).is_passive(targets.clone()) {
         fail!(ERR_RMA_SYNC, "this process has not locked the target");
     }
-    Ok(window.raw.sync()?)
+    Ok(targets)
 }
 
 fn only(window: &Window, rank: c_int) -> Result<Range<Rank>> {
-    if rank == PROC_NULL { Ok(0..0) } else { window.member(rank).map(|rank| rank..rank + 1) }
+    Ok(window.target(rank)?.map_or(0..0, |rank| rank..rank + 1))
 }
 
 fn all(window: &Window) -> Range<Rank> {
     window.raw.comm().side()
+}
+
+/// The ranks in the window of a group's members, sorted.
+fn ranks_of(window: &Window, members: Group) -> Result<Vec<Rank>> {
+    let ranks = group::get(members)?.processes().map(|process| window.raw.comm().group().rank_of(process));
+    let Some(mut ranks) = ranks.collect::<Option<Vec<_>>>() else {
+        fail!(ERR_GROUP, "the group has a member that the window has not");
+    };
+    ranks.sort_unstable();
+    Ok(ranks)
+}
+
+fn hold(access: Access, assertions: c_int) -> Result<Hold> {
+    check(assertions, MODE_NOCHECK)?;
+    Ok(if assertions == MODE_NOCHECK { Hold::Asserted } else { Hold::Locked(access) })
 }
 
 fn check(assertions: c_int, allowed: c_int) -> Result {
@@ -128,4 +246,8 @@ fn check(assertions: c_int, allowed: c_int) -> Result {
         fail!(ERR_ASSERT, "{assertions:#x} is not a set of this call's assertions");
     }
     Ok(())
+}
+
+fn unmatched(opener: &str) -> Result {
+    fail!(ERR_RMA_SYNC, "this process has made no matching call to {opener}");
 }

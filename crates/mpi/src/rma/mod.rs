@@ -1,13 +1,16 @@
-//! Shared-memory windows. Programs load and store in them: there are no one-sided transfers.
+//! Making, querying and freeing windows.
 
 pub(crate) mod epoch;
+pub(crate) mod transfer;
 
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::fmt::Debug;
+use std::sync::Mutex;
 
 use shoal::Rank;
-use shoal::raw::window::{self, Share, WindowError};
+use shoal::raw::window::{self, Flavour, Share, WindowError};
+use shoal_os::Region;
 
 use self::epoch::Epochs;
 use crate::abi::*;
@@ -25,7 +28,9 @@ const APART_HINT: &str = "alloc_shared_noncontig";
 /// What an `MPI_Win` stands for.
 pub struct Window {
     pub raw: window::Window,
-    pub epochs: Epochs,
+    epochs: Mutex<Epochs>,
+    /// The base that the program gave to `MPI_Win_create`.
+    given: Option<Address>,
     is_apart: bool,
     /// The size and the displacement unit are kept here for the attributes that point at them.
     bytes: Aint,
@@ -42,15 +47,19 @@ pub fn get<'call>(window: Win) -> Result<&'call Window> {
 }
 
 impl Window {
-    pub fn member(&self, rank: c_int) -> Result<Rank> {
+    /// `None` for `MPI_PROC_NULL`.
+    #[inline]
+    fn target(&self, rank: c_int) -> Result<Option<Rank>> {
         match Rank::try_from(rank) {
-            Ok(rank) if rank < self.raw.comm().size() => Ok(rank),
+            Ok(rank) if rank < self.raw.comm().size() => Ok(Some(rank)),
+            _ if rank == PROC_NULL => Ok(None),
             _ => fail!(ERR_RANK, "there is no rank {rank} in a window of {}", self.raw.comm().size()),
         }
     }
 
     fn base(&self, rank: Rank) -> Address {
-        Address::of(std::ptr::with_exposed_provenance::<u8>(self.raw.parts()[rank].memory.address()))
+        let Some(part) = self.raw.mapped(rank) else { return Address::NULL };
+        self.given.unwrap_or_else(|| Address::of(std::ptr::with_exposed_provenance::<u8>(part.address())))
     }
 }
 
@@ -67,7 +76,12 @@ impl Annotated for Win {
             WIN_BASE => Some(window.base(window.raw.comm().rank())),
             WIN_SIZE => Some(Address::of(&window.bytes)),
             WIN_DISP_UNIT => Some(Address::of(&window.unit_bytes)),
-            WIN_CREATE_FLAVOR => Some(Address::of(const { &WIN_FLAVOR_SHARED })),
+            WIN_CREATE_FLAVOR => Some(Address::of(match window.raw.flavour() {
+                Flavour::Created => const { &WIN_FLAVOR_CREATE },
+                Flavour::Allocated => const { &WIN_FLAVOR_ALLOCATE },
+                Flavour::Shared => const { &WIN_FLAVOR_SHARED },
+                Flavour::Dynamic => const { &WIN_FLAVOR_DYNAMIC },
+            })),
             WIN_MODEL => Some(Address::of(const { &WIN_UNIFIED })),
             _ => None,
         })
@@ -85,9 +99,38 @@ impl From<WindowError> for Error {
         match error {
             WindowError::SeveralNodes(_) => Self::new(ERR_RMA_SHARED, error),
             WindowError::TooLarge | WindowError::Unmapped(_) => Self::new(ERR_NO_MEM, error),
+            WindowError::Outside(_) => Self::new(ERR_RMA_RANGE, error),
             WindowError::Failure(failure) => failure.into(),
         }
     }
+}
+
+pub fn win_create(
+    base: Address,
+    bytes: Aint,
+    unit: impl Integer,
+    hints: Info,
+    comm: Comm,
+    handle: &Cell<Win>,
+) -> Result {
+    handle.set(WIN_NULL);
+    make(Flavour::Created, Some(base), (bytes, unit), hints, comm, handle)
+}
+
+pub fn win_create_dynamic(hints: Info, comm: Comm, handle: &Cell<Win>) -> Result {
+    handle.set(WIN_NULL);
+    make(Flavour::Dynamic, None, (0, 1), hints, comm, handle)
+}
+
+pub fn win_allocate(
+    bytes: Aint,
+    unit: impl Integer,
+    hints: Info,
+    comm: Comm,
+    base: Address,
+    handle: &Cell<Win>,
+) -> Result {
+    allocate(Flavour::Allocated, (bytes, unit), hints, comm, base, handle)
 }
 
 pub fn win_allocate_shared(
@@ -98,35 +141,84 @@ pub fn win_allocate_shared(
     base: Address,
     handle: &Cell<Win>,
 ) -> Result {
+    allocate(Flavour::Shared, (bytes, unit), hints, comm, base, handle)
+}
+
+fn allocate(
+    flavour: Flavour,
+    size: (Aint, impl Integer),
+    hints: Info,
+    comm: Comm,
+    base: Address,
+    handle: &Cell<Win>,
+) -> Result {
     handle.set(WIN_NULL);
     base.store(Address::NULL)?;
-    if bytes < 0 {
-        fail!(ERR_SIZE, "the size is {bytes}");
-    }
+    make(flavour, None, size, hints, comm, handle)?;
+    let window = get(handle.get())?;
+    base.store(window.base(window.raw.comm().rank()))
+}
+
+fn make(
+    flavour: Flavour,
+    given: Option<Address>,
+    (bytes, unit): (Aint, impl Integer),
+    hints: Info,
+    comm: Comm,
+    handle: &Cell<Win>,
+) -> Result {
+    let part_bytes = part_bytes(bytes)?;
     let Some(unit_bytes @ 1..) = unit.try_into().ok().and_then(|unit: Count| c_int::try_from(unit).ok())
     else {
         fail!(ERR_DISP, "the displacement unit is not a positive int");
     };
     let is_apart = info::hint(hints, APART_HINT)?.is_some_and(|value| value == "true");
-    let raw = window::Window::new(
-        comm::get_intra(comm)?,
-        Share::new(bytes as usize, unit_bytes as usize, is_apart),
-    )?;
+    let share = match flavour {
+        Flavour::Dynamic => Share::ADDRESS_SPACE,
+        _ => Share::new(part_bytes, unit_bytes as usize, is_apart || flavour == Flavour::Allocated),
+    };
+    let memory = given.map(|base| base.output(part_bytes)).transpose()?;
     let window = Window {
-        epochs: Epochs::new(raw.comm().size()),
-        raw,
+        given,
+        raw: window::Window::new(comm::get_intra(comm)?, flavour, share, memory)?,
+        epochs: Mutex::default(),
         is_apart,
         bytes,
         unit_bytes,
         annotations: Annotations::default(),
         errhandler: Slot::new(Handler::FATAL),
     };
-    base.store(window.base(window.raw.comm().rank()))?;
     handle.set(WINDOWS.insert(window)?);
     Ok(())
 }
 
-/// `MPI_PROC_NULL` means the first rank whose part is not empty.
+fn part_bytes(bytes: Aint) -> Result<usize> {
+    usize::try_from(bytes).map_err(|_| Error::new(ERR_SIZE, format_args!("the size is {bytes}")))
+}
+
+pub fn win_attach(window: Win, base: Address, bytes: Aint) -> Result {
+    if !dynamic(window)?.attach(base.expose() as usize, base.output(part_bytes(bytes)?)?) {
+        fail!(ERR_RMA_ATTACH, "some of this memory is attached already");
+    }
+    Ok(())
+}
+
+pub fn win_detach(window: Win, base: Address) -> Result {
+    if !dynamic(window)?.detach(base.expose() as usize) {
+        fail!(ERR_BASE, "no memory is attached at this address");
+    }
+    Ok(())
+}
+
+fn dynamic<'call>(window: Win) -> Result<&'call window::Window> {
+    let window = &get(window)?.raw;
+    if window.flavour() != Flavour::Dynamic {
+        fail!(ERR_RMA_FLAVOR, "the window was not made by MPI_Win_create_dynamic");
+    }
+    Ok(window)
+}
+
+/// `MPI_PROC_NULL` means the first rank whose part is not empty. A part that this process cannot load from has no size.
 pub fn win_shared_query<U: TryFrom<usize, Error: Debug>>(
     window: Win,
     rank: c_int,
@@ -135,13 +227,11 @@ pub fn win_shared_query<U: TryFrom<usize, Error: Debug>>(
     base: Address,
 ) -> Result {
     let window = get(window)?;
-    let parts = window.raw.parts();
-    let rank = match rank {
-        PROC_NULL => parts.iter().position(|part| !part.memory.is_empty()).unwrap_or(0),
-        _ => window.member(rank)?,
-    };
-    bytes.set(parts[rank].memory.len() as Aint);
-    unit.set(parts[rank].unit_bytes.try_into().expect("its owner gave an int"));
+    let bytes_of = |rank| window.raw.mapped(rank).map_or(0, Region::len);
+    let first = || window.raw.comm().side().find(|&rank| bytes_of(rank) > 0).unwrap_or(0);
+    let rank = window.target(rank)?.unwrap_or_else(first);
+    bytes.set(bytes_of(rank) as Aint);
+    unit.set(window.raw.share(rank).unit_bytes.try_into().expect("its owner gave an int"));
     base.store(window.base(rank))
 }
 
@@ -162,6 +252,10 @@ pub fn win_get_info(window: Win, used: &Cell<Info>) -> Result {
 pub fn win_free(window: &Cell<Win>) -> Result {
     // A callback may change the program's variable.
     let handle = window.get();
+    // This comes first, since a callback may free the window's memory.
+    if get(handle)?.raw.flavour() != Flavour::Shared {
+        get(handle)?.wind_up();
+    }
     attribute::delete_all(handle)?;
     WINDOWS.remove(handle)?;
     window.set(WIN_NULL);

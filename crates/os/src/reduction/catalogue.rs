@@ -50,6 +50,11 @@ listed! {
 }
 
 impl Element {
+    /// Its packed size, unless this processor has no operation on it.
+    pub fn bytes(self) -> Option<usize> {
+        Operation::ALL.iter().find_map(|&operation| Some(kernels(operation, self)?.element_bytes))
+    }
+
     pub(super) fn is_floating(self) -> bool {
         use Element::*;
         matches!(

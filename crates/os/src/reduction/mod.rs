@@ -46,11 +46,15 @@ impl Operator {
         1 + self.operation as u16 * Element::ALL.len() as u16 + self.element as u16
     }
 
+    /// The operator that has this [`code`](Self::code).
+    pub fn from_code(code: u16) -> Option<Self> {
+        decode(code).and_then(|(operation, element)| Self::new(operation, element))
+    }
+
     /// What a [`code`](Self::code) stands for, for an error's text.
     pub fn describe(code: u16) -> String {
-        let (index, elements) = (usize::from(code.wrapping_sub(1)), Element::ALL.len());
-        match Operation::ALL.get(index / elements) {
-            Some(operation) => format!("{operation:?} of {:?}", Element::ALL[index % elements]),
+        match decode(code) {
+            Some((operation, element)) => format!("{operation:?} of {element:?}"),
             None => format!("operation {code}"),
         }
     }
@@ -102,4 +106,9 @@ impl Operator {
     fn standard_mode(&self) -> Option<mode::Standard> {
         self.element.is_floating().then(mode::Standard::enter)
     }
+}
+
+fn decode(code: u16) -> Option<(Operation, Element)> {
+    let (index, elements) = (usize::from(code.wrapping_sub(1)), Element::ALL.len());
+    Some((*Operation::ALL.get(index / elements)?, Element::ALL[index % elements]))
 }

@@ -9,6 +9,7 @@ mod remote;
 mod shape;
 #[cfg(test)]
 mod tests;
+mod update;
 mod walk;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use std::sync::Mutex;
 
 use shape::Part;
 pub use shape::{Shape, ShapeBuilder};
+pub use update::{Rule, Update};
 pub use walk::Runs;
 use walk::{Local, walk};
 use zerocopy::FromBytes;
@@ -84,10 +86,18 @@ impl Region {
     }
 
     /// What [`from_shape`](Self::from_shape) would pick if this region's bytes lay end to end, with `origin` an offset
-    /// into them. None if any of that lies outside. It takes time for each run that is picked.
+    /// into them. None if any of that lies outside. If this region is scattered, it takes time for each run that is picked.
     pub fn select(&self, origin: isize, count: usize, stride: isize, shape: &Shape) -> Option<Self> {
         let (picked, mut builder) = (shape.repeated(origin, count, stride), ShapeBuilder::default());
         let add = |runs: Runs| {
+            if !self.is_scattered() {
+                let Runs { address: first, bytes, count, stride } = runs;
+                let last = first.checked_add_signed((count as isize - 1).checked_mul(stride)?)?;
+                first.max(last).checked_add(bytes).filter(|&end| end <= self.len())?;
+                let run = Part::run((self.address() + first) as isize, bytes);
+                builder.push_of(Part { count, stride, ..run }, shape);
+                return Some(());
+            }
             (0..runs.count as isize).try_for_each(|index| {
                 let offset = runs.address.wrapping_add_signed(index.wrapping_mul(runs.stride));
                 offset.checked_add(runs.bytes).filter(|&end| end <= self.len())?;

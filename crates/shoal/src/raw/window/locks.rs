@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use rustix::time::{ClockId, clock_gettime};
 use shoal_os::Region;
 use shoal_plan::Rank;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::shm::bitmap;
 use crate::shm::limits::APART_BYTES;
@@ -40,7 +41,8 @@ pub enum Access {
     Exclusive,
 }
 
-/// One rank's view of the locks, of which every rank has one.
+/// One rank's view of a node's locks. A *target* here is a lock's number, and any of the window's ranks may hold it.
+#[derive(Clone)]
 pub struct Locks {
     memory: Region,
     me: Rank,
@@ -48,12 +50,27 @@ pub struct Locks {
 }
 
 impl Locks {
-    pub fn bytes(ranks: usize) -> usize {
-        ranks * lock_bytes(ranks)
+    pub fn bytes(count: usize, ranks: usize) -> usize {
+        count * lock_bytes(ranks)
     }
 
     pub fn new(memory: Region, me: Rank, ranks: usize) -> Self {
         Self { memory, me, ranks }
+    }
+
+    /// The view of a rank on another node.
+    pub fn on_behalf_of(&self, rank: Rank) -> Self {
+        Self { me: rank, ..self.clone() }
+    }
+
+    /// One attempt of a bid that is kept elsewhere. `ticket` is that of the last refusal, or zero.
+    pub fn try_once(&self, target: usize, access: Access, ticket: u64) -> Refusal {
+        let mut bid = self.bid(target..target + 1, access);
+        bid.ticket = Ticket(ticket);
+        let Err(obstacle) = bid.try_lock() else { return Refusal::default() };
+        bid.show_ticket();
+        // Taken out of the bid, the ticket stays on show.
+        Refusal { obstacle: name(obstacle.rank), ticket: std::mem::replace(&mut bid.ticket, Ticket::NONE).0 }
     }
 
     pub fn bid(&self, targets: Range<Rank>, access: Access) -> Bid<'_> {
@@ -100,6 +117,21 @@ impl Locks {
     }
 }
 
+/// The answer to an attempt from another node. All zeroes means that it has succeeded.
+#[derive(Default, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct Refusal {
+    obstacle: u64,
+    pub ticket: u64,
+}
+
+impl Refusal {
+    /// The rank that is in the way.
+    pub fn obstacle(&self) -> Option<Rank> {
+        named(self.obstacle)
+    }
+}
+
 /// One rank's attempts to take some locks.
 pub struct Bid<'a> {
     locks: &'a Locks,
@@ -133,12 +165,16 @@ impl Bid<'_> {
 
     /// Also shows this rank's ticket wherever there is no older one.
     pub fn is_clear_of(&self, Obstacle { target, rank }: Obstacle) -> bool {
+        self.show_ticket();
+        !self.locks.is_held(target, rank) && self.senior(target) != Some(rank)
+    }
+
+    fn show_ticket(&self) {
         for shown in self.targets.clone().map(|target| self.locks.word(target, TICKET)) {
             if shown.load(SeqCst) < self.ticket.0 {
                 shown.fetch_max(self.ticket.0, SeqCst);
             }
         }
-        !self.locks.is_held(target, rank) && self.senior(target) != Some(rank)
     }
 
     /// The rank to which this one must give way at `target` just now.

@@ -1,52 +1,61 @@
-//! Memory that the ranks of one node share with each other: a segment of the node's file, which has no name
-//! to leak.
+//! Windows: memory that other ranks reach by one-sided calls. docs/design/windows.md specifies the protocol.
 //!
+//! The ranks of each node share a segment of the node's file, which has no name to leak. Their parts lie in it too, if the
+//! library has allocated them:
 //! ```text
-//! | a lock for each rank | rank 0's part | rank 1's part | ...
+//! | two locks for each rank | the first rank's part | the next rank's part | ...
 //! ```
+//! A rank reaches those parts by itself. For any other it gives commands, which the target's engine serves.
 
+mod attachments;
+mod command;
+mod create;
+mod locking;
 mod locks;
+mod target;
+mod transfers;
 
 use std::ops::Range;
 use std::sync::atomic::{self, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::{Purpose, SharedMemory};
+use shoal_engine::{Purpose, WindowMessage};
 use shoal_os::Region;
-use shoal_plan::Rank;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use shoal_plan::{Node, Rank};
 
+use self::attachments::Attachments;
+pub use self::create::Share;
+use self::locking::LazyLocks;
 pub use self::locks::Access;
 use self::locks::Locks;
-use super::{Action, Comm, Result};
+pub use self::transfers::Place;
+use super::action::wait_for;
+use super::{Action, Comm, Request, Result};
 use crate::Failure;
-use crate::shm::limits::{PAGE_BYTES, WINDOW_BYTES};
+use crate::progress::RealEngine;
+use crate::shm::limits::WINDOW_BYTES;
 
-/// What one rank asks of a window.
-#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
-#[repr(C)]
-pub struct Share {
-    bytes: usize,
-    unit_bytes: usize,
-    alignment_bytes: usize,
+/// Where a window's memory comes from.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Flavour {
+    /// Each rank brings its own.
+    Created,
+    /// The library allocates it.
+    Allocated,
+    /// Likewise, and all ranks are on one node.
+    Shared,
+    /// Ranks attach and detach their own at any time.
+    Dynamic,
 }
 
-impl Share {
-    /// A part that is not `apart` starts where the one before it ends. One that is starts a page, which then lies
-    /// near the core that touches it first.
-    pub fn new(bytes: usize, unit_bytes: usize, apart: bool) -> Self {
-        Self { bytes, unit_bytes, alignment_bytes: if apart { PAGE_BYTES } else { 1 } }
+impl Flavour {
+    /// Whether the ranks of a node map each other's parts.
+    fn is_shared(self) -> bool {
+        matches!(self, Self::Allocated | Self::Shared)
     }
 }
 
-/// One rank's part of a window.
-pub struct Part {
-    /// The part's memory, which starts as zeroes.
-    pub memory: Region,
-    /// The size of its elements, as its owner gave it.
-    pub unit_bytes: usize,
-}
-
-/// Why there is no window.
+/// Why there is no window, or no access to one.
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "the texts say it all")]
 pub enum WindowError {
@@ -56,114 +65,186 @@ pub enum WindowError {
     TooLarge,
     #[error("the window cannot be mapped: {0}")]
     Unmapped(#[from] std::io::Error),
+    #[error("{0}")]
+    Outside(Box<str>),
     #[error(transparent)]
     Failure(#[from] Failure),
 }
 
-/// A shared-memory window. Dropping it waits for nobody. The others keep the memory, and the last of them
-/// gives it back.
+impl WindowError {
+    #[cold]
+    fn outside(target: Rank, Range { start, end }: Range<i128>, part_bytes: usize) -> Self {
+        let text = format!(
+            "bytes {start} to {} are not all among the {part_bytes} that rank {target} has in the window",
+            end - 1
+        );
+        Self::Outside(text.into())
+    }
+}
+
+/// A window. Dropping it waits for nobody, and no other rank then reaches memory that the program gave it. Shared memory is
+/// given back by the last rank of its node.
 pub struct Window {
     /// The window's own communicator, so that fences match only each other.
     comm: Comm,
+    flavour: Flavour,
+    /// Each rank's, or only one if they are all the same.
+    shares: Vec<Share>,
+    /// This rank's node, and how many ranks that has.
+    node: Node,
+    locals: usize,
+    /// The parts of this node's ranks, where this process has them mapped.
+    parts: Vec<Option<Region>>,
+    /// Whether any rank needs commands to reach any part.
+    is_served: bool,
+    attachments: Arc<Mutex<Attachments>>,
     locks: Locks,
-    parts: Vec<Part>,
+    lazy_locks: Mutex<LazyLocks>,
+    /// Held by the thread that has an accumulate lock, since locks know only ranks.
+    accumulating: Mutex<()>,
 }
 
 impl Window {
-    /// Makes a window. It is a collective on `parent`.
-    pub fn new(parent: &Comm, own: Share) -> std::result::Result<Self, WindowError> {
-        if let nodes @ 2.. = parent.group().layout().nodes() {
-            return Err(WindowError::SeveralNodes(nodes));
-        }
-        let (size, signature) = (parent.size(), Purpose::Window.signature());
-        let shares = parent.share(signature, own)?;
-        let locks_bytes = Locks::bytes(size).next_multiple_of(PAGE_BYTES);
-        let (offsets, bytes) = lay_out(locks_bytes, &shares).ok_or(WindowError::TooLarge)?;
-
-        let comm = parent.duplicate_as(signature)?;
-        let key = (comm.rank() == 0)
-            .then(|| comm.runtime.with(|engine| engine.fabric().reserve_segment(bytes, size)));
-        let key = parent.share(signature, key.unwrap_or(0))?[0];
-        let segment = comm.runtime.with(|engine| {
-            let segment = engine.fabric().attach_segment(key, bytes, size)?;
-            engine.fabric().map_segment((&segment, key), 0, bytes)
-        });
-        let segment = segment.inspect_err(|_| parent.reject())?.memory;
-        // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
-        parent.meet(signature).inspect_err(|error| comm.disown(error))?;
-
-        let part = |(share, offset): (Share, usize)| Part {
-            memory: segment.slice(offset, share.bytes),
-            unit_bytes: share.unit_bytes,
-        };
-        let parts = shares.into_iter().zip(offsets).map(part).collect();
-        Ok(Self { locks: Locks::new(segment.slice(0, locks_bytes), comm.rank(), size), comm, parts })
-    }
-
     /// The window's communicator.
+    #[inline]
     pub fn comm(&self) -> &Comm {
         &self.comm
     }
 
-    /// Every rank's part, in rank order.
-    pub fn parts(&self) -> &[Part] {
-        &self.parts
+    /// Where its memory comes from.
+    pub fn flavour(&self) -> Flavour {
+        self.flavour
+    }
+
+    /// A rank's part, if this process can load and store in it. One that the library has allocated starts as zeroes.
+    #[inline]
+    pub fn mapped(&self, rank: Rank) -> Option<&Region> {
+        self.parts[self.local(rank)?].as_ref()
+    }
+
+    /// What a rank has asked of the window.
+    #[inline]
+    pub fn share(&self, rank: Rank) -> &Share {
+        self.shares.get(rank).unwrap_or(&self.shares[0])
+    }
+
+    /// A rank's number on this node.
+    #[inline]
+    fn local(&self, rank: Rank) -> Option<usize> {
+        let layout = self.comm.group().layout();
+        (layout.node_of(rank) == self.node).then(|| layout.local_of(rank))
+    }
+
+    /// Adds the memory at `address` to a dynamic window. Returns false if some of it is there already.
+    pub fn attach(&self, address: usize, memory: Region) -> bool {
+        locked(&self.attachments).attach(address, memory)
+    }
+
+    /// Takes the memory that was attached at `address` out again. Returns false if there is none.
+    pub fn detach(&self, address: usize) -> bool {
+        locked(&self.attachments).detach(address)
     }
 
     /// Orders this thread's earlier loads and stores before its later ones. It fails once any member has: one that was
     /// left out may still run, and nothing can stop its stores.
+    #[inline]
     pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);
-        self.comm.runtime.poll(|engine| engine.check_members(self.comm.comm, "synchronizing a window"))
+        self.comm.runtime.poll(|engine| engine.check_window(self.comm.comm, "synchronizing a window"))
     }
 
-    /// A barrier, after which every rank sees what any stored before it.
+    /// Completes this process's accesses to `targets`.
+    #[inline]
+    pub fn flush(&self, targets: Range<Rank>) -> Result<()> {
+        self.complete(|engine| engine.flush_window(self.comm.comm, targets))
+    }
+
+    /// Waits until this process's accesses to `targets` have done with their buffers.
+    #[inline]
+    pub fn flush_local(&self, targets: Range<Rank>) -> Result<()> {
+        self.complete(|engine| engine.await_buffers(self.comm.comm, targets, 0))
+    }
+
+    /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
     pub fn fence(&self) -> Result<()> {
         atomic::fence(SeqCst);
+        if self.is_served {
+            self.flush(self.comm.side())?;
+        }
         self.comm.run(Action::BARRIER)?;
         self.sync()
     }
 
-    /// Takes the locks of all `targets` at once. It fails if it has to wait for a rank that fails, or that drops the
-    /// window: what such a rank was writing may be half done, so its locks are never given to another.
-    pub fn lock(&self, targets: Range<Rank>, access: Access) -> Result<()> {
-        let mut bid = self.locks.bid(targets, access);
-        loop {
-            self.comm.runtime.with(|engine| engine.check_members(self.comm.comm, "locking a window"))?;
-            let Err(obstacle) = bid.try_lock() else { return Ok(()) };
-            self.comm.await_rank(obstacle.rank, || bid.is_clear_of(obstacle))?;
-        }
-    }
-
-    /// Gives up whichever of these locks this rank has.
-    pub fn unlock(&self, targets: Range<Rank>) {
-        atomic::fence(SeqCst);
-        self.locks.unlock(targets);
-    }
-}
-
-/// Where each part starts, and where the last one ends, unless that is past the limit.
-fn lay_out(mut end: usize, shares: &[Share]) -> Option<(Vec<usize>, usize)> {
-    let place = |share: &Share| {
-        let start = end.next_multiple_of(share.alignment_bytes);
-        end = start.saturating_add(share.bytes);
-        (end <= WINDOW_BYTES).then_some(start)
-    };
-    Some((shares.iter().map(place).collect::<Option<_>>()?, end))
-}
-
-impl Comm {
-    /// Waits for something that `doer` does in shared memory. A receive from it stands meanwhile, for a message that
-    /// is never sent, so the engine watches it as it does anybody who is waited for.
-    fn await_rank(&self, doer: Rank, is_done: impl Fn() -> bool) -> Result<()> {
-        let watch = self.start(Action::Receive { from: Some(doer), tag: None, space: Region::default() });
-        self.runtime.poll_until(|engine| {
-            // First, or a rank that has done it and left would seem to have left without.
-            if is_done() {
-                watch.cancel(engine);
-                return watch.take(engine).map(|_| Ok(()));
-            }
-            watch.insist(engine).map(|ending| ending.map(drop))
+    /// Lets `origins` start. The request ends when they have all [completed](Self::end_access).
+    pub fn post(&self, origins: &[Rank]) -> Result<Request> {
+        self.sync()?;
+        self.comm.runtime.with(|engine| {
+            engine.signal_ranks(self.comm.comm, origins, WindowMessage::Posted);
+            Ok(Request(Some(engine.await_signals(self.comm.comm, origins, WindowMessage::Completed))))
         })
     }
+
+    /// Waits until `targets` have [posted](Self::post).
+    pub fn start(&self, targets: &[Rank]) -> Result<()> {
+        self.wait_for(|engine| Some(engine.await_signals(self.comm.comm, targets, WindowMessage::Posted)))
+    }
+
+    /// Completes all accesses, and tells `targets` so.
+    pub fn end_access(&self, targets: &[Rank]) -> Result<()> {
+        self.flush(self.comm.side())?;
+        self.comm
+            .runtime
+            .with(|engine| engine.signal_ranks(self.comm.comm, targets, WindowMessage::Completed));
+        Ok(())
+    }
+
+    /// Waits for the request of a [post](Self::post).
+    pub fn wait(&self, exposure: Request) -> Result<()> {
+        self.wait_for(|_| exposure.0)
+    }
+
+    /// Like [`wait`](Self::wait), but `None` if that would take time.
+    pub fn test(&self, exposure: Request) -> Option<Result<()>> {
+        self.comm.runtime.poll(|engine| exposure.take(engine)).map(|result| result.map(drop))
+    }
+
+    /// Fails the window for all ranks, since this one will never end an epoch that it has opened.
+    pub fn abandon(&self) {
+        self.comm.runtime.with(|engine| engine.abandon_window(self.comm.comm));
+    }
+
+    /// Completes all accesses, and waits until the other ranks have done so too.
+    pub fn quiesce(&self) -> Result<()> {
+        self.flush(self.comm.side())?;
+        self.comm.meet(Purpose::FreeWindow.signature())
+    }
+
+    #[inline(always)]
+    fn complete(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
+        if self.is_served { self.wait_for(start) } else { self.sync() }
+    }
+
+    /// With no request it still makes a pass, since the caller may be polling for another rank's access.
+    fn wait_for(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
+        let mut engine = self.comm.runtime.lock_engine();
+        let request = Request(start(&mut engine));
+        if request == Request::DONE {
+            engine.end();
+            return self.sync();
+        }
+        atomic::fence(SeqCst);
+        engine
+            .wait(self.comm.comm, wait_for([request].into_iter()), |engine| request.insist(engine))
+            .map(drop)
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        self.comm.runtime.with(|engine| engine.close_window(self.comm.comm));
+    }
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -1,0 +1,159 @@
+//! One-sided calls. docs/design/windows.md specifies the protocol.
+//!
+//! A window has a communicator of its own. An origin sends a target *batches* of commands, which the target's engine hands to
+//! its [`Server`] in order, whatever the target's program is doing. The engine does not know what a command means.
+//!
+//! All else is ordinary messages: results, the data of long puts, and the signals of post and start. So an origin only ever
+//! waits for sends and receives, whose failures the engine finds already. Any failure ends all of a window's messages.
+
+mod completion;
+mod origin;
+mod target;
+
+use std::collections::VecDeque;
+
+use shoal_plan::Rank;
+
+pub(crate) use self::completion::Completion;
+use self::origin::Origin;
+pub use self::origin::Sequel;
+use crate::comm::Comm;
+use crate::error::Cause;
+use crate::p2p::Pattern;
+use crate::worker::Worker;
+use crate::{At, Buffer, CommId, Engine, Error, Fabric, Request, SendMode, Tag};
+
+/// What carries out commands on a process's part of a window. `M` is a [handle to memory](crate::Memory::Region).
+pub trait Server<M>: Send {
+    /// Carries out a batch, without blocking. Returns the last command's result or the memory for its data, which may be
+    /// empty. `None` means that a command reached outside the window.
+    fn serve(&mut self, origin: Rank, batch: At<M>, bytes: usize) -> Option<Buffer<M>>;
+}
+
+/// What a message on a window's communicator is for. Each has a tag of its own.
+#[derive(Clone, Copy)]
+pub enum WindowMessage {
+    /// The result of a batch.
+    Reply,
+    /// The data of a long put.
+    Data,
+    /// That data is in the window.
+    Stored,
+    /// A target has opened an exposure epoch.
+    Posted,
+    /// An origin has ended its access epoch.
+    Completed,
+    /// Nobody sends this. A receive for it has the engine watch a rank.
+    Never,
+}
+
+/// One member's state of one window.
+pub(crate) struct Window<M> {
+    /// `None` if all members reach all parts in shared memory.
+    server: Option<Box<dyn Server<M>>>,
+    /// The receives of long puts, with their origins, oldest first.
+    arriving: VecDeque<(Rank, Request)>,
+    origin: Origin<M>,
+}
+
+impl<M> Window<M> {
+    pub fn has_work(&self) -> bool {
+        !self.arriving.is_empty() || self.origin.has_batch()
+    }
+}
+
+impl<F: Fabric> Engine<F> {
+    /// Makes a new communicator that of a window. No member may use it before all have done so.
+    pub fn open_window(&mut self, comm: CommId, server: Option<Box<dyn Server<F::Region>>>) {
+        self.with_comm(comm, |comm, worker| {
+            worker.served_windows += usize::from(server.is_some());
+            worker.remote_windows += usize::from(comm.peer_table.layout().nodes() > 1);
+            comm.window = Some(Box::new(Window { server, arriving: VecDeque::new(), origin: Origin::new() }));
+        });
+    }
+
+    /// Ends a window. The engine touches neither its memory nor the buffers of its accesses again.
+    pub fn close_window(&mut self, comm: CommId) {
+        self.with_comm(comm, |comm, worker| {
+            let Some(window) = comm.window.take().filter(|window| window.server.is_some()) else { return };
+            worker.served_windows -= 1;
+            worker.remote_windows -= usize::from(comm.peer_table.layout().nodes() > 1);
+            for (_, receive) in window.arriving {
+                worker.requests.detach(receive, None);
+            }
+            comm.fail_messages(worker, comm.peer_table.blame(comm.peer_table.rank, Cause::Departed));
+        });
+        self.run_tasks();
+    }
+
+    /// Fails a window for all members, since this one will never end an epoch that it has opened.
+    pub fn abandon_window(&mut self, comm: CommId) {
+        self.with_comm(comm, |comm, worker| {
+            comm.close(worker, comm.peer_table.blame(comm.peer_table.rank, Cause::FreedInEpoch))
+        });
+    }
+
+    /// Fails once any member has, or once an access to the window may have been lost.
+    #[inline]
+    pub fn check_window(&self, comm: CommId, call: &str) -> Result<(), Error> {
+        self.check_members(comm, call)?;
+        self.refusal(comm, call).map_or(Ok(()), Err)
+    }
+
+    /// Sends an empty message to each of `ranks`.
+    pub fn signal_ranks(&mut self, comm: CommId, ranks: &[Rank], message: WindowMessage) {
+        self.with_comm(comm, |comm, worker| {
+            for &rank in ranks {
+                comm.send_for_window(worker, rank, message, empty(worker));
+            }
+        });
+    }
+
+    /// Starts a request that ends when each of `ranks` has [sent](Self::signal_ranks) this message.
+    pub fn await_signals(&mut self, id: CommId, ranks: &[Rank], message: WindowMessage) -> Request {
+        let parts = self.with_comm(id, |comm, worker| {
+            ranks.iter().map(|&rank| comm.receive_for_window(worker, rank, message, empty(worker))).collect()
+        });
+        self.completion_of(id, parts)
+    }
+}
+
+/// Nobody collects these requests, since whatever fails one closes the communicator.
+impl<F: Fabric> Comm<F> {
+    fn send_for_window(
+        &mut self,
+        worker: &mut Worker<F>,
+        to: Rank,
+        message: WindowMessage,
+        data: Buffer<F::Region>,
+    ) -> Option<Request> {
+        if self.try_send(worker, to, message as Tag, &data) {
+            return None;
+        }
+        let (send, _) = self.send(worker, (to, message as Tag, SendMode::Standard), data);
+        worker.requests.detach(send, None);
+        Some(send)
+    }
+
+    fn receive_for_window(
+        &mut self,
+        worker: &mut Worker<F>,
+        from: Rank,
+        message: WindowMessage,
+        space: Buffer<F::Region>,
+    ) -> Request {
+        let receive = self.receive(worker, message.sent_by(from), space);
+        worker.requests.detach(receive, None);
+        receive
+    }
+}
+
+impl WindowMessage {
+    fn sent_by(self, source: Rank) -> Pattern {
+        Pattern { source: Some(source), tag: Some(self as Tag) }
+    }
+}
+
+fn empty<F: Fabric>(worker: &Worker<F>) -> Buffer<F::Region> {
+    Buffer { memory: worker.nothing.clone(), bytes: 0 }
+}

@@ -1,0 +1,69 @@
+//! The target's side: serving batches, and confirming long puts.
+
+use shoal_plan::Rank;
+
+use super::{WindowMessage, empty};
+use crate::comm::Comm;
+use crate::error::{Cause, Failure};
+use crate::wire::{Frame, RmaFrame};
+use crate::worker::Worker;
+use crate::{At, Fabric};
+
+impl<F: Fabric> Comm<F> {
+    #[inline(never)]
+    pub fn hear_rma(
+        &mut self,
+        worker: &mut Worker<F>,
+        from: Rank,
+        frame: RmaFrame,
+        payload: At<F::Region>,
+        bytes: usize,
+    ) {
+        if frame == RmaFrame::Refused {
+            let failure =
+                Failure { cause: Cause::OutsideWindow, culprit: self.peer_table.rank, witness: from };
+            return self.close(worker, failure);
+        }
+        // If the window has been freed, the origin learns of that when it asks why it is kept waiting.
+        let Some(server) = self.window.as_mut().and_then(|window| window.server.as_mut()) else { return };
+        match (server.serve(from, payload, bytes), frame) {
+            (None, _) => {
+                self.peer_table.tell(worker, from, Frame::Rma(RmaFrame::Refused));
+                self.close(worker, self.peer_table.blame(from, Cause::OutsideWindow));
+            }
+            (Some(result), RmaFrame::BatchForReply) => {
+                self.send_for_window(worker, from, WindowMessage::Reply, result);
+            }
+            (Some(space), RmaFrame::BatchBeforeData) => {
+                let receive = self.receive(worker, WindowMessage::Data.sent_by(from), space);
+                self.window.as_mut().expect("it has just served").arriving.push_back((from, receive));
+            }
+            (Some(_), _) => {}
+        }
+    }
+
+    /// Sends the open batch, and confirms the long puts that have arrived. Returns whether anything moved.
+    #[inline(never)]
+    pub fn advance_window(&mut self, worker: &mut Worker<F>) -> bool {
+        let Some(window) = &mut self.window else { return false };
+        // Confirmations match in order, so each origin's must keep theirs. A slow origin holds up no other.
+        let (mut behind, mut ended) = (Vec::new(), Vec::new());
+        window.arriving.retain(|&(origin, receive)| {
+            if worker.requests.pending_in(receive).is_some() || behind.contains(&origin) {
+                behind.push(origin);
+                return true;
+            }
+            ended.extend(worker.requests.take(receive).map(|result| (origin, result)));
+            false
+        });
+        let has_moved = !ended.is_empty();
+        for (origin, result) in ended {
+            match result {
+                Ok(_) => drop(self.send_for_window(worker, origin, WindowMessage::Stored, empty(worker))),
+                // Any other error has closed the communicator already.
+                Err(_) => self.close(worker, self.peer_table.blame(origin, Cause::ChangedPut)),
+            }
+        }
+        self.send_open_batch(worker) || has_moved
+    }
+}

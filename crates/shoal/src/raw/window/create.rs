@@ -1,0 +1,118 @@
+//! Making a window.
+
+use std::sync::{Arc, Mutex};
+
+use shoal_engine::{Purpose, Server, SharedMemory};
+use shoal_os::Region;
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::locks::Locks;
+use super::target::Target;
+use super::{Flavour, Window, WindowError};
+use crate::raw::Comm;
+use crate::shm::limits::{PAGE_BYTES, WINDOW_BYTES};
+
+/// What one rank asks of a window.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, Immutable, IntoBytes)]
+#[repr(C)]
+pub struct Share {
+    pub(super) bytes: usize,
+    /// What a displacement in the rank's part counts.
+    pub unit_bytes: usize,
+    alignment_bytes: usize,
+}
+
+impl Share {
+    /// That of a dynamic window, whose displacements are addresses.
+    pub const ADDRESS_SPACE: Self = Self { bytes: isize::MAX as usize, unit_bytes: 1, alignment_bytes: 1 };
+
+    /// A part that is not `apart` starts where the one before it ends. One that is starts a page, which then lies
+    /// near the core that touches it first.
+    pub fn new(bytes: usize, unit_bytes: usize, apart: bool) -> Self {
+        Self { bytes, unit_bytes, alignment_bytes: if apart { PAGE_BYTES } else { 1 } }
+    }
+}
+
+impl Window {
+    /// Makes a window. It is a collective on `parent`. Only a created window takes `memory`, of the size of `own`.
+    pub fn new(
+        parent: &Comm,
+        flavour: Flavour,
+        own: Share,
+        memory: Option<Region>,
+    ) -> Result<Self, WindowError> {
+        let (layout, me, size) = (parent.group().layout(), parent.rank(), parent.size());
+        if flavour == Flavour::Shared && layout.nodes() > 1 {
+            return Err(WindowError::SeveralNodes(layout.nodes()));
+        }
+        let signature = Purpose::Window.with(flavour);
+        let mut shares = parent.share(signature, own)?;
+        let (node, local) = (layout.node_of(me), layout.local_of(me));
+        let locals = layout.locals(node);
+        let locks_bytes = |node| Locks::bytes(2 * layout.locals(node), size).next_multiple_of(PAGE_BYTES);
+        let plan = |node| {
+            let allocated = layout.ranks_on(node).filter(|_| flavour.is_shared()).map(|rank| shares[rank]);
+            lay_out(locks_bytes(node), allocated).ok_or(WindowError::TooLarge)
+        };
+        // All ranks must come to the same verdict.
+        (0..layout.nodes()).try_for_each(|node| plan(node).map(drop))?;
+        let (offsets, bytes) = plan(node)?;
+
+        let comm = parent.duplicate_as(signature)?;
+        let key =
+            (local == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_segment(bytes, locals)));
+        let key = parent.share(signature, key.unwrap_or(0))?[layout.rank_at(node, 0)];
+        let segment = comm.runtime.with(|engine| {
+            let segment = engine.fabric().attach_segment(key, bytes, locals)?;
+            engine.fabric().map_segment((&segment, key), 0, bytes)
+        });
+        let segment = segment.inspect_err(|_| parent.reject())?.memory;
+
+        let mut parts = vec![None; locals];
+        parts[local] = memory;
+        for ((part, rank), offset) in parts.iter_mut().zip(layout.ranks_on(node)).zip(offsets) {
+            *part = Some(segment.slice(offset, shares[rank].bytes));
+        }
+        if shares.iter().all(|&share| share == own) {
+            shares = vec![own];
+        }
+        let window = Self {
+            comm,
+            flavour,
+            shares,
+            node,
+            locals,
+            is_served: layout.nodes() > 1 || parts.iter().any(Option::is_none),
+            parts,
+            attachments: Arc::default(),
+            locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
+            lazy_locks: Mutex::default(),
+            accumulating: Mutex::default(),
+        };
+        window.open(local);
+        // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
+        parent.meet(signature).inspect_err(|error| window.comm.disown(error))?;
+        Ok(window)
+    }
+
+    fn open(&self, local: usize) {
+        if let Some(part) = &self.parts[local] {
+            self.attach(0, part.clone());
+        }
+        let server = self.is_served.then(|| -> Box<dyn Server<Region>> {
+            let (attachments, locks) = (self.attachments.clone(), self.locks.clone());
+            Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, local })
+        });
+        self.comm.runtime.with(|engine| engine.open_window(self.comm.comm, server));
+    }
+}
+
+/// Where each part starts, and where the last one ends, unless that is past the limit.
+fn lay_out(mut end: usize, shares: impl Iterator<Item = Share>) -> Option<(Vec<usize>, usize)> {
+    let place = |share: Share| {
+        let start = end.next_multiple_of(share.alignment_bytes);
+        end = start.saturating_add(share.bytes);
+        (end <= WINDOW_BYTES).then_some(start)
+    };
+    Some((shares.map(place).collect::<Option<_>>()?, end))
+}
