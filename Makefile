@@ -22,6 +22,7 @@
 # make mpi4py-tests         mpi4py's own tests on 1, 3 and 5 ranks; MODULES='comm pack' picks some
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
+# make rma-tests            MPICH's tests of one-sided calls, and those of OpenCoarrays
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
 # make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
@@ -89,7 +90,7 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
-.PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
+.PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget soak planted proofs forecast endurance fuzz lint clean
 .PHONY: test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
@@ -215,16 +216,20 @@ build/fft/built: | all mpi4py
 fft-tests: all build/fft/built
 	tests/fft/check.sh $(abspath $(STAGE) build/fft $(MPI4PY_FFT) build/python)
 
-IO_SUITE := cd build/io && PATH="$(abspath $(STAGE))/bin:$$PATH" ../../tests/io/suite.sh
-build/io/netcdf/built: build/io/hdf5/built build/io/pnetcdf/built
-build/io/%/built: | all
+UPSTREAM_SUITE := cd build/upstream && PATH="$(abspath $(STAGE))/bin:$$PATH" ../../tests/upstream/suite.sh
+build/upstream/netcdf/built: build/upstream/hdf5/built build/upstream/pnetcdf/built
+build/upstream/%/built: | all
 	tests/install.sh io-tests
-	@mkdir -p build/io
-	$(IO_SUITE) build $*
+	@mkdir -p build/upstream
+	$(UPSTREAM_SUITE) build $*
 	@touch $@
 
-io-tests: all $(SUITES:%=build/io/%/built)
-	for suite in $(SUITES); do ($(IO_SUITE) check $$suite) || exit; done
+io-tests: all $(SUITES:%=build/upstream/%/built)
+	for suite in $(SUITES); do ($(UPSTREAM_SUITE) check $$suite) || exit; done
+
+rma-tests: all build/upstream/mpich/built build/upstream/open-coarrays/built
+	$(UPSTREAM_SUITE) check mpich-rma
+	$(UPSTREAM_SUITE) check open-coarrays
 
 # The tests start jobs under MPICH's launcher too.
 hydra: build/mpich/bin/mpiexec.hydra

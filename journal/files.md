@@ -53,7 +53,7 @@ The test of a lost lock holder failed 5 runs of 5 with the mark ignored. With th
 | HDF5 1.10.8, `testpar` | All pass. `t_cache` and `t_cache_image` take minutes |
 | PnetCDF 1.12.3, in C, C++ and Fortran | `make check` and `make ptest` pass |
 | NetCDF 4.9.0 | Its three scripts of parallel tests pass |
-| MPICH 4.0.2, `io` and `errors/io` | All but the two in [excused.txt](../tests/io/excused.txt) pass |
+| MPICH 4.0.2, `io` and `errors/io` | All but the two in [excused.txt](../tests/upstream/excused.txt) pass |
 
 ## Speed
 

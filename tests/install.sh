@@ -21,7 +21,7 @@ for target; do
         long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
         lint) need shellcheck:shellcheck ;;
         io-tests)
-            need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils
+            need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
         *) echo "install.sh: '$target' is not one of test, long-tests, lint and io-tests" >&2; exit 2 ;;
     esac

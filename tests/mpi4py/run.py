@@ -17,7 +17,7 @@ MODULES = """
     address attributes cco_buf cco_buf_inter cco_nb_buf cco_nb_vec cco_ngh_buf cco_ngh_obj cco_obj cco_obj_inter
     cco_pr_buf cco_pr_ngh_buf cco_pr_vec cco_vec cco_vec_inter comm comm_inter comm_topo datatype environ errhandler
     errorcode exceptions file grequest group handle info io mpimem msgspec msgzero op p2p_buf p2p_buf_matched p2p_buf_part
-    p2p_obj p2p_obj_matched pack request status threads ulfm util_dtlib util_pkl5 win
+    p2p_obj p2p_obj_matched pack request rma rma_nb status threads ulfm util_dtlib util_pkl5 win
 """.split()
 LEAST_PASSES_ON_FIVE_RANKS = 1000
 # Only there to end a hang, with a traceback.

@@ -339,9 +339,8 @@ static void all_name_a_freed_communicator(void) {
 }
 
 static int try_unsupported(int kind, MPI_Comm comm) {
-    MPI_Win window;
     int error = kind % 2 ? MPI_Comm_accept("tide", MPI_INFO_NULL, 0, comm, &made)
-                         : MPI_Win_create(own, sizeof own, 1, MPI_INFO_NULL, comm, &window);
+                         : MPI_Comm_connect("tide", MPI_INFO_NULL, 0, comm, &made);
     return class_of(error);
 }
 
@@ -384,10 +383,9 @@ static void unsupported_on_one_rank(void) {
     CHECK(MPI_Wtime() - start <= 10, "the errors took %.1f s", MPI_Wtime() - start);
 }
 
-/* Looks at no code, so it goes on to use a file, a window, a session or children that it never got. */
+/* Looks at no code, so it goes on to use a file, a session or children that it never got. */
 static void unsupported_and_unchecked(void) {
     MPI_File file = MPI_FILE_NULL;
-    MPI_Win window = MPI_WIN_NULL;
     MPI_Session session = MPI_SESSION_NULL;
     MPI_Group group;
     return_errors();
@@ -395,10 +393,6 @@ static void unsupported_and_unchecked(void) {
         MPI_File_open(WORLD, "/dev/null", MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
         MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "tidal", MPI_INFO_NULL);
     } else if (argument == 1) {
-        MPI_Win_create(got, sizeof got, 1, MPI_INFO_NULL, WORLD, &window);
-        MPI_Win_lock_all(0, window);
-        MPI_Put(own, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
-    } else if (argument == 2) {
         MPI_Session_init(MPI_INFO_NULL, MPI_ERRORS_RETURN, &session);
         MPI_Group_from_session_pset(session, "mpi://WORLD", &group);
     } else {

@@ -120,7 +120,7 @@ static void mistakes(void) {
     MPI_Win_lock_all(0, window);
     MPI_Barrier(node);
     CHECK(class_of(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window)) == MPI_ERR_RMA_SYNC, "it is locked");
-    CHECK(class_of(MPI_Put(&rank, 1, MPI_INT, 0, 0, 1, MPI_INT, window)) == MPI_ERR_UNSUPPORTED_OPERATION, "a put");
+    CHECK(class_of(MPI_Put(&rank, 1, MPI_INT, 0, 1, 1, MPI_INT, window)) == MPI_ERR_RMA_RANGE, "a put to the next part");
     CHECK(MPI_Win_unlock_all(window) == MPI_SUCCESS && MPI_Win_fence(0, window) == MPI_SUCCESS, "it is still usable");
     MPI_Win_free(&window);
 

@@ -91,6 +91,13 @@ fn in_every_binding_a_loosely_described_buffer_works_if_its_data_are_not_in_doub
     }
 }
 
+#[test]
+fn in_every_binding_one_sided_calls_take_sections_and_scalars() {
+    for (name, binding) in BINDINGS {
+        passes(&format!("one-sided-{name}"), binding, "one_sided.F90");
+    }
+}
+
 /// Builds `kinds.F90` by a line of shell, in which `"$@"` has the sources and flags. Returns a function that runs one case.
 fn kinds(compile: &str, flags: &str) -> impl Fn(&str) -> Run + use<> {
     let (folder, prefix) = (tempfile::tempdir().unwrap(), built("prefix", "make"));

@@ -27,6 +27,7 @@ mod messages;
 mod mismatches;
 mod model;
 mod objects;
+mod one_sided;
 mod partial;
 mod parting;
 mod reductions;

@@ -133,9 +133,7 @@ fn one_ranks_unsupported_collective_is_an_error_in_time_for_those_in_another_cal
 #[test]
 fn a_program_that_overlooks_an_unsupported_call_does_not_end_with_status_0() {
     let program = Program::test("rejections");
-    for (kind, call) in
-        ["MPI_File_", "MPI_Put", "MPI_Group_from_session_pset", "MPI_Bcast"].iter().enumerate()
-    {
+    for (kind, call) in ["MPI_File_", "MPI_Group_from_session_pset", "MPI_Bcast"].iter().enumerate() {
         let run = program.job(&format!("unsupported_and_unchecked {kind}")).layout("2x1").run();
         assert!(!run.status.success() && run.stderr.contains(call) && run.stdout.is_empty(), "{run}");
     }

@@ -88,15 +88,11 @@ fn body(call: &Call) -> String {
 /// The work of a call that is not supported.
 fn refusal(signature: &Signature) -> String {
     let is_object = |Parameter { kind, .. }: &&Parameter| {
-        kind.direction == Direction::In && matches!(&*kind.base, "Comm" | "File" | "Session" | "Win")
+        kind.direction == Direction::In && matches!(&*kind.base, "Comm" | "Session")
     };
     match signature.parameters.iter().find(is_object).map(|each| (each.name, &*each.kind.base)) {
         Some((name, "Comm")) => format!("guard::unsupported_on({name})"),
-        Some((_, "Session")) => "guard::unsupported_for_object(false)".to_owned(),
-        Some((name, base)) => format!(
-            "guard::unsupported_for_object({name} != {}_NULL && crate::error::errhandler::Handled::slot({name}).is_ok())",
-            base.to_uppercase()
-        ),
+        Some(_) => "guard::unsupported_for_session()".to_owned(),
         None => "guard::unsupported()".to_owned(),
     }
 }

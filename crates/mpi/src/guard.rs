@@ -84,11 +84,10 @@ pub fn check_communicator(comm: Comm) -> Result {
     finished.map(drop)
 }
 
-/// Refuses an unsupported call on a window, a file or a session. Unless that `exists`, the program has
-/// overlooked the error of the call that was to make it, and would overlook this one too.
-pub fn unsupported_for_object(exists: bool) -> Result {
-    let error = Error::of_unsupported_call();
-    Err(if exists { error } else { error.made_fatal("the program uses a handle that no call has given it") })
+/// Refuses a call on a session. The program has overlooked the error of the call that was to make that, and would
+/// overlook this one too.
+pub fn unsupported_for_session() -> Result {
+    Err(Error::of_unsupported_call().made_fatal("the program uses a handle that no call has given it"))
 }
 
 /// For the error of a collective or a start whose handle is invalid. Nothing says which ranks wait in the call that was

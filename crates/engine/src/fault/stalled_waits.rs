@@ -480,6 +480,7 @@ impl<F: Fabric> Comm<F> {
     ) -> Vec<(Process, Answer)> {
         self.announce(worker);
         self.lose_unreachable_askers(worker, askers);
+        self.answer_if_freeing(worker, askers);
         let (is_job, has_left) = (self.peer_table.id == CommId::JOB, self.has_left(worker));
         let is_waiting = is_long && self.tasks > 0;
         let mut answers = Vec::new();

@@ -54,6 +54,8 @@ pub(crate) struct Window<M> {
     /// The receives of long puts, with their origins, oldest first.
     arriving: VecDeque<(Rank, Request)>,
     origin: Origin<M>,
+    /// Whether this member only serves the others, until they are ready to free the window too.
+    is_freeing: bool,
 }
 
 impl<M> Window<M> {
@@ -68,7 +70,12 @@ impl<F: Fabric> Engine<F> {
         self.with_comm(comm, |comm, worker| {
             worker.served_windows += usize::from(server.is_some());
             worker.remote_windows += usize::from(comm.peer_table.layout().nodes() > 1);
-            comm.window = Some(Box::new(Window { server, arriving: VecDeque::new(), origin: Origin::new() }));
+            comm.window = Some(Box::new(Window {
+                server,
+                arriving: VecDeque::new(),
+                origin: Origin::new(),
+                is_freeing: false,
+            }));
         });
     }
 
@@ -84,6 +91,11 @@ impl<F: Fabric> Engine<F> {
             comm.fail_messages(worker, comm.peer_table.blame(comm.peer_table.rank, Cause::Departed));
         });
         self.run_tasks();
+    }
+
+    /// Says that this member will send no more signals. Whoever waits for one gets an error.
+    pub fn begin_freeing_window(&mut self, comm: CommId) {
+        self.with_comm(comm, |comm, _| comm.window.as_mut().expect("it is a window's").is_freeing = true);
     }
 
     /// Fails a window for all members, since this one will never end an epoch that it has opened.

@@ -29,7 +29,7 @@ pub(super) struct Origin<M> {
     unconfirmed: BTreeSet<Rank>,
     /// The sends and receives that may not have ended, with their targets, oldest first.
     outstanding: VecDeque<(Rank, Request)>,
-    /// What has been sent in batches since all was last confirmed.
+    /// What has been sent in batches since all was last confirmed, and the results that targets may hold copies of.
     sent_bytes: usize,
 }
 
@@ -142,6 +142,7 @@ impl<F: Fabric> Comm<F> {
                 return self.origin().batch = Some((target, batch));
             }
             Sequel::Reply(space) => {
+                self.origin().sent_bytes += space.bytes.min(BATCH_BYTES);
                 self.send_batch(worker, target, batch, RmaFrame::BatchForReply);
                 self.origin().unconfirmed.remove(&target);
                 [None, Some(self.receive_for_window(worker, target, WindowMessage::Reply, space))]

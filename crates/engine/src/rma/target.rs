@@ -5,6 +5,7 @@ use shoal_plan::Rank;
 use super::{WindowMessage, empty};
 use crate::comm::Comm;
 use crate::error::{Cause, Failure};
+use crate::range_set::RangeSet;
 use crate::wire::{Frame, RmaFrame};
 use crate::worker::Worker;
 use crate::{At, Fabric};
@@ -24,6 +25,9 @@ impl<F: Fabric> Comm<F> {
                 Failure { cause: Cause::OutsideWindow, culprit: self.peer_table.rank, witness: from };
             return self.close(worker, failure);
         }
+        if frame == RmaFrame::Freeing {
+            return self.hear_of_freeing(worker, from);
+        }
         // If the window has been freed, the origin learns of that when it asks why it is kept waiting.
         let Some(server) = self.window.as_mut().and_then(|window| window.server.as_mut()) else { return };
         match (server.serve(from, payload, bytes), frame) {
@@ -39,6 +43,28 @@ impl<F: Fabric> Comm<F> {
                 self.window.as_mut().expect("it has just served").arriving.push_back((from, receive));
             }
             (Some(_), _) => {}
+        }
+    }
+
+    /// Answers those that wait for this member's messages, if it is freeing the window.
+    pub fn answer_if_freeing(&mut self, worker: &mut Worker<F>, askers: &RangeSet) {
+        if !self.window.as_ref().is_some_and(|window| window.is_freeing) {
+            return;
+        }
+        for asker in worker.processes(askers) {
+            if let Some(rank) =
+                self.peer_table.group.rank_of(asker).filter(|&it| !self.outgoing.has_any_for(it))
+            {
+                self.peer_table.tell(worker, rank, Frame::Rma(RmaFrame::Freeing));
+            }
+        }
+    }
+
+    fn hear_of_freeing(&mut self, worker: &mut Worker<F>, from: Rank) {
+        let signals = [WindowMessage::Posted, WindowMessage::Completed].map(|it| Some(it.sent_by(from)));
+        if self.incoming.unmatched().any(|(receive, _)| signals.contains(&self.incoming.pattern_of(receive)))
+        {
+            self.close(worker, self.peer_table.blame(from, Cause::FreedInEpoch));
         }
     }
 

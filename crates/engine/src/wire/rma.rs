@@ -2,7 +2,7 @@
 
 use super::Encoded;
 
-/// All but `Refused` go from an origin to a target, and carry a batch of commands.
+/// The first three go from an origin to a target, and carry a batch of commands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RmaFrame {
     /// The origin wants no answer.
@@ -13,6 +13,8 @@ pub(crate) enum RmaFrame {
     BatchBeforeData,
     /// A command reached outside the window.
     Refused,
+    /// The answer to a stall query: the sender is freeing the window, and has sent all its signals.
+    Freeing,
 }
 
 impl RmaFrame {
@@ -23,7 +25,7 @@ impl RmaFrame {
 
     #[inline(always)]
     pub(super) fn decode((kind, _): Encoded) -> Option<Self> {
-        [Self::Batch, Self::BatchForReply, Self::BatchBeforeData, Self::Refused]
+        [Self::Batch, Self::BatchForReply, Self::BatchBeforeData, Self::Refused, Self::Freeing]
             .get(usize::from(kind))
             .copied()
     }

@@ -3,7 +3,8 @@
 # Shoal's commands must be first on the PATH. NetCDF needs HDF5 and PnetCDF to have been built.
 set -eu
 tests=$(realpath "$(dirname "$0")/..")
-mpiexec=$tests/io/mpiexec
+mpiexec=$tests/upstream/mpiexec
+excused=$tests/upstream/excused.txt
 prefix=$PWD/prefix
 
 configure() { ./configure --quiet --prefix="$prefix" --enable-shared --disable-static CC=mpicc CFLAGS='-O0 -w' "$@"; }
@@ -43,20 +44,39 @@ build_mpich() {
     cd test/mpi
     ./configure --quiet --enable-strictmpi --disable-fortran --disable-cxx MPICC=mpicc CC=mpicc
 }
-check_mpich() {
+check_mpich() { check_folders io errors/io; }
+check_mpich_rma() { check_folders rma errors/rma threads/rma; }
+
+# Runs every line of the folders' lists, and fails at the end if any test has.
+check_folders() {
     cd test/mpi
-    for folder in io errors/io; do
+    failures=0
+    for folder; do
+        cat "$folder/testlist" "$folder/testlist.dtp" 2> /dev/null | grep '^[a-z]' > "$folder/lines"
         while read -r name ranks options; do
-            if grep "^$folder/$name:" "$tests/io/excused.txt"; then continue; fi
-            make --silent -C $folder "$name" > /dev/null
-            argument=$(echo "$options" | sed -n 's/^arg=//p')
-            output=$(cd $folder && "$mpiexec" -n "$ranks" "./$name" ${argument:+"$argument"} < /dev/null) || output="$output FAILED"
+            if grep "^$folder/$name:" "$excused"; then continue; fi
+            make --silent -C "$folder" "$name" > /dev/null
+            arguments=$(echo "$options" | tr ' ' '\n' | sed -n 's/^arg=//p')
+            # shellcheck disable=SC2086 # One word for each argument.
+            output=$(cd "$folder" && "$mpiexec" -n "$ranks" "./$name" $arguments < /dev/null) || output="$output FAILED"
             echo "$folder/$name:$output"
-            [ "$output" = ' No Errors' ]
-        done < $folder/testlist
+            [ "$output" = ' No Errors' ] || failures=$((failures + 1))
+        done < "$folder/lines"
     done
+    [ $failures = 0 ]
 }
 
-[ "$1" = check ] || "$tests/debian-source.sh" "$2" "$2"
-cd "$2"
-"$1_$2"
+build_open_coarrays() {
+    cmake -B build --log-level=ERROR -DCMAKE_BUILD_TYPE=Release -DMPI_C_COMPILER=mpicc -DMPI_Fortran_COMPILER=mpifort \
+        -DMPIEXEC_EXECUTABLE="$mpiexec"
+    compile -C build
+}
+check_open_coarrays() {
+    left_out=$(sed -n 's|^open-coarrays/\([^:]*\):.*|\1|p' "$excused" | paste -s -d '|')
+    ctest --test-dir build --output-on-failure --timeout 300 ${left_out:+--exclude-regex "^($left_out)\$"}
+}
+
+package=${2%-rma}
+[ "$1" = check ] || "$tests/debian-source.sh" "$package" "$package"
+cd "$package"
+"$1_$(echo "$2" | tr - _)"
