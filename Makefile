@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 1,529 runs, most with faults, 209 of them as root; SEEDS=17 replays one
+# make audit                hold the promises against 1,565 runs, most with faults, 209 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
@@ -33,7 +33,7 @@ PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
 SKIP ?= --skip at_full_size
-SEEDS ?= 0..520 2000..2200 10000..10096 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
+SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
 	18800..18812 18900..18918 19000..19015 19100..19142 19300..19324 19400..19430 19500..19524 19700..19712 19800..19815 \
 	19900..19948 19950..19974 20000..20120 25000..25030 26000..26012 27000..27008 28000..28015 29000..29024
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra

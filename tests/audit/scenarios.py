@@ -26,6 +26,8 @@ LATE_MS = 11500
 FIRST_WIDE_SEED = 320
 # From this seed on, it also works in teams, and is held to team_checks.py too.
 FIRST_TEAM_SEED = 2000
+# From this seed on, the only teams are those with a window, which spans nodes and is used by one-sided calls.
+FIRST_ONE_SIDED_SEED = 9000
 # From these seeds on, the families are those of network_scenarios.py: on an emulated network, and then on the kernel's.
 FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
 # The families of those and of later seeds, by the first seed of their range.
@@ -108,6 +110,8 @@ class Scenario:
             family = WIDE_FAMILIES[seed % len(WIDE_FAMILIES)]
         if seed >= FIRST_TEAM_SEED:
             family = TEAM_FAMILIES[seed % len(TEAM_FAMILIES)]
+        if seed >= FIRST_ONE_SIDED_SEED:
+            family = ONE_SIDED_FAMILIES[seed % len(ONE_SIDED_FAMILIES)]
         if seed >= FIRST_WEATHER_SEED:
             first = max(first for first in LATER_FAMILIES if first <= seed)
             self.lap, place = divmod(seed - first, len(LATER_FAMILIES[first]))
@@ -345,6 +349,8 @@ def lost_machine(s):
 def in_teams(s, trades=None):
     """Every other run has all trades at once. In the rest each in turn has the only thread."""
     lap, place = divmod(s.seed, len(TEAM_FAMILIES))
+    if FIRST_ONE_SIDED_SEED <= s.seed < FIRST_WEATHER_SEED:
+        trades, s.settings["one_sided"] = ["window"], s.random.choice(["allocate", "create"])
     trades = trades or (TRADES if (lap + place) % 2 else [TRADES[(lap // 2 + place) % len(TRADES)]])
     s.set_layout(s.random.choice(TEAM_LAYOUTS))
     s.at_ms += 300
@@ -522,3 +528,4 @@ TEAM_FAMILIES = [
     forced_algorithm, forced_algorithm, team_computing, team_borderline, team_link, team_short_pause, late_link, outlived,
     many_nodes, patience, strangers, fatal_report,
 ]  # fmt: skip
+ONE_SIDED_FAMILIES = [team_crash, team_freeze, team_cut, team_corruption, team_computing, team_short_pause]

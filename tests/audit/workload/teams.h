@@ -24,15 +24,17 @@ static _Atomic int working_teams;
 static int team_colour(Trade trade) {
     int node = atoi(getenv("SHOAL_NODE") + strlen("node"));
     if (trade == ACROSS) return node < INTER_NODES ? 0 : MPI_UNDEFINED;
-    return trade == WINDOW ? node : trade == MIXED || trade == POST ? node % 2 : node < number("nodes") / 2;
+    if (trade == WINDOW) return is_one_sided() ? node % 2 : node;
+    return trade == MIXED || trade == POST ? node % 2 : node < number("nodes") / 2;
 }
 
 static int team_split(Group *parent, Team *team) {
     MPI_Comm comm;
     int colour = team_colour(team->trade), key = team->trade % 2 ? -parent->rank : parent->rank;
     int id = enter_plain(parent, "split_team", 0);
-    int code = team->trade == WINDOW ? MPI_Comm_split_type(parent->comm, MPI_COMM_TYPE_SHARED, key, MPI_INFO_NULL, &comm)
-                                     : MPI_Comm_split(parent->comm, colour, key, &comm);
+    int code = team->trade == WINDOW && !is_one_sided()
+                   ? MPI_Comm_split_type(parent->comm, MPI_COMM_TYPE_SHARED, key, MPI_INFO_NULL, &comm)
+                   : MPI_Comm_split(parent->comm, colour, key, &comm);
     int error = made(id, code, &comm);
     team->group = adopt(parent, comm, TRADE_NAMES[team->trade], colour, key);
     return error;

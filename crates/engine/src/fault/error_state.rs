@@ -167,6 +167,9 @@ impl<F: Fabric> Comm<F> {
         let Some(comm_error) = self.error_state.comm_error else { return };
         worker.requests.wake_all();
         self.collectives.fail(worker, &self.peer_table, comm_error.failure);
+        if let Some(window) = &self.window {
+            window.note_failure();
+        }
         if comm_error.revoked {
             self.peer_table.is_revoked = true;
             self.fail_messages(worker, comm_error.failure);

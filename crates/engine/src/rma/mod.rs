@@ -11,6 +11,9 @@ mod origin;
 mod target;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use shoal_plan::Rank;
 
@@ -47,8 +50,31 @@ pub enum WindowMessage {
     Never,
 }
 
+/// What a caller may ask of a window without the engine's lock.
+#[derive(Default)]
+pub struct WindowStatus {
+    has_failed: AtomicBool,
+    has_commands: AtomicBool,
+}
+
+impl WindowStatus {
+    /// Whether [`Engine::check_window`] would fail.
+    #[inline]
+    pub fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
+    }
+
+    /// Whether a flush may have anything to wait for.
+    #[inline]
+    pub fn has_commands(&self) -> bool {
+        // Acquire: pairs with the release in `forget_ended_commands`.
+        self.has_commands.load(Acquire)
+    }
+}
+
 /// One member's state of one window.
 pub(crate) struct Window<M> {
+    status: Arc<WindowStatus>,
     /// `None` if all members reach all parts in shared memory.
     server: Option<Box<dyn Server<M>>>,
     /// The receives of long puts, with their origins, oldest first.
@@ -59,6 +85,10 @@ pub(crate) struct Window<M> {
 }
 
 impl<M> Window<M> {
+    pub fn note_failure(&self) {
+        self.status.has_failed.store(true, Relaxed);
+    }
+
     pub fn has_work(&self) -> bool {
         !self.arriving.is_empty() || self.origin.has_batch()
     }
@@ -66,11 +96,18 @@ impl<M> Window<M> {
 
 impl<F: Fabric> Engine<F> {
     /// Makes a new communicator that of a window. No member may use it before all have done so.
-    pub fn open_window(&mut self, comm: CommId, server: Option<Box<dyn Server<F::Region>>>) {
+    pub fn open_window(
+        &mut self,
+        comm: CommId,
+        server: Option<Box<dyn Server<F::Region>>>,
+        status: Arc<WindowStatus>,
+    ) {
         self.with_comm(comm, |comm, worker| {
+            status.has_failed.store(comm.error_state.comm_error.is_some(), Relaxed);
             worker.served_windows += usize::from(server.is_some());
             worker.remote_windows += usize::from(comm.peer_table.layout().nodes() > 1);
             comm.window = Some(Box::new(Window {
+                status,
                 server,
                 arriving: VecDeque::new(),
                 origin: Origin::new(),
@@ -95,7 +132,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Says that this member will send no more signals. Whoever waits for one gets an error.
     pub fn begin_freeing_window(&mut self, comm: CommId) {
-        self.with_comm(comm, |comm, _| comm.window.as_mut().expect("it is a window's").is_freeing = true);
+        self.with_comm(comm, |comm, _| comm.window_mut().is_freeing = true);
     }
 
     /// Fails a window for all members, since this one will never end an epoch that it has opened.

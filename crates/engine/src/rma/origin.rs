@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
+use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use shoal_plan::{Lane, Rank};
 
-use super::{WindowMessage, empty};
+use super::{Window, WindowMessage, empty};
 use crate::comm::Comm;
 use crate::limits::{BATCH_BYTES, OUTSTANDING_ACCESSES, UNCONFIRMED_BYTES};
 use crate::wire::{Frame, HEADER_BYTES, RmaFrame};
@@ -52,13 +53,8 @@ impl<F: Fabric> Engine<F> {
     /// Whether so much is under way that the caller must [flush](Self::flush_window) all targets before the next command.
     pub fn is_window_congested(&mut self, comm: CommId) -> bool {
         self.with_comm(comm, |comm, worker| {
+            comm.forget_ended_commands(worker);
             let origin = comm.origin();
-            while origin.outstanding.front().is_some_and(|it| worker.requests.pending_in(it.1).is_none()) {
-                origin.outstanding.pop_front();
-            }
-            if origin.outstanding.is_empty() && origin.unconfirmed.is_empty() {
-                origin.sent_bytes = 0;
-            }
             origin.outstanding.len() >= OUTSTANDING_ACCESSES || origin.sent_bytes >= UNCONFIRMED_BYTES
         })
     }
@@ -75,6 +71,7 @@ impl<F: Fabric> Engine<F> {
         let bytes: usize = head.iter().map(|it| it.len()).chain(operands.iter().map(|it| it.bytes)).sum();
         let room_bytes = self.command_bytes(id, target).checked_sub(bytes).expect("the command fits a batch");
         self.with_comm(id, |comm, worker| {
+            comm.window_mut().status.has_commands.store(true, Relaxed);
             let mut batch = comm.take_batch(worker, target, room_bytes);
             for part in head {
                 worker.fabric.write(At(&batch.memory, batch.bytes), part);
@@ -92,6 +89,7 @@ impl<F: Fabric> Engine<F> {
     #[inline]
     pub fn flush_window(&mut self, id: CommId, targets: Range<Rank>) -> Option<Request> {
         self.with_comm(id, |comm, worker| {
+            comm.forget_ended_commands(worker);
             while let Some(&target) = comm.origin().unconfirmed.range(targets.clone()).next() {
                 let batch = comm.take_batch(worker, target, BATCH_BYTES);
                 comm.follow_batch(worker, target, batch, Sequel::Reply(empty(worker)));
@@ -116,7 +114,23 @@ impl<F: Fabric> Engine<F> {
 
 impl<F: Fabric> Comm<F> {
     fn origin(&mut self) -> &mut Origin<F::Region> {
-        &mut self.window.as_mut().expect("it is a window's").origin
+        &mut self.window_mut().origin
+    }
+
+    pub(super) fn window_mut(&mut self) -> &mut Window<F::Region> {
+        self.window.as_mut().expect("it is a window's")
+    }
+
+    fn forget_ended_commands(&mut self, worker: &Worker<F>) {
+        let Window { origin, status, .. } = self.window_mut();
+        while origin.outstanding.front().is_some_and(|it| worker.requests.pending_in(it.1).is_none()) {
+            origin.outstanding.pop_front();
+        }
+        if origin.outstanding.is_empty() && origin.unconfirmed.is_empty() {
+            origin.sent_bytes = 0;
+            // Release: pairs with the acquire in `WindowStatus::has_commands`.
+            status.has_commands.store(false, Release);
+        }
     }
 
     /// The open batch, if it is for `target` and has at most `most_bytes`. Otherwise that is sent, and a new one begun.

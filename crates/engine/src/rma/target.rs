@@ -40,7 +40,7 @@ impl<F: Fabric> Comm<F> {
             }
             (Some(space), RmaFrame::BatchBeforeData) => {
                 let receive = self.receive(worker, WindowMessage::Data.sent_by(from), space);
-                self.window.as_mut().expect("it has just served").arriving.push_back((from, receive));
+                self.window_mut().arriving.push_back((from, receive));
             }
             (Some(_), _) => {}
         }

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal::Rank;
 use shoal::raw::{self, window::Access};
@@ -24,6 +26,33 @@ pub struct Epochs {
     started: Option<Vec<Rank>>,
     /// What `MPI_Win_wait` waits for.
     posted: Option<raw::Request>,
+}
+
+/// The epoch that was opened last, while it is open. Most accesses and flushes are in that, and need not lock [`Epochs`].
+/// It is a locked target's rank, or one of the constants.
+pub struct LatestEpoch(AtomicUsize);
+
+impl LatestEpoch {
+    const NONE: usize = usize::MAX;
+    const FENCE: usize = usize::MAX - 1;
+    const ALL_LOCKED: usize = usize::MAX - 2;
+
+    pub fn new() -> Self {
+        Self(AtomicUsize::new(Self::NONE))
+    }
+
+    fn set(&self, epoch: usize) {
+        self.0.store(epoch, Relaxed);
+    }
+
+    fn end(&self, epoch: usize) {
+        let _ = self.0.compare_exchange(epoch, Self::NONE, Relaxed, Relaxed);
+    }
+
+    #[inline(always)]
+    fn is(&self, epoch: usize) -> bool {
+        self.0.load(Relaxed) == epoch
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,8 +80,18 @@ impl Epochs {
 
 impl Window {
     /// Checks that an epoch allows an access to `target`.
-    #[inline]
+    #[inline(always)]
     pub fn admit(&self, target: Rank) -> Result {
+        if self.latest.is(target) || self.latest.is(LatestEpoch::FENCE) {
+            Ok(())
+        } else if self.latest.is(LatestEpoch::ALL_LOCKED) {
+            Ok(self.raw.lock_lazily(target)?)
+        } else {
+            self.admit_by_any_epoch(target)
+        }
+    }
+
+    fn admit_by_any_epoch(&self, target: Rank) -> Result {
         let epochs = lock(&self.epochs);
         if let Some(Hold::Locked(_)) = epochs.lock_all {
             drop(epochs);
@@ -94,7 +133,14 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
     let may_enter = check(assertions, MODE_NOSTORE | MODE_NOPUT | MODE_NOPRECEDE | MODE_NOSUCCEED);
     // The others would wait for this rank.
     may_enter.inspect_err(|_| window.raw.comm().reject())?;
-    lock(&window.epochs).is_fenced = assertions & MODE_NOSUCCEED == 0;
+    let mut epochs = lock(&window.epochs);
+    epochs.is_fenced = assertions & MODE_NOSUCCEED == 0;
+    if epochs.is_fenced && epochs.lock_all.is_none() {
+        window.latest.set(LatestEpoch::FENCE);
+    } else {
+        window.latest.end(LatestEpoch::FENCE);
+    }
+    drop(epochs);
     Ok(window.raw.fence()?)
 }
 
@@ -160,6 +206,7 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock(target, access) };
     Ok(locked
         .and_then(|()| window.raw.sync())
+        .map(|()| window.latest.set(target))
         .inspect_err(|_| _ = lock(&window.epochs).locks.remove(&target))?)
 }
 
@@ -170,7 +217,10 @@ pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
     epochs.lock_all = Some(hold);
     drop(epochs);
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock_all() };
-    Ok(locked.and_then(|()| window.raw.sync()).inspect_err(|_| lock(&window.epochs).lock_all = None)?)
+    Ok(locked
+        .and_then(|()| window.raw.sync())
+        .map(|()| window.latest.set(LatestEpoch::ALL_LOCKED))
+        .inspect_err(|_| lock(&window.epochs).lock_all = None)?)
 }
 
 /// The epoch ends last, so that no other thread can open the next while the lock is still this one's.
@@ -178,6 +228,7 @@ pub fn win_unlock(rank: c_int, window: Win) -> Result {
     let window = rma::get(window)?;
     let Some(target) = window.target(rank)? else { return Ok(()) };
     let Some(&hold) = lock(&window.epochs).locks.get(&target) else { return unmatched("MPI_Win_lock") };
+    window.latest.end(target);
     let released = window.release(target, hold);
     lock(&window.epochs).locks.remove(&target);
     Ok(released?)
@@ -186,6 +237,7 @@ pub fn win_unlock(rank: c_int, window: Win) -> Result {
 pub fn win_unlock_all(window: Win) -> Result {
     let window = rma::get(window)?;
     let Some(hold) = lock(&window.epochs).lock_all else { return unmatched("MPI_Win_lock_all") };
+    window.latest.end(LatestEpoch::ALL_LOCKED);
     let released = window.release_all(hold);
     lock(&window.epochs).lock_all = None;
     Ok(released?)
@@ -211,13 +263,16 @@ pub fn win_flush_local_all(window: Win) -> Result {
     Ok(window.raw.flush_local(locked(window, all(window))?)?)
 }
 
+#[inline(always)]
 fn locked(window: &Window, targets: Range<Rank>) -> Result<Range<Rank>> {
-    if !targets.is_empty() && !lock(&window.epochs).is_passive(targets.clone()) {
+    let is_latest = window.latest.is(targets.start) || window.latest.is(LatestEpoch::ALL_LOCKED);
+    if !is_latest && !targets.is_empty() && !lock(&window.epochs).is_passive(targets.clone()) {
         fail!(ERR_RMA_SYNC, "this process has not locked the target");
     }
     Ok(targets)
 }
 
+#[inline(always)]
 fn only(window: &Window, rank: c_int) -> Result<Range<Rank>> {
     Ok(window.target(rank)?.map_or(0..0, |rank| rank..rank + 1))
 }

@@ -12,7 +12,7 @@ use shoal::Rank;
 use shoal::raw::window::{self, Flavour, Share, WindowError};
 use shoal_os::Region;
 
-use self::epoch::Epochs;
+use self::epoch::{Epochs, LatestEpoch};
 use crate::abi::*;
 use crate::annotation::{Annotated, Annotations};
 use crate::argument::Integer;
@@ -29,6 +29,7 @@ const APART_HINT: &str = "alloc_shared_noncontig";
 pub struct Window {
     pub raw: window::Window,
     epochs: Mutex<Epochs>,
+    latest: LatestEpoch,
     /// The base that the program gave to `MPI_Win_create`.
     given: Option<Address>,
     is_apart: bool,
@@ -182,6 +183,7 @@ fn make(
         given,
         raw: window::Window::new(comm::get_intra(comm)?, flavour, share, memory)?,
         epochs: Mutex::default(),
+        latest: LatestEpoch::new(),
         is_apart,
         bytes,
         unit_bytes,

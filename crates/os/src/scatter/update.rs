@@ -86,7 +86,47 @@ impl Update {
         }
     }
 
+    /// Atomically changes the one element at `offset` of a dense region. Returns false if that would not be lock-free.
+    #[inline(always)]
+    pub fn try_apply_to_word(&self, target: &Region, offset: usize) -> bool {
+        let (word, bytes) = (target.target(offset, self.element_bytes), self.element_bytes);
+        if !self.are_words(word.addr()) {
+            return false;
+        }
+        let mut stage = [0u64; 3];
+        let rows @ [old, operand, new] = stage.each_mut().map(|row| std::ptr::from_mut(row).cast::<u8>());
+        // SAFETY: the word is checked, writable and aligned, and each row has room for it.
+        unsafe {
+            if !matches!(self.rule, Rule::Keep) {
+                self.operand.read(0, std::slice::from_raw_parts_mut(operand, bytes));
+            }
+            // The rows are equal, so this only loads.
+            swap_word(word, old, new, bytes);
+            self.compute(rows, bytes);
+            self.commit_word(word, rows);
+            if !self.previous.is_empty() {
+                self.previous.write(0, std::slice::from_raw_parts(old, bytes));
+            }
+        }
+        true
+    }
+
+    /// Stores the new value, and computes that again for as long as others change the word first.
+    ///
+    /// # Safety
+    /// The word must be writable and aligned, and the rows filled for it.
+    #[inline(always)]
+    unsafe fn commit_word(&self, word: *mut u8, rows @ [old, _, new]: Rows) {
+        // SAFETY: the caller's promise.
+        unsafe {
+            while !swap_word(word, old, new, self.element_bytes) {
+                self.compute(rows, self.element_bytes);
+            }
+        }
+    }
+
     /// Whether elements are words of the processor, given the bits of their address and of their size in all.
+    #[inline(always)]
     fn are_words(&self, bits: usize) -> bool {
         matches!(self.element_bytes, 1 | 2 | 4 | 8) && bits & (self.element_bytes - 1) == 0
     }
@@ -95,6 +135,7 @@ impl Update {
     ///
     /// # Safety
     /// Each row must have `bytes`, and those that the rule reads must be filled.
+    #[inline(always)]
     unsafe fn compute(&self, rows @ [old, operand, new]: Rows, bytes: usize) -> bool {
         // SAFETY: the caller's promise.
         unsafe {
@@ -127,10 +168,7 @@ impl Update {
             unsafe {
                 if self.are_words(address | runs.bytes | *done) {
                     for at in (0..runs.bytes).step_by(self.element_bytes) {
-                        let rows @ [old, _, new] = rows.map(|row| row.add(*done + at));
-                        while !swap_word(run.add(at), old, new, self.element_bytes) {
-                            self.compute(rows, self.element_bytes);
-                        }
+                        self.commit_word(run.add(at), rows.map(|row| row.add(*done + at)));
                     }
                 } else if has_changed {
                     racy::copy(rows[2].add(*done), run, runs.bytes);
@@ -145,6 +183,7 @@ impl Update {
 ///
 /// # Safety
 /// All three must be valid for `bytes`, which is 1, 2, 4 or 8, and `word` must be aligned to that.
+#[inline(always)]
 unsafe fn swap_word(word: *mut u8, old: *mut u8, new: *const u8, bytes: usize) -> bool {
     macro_rules! swap {
         ($atomic:ty, $plain:ty) => {{

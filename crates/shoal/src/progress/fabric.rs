@@ -143,6 +143,11 @@ impl RealFabric {
         self.node.has_poll_group()
     }
 
+    /// What it takes to read the memory of a process of this node, unless single copy is off.
+    pub(crate) fn peer(&self, process: Process) -> Option<shoal_os::Peer> {
+        self.node.peer(process)
+    }
+
     /// A handle that withdraws the buffers that this process has exposed for single copy.
     pub(crate) fn withdrawal(&self) -> Withdrawal {
         self.node.withdrawal()

@@ -146,6 +146,10 @@ impl Node {
         self.single_copy.expose(&self.node_memory, memory, offset)
     }
 
+    pub fn peer(&self, process: Process) -> Option<shoal_os::Peer> {
+        self.single_copy.peer(&self.node_memory, self.local(process)?)
+    }
+
     pub fn withdraw_exposed(&self) {
         self.single_copy.withdraw(&self.node_memory);
     }

@@ -66,6 +66,13 @@ impl SingleCopy {
         raise_epoch(node_memory, self.me);
     }
 
+    /// `None` if single copy is off.
+    pub fn peer(&self, node_memory: &NodeMemory, local: Local) -> Option<Peer> {
+        let word = |index| node_memory.word(local, Field::SingleCopy, index).load(Relaxed);
+        let token = Token { address: word(TOKEN_ADDRESS), value: word(TOKEN) };
+        self.is_enabled.then_some(Peer { pid: self.pids[local], token })
+    }
+
     pub fn fetch(
         &self,
         node_memory: &NodeMemory,
@@ -75,14 +82,10 @@ impl SingleCopy {
         to: (&Region, usize),
         bytes: usize,
     ) -> bool {
-        let word = |index| node_memory.word(exposer, Field::SingleCopy, index).load(Relaxed);
-        let peer = Peer {
-            pid: self.pids[exposer],
-            token: Token { address: word(TOKEN_ADDRESS), value: word(TOKEN) },
-        };
-        let was_read = self.is_enabled && to.0.fetch(to.1, bytes, (peer, name), offset).is_ok();
+        let peer = self.peer(node_memory, exposer);
+        let was_read = peer.is_some_and(|peer| to.0.fetch(to.1, bytes, (peer, name), offset).is_ok());
         // Pairs with the fence in `raise_epoch`.
         fence(SeqCst);
-        was_read && word(EPOCH) == epoch
+        was_read && node_memory.word(exposer, Field::SingleCopy, EPOCH).load(Relaxed) == epoch
     }
 }

@@ -7,6 +7,7 @@ use shoal_os::Region;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::locks::Locks;
+use super::neighbour::Neighbour;
 use super::target::Target;
 use super::{Flavour, Window, WindowError};
 use crate::raw::Comm;
@@ -49,10 +50,12 @@ impl Window {
         let mut shares = parent.share(signature, own)?;
         let (node, local) = (layout.node_of(me), layout.local_of(me));
         let locals = layout.locals(node);
-        let locks_bytes = |node| Locks::bytes(2 * layout.locals(node), size).next_multiple_of(PAGE_BYTES);
+        let locks_bytes = |node| Locks::bytes(2 * layout.locals(node), size);
+        let names_end = |node, count| locks_bytes(node) + count * Neighbour::NAME_BYTES;
         let plan = |node| {
             let allocated = layout.ranks_on(node).filter(|_| flavour.is_shared()).map(|rank| shares[rank]);
-            lay_out(locks_bytes(node), allocated).ok_or(WindowError::TooLarge)
+            lay_out(names_end(node, layout.locals(node)).next_multiple_of(PAGE_BYTES), allocated)
+                .ok_or(WindowError::TooLarge)
         };
         // All ranks must come to the same verdict.
         (0..layout.nodes()).try_for_each(|node| plan(node).map(drop))?;
@@ -68,11 +71,13 @@ impl Window {
         });
         let segment = segment.inspect_err(|_| parent.reject())?.memory;
 
-        let mut parts = vec![None; locals];
-        parts[local] = memory;
-        for ((part, rank), offset) in parts.iter_mut().zip(layout.ranks_on(node)).zip(offsets) {
-            *part = Some(segment.slice(offset, shares[rank].bytes));
-        }
+        let neighbour = |(index, rank): (usize, usize)| {
+            let allocated = offsets.get(index).map(|&offset| segment.slice(offset, shares[rank].bytes));
+            let part = allocated.or(memory.clone().filter(|_| rank == me));
+            let peer = comm.runtime.with(|engine| engine.fabric().peer(parent.group().process(rank)));
+            Neighbour::new(rank, part, peer, segment.slice(names_end(node, index), Neighbour::NAME_BYTES))
+        };
+        let neighbours: Vec<_> = layout.ranks_on(node).enumerate().map(neighbour).collect();
         if shares.iter().all(|&share| share == own) {
             shares = vec![own];
         }
@@ -80,30 +85,33 @@ impl Window {
             comm,
             flavour,
             shares,
-            node,
-            locals,
-            is_served: layout.nodes() > 1 || parts.iter().any(Option::is_none),
-            parts,
+            is_served: layout.nodes() > 1 || neighbours.iter().any(|it| it.part.is_none()),
+            neighbours,
+            own: local,
+            status: Arc::default(),
+            idle_flushes: Default::default(),
             attachments: Arc::default(),
             locks: Locks::new(segment.slice(0, locks_bytes(node)), me, size),
             lazy_locks: Mutex::default(),
             accumulating: Mutex::default(),
         };
-        window.open(local);
+        window.open();
         // Nobody has the window unless everybody could map it. The barrier may still fail for some only.
         parent.meet(signature).inspect_err(|error| window.comm.disown(error))?;
         Ok(window)
     }
 
-    fn open(&self, local: usize) {
-        if let Some(part) = &self.parts[local] {
+    fn open(&self) {
+        let local = self.own;
+        self.neighbours[local].expose();
+        if let Some(part) = &self.neighbours[local].part {
             self.attach(0, part.clone());
         }
         let server = self.is_served.then(|| -> Box<dyn Server<Region>> {
             let (attachments, locks) = (self.attachments.clone(), self.locks.clone());
             Box::new(Target { attachments, is_shared: self.flavour.is_shared(), locks, local })
         });
-        self.comm.runtime.with(|engine| engine.open_window(self.comm.comm, server));
+        self.comm.runtime.with(|engine| engine.open_window(self.comm.comm, server, self.status.clone()));
     }
 }
 

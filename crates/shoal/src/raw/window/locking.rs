@@ -44,7 +44,7 @@ impl Window {
 
     /// Takes a shared lock of every target: those of this node at once, and any other [when needed](Self::lock_lazily).
     pub fn lock_all(&self) -> Result<()> {
-        self.lock_on_node(0..self.locals, Access::Shared)?;
+        self.lock_on_node(0..self.neighbours.len(), Access::Shared)?;
         *locked(&self.lazy_locks) = Some(BTreeSet::new());
         Ok(())
     }
@@ -66,12 +66,12 @@ impl Window {
     pub fn unlock_all(&self) -> Result<()> {
         let taken = locked(&self.lazy_locks).take().filter(|taken| !taken.is_empty());
         let afar = taken.map_or(Ok(()), |taken| self.unlock_afar(self.comm.side(), taken));
-        afar.and(self.unlock_on_node(self.comm.side(), 0..self.locals))
+        afar.and(self.unlock_on_node(self.comm.side(), 0..self.neighbours.len()))
     }
 
     /// Runs `act` under the second lock of `target`, which must be on this node. It guards elements that are too wide for atomics.
     pub(super) fn with_accumulate_lock(&self, target: Rank, act: impl FnOnce()) -> Result<()> {
-        let lock = self.locals + self.local(target).expect("its part is mapped");
+        let lock = self.neighbours.len() + self.local(target).expect("its part is mapped");
         self.lock_on_node(lock..lock + 1, Access::Exclusive)?;
         act();
         self.locks.unlock(lock..lock + 1);

@@ -3,7 +3,7 @@
 //! The ranks of each node share a segment of the node's file, which has no name to leak. Their parts lie in it too, if the
 //! library has allocated them:
 //! ```text
-//! | two locks for each rank | the first rank's part | the next rank's part | ...
+//! | two locks for each rank | a name for each | the first rank's part | the next rank's part | ...
 //! ```
 //! A rank reaches those parts by itself. For any other it gives commands, which the target's engine serves.
 
@@ -12,28 +12,36 @@ mod command;
 mod create;
 mod locking;
 mod locks;
+mod neighbour;
 mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::{self, Ordering::SeqCst};
+use std::sync::atomic::{
+    self, AtomicU32,
+    Ordering::{Relaxed, SeqCst},
+};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::{Purpose, WindowMessage};
+use shoal_engine::{Purpose, WindowMessage, WindowStatus};
 use shoal_os::Region;
-use shoal_plan::{Node, Rank};
+use shoal_plan::Rank;
 
 use self::attachments::Attachments;
 pub use self::create::Share;
 use self::locking::LazyLocks;
 pub use self::locks::Access;
 use self::locks::Locks;
+use self::neighbour::Neighbour;
 pub use self::transfers::Place;
 use super::action::wait_for;
 use super::{Action, Comm, Request, Result};
 use crate::Failure;
 use crate::progress::RealEngine;
 use crate::shm::limits::WINDOW_BYTES;
+
+/// One in so many flushes with nothing to wait for makes a pass, since its caller may be polling for another rank's access.
+const FLUSHES_PER_PASS: u32 = 32;
 
 /// Where a window's memory comes from.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -90,11 +98,12 @@ pub struct Window {
     flavour: Flavour,
     /// Each rank's, or only one if they are all the same.
     shares: Vec<Share>,
-    /// This rank's node, and how many ranks that has.
-    node: Node,
-    locals: usize,
-    /// The parts of this node's ranks, where this process has them mapped.
-    parts: Vec<Option<Region>>,
+    /// The ranks of this node in order, and this rank's place among them.
+    neighbours: Vec<Neighbour>,
+    own: usize,
+    status: Arc<WindowStatus>,
+    /// Counts the flushes that had nothing to wait for. Threads may lose counts.
+    idle_flushes: AtomicU32,
     /// Whether any rank needs commands to reach any part.
     is_served: bool,
     attachments: Arc<Mutex<Attachments>>,
@@ -119,7 +128,7 @@ impl Window {
     /// A rank's part, if this process can load and store in it. One that the library has allocated starts as zeroes.
     #[inline]
     pub fn mapped(&self, rank: Rank) -> Option<&Region> {
-        self.parts[self.local(rank)?].as_ref()
+        self.neighbours[self.local(rank)?].part.as_ref()
     }
 
     /// What a rank has asked of the window.
@@ -131,8 +140,12 @@ impl Window {
     /// A rank's number on this node.
     #[inline]
     fn local(&self, rank: Rank) -> Option<usize> {
-        let layout = self.comm.group().layout();
-        (layout.node_of(rank) == self.node).then(|| layout.local_of(rank))
+        // Most nodes hold a run of ranks.
+        let guess = rank.wrapping_sub(self.neighbours[0].rank);
+        if self.neighbours.get(guess).is_some_and(|it| it.rank == rank) {
+            return Some(guess);
+        }
+        self.neighbours.binary_search_by_key(&rank, |it| it.rank).ok()
     }
 
     /// Adds the memory at `address` to a dynamic window. Returns false if some of it is there already.
@@ -147,7 +160,7 @@ impl Window {
 
     /// Orders this thread's earlier loads and stores before its later ones. It fails once any member has: one that was
     /// left out may still run, and nothing can stop its stores.
-    #[inline]
+    #[inline(never)]
     pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);
         self.comm.runtime.poll(|engine| engine.check_window(self.comm.comm, "synchronizing a window"))
@@ -167,10 +180,7 @@ impl Window {
 
     /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
     pub fn fence(&self) -> Result<()> {
-        atomic::fence(SeqCst);
-        if self.is_served {
-            self.flush(self.comm.side())?;
-        }
+        self.flush(self.comm.side())?;
         self.comm.run(Action::BARRIER)?;
         self.sync()
     }
@@ -221,10 +231,16 @@ impl Window {
 
     #[inline(always)]
     fn complete(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
-        if self.is_served { self.wait_for(start) } else { self.sync() }
+        if self.status.has_commands() {
+            return self.wait_for(start);
+        }
+        let count = self.idle_flushes.load(Relaxed).wrapping_add(1);
+        self.idle_flushes.store(count, Relaxed);
+        atomic::fence(SeqCst);
+        if self.status.has_failed() || count.is_multiple_of(FLUSHES_PER_PASS) { self.sync() } else { Ok(()) }
     }
 
-    /// With no request it still makes a pass, since the caller may be polling for another rank's access.
+    #[inline(never)]
     fn wait_for(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
         let mut engine = self.comm.runtime.lock_engine();
         let request = Request(start(&mut engine));
@@ -241,6 +257,7 @@ impl Window {
 
 impl Drop for Window {
     fn drop(&mut self) {
+        self.neighbours[self.own].withdraw();
         self.comm.runtime.with(|engine| engine.close_window(self.comm.comm));
     }
 }

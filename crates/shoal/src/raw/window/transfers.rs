@@ -43,7 +43,7 @@ type Piece = ([Region; 2], Sequel<Region>);
 
 impl Window {
     /// Stores `data`, which must stay as it is until the target has been flushed.
-    #[inline]
+    #[inline(always)]
     pub fn put(&self, place: Place, data: &Region) -> Checked {
         let Some(span) = self.check(place, data.len())? else { return Ok(()) };
         match self.mapped(span.target) {
@@ -54,18 +54,19 @@ impl Window {
     }
 
     /// Fills `space`, by the time that the target has been flushed.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, place: Place, space: &Region) -> Checked {
         let Some(span) = self.check(place, space.len())? else { return Ok(()) };
         match self.mapped(span.target) {
             Some(part) => span.within(part, |memory, offset| memory.copy_to(offset, space, 0, space.len())),
-            None => self.get_by_commands(&span, space)?,
+            None => self.get_unmapped(&span, space)?,
         }
         Ok(())
     }
 
     /// Changes each element atomically, after this process's earlier accumulates. The operands are read at once, and the
     /// former values are there when the target has been flushed.
+    #[inline(always)]
     pub fn accumulate(&self, place: Place, update: &Update) -> Checked {
         let Some(span) = self.check(place, update.operand.len().max(update.previous.len()))? else {
             return Ok(());
@@ -74,12 +75,20 @@ impl Window {
         else {
             return Ok(self.accumulate_by_commands(&span, update)?);
         };
+        let is_one_element = span.typemap.is_none() && span.bytes == update.element_bytes;
+        if !(is_one_element && update.try_apply_to_word(part, span.origin as usize)) {
+            self.accumulate_in(part, &span, update)?;
+        }
+        Ok(())
+    }
+
+    fn accumulate_in(&self, part: &Region, span: &Span, update: &Update) -> Result<()> {
         let memory = span.within(part, |memory, offset| memory.slice(offset, span.bytes));
         if update.is_lock_free(&memory) {
             update.apply(&memory, true);
         } else if self.is_served {
             // Only the target's engine changes such elements. The flush keeps this ahead of the next accumulate.
-            self.accumulate_by_commands(&span, update)?;
+            self.accumulate_by_commands(span, update)?;
             self.flush(span.target..span.target + 1)?;
         } else {
             let _turn = locked(&self.accumulating);
@@ -102,12 +111,15 @@ impl Window {
     }
 
     /// `None` if there is no data. Only its target can check an access to a dynamic window.
-    #[inline]
+    #[inline(always)]
     fn check<'a>(
         &self,
         place: Place<'a>,
         bytes: usize,
     ) -> std::result::Result<Option<Span<'a>>, WindowError> {
+        if self.status.has_failed() {
+            self.sync()?;
+        }
         if bytes == 0 {
             return Ok(None);
         }
@@ -134,8 +146,12 @@ impl Window {
         }
     }
 
-    fn get_by_commands(&self, span: &Span, space: &Region) -> Result<()> {
-        let is_copied = span.bytes <= COPIED_BYTES && self.local(span.target).is_none();
+    fn get_unmapped(&self, span: &Span, space: &Region) -> Result<()> {
+        let neighbour = self.local(span.target).map(|local| &self.neighbours[local]);
+        if span.typemap.is_none() && neighbour.is_some_and(|it| it.fetch(span.origin as usize, space)) {
+            return Ok(());
+        }
+        let is_copied = span.bytes <= COPIED_BYTES && neighbour.is_none();
         let command = Command::new(if is_copied { Verb::Copy } else { Verb::Locate });
         self.send_pieces(span, command, |range| (Default::default(), Sequel::Reply(whole(cut(space, range)))))
     }
