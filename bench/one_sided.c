@@ -26,6 +26,25 @@ static void report(const char *flavour, int call, uint64_t *data, int words, MPI
     printf("%s-%s-%d time_us=%.3f\n", flavour, NAMES[call], 8 * words, time_us(call, data, words, window));
 }
 
+/* The last rank computes for 3 ms after each barrier, and rank 0 times its slowest get of the first 2. */
+static void measure_busy_target(const char *flavour, uint64_t *data, MPI_Win window) {
+    enum { ROUNDS = 101 };
+    double longest[ROUNDS] = {0};
+    MPI_Win_lock_all(0, window);
+    for (int round = 0; round < ROUNDS; round++) {
+        MPI_Barrier(MPI_COMM_WORLD);
+        for (double start = MPI_Wtime(), now = start; now < start + (rank ? 3e-3 : 2e-3); now = MPI_Wtime()) {
+            if (rank != 0) continue;
+            MPI_Get(data, 1, MPI_UINT64_T, size - 1, 0, 1, MPI_UINT64_T, window);
+            MPI_Win_flush(size - 1, window);
+            double took = MPI_Wtime() - now;
+            if (took > longest[round]) longest[round] = took;
+        }
+    }
+    MPI_Win_unlock_all(window);
+    if (rank == 0) printf("%s-slowest_get_while_computing-8 time_us=%.3f\n", flavour, median(longest, ROUNDS) * 1e6);
+}
+
 static void measure(const char *flavour, MPI_Win window) {
     uint64_t *data = allocate(MOST_WORDS);
     if (rank == 0) {
@@ -41,7 +60,7 @@ static void measure(const char *flavour, MPI_Win window) {
         report(flavour, BURST, data, 1, window);
         MPI_Win_unlock(size - 1, window);
     }
-    MPI_Barrier(MPI_COMM_WORLD);
+    measure_busy_target(flavour, data, window);
     MPI_Win_free(&window);
 }
 

@@ -293,26 +293,28 @@ static void flood(void) {
     close_window();
 }
 
-/* The last rank makes no call until rank 0 has stored a flag. Most gets must take under a millisecond meanwhile. */
+/* After each barrier the last rank computes until rank 0 has put the round's number. Most gets must take under a millisecond
+ * meanwhile: both of those that come at once, and of those that find the target's service thread asleep. */
 static void computing(void) {
-    enum { GETS = 200 };
-    int last = size - 1, quick = 0;
+    enum { GETS = 100 };
+    int last = size - 1, quick[2] = {0, 0};
     open_window(sizeof(long));
-    while (rank == last && !*(volatile long *)own) {}
-    if (rank == 0) {
-        long word;
-        MPI_Win_lock(MPI_LOCK_SHARED, last, 0, window);
-        for (int i = 0; i < GETS; i++) {
-            usleep(3000); /* long enough for the target's service thread to fall asleep */
-            double start = MPI_Wtime();
-            MPI_Get(&word, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
-            MPI_Win_flush(last, window);
-            quick += MPI_Wtime() - start < 1e-3;
-        }
-        MPI_Put(&(long){1}, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
-        MPI_Win_unlock(last, window);
-        CHECK(quick > GETS / 2, "only %d of %d gets were quick", quick, GETS);
+    MPI_Win_lock_all(0, window);
+    for (long round = 1, word; round <= 2 * GETS; round++) {
+        MPI_Barrier(WORLD);
+        while (rank == last && *(volatile long *)own != round) {}
+        if (rank != 0)
+            continue;
+        usleep(round % 2 ? 5000 : 50);
+        double start = MPI_Wtime();
+        MPI_Get(&word, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
+        MPI_Win_flush(last, window);
+        quick[round % 2] += MPI_Wtime() - start < 1e-3;
+        MPI_Put(&round, 1, MPI_LONG, last, 0, 1, MPI_LONG, window);
+        MPI_Win_flush(last, window);
     }
+    CHECK(rank != 0 || (quick[0] > GETS / 2 && quick[1] > GETS / 2), "%d and %d were quick", quick[0], quick[1]);
+    MPI_Win_unlock_all(window);
     close_window();
 }
 

@@ -130,6 +130,12 @@ impl<F: Fabric> Engine<F> {
         self.run_tasks();
     }
 
+    /// Whether other ranks may need this process at any moment, whatever its program does.
+    #[inline]
+    pub fn serves_windows(&self) -> bool {
+        self.worker.served_windows > 0
+    }
+
     /// Says that this member will send no more signals. Whoever waits for one gets an error.
     pub fn begin_freeing_window(&mut self, comm: CommId) {
         self.with_comm(comm, |comm, _| comm.window_mut().is_freeing = true);

@@ -25,6 +25,15 @@ use crate::{attribute, comm, env};
 
 const APART_HINT: &str = "alloc_shared_noncontig";
 
+/// The standard's other hints, which Shoal leaves as they are by default.
+const DEFAULT_HINTS: [(&str, &str); 5] = [
+    ("no_locks", "false"),
+    ("accumulate_ordering", "rar,raw,war,waw"),
+    ("accumulate_ops", "same_op_no_op"),
+    ("same_size", "false"),
+    ("same_disp_unit", "false"),
+];
+
 /// What an `MPI_Win` stands for.
 pub struct Window {
     pub raw: window::Window,
@@ -248,7 +257,7 @@ pub fn win_set_info(window: Win, hints: Info) -> Result {
 
 pub fn win_get_info(window: Win, used: &Cell<Info>) -> Result {
     let is_apart = if get(window)?.is_apart { "true" } else { "false" };
-    info::give([(APART_HINT, is_apart), env::MEMORY_KINDS], used)
+    info::give([(APART_HINT, is_apart), env::MEMORY_KINDS].into_iter().chain(DEFAULT_HINTS), used)
 }
 
 pub fn win_free(window: &Cell<Win>) -> Result {

@@ -179,21 +179,12 @@ pub fn fetch_and_op(
     op: Op,
     window: Win,
 ) -> Result {
-    get_accumulate(
-        origin,
-        1,
-        datatype,
-        result,
-        1,
-        datatype,
-        rank,
-        displacement,
-        1,
-        datatype,
-        op,
-        window,
-        Blocking,
-    )
+    Target { rank, displacement, count: 1, datatype, window }.access(Blocking, |window, place, bytes| {
+        let datatype = datatype::get(datatype)?;
+        let operand = if op == NO_OP { Region::default() } else { datatype.input(origin, 1)? };
+        let previous = datatype.output(result, 1)?;
+        Ok(window.raw.accumulate(place, &Update { operand, previous, ..update(op, datatype, bytes)? })?)
+    })
 }
 
 pub fn compare_and_swap(

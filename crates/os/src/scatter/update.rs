@@ -103,7 +103,7 @@ impl Update {
             // The rows are equal, so this only loads.
             swap_word(word, old, new, bytes);
             self.compute(rows, bytes);
-            self.commit_word(word, rows);
+            self.commit_word(word, rows, bytes);
             if !self.previous.is_empty() {
                 self.previous.write(0, std::slice::from_raw_parts(old, bytes));
             }
@@ -116,11 +116,11 @@ impl Update {
     /// # Safety
     /// The word must be writable and aligned, and the rows filled for it.
     #[inline(always)]
-    unsafe fn commit_word(&self, word: *mut u8, rows @ [old, _, new]: Rows) {
+    unsafe fn commit_word(&self, word: *mut u8, rows @ [old, _, new]: Rows, bytes: usize) {
         // SAFETY: the caller's promise.
         unsafe {
-            while !swap_word(word, old, new, self.element_bytes) {
-                self.compute(rows, self.element_bytes);
+            while !swap_word(word, old, new, bytes) {
+                self.compute(rows, bytes);
             }
         }
     }
@@ -167,8 +167,13 @@ impl Update {
             // SAFETY: the caller's promise, and the words are aligned.
             unsafe {
                 if self.are_words(address | runs.bytes | *done) {
-                    for at in (0..runs.bytes).step_by(self.element_bytes) {
-                        self.commit_word(run.add(at), rows.map(|row| row.add(*done + at)));
+                    let mut at = 0;
+                    while at < runs.bytes {
+                        // Small elements are committed eight bytes at a time.
+                        let is_whole_word = (address + at).is_multiple_of(8) && runs.bytes - at >= 8;
+                        let bytes = if is_whole_word { 8 } else { self.element_bytes };
+                        self.commit_word(run.add(at), rows.map(|row| row.add(*done + at)), bytes);
+                        at += bytes;
                     }
                 } else if has_changed {
                     racy::copy(rows[2].add(*done), run, runs.bytes);

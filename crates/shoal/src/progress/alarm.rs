@@ -18,6 +18,7 @@ use shoal_os::descriptor::{Checked, LOST};
 use super::housekeeping_timer::HousekeepingTimer;
 use super::limits::{
     FLURRY_LEAVES, FLURRY_TIME, LONGEST_TAKEOVER_TIME, PATIENCE_ONE_IN, ROUND_INTERVAL, TAKEOVER_TIME,
+    WINDOW_TAKEOVER_TIME,
 };
 
 pub struct Alarm {
@@ -60,11 +61,15 @@ impl Alarm {
 
     /// The caller is leaving work behind.
     #[inline]
-    pub fn hand_over(&mut self, now: Instant) {
+    pub fn hand_over(&mut self, now: Instant, serves_windows: bool) {
         self.callers_core = Some(sched_getcpu());
         let gap = now.saturating_duration_since(std::mem::replace(&mut self.handed_over_at, now));
         self.patience = patience_after(self.patience, gap);
-        self.arm_takeover(now);
+        if !serves_windows {
+            self.arm_takeover(now);
+        } else if !(WINDOW_TAKEOVER_TIME / 2..=WINDOW_TAKEOVER_TIME).contains(&self.time_left(now)) {
+            self.set(now, WINDOW_TAKEOVER_TIME);
+        }
         if gap < FLURRY_TIME {
             self.free_leaves = FLURRY_LEAVES;
         }

@@ -51,6 +51,9 @@ pub const TAKEOVER_TIME: Duration = Duration::from_millis(2);
 pub const PATIENCE_ONE_IN: u32 = 8;
 pub const LONGEST_TAKEOVER_TIME: Duration = Duration::from_millis(10);
 
+/// The takeover time while the process serves a window, so that no one-sided call waits a millisecond for it.
+pub const WINDOW_TAKEOVER_TIME: Duration = Duration::from_micros(500);
+
 /// A caller that hands work over twice in this time does not read the clock for the next so many times that it leaves.
 pub const FLURRY_TIME: Duration = Duration::from_micros(100);
 pub const FLURRY_LEAVES: u32 = 15;

@@ -16,6 +16,7 @@ use super::ending::{self, Origin};
 use super::idle_memory::IdleMemory;
 use super::limits::{
     CLOCK_PASSES, LAST_LOOK_TIME, LOOK_INTERVAL, NAP_TIME, SHORT_SLEEP_TIME, TAKEOVER_TIME, TICK_INTERVAL,
+    WINDOW_TAKEOVER_TIME,
 };
 use super::lock::Lock;
 use super::standstill::{self, Copies, Standstill};
@@ -247,11 +248,12 @@ impl State {
     fn hand_over(&mut self) {
         let now = Instant::now();
         // A caller that keeps coming back keeps the service thread off, so it must not go on for long without a pass.
-        if now >= *self.undriven_since.get_or_insert(now) + TAKEOVER_TIME {
+        let longest = if self.engine.serves_windows() { WINDOW_TAKEOVER_TIME / 2 } else { TAKEOVER_TIME };
+        if now >= *self.undriven_since.get_or_insert(now) + longest {
             self.round(now);
         }
         self.expect_tick(now);
-        self.alarm.hand_over(now);
+        self.alarm.hand_over(now, self.engine.serves_windows());
         standstill::renew_warning();
     }
 

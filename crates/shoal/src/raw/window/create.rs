@@ -81,7 +81,9 @@ impl Window {
         if shares.iter().all(|&share| share == own) {
             shares = vec![own];
         }
+        let next = neighbours[(local + 1) % locals].rank;
         let window = Self {
+            near_command_bytes: comm.runtime.with(|engine| engine.command_bytes(comm.comm, next)),
             comm,
             flavour,
             shares,

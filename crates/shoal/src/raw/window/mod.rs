@@ -101,6 +101,8 @@ pub struct Window {
     /// The ranks of this node in order, and this rank's place among them.
     neighbours: Vec<Neighbour>,
     own: usize,
+    /// The largest command for any of them.
+    near_command_bytes: usize,
     status: Arc<WindowStatus>,
     /// Counts the flushes that had nothing to wait for. Threads may lose counts.
     idle_flushes: AtomicU32,
@@ -226,6 +228,7 @@ impl Window {
     /// Completes all accesses, and waits until the other ranks have done so too.
     pub fn quiesce(&self) -> Result<()> {
         self.flush(self.comm.side())?;
+        self.comm.runtime.with(|engine| engine.begin_freeing_window(self.comm.comm));
         self.comm.meet(Purpose::FreeWindow.signature())
     }
 

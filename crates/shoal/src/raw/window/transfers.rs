@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use shoal_engine::Sequel;
+use shoal_engine::limits::BATCH_BYTES;
 use shoal_os::{Region, Runs, Update};
 use shoal_plan::Rank;
 use zerocopy::IntoBytes;
@@ -16,6 +17,9 @@ use crate::raw::{Request, Result};
 /// A get from another node is answered from a copy up to this size. So it may race with stores, as one that polls does, and
 /// still fit its checksum.
 const COPIED_BYTES: usize = 64 << 10;
+
+/// From this size on, a get inside a node is a single copy. Below it, a round trip costs less than the system call.
+const SINGLE_COPY_BYTES: usize = 16 << 10;
 
 /// Where the data of an access lies in a window.
 #[derive(Clone, Copy)]
@@ -148,7 +152,8 @@ impl Window {
 
     fn get_unmapped(&self, span: &Span, space: &Region) -> Result<()> {
         let neighbour = self.local(span.target).map(|local| &self.neighbours[local]);
-        if span.typemap.is_none() && neighbour.is_some_and(|it| it.fetch(span.origin as usize, space)) {
+        let is_long_run = span.typemap.is_none() && span.bytes >= SINGLE_COPY_BYTES;
+        if is_long_run && neighbour.is_some_and(|it| it.fetch(span.origin as usize, space)) {
             return Ok(());
         }
         let is_copied = span.bytes <= COPIED_BYTES && neighbour.is_none();
@@ -168,7 +173,7 @@ impl Window {
 
     /// A command's operands may take half of it, and its stretches a quarter.
     fn operand_bytes(&self, target: Rank) -> usize {
-        self.comm.runtime.with(|engine| engine.command_bytes(self.comm.comm, target)) / 2
+        self.local(target).map_or(BATCH_BYTES, |_| self.near_command_bytes) / 2
     }
 
     /// Cuts an access into pieces of whole elements, each of which fits a command.
@@ -213,7 +218,7 @@ impl Window {
         &self,
         target: Rank,
         head: &[&[u8]],
-        operands: [Region; 2],
+        [operand, comparand]: [Region; 2],
         sequel: Sequel<Region>,
     ) -> Result<()> {
         let mut engine = self.comm.runtime.lock_engine();
@@ -223,7 +228,7 @@ impl Window {
             engine = self.comm.runtime.lock_engine();
         }
         engine.guarding(true, |engine| {
-            engine.command(self.comm.comm, target, head, &operands.map(whole), sequel)
+            engine.command(self.comm.comm, target, head, &[whole(operand), whole(comparand)], sequel)
         });
         engine.end();
         Ok(())
