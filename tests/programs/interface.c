@@ -26,11 +26,11 @@ static void stale_handles(void) {
 static void unsupported(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     char text[MPI_MAX_ERROR_STRING];
-    MPI_Win window;
-    int length, code = MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
+    MPI_Comm joined;
+    int length, code = MPI_Comm_connect("tide", MPI_INFO_NULL, 0, WORLD, &joined);
     EXPECT(MPI_ERR_UNSUPPORTED_OPERATION, code);
     MPI_Error_string(code, text, &length);
-    CHECK(strstr(text, "MPI_Win_create_dynamic") && length == (int)strlen(text), "%s", text);
+    CHECK(strstr(text, "MPI_Comm_connect") && length == (int)strlen(text), "%s", text);
 }
 
 static void error_in_status(void) {

@@ -238,10 +238,9 @@ pub fn win_shared_query<U: TryFrom<usize, Error: Debug>>(
     base: Address,
 ) -> Result {
     let window = get(window)?;
-    let bytes_of = |rank| window.raw.mapped(rank).map_or(0, Region::len);
-    let first = || window.raw.comm().side().find(|&rank| bytes_of(rank) > 0).unwrap_or(0);
+    let first = || window.raw.comm().side().find(|&rank| window.raw.share(rank).bytes > 0).unwrap_or(0);
     let rank = window.target(rank)?.unwrap_or_else(first);
-    bytes.set(bytes_of(rank) as Aint);
+    bytes.set(window.raw.mapped(rank).map_or(0, Region::len) as Aint);
     unit.set(window.raw.share(rank).unit_bytes.try_into().expect("its owner gave an int"));
     base.store(window.base(rank))
 }

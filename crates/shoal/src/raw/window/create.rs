@@ -17,7 +17,8 @@ use crate::shm::limits::{PAGE_BYTES, WINDOW_BYTES};
 #[derive(Clone, Copy, Default, PartialEq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 pub struct Share {
-    pub(super) bytes: usize,
+    /// The size of its part.
+    pub bytes: usize,
     /// What a displacement in the rank's part counts.
     pub unit_bytes: usize,
     alignment_bytes: usize,
