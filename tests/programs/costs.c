@@ -45,6 +45,50 @@ static void growing_tags(void) {
     CHECK(many < 3 * few, "%g s a message against %g s", many, few);
 }
 
+enum { MANY = 30000 };
+static int cells[MANY];
+static MPI_Request pending[2 * MANY];
+
+/* A message that passes over the receives has them filed by tag. */
+static double cancelling_seconds(int is_filed) {
+    double start = processor_seconds();
+    for (int i = 0; i < MANY; i++)
+        MPI_Irecv(&cells[i], 1, MPI_INT, rank, 1 + i, WORLD, &pending[i]);
+    if (is_filed)
+        MPI_Sendrecv(NULL, 0, MPI_INT, rank, 0, NULL, 0, MPI_INT, rank, 0, WORLD, MPI_STATUS_IGNORE);
+    for (int i = 0; i < MANY; i++)
+        MPI_Cancel(&pending[i]);
+    MPI_Waitall(MANY, pending, MPI_STATUSES_IGNORE);
+    return processor_seconds() - start;
+}
+
+static void cancelled_tags(void) {
+    double plain = cancelling_seconds(0), filed = cancelling_seconds(1);
+    CHECK(filed < 15 * plain, "%g s against %g s", filed, plain);
+}
+
+/* The messages stay within the credit, so all are unexpected. */
+static double probing_seconds(int unexpected) {
+    for (int i = 0; i < unexpected; i++)
+        MPI_Send(&i, 1, MPI_INT, rank, i % 100, WORLD);
+    double start = processor_seconds();
+    for (int i = 0; i < MANY; i++)
+        MPI_Iprobe(MPI_ANY_SOURCE, 100, WORLD, &(int){0}, MPI_STATUS_IGNORE);
+    double seconds = processor_seconds() - start;
+    for (int tag = 99, got; tag >= 0; tag--) {
+        for (int i = tag; i < unexpected; i += 100) {
+            MPI_Recv(&got, 1, MPI_INT, i % 3 ? rank : MPI_ANY_SOURCE, tag, WORLD, MPI_STATUS_IGNORE);
+            CHECK(got == i, "message %d came in place of %d", got, i);
+        }
+    }
+    return seconds;
+}
+
+static void unexpected_tags(void) {
+    double few = probing_seconds(10), many = probing_seconds(4000);
+    CHECK(many < 15 * few, "%g s against %g s", many, few);
+}
+
 enum { SIDE = 2000, CELLS = SIDE * SIDE };
 static double matrix[CELLS], packed[CELLS], received[2][CELLS];
 
@@ -92,6 +136,7 @@ static void reduced_columns(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(many_tags), CASE(growing_tags), CASE(transposed_columns), CASE(reduced_columns)};
+    const Case cases[] = {CASE(many_tags), CASE(growing_tags), CASE(cancelled_tags),
+                          CASE(unexpected_tags), CASE(transposed_columns), CASE(reduced_columns)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

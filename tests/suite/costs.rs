@@ -10,9 +10,18 @@ fn the_cost_of_a_tag_for_each_message_does_not_grow_with_their_square() {
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_tag_for_each_message_costs_about_what_one_tag_does() {
     passes_on("1x2", "block", "costs", "many_tags");
+}
+
+#[test]
+fn cancelling_a_receive_does_not_search_those_with_other_tags() {
+    passes_on("1x1", "block", "costs", "cancelled_tags");
+}
+
+#[test]
+fn a_probe_does_not_search_the_unexpected_messages_with_other_tags() {
+    passes_on("1x1", "block", "costs", "unexpected_tags");
 }
 
 #[test]

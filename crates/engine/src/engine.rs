@@ -431,7 +431,7 @@ impl<F: Fabric> Engine<F> {
     pub fn cancel(&mut self, request: Request) {
         for part in self.proxies(request) {
             if let Some(comm) = self.worker.requests.pending_in(part) {
-                self.with_comm(comm, |comm, worker| comm.incoming.cancel(worker, part, None));
+                self.with_comm(comm, |comm, worker| comm.incoming.cancel(worker, part));
             }
         }
     }

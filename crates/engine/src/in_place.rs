@@ -82,6 +82,14 @@ impl<F: Fabric> Worker<F> {
         }
     }
 
+    /// Copies the payload of the frame that is being handled, unless that has arrived in place.
+    #[inline]
+    pub fn store_payload(&mut self, payload: At<F::Region>, to: At<F::Region>, bytes: usize) {
+        if !self.in_place.is_delivering {
+            self.copy(payload, to, bytes);
+        }
+    }
+
     /// Takes a request's buffers back from the transport. This must come before they change or go back to their owner.
     #[inline]
     pub fn release_buffers(&mut self, request: Request) {

@@ -39,8 +39,8 @@ pub(crate) fn vector_plans(members: usize) -> usize {
 
 /// The largest eager message, and the largest that a standard send buffers.
 pub const EAGER_BYTES: usize = 64 << 10;
-/// From this size on, an eager message is *traded* instead: sent by single copy to a rank of the node that is about to
-/// send one back.
+/// From this size on, a short message that does not fit a frame is *traded*: it is not buffered, if it is for a rank of
+/// the node that is about to send one back.
 pub(crate) const TRADED_BYTES: usize = 24 << 10;
 /// After a trade stalls, this many messages are not traded. A stall takes up to two beats, and a trade saves a few
 /// microseconds.
@@ -51,6 +51,8 @@ pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
 /// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
 pub(crate) const SKIPPED_RECEIVES: usize = table(32, 2);
+/// Unexpected messages are indexed by their tags once a receive has passed over this many.
+pub(crate) const SKIPPED_MESSAGES: usize = table(64, 2);
 /// What a process buffers of standard sends that their receivers have no room for yet.
 pub const SEND_BUFFER_BYTES: usize = table(4 << 20, 1 << 10);
 /// What a receiver divides among a communicator's members as credit for unexpected messages. It holds as much again in
@@ -64,6 +66,8 @@ pub(crate) const RAISED_ALLOWANCE_BYTES: usize =
 /// Where the first allowance is less than this, a receiver that is behind keeps [`SPARED_BYTES`] of the reserve back.
 pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
+/// With so many senders out of credit, a receiver returns half an allowance at a time, and not a quarter.
+pub(crate) const MANY_HOLDERS: usize = table(4, 2);
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
 pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
 pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
@@ -95,11 +99,22 @@ pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
 pub(crate) const SHORT_RENDEZVOUS_BYTES: usize = 4 << 10;
 /// What a long message sends to another node without waiting for its CTS, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
+/// On a link slower than this, which is 8 Gbit/s, heads are sent even by a rank that has other work.
+pub(crate) const SLOW_LINK_BYTES_PER_MS: usize = 1_000_000;
 /// A long message crosses in fragments of this size.
-pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = 256 << 10;
 /// The size of a fragment inside a node, where the receiver copies one fragment out while the sender copies the next
 /// in.
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
+/// Where the rings take only smaller fragments than this, a single copy is faster.
+pub(crate) const LEAST_NEAR_FRAGMENT_BYTES: usize = 16 << 10;
+/// A single copy takes only so much at a time if it is summed, which is cheap while it is in the cache, or if its
+/// sender may come back to send the rest.
+pub(crate) const SUMMED_FETCH_BYTES: usize = 128 << 10;
+/// How many of one sender's messages have their first fragments posted in the transport.
+pub(crate) const POSTED_TRANSFERS: usize = table(8, 2);
+/// How many sends to one receiver may linger for their acknowledgements.
+pub(crate) const LINGERING_SENDS: usize = table(8, 1);
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.

@@ -14,6 +14,7 @@
 
 use std::cell::UnsafeCell;
 use std::marker::PhantomData;
+use std::mem::{self, ManuallyDrop};
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize, compiler_fence};
@@ -33,6 +34,8 @@ const NOBODY: usize = 0;
 
 /// A mutex that is nearly free for one thread. A panic does not poison it.
 pub struct BiasedMutex<T> {
+    /// The guard of `plain`, while a [`BiasedGuard`] stands for it. Only that touches it.
+    plain_guard: UnsafeCell<Option<ManuallyDrop<MutexGuard<'static, u32>>>>,
     /// The favourite's streak.
     plain: Mutex<u32>,
     /// It never changes once set, so `is_inside` has one writer.
@@ -49,19 +52,31 @@ pub struct BiasedMutex<T> {
 
 // SAFETY: the value is reached only through a guard, and there is one of those at a time.
 unsafe impl<T: Send> Sync for BiasedMutex<T> {}
+// SAFETY: `plain_guard` is read only by the `BiasedGuard` that wrote it, which borrows the mutex and stays on its thread.
+unsafe impl<T: Send> Send for BiasedMutex<T> {}
 
 /// The sole access to a [`BiasedMutex`]'s value.
+///
+/// It is two whole words. Padding would be copied in odd pieces, and each such copy waits for all earlier stores, such as
+/// that of a message to another core's cache.
 pub struct BiasedGuard<'a, T> {
     mutex: &'a BiasedMutex<T>,
-    /// `None` if the bias let the holder in.
-    plain: Option<MutexGuard<'a, u32>>,
-    access: PhantomData<&'a mut T>,
+    entrance: Entrance,
+    access: PhantomData<MutexGuard<'a, T>>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(usize)]
+enum Entrance {
+    Bias,
+    Plain,
 }
 
 impl<T> BiasedMutex<T> {
     /// A mutex with no favourite.
     pub const fn new(value: T) -> Self {
         Self {
+            plain_guard: UnsafeCell::new(None),
             plain: Mutex::new(0),
             favourite: AtomicUsize::new(NOBODY),
             is_biased: AtomicBool::new(false),
@@ -84,13 +99,13 @@ impl<T> BiasedMutex<T> {
     /// Waits for the mutex.
     #[inline(always)]
     pub fn lock(&self) -> BiasedGuard<'_, T> {
-        self.guard(if self.slip_in() { None } else { Some(self.lock_plain()) })
+        self.guard(if self.slip_in() { Entrance::Bias } else { self.lock_plain() })
     }
 
     /// Takes the mutex, unless another thread holds it or is about to.
     #[inline(always)]
     pub fn try_lock(&self) -> Option<BiasedGuard<'_, T>> {
-        Some(self.guard(if self.slip_in() { None } else { Some(self.try_lock_plain()?) }))
+        Some(self.guard(if self.slip_in() { Entrance::Bias } else { self.try_lock_plain()? }))
     }
 
     /// Whether this thread holds the mutex, is about to, or was the last to.
@@ -99,8 +114,28 @@ impl<T> BiasedMutex<T> {
     }
 
     #[inline(always)]
-    fn guard<'a>(&'a self, plain: Option<MutexGuard<'a, u32>>) -> BiasedGuard<'a, T> {
-        BiasedGuard { mutex: self, plain, access: PhantomData }
+    fn guard(&self, entrance: Entrance) -> BiasedGuard<'_, T> {
+        BiasedGuard { mutex: self, entrance, access: PhantomData }
+    }
+
+    fn keep_plain(&self, streak: MutexGuard<'_, u32>) -> Entrance {
+        // SAFETY: this thread holds `plain`, and takes the guard out again while it still borrows the mutex.
+        unsafe {
+            let streak = mem::transmute::<MutexGuard<'_, u32>, MutexGuard<'static, u32>>(streak);
+            *self.plain_guard.get() = Some(ManuallyDrop::new(streak));
+        }
+        Entrance::Plain
+    }
+
+    /// # Safety
+    /// This thread must have [kept](Self::keep_plain) the plain mutex.
+    #[inline(never)]
+    unsafe fn unlock_plain(&self) {
+        // SAFETY: the caller's promise.
+        let streak = unsafe { (*self.plain_guard.get()).take() }.map(ManuallyDrop::into_inner);
+        if streak.as_deref() == Some(&STREAK) {
+            self.is_biased.store(true, Relaxed);
+        }
     }
 
     #[inline(always)]
@@ -119,15 +154,16 @@ impl<T> BiasedMutex<T> {
         is_biased
     }
 
-    fn lock_plain(&self) -> MutexGuard<'_, u32> {
+    #[inline(never)]
+    fn lock_plain(&self) -> Entrance {
         let mut streak = self.plain.lock().unwrap_or_else(PoisonError::into_inner);
         while !self.take_turn(&mut streak) {
             thread::yield_now();
         }
-        streak
+        self.keep_plain(streak)
     }
 
-    fn try_lock_plain(&self) -> Option<MutexGuard<'_, u32>> {
+    fn try_lock_plain(&self) -> Option<Entrance> {
         // A look that is bound to fail must not cost the favourite its bias.
         if self.is_inside.load(Relaxed) {
             return None;
@@ -141,7 +177,7 @@ impl<T> BiasedMutex<T> {
             self.last_holder.store(NOBODY, Relaxed);
             return None;
         }
-        Some(streak)
+        Some(self.keep_plain(streak))
     }
 
     /// Whether the holder of the plain mutex may go on.
@@ -187,11 +223,11 @@ fn this_thread() -> usize {
 impl<T> Drop for BiasedGuard<'_, T> {
     #[inline(always)]
     fn drop(&mut self) {
-        match &self.plain {
+        match self.entrance {
             // Release: pairs with the acquire in `take_turn`.
-            None => self.mutex.is_inside.store(false, Release),
-            Some(streak) if **streak == STREAK => self.mutex.is_biased.store(true, Relaxed),
-            Some(_) => {}
+            Entrance::Bias => self.mutex.is_inside.store(false, Release),
+            // SAFETY: that is how this guard came in.
+            Entrance::Plain => unsafe { self.mutex.unlock_plain() },
         }
     }
 }

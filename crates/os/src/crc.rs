@@ -10,8 +10,10 @@ use crc_fast::{CrcAlgorithm, Digest};
 
 use crate::{Region, racy};
 
-/// What is packed or copied before it is summed. It stays in the first-level cache.
+/// What is packed on the stack before it is summed.
 const PART_BYTES: usize = 8 << 10;
+/// What is copied before the copy is summed, where the two cannot be fused. It stays in the cache.
+const COPIED_PART_BYTES: usize = 32 << 10;
 
 /// What a kernel does with the bytes that it sums.
 const DISCARD: u8 = 0;
@@ -51,6 +53,11 @@ impl Region {
         match (kernel, self.run(offset, bytes), to.run(to_offset, bytes)) {
             // SAFETY: both runs are checked, and the target is writable.
             (Some(kernel), Some(source), Some(target)) => unsafe { kernel(sum, source, target, bytes) },
+            (_, _, Some(_)) => (0..bytes).step_by(COPIED_PART_BYTES).fold(sum, |sum, done| {
+                let bytes = COPIED_PART_BYTES.min(bytes - done);
+                self.copy_to(offset + done, to, to_offset + done, bytes);
+                to.extend_checksum(sum, to_offset + done, bytes)
+            }),
             _ => self.sum_in_parts(sum, offset, Some((to, to_offset)), bytes),
         }
     }
@@ -248,6 +255,8 @@ mod wide {
 mod tests {
     use super::*;
 
+    type Copier<'a> = &'a dyn Fn((&Region, usize)) -> u32;
+
     #[test]
     fn the_checksum_is_crc_32c() {
         let region = Region::zeroed(10);
@@ -266,7 +275,7 @@ mod tests {
                 let before = crc_fast::crc32_iscsi(&data[..start]);
                 let after = crc_fast::crc32_iscsi(&data[..start + bytes]);
                 assert_eq!(from.extend_checksum(before, start, bytes), after);
-                let copies: [&dyn Fn((&Region, usize)) -> u32; 3] = [
+                let copies: [Copier; 3] = [
                     &|to| from.copy_and_checksum(before, start, to, bytes, false),
                     &|to| from.copy_and_checksum(before, start, to, bytes, true),
                     &|to| from.sum_in_parts(before, start, Some(to), bytes),

@@ -47,12 +47,21 @@ impl<F: Fabric> Comm<F> {
         {
             return true;
         }
-        !self.is_trade(to, data.bytes) && self.outgoing.try_send(worker, &mut self.peer_table, to, tag, data)
+        if self.is_trade(worker, to, data.bytes) {
+            return false;
+        }
+        // A frame of credit to another node would cost as much as this message does.
+        let incoming = &mut self.incoming;
+        let owed_credit = |worker: &Worker<F>, peer_table: &PeerTable| {
+            if worker.is_remote(peer_table.group.process(to)) { incoming.take_owed_credit(to) } else { 0 }
+        };
+        self.outgoing.try_send(worker, &mut self.peer_table, to, tag, data, owed_credit)
     }
 
     #[inline(always)]
-    fn is_trade(&mut self, to: Rank, bytes: usize) -> bool {
-        self.outgoing.may_trade(bytes) && self.incoming.expects(to)
+    fn is_trade(&mut self, worker: &Worker<F>, to: Rank, bytes: usize) -> bool {
+        self.outgoing.may_trade(bytes, || self.peer_table.frame_bytes(worker, to))
+            && self.incoming.expects(to)
     }
 
     /// Starts a send. Also returns whether the message is held for lack of credit.
@@ -87,7 +96,7 @@ impl<F: Fabric> Comm<F> {
             return (request, false);
         }
         if mode == SendMode::Standard
-            && self.is_trade(to, data.bytes)
+            && self.is_trade(worker, to, data.bytes)
             && self
                 .outgoing
                 .try_trade(worker, &mut self.peer_table, request, (to, tag), &data, guard)

@@ -16,7 +16,7 @@ use self::create::failed::Origin;
 use self::create::intercomm_failure::Joining;
 pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
-use self::peer_table::PeerTable;
+use self::peer_table::{Payload, PeerTable};
 use crate::coll::{Collectives, Envelope, SEGMENT_BYTES};
 use crate::error::{Cause, Failure};
 use crate::fault::Agreements;
@@ -188,7 +188,7 @@ impl<F: Fabric> Comm<F> {
                 true
             });
         if lane == Lane::Bulk {
-            moved |= self.outgoing.advance(worker, &mut self.peer_table)
+            moved |= self.outgoing.advance(worker, &mut self.peer_table, self.incoming.has_transfers())
                 | self.incoming.advance(worker, &mut self.peer_table);
         }
         if self.window_has_work() {
@@ -247,7 +247,19 @@ impl<F: Fabric> Comm<F> {
             }
             Frame::Coll(CollFrame::Fetched { fallback }) => worker.take_fetched(fallback, payload, bytes),
             Frame::Sender(frame) => {
-                self.incoming.hear(worker, &mut self.peer_table, from, frame, payload, bytes)
+                if let FromSender::Eager { credit_bytes: bytes @ 1.., .. } = frame {
+                    self.outgoing.add_credit(worker, &mut self.peer_table, from, bytes);
+                }
+                // Only frames from other nodes have checksums, which the transport has verified.
+                let checksum =
+                    Some(header.payload_checksum).filter(|&sum| sum != 0 || worker.in_place.is_delivering);
+                self.incoming.hear(
+                    worker,
+                    &mut self.peer_table,
+                    from,
+                    frame,
+                    Payload { at: payload, bytes, checksum },
+                )
             }
             Frame::Rma(frame) => self.hear_rma(worker, from, frame, payload, bytes),
             Frame::Receiver(frame) => self.outgoing.hear(worker, &mut self.peer_table, from, frame),

@@ -57,6 +57,10 @@ pub trait SharedMemory: Memory {
     fn expose(&mut self, from: At<Self::Region>) -> Option<ExposedBuffer>;
     /// Withdraws every buffer that has been exposed so far.
     fn withdraw_exposed(&mut self);
+    /// Whether a process of this node is waiting in a call, and so would answer a frame at once. It is only a hint.
+    fn is_waiting(&mut self, _process: Process) -> bool {
+        false
+    }
     /// Reads exposed memory. False if that failed or the buffer was withdrawn, and `to` then holds rubbish.
     fn fetch(
         &mut self,

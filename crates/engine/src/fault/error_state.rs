@@ -8,7 +8,7 @@ use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::REPORTED_ERRORS;
 use crate::losses::Unattended;
-use crate::wire::{Frame, FromSender, Header};
+use crate::wire::Header;
 use crate::worker::{Fate, Worker};
 use crate::{CommId, Fabric, Process};
 
@@ -258,7 +258,7 @@ impl<F: Fabric> Comm<F> {
         if let Some(failure) = self.peer_table.broken(from)
             && self.counts_lost_messages(worker, failure)
             && !self.peer_table.is_revoked
-            && matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Eager { .. })))
+            && header.is_eager()
         {
             let error = self.peer_table.error(worker, failure, &format!("a send from rank {from}"));
             worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);

@@ -6,36 +6,56 @@
 
 use std::num::NonZeroU64;
 
-use crate::limits::HEAD_BYTES;
+use crate::comm::peer_table::Payload;
+use crate::wire::join_checksums;
+use crate::worker::Worker;
 use crate::{At, Buffer, Fabric};
 
 /// The checksum of a message as its send was started.
 pub(crate) type BufferGuard = NonZeroU64;
 
-/// The checksums so far of a message's head and of the rest. Either may arrive first, but each comes in order.
+/// The checksums so far of a message's head, if it has one, and of the rest. Either may arrive first.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Sums([u32; 2]);
+pub(super) struct Sums {
+    pub head: u32,
+    rest: u32,
+    rest_bytes: usize,
+}
 
 impl Sums {
-    /// `part` holds `bytes` of the message, from `offset` on.
-    pub fn add<F: Fabric>(&mut self, fabric: &mut F, part: At<F::Region>, offset: usize, bytes: usize) {
-        let ([head, rest], head_bytes) = (&mut self.0, HEAD_BYTES.saturating_sub(offset).min(bytes));
-        if head_bytes > 0 {
-            *head = fabric.extend_checksum(*head, part, head_bytes);
-        }
-        if bytes > head_bytes {
-            *rest = fabric.extend_checksum(*rest, At(part.0, part.1 + head_bytes), bytes - head_bytes);
-        }
+    /// Adds the next `bytes` of the rest, which lie at `part`.
+    pub fn add<F: Fabric>(&mut self, fabric: &mut F, part: At<F::Region>, bytes: usize) {
+        self.rest = fabric.extend_checksum(self.rest, part, bytes);
+        self.rest_bytes += bytes;
+    }
+
+    /// Stores the next fragment and adds it. One that has crossed the network has been summed already.
+    pub fn store<F: Fabric>(
+        &mut self,
+        worker: &mut Worker<F>,
+        fragment: Payload<F::Region>,
+        to: At<F::Region>,
+    ) {
+        let Payload { at, bytes, checksum } = fragment;
+        self.rest = match checksum {
+            Some(checksum) => {
+                worker.store_payload(at, to, bytes);
+                join_checksums(self.rest, checksum, bytes)
+            }
+            None => worker.fabric.copy_and_checksum(self.rest, at, to, bytes, false),
+        };
+        self.rest_bytes += bytes;
     }
 
     pub fn guard(self) -> BufferGuard {
-        let [head, rest] = self.0.map(u64::from);
-        BufferGuard::new(head << u32::BITS | rest).unwrap_or(BufferGuard::MAX)
+        guard_from(join_checksums(self.head, self.rest, self.rest_bytes))
     }
 }
 
+fn guard_from(checksum: u32) -> BufferGuard {
+    BufferGuard::MIN.saturating_add(checksum.into())
+}
+
 pub(crate) fn guard_of<F: Fabric>(fabric: &mut F, data: &Buffer<F::Region>) -> BufferGuard {
-    let mut sums = Sums::default();
-    sums.add(fabric, At(&data.memory, 0), 0, data.bytes);
-    sums.guard()
+    guard_from(if data.bytes > 0 { fabric.checksum(At(&data.memory, 0), data.bytes) } else { 0 })
 }

@@ -9,28 +9,46 @@
 //!
 //! - Between nodes the CTS takes a round trip. So if credit allows, the sender begins with `RtsWithHead`, and the
 //!   message's first [`HEAD_BYTES`], its *head*, follow at once. The fragments leave the head out.
-//! - Within a node, an `ExposedBuffer` frame may precede the RTS. The receiver then reads the data by single copy
-//!   (CMA), and ends the send with a CTS for 0 bytes. If the read fails, its CTS asks for the data in fragments.
+//!   The receiver posts each fragment's place, so that the transport reads it straight there.
+//! - A send that ends before its fragments are acknowledged has them copied, in case they must be sent again. So while its
+//!   rank is receiving long messages anyway, a long send *lingers* until the receiver says `Stored`.
+//! - Within a node, an `ExposedBuffer` frame may precede the RTS. While the sender is away computing, the receiver then
+//!   reads the data by single copy (CMA). Two copies through the ring are faster, so if the sender is waiting in a call,
+//!   or a read fails, the CTS asks for the rest in fragments. If nothing is left, the CTS just ends the send.
 //!
 //! This file stores the data of matched messages, and completes their receives in MPI's order. The other parts are:
 //!
 //! - the sender, in [`send`](super::send): `Outbox::dispatch` chooses eager or rendezvous, `Outbox::rts` sends the RTS,
 //!   `Outgoing::hear` takes the CTS, and `Outbox::stream` sends the fragments;
 //! - matching, in [`receive`](super::receive): `Incoming::hear` takes the RTS, and `Incoming::accept` sends the CTS;
-//! - the frames, in `wire/p2p.rs`: [`FromSender`](crate::wire::FromSender) and [`FromReceiver`];
+//! - the frames, in `wire/p2p.rs`: [`FromSender`] and [`FromReceiver`];
 //! - the rules for credit and for cancelling, in [`p2p`](super).
 
 use std::collections::VecDeque;
 
-use shoal_plan::Rank;
+use shoal_plan::{Lane, Rank};
 
 use super::buffer_guard::Sums;
 use super::{Buffer, BufferGuard, Envelope, FIRST_OWN_TAG};
-use crate::comm::peer_table::PeerTable;
-use crate::limits::{FETCH_BYTES, HEAD_BYTES};
-use crate::wire::{Frame, FromReceiver};
+use crate::comm::peer_table::{Payload, PeerTable};
+use crate::limits::{
+    FAR_EAGER_BYTES, FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, NEAR_FRAGMENT_BYTES,
+    POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES,
+};
+use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
 use crate::{At, Error, ExposedBuffer, Fabric, Outcome, Request};
+
+/// The size of all but the last fragment of a message to or from `peer`.
+pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> usize {
+    let is_far = worker.is_remote(peer_table.group.process(peer));
+    peer_table.frame_bytes(worker, peer).min(if is_far { FRAGMENT_BYTES } else { NEAR_FRAGMENT_BYTES })
+}
+
+/// Whether fragments from or to a rank of this node beat a single copy, provided that both ranks are in calls.
+pub(super) fn is_ring_faster<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> bool {
+    worker.config.machine.crowding == 1 && peer_table.frame_bytes(worker, peer) >= LEAST_NEAR_FRAGMENT_BYTES
+}
 
 /// A message that has been matched, and whose receive has yet to complete.
 pub(super) struct Transfer<M> {
@@ -66,9 +84,27 @@ impl<M> Transfer<M> {
     /// Stores the message's head. Only the fragments say whether there is a guard, so a head is always summed.
     pub fn store_head<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, head: At<M>) {
         let bytes = HEAD_BYTES.min(self.buffer.bytes);
-        worker.copy(head, At(&self.buffer.memory, 0), bytes);
-        self.sums.add(&mut worker.fabric, head, 0, bytes);
+        if bytes > 0 {
+            self.sums.head =
+                worker.fabric.copy_and_checksum(0, head, At(&self.buffer.memory, 0), bytes, false);
+        }
         self.awaits_head = false;
+    }
+
+    /// Lets the transport read the next fragment from another node straight into the buffer.
+    #[inline(never)]
+    fn post_fragment<F: Fabric<Region = M>>(&self, worker: &mut Worker<F>, peer_table: &PeerTable) {
+        let (source, offset) = (self.envelope.source, self.stored_bytes);
+        let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
+        let from = peer_table.group.process(source);
+        if bytes >= POSTED_RECEIVE_BYTES
+            && worker.is_remote(from)
+            && !worker.fabric.is_scattered(&self.buffer.memory)
+        {
+            let frame = Frame::Sender(FromSender::Fragment { number: self.number, offset, guard: None });
+            let header = Header::new(peer_table.id, frame, bytes, 0);
+            worker.post_receive(self.request, (from, Lane::Bulk), &header, At(&self.buffer.memory, offset));
+        }
     }
 
     #[inline(always)]
@@ -90,11 +126,13 @@ pub(super) struct Transfers<M> {
     list: VecDeque<Transfer<M>>,
     /// How many have all their data, and wait only for an earlier one. A search for them ends at the last.
     stored: usize,
+    /// No message before this number is being read by single copy.
+    first_exposed: u64,
 }
 
-impl<M> Transfers<M> {
+impl<M: Clone> Transfers<M> {
     pub fn new() -> Self {
-        Self { list: VecDeque::new(), stored: 0 }
+        Self { list: VecDeque::new(), stored: 0, first_exposed: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -113,6 +151,11 @@ impl<M> Transfers<M> {
         self.list.iter_mut()
     }
 
+    #[inline(always)]
+    fn place_of(&self, number: u64) -> usize {
+        self.list.partition_point(|transfer| transfer.number < number)
+    }
+
     /// The lowest number among the unfinished messages.
     pub fn first_number(&self) -> Option<u64> {
         self.list.front().map(|transfer| transfer.number)
@@ -125,11 +168,15 @@ impl<M> Transfers<M> {
         peer_table: &PeerTable,
         transfer: Transfer<M>,
     ) {
-        let place = self.list.partition_point(|other| other.number < transfer.number);
+        let place = self.place_of(transfer.number);
         if transfer.is_stored() && !self.list.range(..place).any(|earlier| transfer.follows(earlier)) {
             transfer.complete(worker, peer_table);
         } else {
             self.stored += usize::from(transfer.is_stored());
+            if !transfer.is_stored() && self.list.len() < POSTED_TRANSFERS {
+                transfer.post_fragment(worker, peer_table);
+            }
+            self.first_exposed = self.first_exposed.min(transfer.number);
             self.list.insert(place, transfer);
         }
     }
@@ -137,25 +184,37 @@ impl<M> Transfers<M> {
     pub fn store<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
-        peer_table: &PeerTable,
+        peer_table: &mut PeerTable,
         (number, offset, guard): (u64, usize, Option<BufferGuard>),
-        fragment: At<M>,
-        bytes: usize,
+        fragment: Payload<M>,
     ) {
-        let is_next = |transfer: &&mut Transfer<M>| {
+        let bytes = fragment.bytes;
+        let is_next = |transfer: &Transfer<M>| {
             (transfer.number, transfer.stored_bytes) == (number, offset)
                 && offset + bytes <= transfer.buffer.bytes
                 && !transfer.is_stored()
         };
-        if let Some(transfer) = self.list.iter_mut().find(is_next) {
-            worker.copy(fragment, At(&transfer.buffer.memory, offset), bytes);
+        let place = self.place_of(number);
+        if let Some(transfer) = self.list.get_mut(place).filter(|transfer| is_next(transfer)) {
+            // A receive that was posted for a fragment of another size must not outlive the transfer.
+            worker.release_buffers(transfer.request);
+            let to = At(&transfer.buffer.memory, offset);
+            match guard {
+                Some(_) => transfer.sums.store(worker, fragment, to),
+                None => worker.store_payload(fragment.at, to, bytes),
+            }
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
-            if guard.is_some() {
-                transfer.sums.add(&mut worker.fabric, fragment, offset, bytes);
-            }
             if transfer.is_stored() {
+                let (source, bytes) = (transfer.envelope.source, transfer.buffer.bytes);
+                if bytes > FAR_EAGER_BYTES && worker.is_remote(peer_table.group.process(source)) {
+                    let (stored, nothing) =
+                        (Frame::Receiver(FromReceiver::Stored { number }), worker.nothing.clone());
+                    peer_table.send(worker, source, Lane::Bulk, stored, At(&nothing, 0), 0);
+                }
                 self.complete_stored(worker, peer_table);
+            } else {
+                transfer.post_fragment(worker, peer_table);
             }
         }
     }
@@ -177,37 +236,40 @@ impl<M> Transfers<M> {
         }
     }
 
-    /// Reads a slice of the first exposed message, by single copy. False if there is none.
+    /// Reads a slice of the first exposed message, by single copy, or asks for the rest in fragments. False if there is
+    /// no such message.
     pub fn fetch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         from: Rank,
     ) -> bool {
+        let first = self.place_of(self.first_exposed);
         let Some((exposed_buffer, transfer)) =
-            self.list.iter_mut().find_map(|transfer| Some((transfer.exposed_buffer?, transfer)))
+            self.list.range_mut(first..).find_map(|transfer| Some((transfer.exposed_buffer?, transfer)))
         else {
             return false;
         };
         let (offset, number) = (transfer.stored_bytes, transfer.number);
-        let bytes = FETCH_BYTES.min(transfer.buffer.bytes - offset);
-        let read = worker.fabric.fetch(
-            peer_table.group.process(from),
-            exposed_buffer,
-            offset,
-            At(&transfer.buffer.memory, offset),
-            bytes,
-        );
-        transfer.stored_bytes = if read { offset + bytes } else { 0 };
-        if !read {
-            transfer.sums = Sums::default();
-        } else if transfer.guard.is_some() {
-            transfer.sums.add(&mut worker.fabric, At(&transfer.buffer.memory, offset), offset, bytes);
+        self.first_exposed = number;
+        let (sender, is_ring_faster) =
+            (peer_table.group.process(from), is_ring_faster(worker, peer_table, from));
+        let slice_bytes =
+            if is_ring_faster || transfer.guard.is_some() { SUMMED_FETCH_BYTES } else { FETCH_BYTES };
+        let (to, bytes) =
+            (At(&transfer.buffer.memory, offset), slice_bytes.min(transfer.buffer.bytes - offset));
+        let read = !(is_ring_faster && worker.fabric.is_waiting(sender))
+            && worker.fabric.fetch(sender, exposed_buffer, offset, to, bytes);
+        if read {
+            transfer.stored_bytes += bytes;
+            if transfer.guard.is_some() {
+                transfer.sums.add(&mut worker.fabric, to, bytes);
+            }
         }
         if !read || transfer.stored_bytes == transfer.buffer.bytes {
-            // The sender has to be told either way: that it may go on, or that it must send the data after all.
-            let bytes = transfer.buffer.bytes - transfer.stored_bytes;
-            peer_table.tell(worker, from, Frame::Receiver(FromReceiver::Cts { number, bytes }));
+            let cts =
+                FromReceiver::Cts { number, offset: transfer.stored_bytes, bytes: transfer.buffer.bytes };
+            peer_table.tell(worker, from, Frame::Receiver(cts));
             transfer.exposed_buffer = None;
             if transfer.is_stored() {
                 self.complete_stored(worker, peer_table);
@@ -223,6 +285,7 @@ impl<M> Transfers<M> {
     ) {
         self.stored = 0;
         for transfer in self.list.drain(..) {
+            worker.release_buffers(transfer.request);
             worker.requests.complete(transfer.request, Err(error(worker)));
         }
     }

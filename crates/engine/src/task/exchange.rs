@@ -85,8 +85,8 @@ impl Exchange {
             // The peers may never post their ends. A receive that has matched does end, or its channel breaks.
             self.has_failed = true;
             engine.with_comm(id, |comm, worker| {
-                for &(receive, sender, tag, _) in &self.receives {
-                    comm.incoming.cancel(worker, receive, Some(pattern(sender, tag)));
+                for &(receive, ..) in &self.receives {
+                    comm.incoming.cancel(worker, receive);
                 }
                 comm.outgoing.disown(worker, &self.sends);
             });

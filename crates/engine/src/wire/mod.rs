@@ -57,6 +57,13 @@ impl Header {
         Self { comm, payload_checksum: checksum(payload), ..Self::bare(payload.len(), word) }.with_checksum()
     }
 
+    /// Like [`bare_for`](Self::bare_for), but the frame [is eager](Self::is_eager).
+    pub fn eager_for(payload: &[u8]) -> Self {
+        let frame = Frame::Sender(FromSender::Eager { number: 0, tag: 0, credit_bytes: 0 });
+        Self { payload_checksum: checksum(payload), ..Self::new(CommId(0), frame, payload.len(), 0) }
+            .with_checksum()
+    }
+
     /// The communicator that the frame belongs to.
     pub fn comm(&self) -> CommId {
         CommId(self.comm)
@@ -66,6 +73,12 @@ impl Header {
     pub fn parse(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
         let header: Self = zerocopy::transmute!(*bytes);
         (header == header.with_checksum() && header.length() <= MESSAGE_BYTES).then_some(header)
+    }
+
+    /// Whether the frame is a whole point-to-point message.
+    #[inline]
+    pub fn is_eager(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Eager { .. })))
     }
 
     /// The size of the payload.
@@ -83,8 +96,11 @@ impl Header {
     }
 
     /// Whether `frame` differs from this header at most in its number and checksums, and in having only the start of the message.
+    /// A fragment's guard counts as a checksum.
     pub fn admits(&self, frame: &Self) -> bool {
-        (self.comm, self.words) == (frame.comm, frame.words)
+        let is_fragment = || matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { .. })));
+        (self.comm, &self.words[..2]) == (frame.comm, &frame.words[..2])
+            && (self.words[2] == frame.words[2] || is_fragment())
             && self.kind_and_length as usize
                 == frame.kind_and_length as usize + frame.following_bytes().unwrap_or(0)
     }
@@ -166,6 +182,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 31);
+        assert_eq!(known, 32);
     }
 }

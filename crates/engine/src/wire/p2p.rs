@@ -7,8 +7,8 @@ use crate::{ExposedBuffer, Tag};
 /// The frames that a message's sender sends. Messages are numbered from 0 for each communicator, sender and receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum FromSender {
-    /// A whole message.
-    Eager { number: u64, tag: Tag },
+    /// A whole message. Credit for messages in the other direction may ride on it.
+    Eager { number: u64, tag: Tag, credit_bytes: usize },
     /// Ready to send: the envelope of a message whose data waits for a CTS. `asked` is the pattern that it answers.
     Rts { number: u64, tag: Tag, bytes: usize, asked: Option<Option<Tag>> },
     /// An RTS sent in order, whose head is the next frame.
@@ -35,19 +35,21 @@ pub(crate) enum FromReceiver {
     Credit { bytes: usize, allowance_bytes: usize },
     /// Send an RTS for the first held message that matches, now or when there is one.
     Ask { tag: Option<Tag> },
-    /// Clear to send: send the message of an RTS up to `bytes`, and complete the send.
-    Cts { number: u64, bytes: usize },
+    /// Clear to send: send the message of an RTS from `offset` up to `bytes`, and complete the send.
+    Cts { number: u64, offset: usize, bytes: usize },
     /// A retracted RTS will never get a CTS.
     Retracted { number: u64 },
     /// A probe has matched a retracted RTS, which will get its CTS when the program receives it.
     Claimed { number: u64 },
+    /// All of a long message has come. It takes the bulk lane, and so acknowledges the fragments.
+    Stored { number: u64 },
 }
 
 impl FromSender {
     #[inline(always)]
     pub(super) fn encode(self) -> Encoded {
         match self {
-            Self::Eager { number, tag } => (0, [number, tag, 0]),
+            Self::Eager { number, tag, credit_bytes } => (0, [number, tag, credit_bytes as u64]),
             Self::Rts { number, tag, bytes, asked: None } => (1, [number, tag, bytes as u64]),
             Self::Rts { number, tag, bytes, asked: Some(None) } => (2, [number, tag, bytes as u64]),
             Self::Rts { number, tag, bytes, asked: Some(Some(_)) } => (3, [number, tag, bytes as u64]),
@@ -68,7 +70,7 @@ impl FromSender {
     pub(super) fn decode((kind, [a, b, c]): Encoded) -> Option<Self> {
         let rts = |asked| Self::Rts { number: a, tag: b, bytes: c as usize, asked };
         Some(match kind {
-            0 => Self::Eager { number: a, tag: b },
+            0 => Self::Eager { number: a, tag: b, credit_bytes: c as usize },
             1 => rts(None),
             2 => rts(Some(None)),
             3 => rts(Some(Some(matched_part(b)))),
@@ -91,20 +93,22 @@ impl FromReceiver {
         match self {
             Self::Credit { bytes, allowance_bytes } => (0, [bytes as u64, allowance_bytes as u64, 0]),
             Self::Ask { tag } => (1, [tag.is_some().into(), tag.unwrap_or(0), 0]),
-            Self::Cts { number, bytes } => (2, [number, bytes as u64, 0]),
+            Self::Cts { number, offset, bytes } => (2, [number, bytes as u64, offset as u64]),
             Self::Retracted { number } => (3, [number, 0, 0]),
             Self::Claimed { number } => (4, [number, 0, 0]),
+            Self::Stored { number } => (5, [number, 0, 0]),
         }
     }
 
     #[inline(always)]
-    pub(super) fn decode((kind, [a, b, _]): Encoded) -> Option<Self> {
+    pub(super) fn decode((kind, [a, b, c]): Encoded) -> Option<Self> {
         Some(match kind {
             0 => Self::Credit { bytes: a as usize, allowance_bytes: b as usize },
             1 => Self::Ask { tag: (a != 0).then_some(b) },
-            2 => Self::Cts { number: a, bytes: b as usize },
+            2 => Self::Cts { number: a, offset: c as usize, bytes: b as usize },
             3 => Self::Retracted { number: a },
             4 => Self::Claimed { number: a },
+            5 => Self::Stored { number: a },
             _ => return None,
         })
     }

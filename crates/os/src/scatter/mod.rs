@@ -147,11 +147,16 @@ impl Region {
     }
 
     unsafe fn pack_runs(&self, offset: usize, mut to: *mut u8, bytes: usize) {
-        self.each_run(offset, bytes, |runs| {
-            // SAFETY: the runs are the region's, and come to `bytes` in all.
-            unsafe { copy::pack(runs, to) };
-            to = to.wrapping_add(runs.count * runs.bytes);
-        });
+        self.each_run(
+            offset,
+            bytes,
+            #[inline(always)]
+            |runs| {
+                // SAFETY: the runs are the region's, and come to `bytes` in all.
+                unsafe { copy::pack(runs, to) };
+                to = to.wrapping_add(runs.count * runs.bytes);
+            },
+        );
     }
 
     /// # Safety
@@ -165,11 +170,16 @@ impl Region {
 
     unsafe fn unpack_runs(&self, offset: usize, mut from: *const u8, bytes: usize) {
         self.check_writable(bytes);
-        self.each_run(offset, bytes, |runs| {
-            // SAFETY: the runs are the region's, which is writable, and come to `bytes` in all.
-            unsafe { copy::unpack(from, runs) };
-            from = from.wrapping_add(runs.count * runs.bytes);
-        });
+        self.each_run(
+            offset,
+            bytes,
+            #[inline(always)]
+            |runs| {
+                // SAFETY: the runs are the region's, which is writable, and come to `bytes` in all.
+                unsafe { copy::unpack(from, runs) };
+                from = from.wrapping_add(runs.count * runs.bytes);
+            },
+        );
     }
 
     /// [`copy_to`](Self::copy_to), where either region is scattered.
@@ -208,10 +218,13 @@ impl Region {
         };
         // SAFETY: the region keeps its shape alive.
         let mut walker = unsafe {
-            Local::new(|runs| {
-                visit(runs);
-                Some(())
-            })
+            Local::new(
+                #[inline(always)]
+                |runs| {
+                    visit(runs);
+                    Some(())
+                },
+            )
         };
         walk(&mut walker, (0, root), skipped_bytes + offset, bytes, 0).expect("a shape holds all its bytes");
     }

@@ -56,6 +56,10 @@ impl Region {
     #[inline(always)]
     fn bounds(&self) -> Bounds {
         match self.scatter() {
+            Some(scatter) if scatter.root.part.unit == scatter.shape.list() => {
+                let Part { displacement, count, stride, .. } = scatter.root.part;
+                repeated(scatter.shape.bounds(displacement as usize), count, stride)
+            }
             // SAFETY: the region keeps its shape alive.
             Some(scatter) => unsafe { bounds_of_part(0, &scatter.root.part) },
             None => self.identity()[0]..self.identity()[0] + self.len(),
@@ -67,7 +71,7 @@ impl Region {
 ///
 /// # Safety
 /// The part's shape must be alive.
-unsafe fn bounds_of_part(origin: usize, part: &Part) -> Bounds {
+pub(super) unsafe fn bounds_of_part(origin: usize, part: &Part) -> Bounds {
     let origin = origin.wrapping_add_signed(part.displacement);
     let first = match part.unit.length {
         0 => origin..origin.wrapping_add(part.unit_bytes),

@@ -1,10 +1,11 @@
 //! Where the bytes of a scattered region lie.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use zerocopy::FromBytes;
 
+use super::overlap::bounds_of_part;
 use super::walk::{Local, Runs, walk};
 use crate::limits::{BUNDLED_PARTS, NESTING_DEPTH};
 
@@ -51,6 +52,8 @@ pub struct ShapeBuilder {
     depth: usize,
     /// Whether another shape's parts have been copied into it.
     has_copies: bool,
+    /// The [bounds](Shape::bounds) of the finished shape, once they have been asked for.
+    bounds: OnceLock<Range<usize>>,
 }
 
 impl Shape {
@@ -96,6 +99,16 @@ impl Shape {
         // SAFETY: this shape is alive.
         let mut walker = unsafe { Local::new(visit) };
         walk(&mut walker, (0, &row), bytes.start, bytes.len(), 0).expect("a shape holds all its bytes");
+    }
+
+    /// From the lowest address of its runs to the one after the highest.
+    pub(super) fn bounds(&self, origin: usize) -> Range<usize> {
+        /// An origin from which no displacement wraps around.
+        const MIDDLE: usize = 1 << (usize::BITS - 1);
+        // SAFETY: this shape is alive.
+        let bounds = self.0.bounds.get_or_init(|| unsafe { bounds_of_part(MIDDLE, &self.repeated(0, 1, 0)) });
+        let shift = origin.wrapping_sub(MIDDLE);
+        bounds.start.wrapping_add(shift)..bounds.end.wrapping_add(shift)
     }
 
     pub(super) fn list(&self) -> List {

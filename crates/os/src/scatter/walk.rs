@@ -89,7 +89,18 @@ fn walk_list(
         let part = walker.part(list, index)?;
         let within = offset.checked_sub(part.offset)?;
         let taken = bytes.min(part.bytes().checked_sub(within).filter(|&rest| rest > 0)?);
-        walk(walker, (origin, &part), within, taken, depth)?;
+        if part.unit.length == 0 && Some(taken) == part.count.checked_mul(part.unit_bytes) {
+            // The usual case in an indexed type or a struct, which needs no division.
+            let Part { count, stride, unit_bytes: bytes, .. } = part;
+            walker.visit(Runs {
+                address: origin.wrapping_add_signed(part.displacement),
+                bytes,
+                count,
+                stride,
+            })?;
+        } else {
+            walk(walker, (origin, &part), within, taken, depth)?;
+        }
         (offset, bytes) = (offset.wrapping_add(taken), bytes - taken);
         if bytes == 0 {
             return Some(());

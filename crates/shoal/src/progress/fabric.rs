@@ -175,6 +175,12 @@ impl RealFabric {
         self.node.stand_guard(relieve)
     }
 
+    /// Says that a caller is waiting, and will poll until it [stands down](Self::stand_down).
+    #[inline]
+    pub fn note_waiting(&mut self) {
+        self.node.set_waiting(true);
+    }
+
     /// Says that this process has stopped polling.
     #[inline]
     pub fn stand_down(&mut self) {
@@ -345,6 +351,10 @@ impl SharedMemory for RealFabric {
         self.node.expose(from)
     }
 
+    fn is_waiting(&mut self, process: Process) -> bool {
+        self.node.local(process).is_some_and(|local| self.node.is_waiting(local))
+    }
+
     fn withdraw_exposed(&mut self) {
         self.node.withdraw_exposed();
     }
@@ -462,6 +472,7 @@ impl Transport<Region> for RealFabric {
     #[inline]
     fn cut_pass_short(&mut self) {
         self.node.cut_pass_short();
+        self.network.cut_pass_short();
     }
 
     #[inline]

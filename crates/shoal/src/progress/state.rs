@@ -87,6 +87,9 @@ impl State {
         let mut should_yield = false;
         let sources = if self.engine.needs_network() { Sources::Network } else { Sources::Node };
         self.passes = self.passes.wrapping_add(1);
+        if blocking.is_some() {
+            self.engine.fabric().note_waiting();
+        }
         self.undriven_since = None;
         let has_moved =
             if blocking.is_some() { self.engine.poll_blocked(sources) } else { self.engine.poll(sources) };

@@ -38,6 +38,9 @@ pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
 /// How much of a payload is fetched all at once, before it is copied.
 pub const PREFETCHED_BYTES: usize = 1 << 10;
 
+/// A process with at most so many rings prefetches them all at the start of each pass.
+pub const PREFETCHED_RINGS: usize = 32;
+
 /// The most frames taken from one ring in one pass, so that a fast sender cannot starve the others.
 pub const BURST_FRAMES: usize = 32;
 

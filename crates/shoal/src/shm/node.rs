@@ -14,7 +14,7 @@ use shoal_plan::Lane;
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::futex::{self, Futex};
-use super::limits::UNFENCED_ADDRESSEES;
+use super::limits::{PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
 use super::node_memory::{Field, Local, NodeMemory};
 use super::poll_group::{self, PollGroup};
 use super::ring::{self, Reader, Writer};
@@ -43,6 +43,9 @@ pub struct Node {
     /// The bits of [`Field::Senders`] that have an inbox.
     known_senders: Vec<u64>,
     ring_poller: RingPoller,
+    has_exposed: bool,
+    /// What [`Field::Waiting`] says.
+    is_waiting: bool,
 }
 
 struct Outbox {
@@ -101,6 +104,8 @@ impl Node {
             inboxes: Vec::new(),
             known_senders: vec![0; bitmap::words(rings)],
             ring_poller: RingPoller::default(),
+            has_exposed: false,
+            is_waiting: false,
             node_memory,
             residents,
             me,
@@ -143,11 +148,24 @@ impl Node {
     }
 
     pub fn expose(&mut self, At(memory, offset): At<Region>) -> Option<ExposedBuffer> {
+        self.has_exposed = true;
         self.single_copy.expose(&self.node_memory, memory, offset)
     }
 
     pub fn peer(&self, process: Process) -> Option<shoal_os::Peer> {
         self.single_copy.peer(&self.node_memory, self.local(process)?)
+    }
+
+    /// Shows the readers of exposed buffers whether a caller is waiting.
+    #[inline]
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        if self.has_exposed && std::mem::replace(&mut self.is_waiting, is_waiting) != is_waiting {
+            self.node_memory.word(self.me, Field::Waiting, 0).store(is_waiting.into(), Relaxed);
+        }
+    }
+
+    pub fn is_waiting(&self, process: Local) -> bool {
+        self.node_memory.word(process, Field::Waiting, 0).load(Relaxed) != 0
     }
 
     pub fn withdraw_exposed(&self) {
@@ -224,6 +242,10 @@ impl Node {
     /// Moves queued frames into their rings, and starts a pass over the inboxes.
     #[inline]
     pub fn gather(&mut self) {
+        // The rings' cache misses then overlap each other, and the fence of the wake-ups.
+        if self.inboxes.len() <= PREFETCHED_RINGS {
+            self.inboxes.iter().for_each(|inbox| inbox.reader.prefetch());
+        }
         if !self.addressees.is_empty() {
             self.wake_addressees();
         }
@@ -325,6 +347,7 @@ impl Node {
 
     #[inline]
     pub fn stand_down(&mut self) {
+        self.set_waiting(false);
         if let Some(orders) = self.poll_group.stand_down(&self.node_memory) {
             self.wake(orders);
         }

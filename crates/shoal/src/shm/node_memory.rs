@@ -41,9 +41,11 @@ pub enum Field {
     ShortSleep,
     /// Words that belong to the poll group which starts with the owner.
     PollGroup,
+    /// A word: whether one of the owner's calls is polling.
+    Waiting,
 }
 
-const FIELDS: usize = 6;
+const FIELDS: usize = 7;
 
 /// Where the number of processes is, for readers from outside the job.
 const LOCALS_OFFSET: usize = 0;

@@ -148,7 +148,14 @@ impl Reader {
         let start = offset + payload_offset(header.length());
         memory.hint(start, header.length().min(PREFETCHED_BYTES), Intent::Read);
         self.read = self.ring.after(self.read, header.length());
-        Some((header, (memory.clone(), start)))
+        self.prefetch();
+        Some((header, (self.ring.memory.clone(), start)))
+    }
+
+    /// Starts to fetch the line that [`pop`](Self::pop) will look at next.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.ring.memory.hint(self.ring.offset(self.read), STAMP_BYTES, Intent::Read);
     }
 
     /// Lets the writer reuse what has been popped, and says whether it was told. It is told once in a quarter

@@ -335,6 +335,11 @@ impl SharedMemory for Port {
         host.single_copy.clear();
     }
 
+    /// Only a hint, so it may be anything. It changes between the reads of one message.
+    fn is_waiting(&mut self, _: Process) -> bool {
+        self.now().subsec_micros().is_multiple_of(3)
+    }
+
     fn fetch(
         &mut self,
         exposer: Process,

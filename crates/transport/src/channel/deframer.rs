@@ -143,6 +143,8 @@ struct Window {
     end: usize,
     /// The posted buffer that has the first record's payload, in place of that part of `buffer`.
     posted: Option<Arc<Region>>,
+    /// The checksum of what has come into `posted`. It is made at once, since a program may give two receives one buffer.
+    posted_checksum: u32,
 }
 
 impl Deframer {
@@ -171,6 +173,10 @@ impl Deframer {
                 Ok(0) | Err(_) => return Err(End::Closed),
                 Ok(bytes) => bytes,
             };
+            if let Some(buffer) = &window.posted {
+                window.posted_checksum =
+                    buffer.extend_checksum(window.posted_checksum, window.payload_bytes(), bytes);
+            }
             window.end += bytes;
             total_bytes += bytes;
             if window.posted.is_none() {
@@ -195,7 +201,8 @@ impl Deframer {
 
     fn open_window(&mut self, pool: &mut Pool) -> Window {
         let (buffer, index) = pool.take();
-        let window = Window { buffer, index, start: 0, end: self.carry.len(), posted: None };
+        let window =
+            Window { buffer, index, start: 0, end: self.carry.len(), posted: None, posted_checksum: 0 };
         window.buffer.write(0, &self.carry);
         self.carry.clear();
         self.carry.shrink_to(PREFIX_BYTES);
@@ -230,7 +237,13 @@ impl Window {
             && prefix.flags & BARE == 0
             && let Some(receive) = posted.iter().find(|receive| receive.header.admits(&prefix.header))
         {
-            self.buffer.copy_to(self.start + PREFIX_BYTES, &receive.buffer, 0, self.payload_bytes());
+            self.posted_checksum = self.buffer.copy_and_checksum(
+                0,
+                self.start + PREFIX_BYTES,
+                (&receive.buffer, 0),
+                self.payload_bytes(),
+                false,
+            );
             self.posted = Some(receive.buffer.clone());
         }
         Ok(true)
@@ -262,11 +275,11 @@ impl Window {
                 break;
             }
             self.start = offset + bytes;
-            let (buffer, offset) = match self.posted.take() {
-                Some(buffer) => (buffer, 0),
-                None => (self.buffer.clone(), offset),
+            let (buffer, offset, checksum) = match self.posted.take() {
+                Some(buffer) => (buffer, 0, self.posted_checksum),
+                None => (self.buffer.clone(), offset, self.buffer.checksum(offset, bytes)),
             };
-            if bytes > 0 && buffer.checksum(offset, bytes) != prefix.header.payload_checksum {
+            if bytes > 0 && checksum != prefix.header.payload_checksum {
                 return Err(End::Damaged);
             }
             deliver(Record { prefix, buffer, offset });

@@ -164,6 +164,15 @@ pub const KEPT_BUFFERS: usize = 32;
 /// How much is read before the size of a frame is known.
 pub const READ_AHEAD_BYTES: usize = 64 << 10;
 
+/// After so many short messages in a row to one peer, further ones are coalesced. See journal/floods.md.
+pub const BURST_FRAMES: usize = 32;
+/// The longest pause between two messages of a burst. A write costs several times as much.
+pub const BURST_GAP: Duration = Duration::from_micros(2);
+/// The largest message that is coalesced.
+pub const COALESCED_FRAME_BYTES: usize = 2 << 10;
+/// How many coalesced messages leave together.
+pub const COALESCED_FRAMES: usize = 32;
+
 /// The most frames in one write.
 pub const WRITTEN_FRAMES: usize = 256;
 

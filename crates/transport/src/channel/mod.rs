@@ -12,6 +12,7 @@ mod accept;
 mod connect_limit;
 mod connection;
 pub mod deframer;
+mod flood;
 pub mod handshake;
 mod in_place;
 pub mod limits;
@@ -40,6 +41,7 @@ use shoal_plan::Lane;
 use self::accept::PendingAccept;
 use self::connect_limit::ConnectLimit;
 use self::deframer::{Pool, Record};
+use self::flood::{Burst, Intake};
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
 use self::limits::Caps;
@@ -139,6 +141,8 @@ struct Context<L, C> {
     uses: u64,
     /// Whether a connect has found no file free, and the table has yet to hear of it.
     lacks_files: bool,
+    /// Whether the frame that is being sent is to wait for a [later write](flood).
+    is_coalescing: bool,
 }
 
 impl<L, C> Context<L, C> {
@@ -172,6 +176,8 @@ pub struct Channels<L: Link, C> {
     forgotten: PeerMap<bool>,
     ready: Vec<Token>,
     turns: Turns,
+    intake: Intake,
+    burst: Burst,
     acks_due: Vec<Route>,
 
     caps: Caps,
@@ -234,12 +240,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 running,
                 uses,
                 lacks_files: false,
+                is_coalescing: false,
             },
             channels: FxHashMap::default(),
             summaries: Default::default(),
             forgotten: PeerMap::default(),
             ready: Vec::new(),
             turns: Turns::default(),
+            intake: Intake::default(),
+            burst: Burst::default(),
             acks_due: Vec::new(),
             caps,
             counts: ConnectionCounts::default(),
@@ -262,7 +271,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Sends a frame, after all earlier ones on its channel, and keeps it until it is acknowledged.
     #[inline]
     pub fn send(&mut self, route: Route, header: &Header, payload: Span) {
-        self.send_from(route, header, payload, None);
+        if !self.try_coalesce(route, header, payload) {
+            self.send_from(route, header, payload, None);
+        }
+        self.burst.note_sent(&self.cx.clock);
     }
 
     /// Sends a frame. Returns whether `source` is kept in place of a copy.
@@ -337,10 +349,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// [`next_arrival`](Self::next_arrival) until there is none.
     #[inline]
     pub fn gather(&mut self) {
+        self.end_burst();
         if !self.acks_due.is_empty() {
             self.send_acks();
         }
         self.turns.renew_budgets();
+        self.intake.begin_pass(!self.cx.inbox.is_empty());
         let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll(&mut ready);
         for token in ready.drain(..) {
@@ -378,7 +392,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn next_arrival(&mut self) -> Option<Arrival> {
         // Every pass over shared memory ends here.
-        if !self.has_arrivals() && self.turns.is_empty() { None } else { self.serve_until_arrival() }
+        if self.intake.is_cut_short || !self.has_arrivals() && self.turns.is_empty() {
+            None
+        } else {
+            self.serve_until_arrival()
+        }
     }
 
     #[inline]
@@ -389,7 +407,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn serve_until_arrival(&mut self) -> Option<Arrival> {
         loop {
             match self.cx.inbox.pop_front() {
-                Some(Arrival::Frame(route, record)) => return Some(self.cx.posted.complete(route, record)),
+                Some(Arrival::Frame(route, record)) => {
+                    self.intake.note_frame();
+                    return Some(self.cx.posted.complete(route, record));
+                }
                 Some(arrival) => return Some(arrival),
                 None => {}
             }
@@ -404,7 +425,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// How soon there will be something to do that neither the link's descriptors nor the alarm announce.
     pub fn next_due(&self) -> Option<Duration> {
-        if !self.has_arrivals() && self.acks_due.is_empty() {
+        if !self.has_arrivals() && self.acks_due.is_empty() && !self.burst.is_coalescing() {
             self.cx.link.next_due()
         } else {
             Some(Duration::ZERO)

@@ -180,7 +180,10 @@ impl<S> Channel<S> {
             self.watchdog.restart();
         }
         self.mark_used(&mut cx.uses);
-        let Some(open) = self.connection.as_mut().filter(|open| !open.has_unwritten_frames(&self.outbox))
+        let Some(open) = self
+            .connection
+            .as_mut()
+            .filter(|open| !cx.is_coalescing && !open.has_unwritten_frames(&self.outbox))
         else {
             self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
             return false;

@@ -116,14 +116,20 @@ impl Transport<Region> for TcpNetwork {
         self.channels.forget(process);
     }
 
-    /// One system call finds all that there is, whatever the sources.
-    fn gather(&mut self, _sources: Sources) {
-        self.channels.gather();
+    /// One system call finds all that there is.
+    fn gather(&mut self, sources: Sources) {
+        if sources == Sources::All || !self.channels.resume_pass() {
+            self.channels.gather();
+        }
     }
 
     /// Payloads are not aligned.
     fn next_event(&mut self) -> Option<Event<Region>> {
         self.channels.next_arrival().map(Event::from)
+    }
+
+    fn cut_pass_short(&mut self) {
+        self.channels.cut_pass_short();
     }
 
     fn limit_bulk(&mut self, bytes: usize) {

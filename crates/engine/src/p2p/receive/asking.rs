@@ -1,4 +1,7 @@
 //! Asking senders for the messages that they hold for lack of credit. Such a sender is a *holder*.
+//!
+//! A holder whose messages have all been received gets its credit back, and goes on unasked. So only a holder that is
+//! *stuck* is asked: one that has had unexpected messages here. An answer costs a rendezvous, even for a short message.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +10,7 @@ use shoal_plan::Rank;
 use super::rank_set::{locate, lowest};
 use super::{Incoming, Pattern};
 use crate::comm::peer_table::PeerTable;
+use crate::limits::ENVELOPE_BYTES;
 use crate::wire::FromReceiver;
 use crate::worker::Worker;
 use crate::{Fabric, Tag};
@@ -55,11 +59,32 @@ impl<M: Clone> Incoming<M> {
         self.settle(worker, peer_table, source, earlier_turn);
         if !holding {
             self.holders.remove(source);
+            self.stuck.remove(source);
             self.asks.remove(source, [None, Some(Tag::MAX)]);
         } else if self.holders.insert(source) {
             self.raise_allowance(worker, peer_table, source);
             // Its credit may have been deferred.
             self.free_credit(worker, peer_table, source, 0);
+            if self.may_lack_credit(source) {
+                self.note_stuck(worker, peer_table, source);
+            }
+        }
+    }
+
+    /// Whether the credit that `holder` gets unasked may be too little for its next message. Up to half of an
+    /// allowance may be owed, and a message takes an envelope or at most the other half.
+    fn may_lack_credit(&self, holder: Rank) -> bool {
+        self.first_bytes < 2 * ENVELOPE_BYTES || self.unexpected.all_from(holder).next().is_some()
+    }
+
+    /// Asks a holder that has become stuck for all that the posted receives want.
+    pub(super) fn note_stuck<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        if self.stuck.insert(source) {
             let waiting = self.posted.iter().filter(|posted| posted.pattern.admits(source));
             for tag in waiting.map(|posted| posted.pattern.tag).collect::<Vec<_>>() {
                 self.ask(worker, peer_table, source, tag);
@@ -75,7 +100,7 @@ impl<M: Clone> Incoming<M> {
         pattern: Pattern,
     ) {
         match pattern.source {
-            _ if self.holders.is_empty() => {}
+            _ if self.stuck.is_empty() => {}
             Some(source) => self.ask(worker, peer_table, source, pattern.tag),
             None => self.ask_all(worker, peer_table, pattern.tag),
         }
@@ -88,12 +113,18 @@ impl<M: Clone> Incoming<M> {
         to: Rank,
         tag: Option<Tag>,
     ) {
-        if self.holders.contains(to) && self.asks.insert(to, tag) {
+        if !self.stuck.contains(to) {
+            return;
+        }
+        // Becoming stuck again takes a look at every posted receive.
+        if self.posted.is_short() && !self.may_lack_credit(to) {
+            self.stuck.remove(to);
+        } else if self.asks.insert(to, tag) {
             self.window.tell(worker, peer_table, to, FromReceiver::Ask { tag });
         }
     }
 
-    /// Asks every holder for `tag`. If the credit window fills, the rest are left to the next probe, or to
+    /// Asks every stuck holder for `tag`. If the credit window fills, the rest are left to the next probe, or to
     /// [`resume_asking`](Self::resume_asking).
     fn ask_all<F: Fabric<Region = M>>(
         &mut self,
@@ -118,7 +149,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     fn first_unasked(&self, from: Rank, tag: Option<Tag>) -> Option<Rank> {
-        self.holders
+        self.stuck
             .words_from(from)
             .find_map(|(place, word)| lowest(place, word & !self.asks.word(place, tag)))
     }

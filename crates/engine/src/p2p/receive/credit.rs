@@ -9,7 +9,7 @@ use super::{Incoming, Pattern};
 use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{
-    DEFERRED_BYTES, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
 use crate::wire::FromReceiver;
 use crate::worker::Worker;
@@ -24,12 +24,29 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
         bytes: usize,
     ) {
+        self.free_credit_lazily(false, worker, peer_table, source, bytes);
+    }
+
+    /// Credit is returned once a quarter of the allowance is owed, or over half if the receiver `is_lazy`. One for which
+    /// many senders wait always is, since it is their bottleneck.
+    #[inline(always)]
+    pub(super) fn free_credit_lazily<F: Fabric<Region = M>>(
+        &mut self,
+        is_lazy: bool,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+        bytes: usize,
+    ) {
+        let is_lazy = is_lazy || self.holders.len() >= MANY_HOLDERS;
         let (first_bytes, inbox) = (self.first_bytes, self.inbox(source));
         let bytes = bytes as u32;
         let repaid_bytes = bytes.min(inbox.recalled_bytes);
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
-        let is_due = inbox.owed_bytes as usize >= (first_bytes + inbox.raise_bytes as usize) / 4;
+        let allowance_bytes = first_bytes + inbox.raise_bytes as usize;
+        let is_due =
+            inbox.owed_bytes as usize >= if is_lazy { allowance_bytes / 2 + 1 } else { allowance_bytes / 4 };
         if is_due && !self.may_defer(source) {
             if self.window.has_room(worker, peer_table) {
                 self.pay(worker, peer_table, source);
@@ -38,6 +55,15 @@ impl<M: Clone> Incoming<M> {
             }
         }
         self.reserve_bytes += repaid_bytes as usize;
+    }
+
+    /// Hands over the credit that `source` is owed, for a message to it to carry.
+    pub fn take_owed_credit(&mut self, source: Rank) -> usize {
+        if self.inboxes.get(source).owed_bytes == 0 {
+            return 0;
+        }
+        self.unpaid.remove(source);
+        std::mem::take(&mut self.inbox(source).owed_bytes) as usize
     }
 
     pub(super) fn resume_paying<F: Fabric<Region = M>>(
@@ -69,9 +95,7 @@ impl<M: Clone> Incoming<M> {
         peer_table: &mut PeerTable,
         source: Rank,
     ) {
-        let bytes = std::mem::take(&mut self.inbox(source).owed_bytes) as usize;
-        let allowance_bytes = self.allowance_bytes(source);
-        self.unpaid.remove(source);
+        let (bytes, allowance_bytes) = (self.take_owed_credit(source), self.allowance_bytes(source));
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 

@@ -9,14 +9,9 @@ use crate::worker::Worker;
 use crate::{Fabric, Outcome, Request};
 
 impl<M: Clone> Incoming<M> {
-    /// Cancels a receive, unless it has been matched. Faster if its `pattern` is given.
-    pub fn cancel<F: Fabric<Region = M>>(
-        &mut self,
-        worker: &mut Worker<F>,
-        request: Request,
-        pattern: Option<Pattern>,
-    ) {
-        if self.posted.withdraw(request, pattern) {
+    /// Cancels a receive, unless it has been matched.
+    pub fn cancel<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, request: Request) {
+        if self.posted.withdraw(request) {
             worker.requests.complete(request, Ok(Outcome::Cancelled));
         }
     }
@@ -51,6 +46,7 @@ impl<M: Clone> Incoming<M> {
     ) {
         self.fail_posted(worker, peer_table, failure, |_, pattern| pattern.source == Some(source));
         self.holders.remove(source);
+        self.stuck.remove(source);
         self.retracted.retain(|key| key.0 != source);
         let mut gap = self.turn(source);
         if let Some(mut transfers) = self.transfers.remove(&source) {

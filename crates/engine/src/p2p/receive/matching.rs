@@ -3,7 +3,6 @@
 use shoal_plan::Rank;
 
 use super::unexpected_queue::Key;
-use super::unexpected_store::Unexpected;
 use super::{Incoming, Pattern, Posted};
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{FETCH_BYTES, TRADE_RECEIVES, WILDCARD_BURST};
@@ -38,17 +37,16 @@ impl<M: Clone> Incoming<M> {
             return None;
         }
         let start = (pattern.source.unwrap_or(self.favourite.0), 0);
-        let mut onwards = self.unexpected.range(start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX));
         let is_free = |number: u64, envelope: &Envelope| {
             number < self.turn(envelope.source)
                 || pattern.tag.is_some() && self.posted.find(envelope).is_none()
         };
-        let takes = |(key, unexpected): (Key, &Unexpected<M>)| {
-            let envelope = unexpected.envelope(key.0);
-            (pattern.matches(&envelope) && is_free(key.1, &envelope) && !self.is_barred(key)).then_some(key)
+        let takes = |key: Key, envelope: &Envelope| {
+            pattern.matches(envelope) && is_free(key.1, envelope) && !self.is_barred(key)
         };
-        let before = || self.unexpected.range((0, 0)..=start).find_map(takes);
-        onwards.find_map(takes).or_else(|| pattern.source.is_none().then(before)?)
+        let before = || self.unexpected.find((0, 0)..=start, pattern.tag, takes);
+        let onwards = start..=(pattern.source.unwrap_or(Rank::MAX), u64::MAX);
+        self.unexpected.find(onwards, pattern.tag, takes).or_else(|| pattern.source.is_none().then(before)?)
     }
 
     /// Copies a message from this rank to itself straight into its receive, as a periodic halo that is one rank wide

@@ -29,7 +29,7 @@ use super::rendezvous::{Transfer, Transfers};
 use super::{
     Buffer, BufferGuard, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part,
 };
-use crate::comm::peer_table::PeerTable;
+use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, UNEXPECTED_BYTES,
 };
@@ -105,6 +105,8 @@ pub(crate) struct Incoming<M> {
     next_exposed: FxHashMap<Rank, (ExposedBuffer, Option<BufferGuard>)>,
     /// The senders that hold messages.
     holders: RankSet,
+    /// The holders whose credit may be tied up here, so that they have to be asked.
+    stuck: RankSet,
     asks: Asks,
     window: CreditWindow,
     /// What waits for the credit window: senders whose credit is due, and whether a wildcard has holders yet to ask.
@@ -137,6 +139,7 @@ impl<M: Clone> Incoming<M> {
             no_transfers: Transfers::new(),
             next_exposed,
             holders,
+            stuck: RankSet::default(),
             asks,
             window,
             unpaid,
@@ -197,11 +200,10 @@ impl<M: Clone> Incoming<M> {
         peer_table: &mut PeerTable,
         source: Rank,
         frame: FromSender,
-        payload: At<M>,
-        bytes: usize,
+        Payload { at: payload, bytes, checksum }: Payload<M>,
     ) {
         match frame {
-            FromSender::Eager { number, tag } => {
+            FromSender::Eager { number, tag, credit_bytes } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
                 let inbox = self.inboxes.entry(source);
                 // Most messages come in order to a posted receive, and need no record.
@@ -215,7 +217,8 @@ impl<M: Clone> Incoming<M> {
                     worker.copy(payload, At(&buffer.memory, 0), bytes);
                     worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
                     self.posted.remove(place);
-                    return self.free_credit(worker, peer_table, source, cost_bytes);
+                    // A sender that returns credit gets messages from this rank, on which its own can ride.
+                    return self.free_credit_lazily(credit_bytes > 0, worker, peer_table, source, cost_bytes);
                 }
                 self.arrive(
                     worker,
@@ -268,7 +271,12 @@ impl<M: Clone> Incoming<M> {
                 self.note_backlog(worker, peer_table, source, holding, turn)
             }
             FromSender::Fragment { number, offset, guard } => self.with_transfers(source, |transfers| {
-                transfers.store(worker, peer_table, (number, offset, guard), payload, bytes)
+                transfers.store(
+                    worker,
+                    peer_table,
+                    (number, offset, guard),
+                    Payload { at: payload, bytes, checksum },
+                )
             }),
         }
     }
@@ -294,6 +302,9 @@ impl<M: Clone> Incoming<M> {
         self.posted.file_unmatched();
         worker.has_unexpected_message = true;
         self.unexpected.put(worker, arrival);
+        if self.holders.contains(source) {
+            self.note_stuck(worker, peer_table, source);
+        }
         if !in_order {
             self.settle(worker, peer_table, source, turn);
         }
@@ -348,16 +359,22 @@ impl<M: Clone> Incoming<M> {
                 }
             }
             Data::Begun(head) => {
-                peer_table.tell(worker, source, Frame::Receiver(FromReceiver::Cts { number, bytes }));
+                peer_table.tell(
+                    worker,
+                    source,
+                    Frame::Receiver(FromReceiver::Cts { number, offset: 0, bytes }),
+                );
                 transfer.stored_bytes = HEAD_BYTES.min(bytes);
                 match head {
                     Some(head) => transfer.store_head(worker, head),
                     None => transfer.awaits_head = true,
                 }
             }
-            Data::AtSender(_) => {
-                peer_table.tell(worker, source, Frame::Receiver(FromReceiver::Cts { number, bytes }))
-            }
+            Data::AtSender(_) => peer_table.tell(
+                worker,
+                source,
+                Frame::Receiver(FromReceiver::Cts { number, offset: 0, bytes }),
+            ),
         }
         self.with_transfers(
             source,
@@ -465,6 +482,6 @@ impl<M: Clone> Incoming<M> {
     }
 
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
-        self.posted.iter().find(|posted| posted.request == request).map(|posted| posted.pattern)
+        self.posted.pattern_of(request)
     }
 }

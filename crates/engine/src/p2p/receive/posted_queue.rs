@@ -24,6 +24,8 @@ pub(super) struct PostedQueue<M> {
     line: VecDeque<Posted<M>>,
     /// The filed receives, by pattern. No list is empty.
     filed: FxHashMap<Pattern, VecDeque<Posted<M>>>,
+    /// The patterns of the filed receives, by the serial numbers of their requests.
+    filed_patterns: FxHashMap<u64, Pattern>,
     /// Whether a pattern with a wildcard has been filed since `filed` was last empty.
     has_filed_wildcards: bool,
 }
@@ -42,13 +44,22 @@ fn index_in<M>(list: &VecDeque<Posted<M>>, request: Request) -> Option<usize> {
 
 impl<M> Default for PostedQueue<M> {
     fn default() -> Self {
-        Self { line: VecDeque::new(), filed: FxHashMap::default(), has_filed_wildcards: false }
+        Self {
+            line: VecDeque::new(),
+            filed: FxHashMap::default(),
+            filed_patterns: FxHashMap::default(),
+            has_filed_wildcards: false,
+        }
     }
 }
 
 impl<M> PostedQueue<M> {
     pub fn is_empty(&self) -> bool {
         self.line.is_empty() && self.filed.is_empty()
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.line.len() <= SKIPPED_RECEIVES && self.filed.is_empty()
     }
 
     /// In no particular order.
@@ -126,7 +137,9 @@ impl<M> PostedQueue<M> {
         if list.get().is_empty() {
             list.remove();
         }
-        removed
+        let removed = removed?;
+        self.filed_patterns.remove(&removed.request.serial);
+        Some(removed)
     }
 
     /// Takes note that a message has matched no receive.
@@ -142,6 +155,7 @@ impl<M> PostedQueue<M> {
         self.has_filed_wildcards &= !self.filed.is_empty();
         for posted in self.line.drain(..skipped) {
             self.has_filed_wildcards |= posted.pattern.source.is_none() || posted.pattern.tag.is_none();
+            self.filed_patterns.insert(posted.request.serial, posted.pattern);
             self.filed.entry(posted.pattern).or_insert_with(|| VecDeque::with_capacity(1)).push_back(posted);
         }
     }
@@ -163,23 +177,30 @@ impl<M> PostedQueue<M> {
         lists.any(|list| index_in(list, request).is_some())
     }
 
-    /// Removes the receive of a request. False if it is not here. Without its `pattern`, every filed list may be
-    /// searched.
-    pub fn withdraw(&mut self, request: Request, pattern: Option<Pattern>) -> bool {
+    /// The pattern of a request's receive, if that is here.
+    pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
+        let in_line = index_in(&self.line, request).map(|index| self.line[index].pattern);
+        in_line.or_else(|| self.filed_patterns.get(&request.serial).copied())
+    }
+
+    /// Removes the receive of a request. False if it is not here.
+    pub fn withdraw(&mut self, request: Request) -> bool {
         if let Some(index) = index_in(&self.line, request) {
             return self.line.remove(index).is_some();
         }
-        let look = |(&pattern, list)| Some((pattern, index_in(list, request)?));
-        let found = match pattern {
-            Some(pattern) => self.filed.get_key_value(&pattern).and_then(look),
-            None => self.filed.iter().find_map(look),
-        };
-        found.and_then(|(pattern, index)| self.remove_filed(pattern, index)).is_some()
+        let Some(&pattern) = self.filed_patterns.get(&request.serial) else { return false };
+        index_in(&self.filed[&pattern], request).and_then(|index| self.remove_filed(pattern, index)).is_some()
     }
 
     pub fn retain(&mut self, mut keeps: impl FnMut(&Posted<M>) -> bool) {
         self.filed.retain(|_, list| {
-            list.retain(&mut keeps);
+            list.retain(|posted| {
+                let is_kept = keeps(posted);
+                if !is_kept {
+                    self.filed_patterns.remove(&posted.request.serial);
+                }
+                is_kept
+            });
             !list.is_empty()
         });
         self.line.retain(keeps);
@@ -215,8 +236,9 @@ mod tests {
             } else if below(20) == 0 && !plain.is_empty() {
                 let (request, pattern) = plain.remove(below(plain.len()));
                 assert!(queue.has(request, pattern));
-                assert!(queue.withdraw(request, (step % 2 == 0).then_some(pattern)));
-                assert!(!queue.withdraw(request, None));
+                assert_eq!(queue.pattern_of(request), Some(pattern));
+                assert!(queue.withdraw(request));
+                assert!(!queue.withdraw(request));
                 assert!(!queue.has(request, pattern));
             } else {
                 let envelope = Envelope { source, tag, bytes: 0 };

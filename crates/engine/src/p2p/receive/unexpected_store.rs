@@ -1,15 +1,16 @@
 //! The entries of the [unexpected queue](super::unexpected_queue) and their data. Every member may have messages here,
 //! so the commonest kinds take few bytes.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use shoal_plan::Rank;
 
 use super::unexpected_queue::{Key, UnexpectedQueue};
 use super::{Arrival, Data};
-use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, TIDIED_HOLES};
-use crate::p2p::{Buffer, Envelope, eager_cost_bytes};
+use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES};
+use crate::p2p::{Buffer, Envelope, Tag, eager_cost_bytes, matched_part};
 use crate::worker::Worker;
 use crate::{At, Fabric};
 
@@ -39,6 +40,10 @@ impl<M> Unexpected<M> {
         }
     }
 
+    fn tagged(&self, key: Key) -> (Tag, Key) {
+        (matched_part(self.envelope(key.0).tag), key)
+    }
+
     pub fn is_whole(&self) -> bool {
         match self {
             Self::Tiny { .. } => true,
@@ -50,6 +55,8 @@ impl<M> Unexpected<M> {
 
 pub(super) struct UnexpectedStore<M> {
     messages: UnexpectedQueue<Unexpected<M>>,
+    /// The same messages by tag. It is made when a search has passed over many, and dropped when few are left.
+    by_tag: OnceCell<BTreeSet<(Tag, Key)>>,
     /// Messages that a probe has claimed, which no search finds.
     aside: BTreeMap<Key, Unexpected<M>>,
     /// One for each of [`CELL_BYTES`].
@@ -63,6 +70,7 @@ impl<M> Default for UnexpectedStore<M> {
         let pool = |cell_bytes| CellPool { cell_bytes, chunks: Vec::new(), cells: 0, free_cells: Vec::new() };
         Self {
             messages: UnexpectedQueue::default(),
+            by_tag: OnceCell::new(),
             aside: BTreeMap::new(),
             pools: CELL_BYTES.map(pool),
             tidied_holes: 0,
@@ -89,6 +97,38 @@ impl<M: Clone> UnexpectedStore<M> {
 
     pub fn range(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &Unexpected<M>)> {
         self.messages.range(keys)
+    }
+
+    /// The first message among `keys` that has `tag`, if one is given, and that `takes` accepts.
+    #[inline]
+    pub fn find(
+        &self,
+        keys: RangeInclusive<Key>,
+        tag: Option<Tag>,
+        takes: impl Fn(Key, &Envelope) -> bool,
+    ) -> Option<Key> {
+        // The memory of a flood in a large communicator leaves no room for an index.
+        let indexed_tag = tag.filter(|_| self.messages.holes() == 0);
+        for (skipped, (key, unexpected)) in self.range(keys.clone()).enumerate() {
+            if takes(key, &unexpected.envelope(key.0)) {
+                return Some(key);
+            }
+            if let Some(tag) =
+                indexed_tag.filter(|_| skipped == SKIPPED_MESSAGES || self.by_tag.get().is_some())
+            {
+                let tagged = self.index().range((tag, key)..=(tag, *keys.end()));
+                return tagged.map(|&(_, key)| key).find(|&key| takes(key, &self.envelope(key)));
+            }
+        }
+        None
+    }
+
+    fn index(&self) -> &BTreeSet<(Tag, Key)> {
+        self.by_tag.get_or_init(|| {
+            self.range((0, 0)..=(Rank::MAX, u64::MAX))
+                .map(|(key, unexpected)| unexpected.tagged(key))
+                .collect()
+        })
     }
 
     /// A sender's messages, with those that are set aside.
@@ -125,6 +165,12 @@ impl<M: Clone> UnexpectedStore<M> {
             (Data::AtSender(exposed_buffer), _) => other(Data::AtSender(exposed_buffer)),
             (Data::Begun(head), _) => other(Data::Begun(head.map(|head| worker.keep(head, HEAD_BYTES)))),
         };
+        if let Some(by_tag) = self.by_tag.get_mut() {
+            by_tag.insert(unexpected.tagged((source, number)));
+            if self.messages.holes() > 0 {
+                self.by_tag.take();
+            }
+        }
         self.messages.insert((source, number), unexpected);
         self.tidy_if_due(worker);
     }
@@ -155,7 +201,15 @@ impl<M: Clone> UnexpectedStore<M> {
 
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
     pub fn take(&mut self, key: Key) -> Unexpected<M> {
-        self.messages.remove(key).or_else(|| self.aside.remove(&key)).expect("it has just been found")
+        let unexpected =
+            self.messages.remove(key).or_else(|| self.aside.remove(&key)).expect("it has just been found");
+        if let Some(by_tag) = self.by_tag.get_mut() {
+            by_tag.remove(&unexpected.tagged(key));
+            if by_tag.len() < SKIPPED_MESSAGES / 2 {
+                self.by_tag.take();
+            }
+        }
+        unexpected
     }
 
     /// Where a tiny message's cell is.

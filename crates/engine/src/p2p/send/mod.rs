@@ -8,14 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_plan::{Lane, Rank};
 
+use super::rendezvous::fragment_bytes;
 use super::{
     Buffer, BufferGuard, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, guard_of, matched_part,
 };
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::Failure;
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, NEAR_FRAGMENT_BYTES,
-    SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, TRADE_ABSTENTIONS,
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LINGERING_SENDS,
+    NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
 };
 use crate::request::Requests;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -102,6 +103,12 @@ impl<M: Clone> Message<M> {
     }
 }
 
+/// Whether the link or this rank would idle while a CTS is on its way. If neither would, a head only costs frames and copies.
+fn would_idle<F: Fabric>(worker: &Worker<F>) -> bool {
+    let machine = &worker.config.machine;
+    worker.requests.pending <= 2 || machine.link_bytes_per_ms < SLOW_LINK_BYTES_PER_MS
+}
+
 /// A sender's state for one receiver: its credit, and its unfinished messages. A message is `held` while it lacks
 /// credit, `announced` after its RTS, and `cleared` after its CTS.
 struct Outbox<M> {
@@ -116,7 +123,7 @@ struct Outbox<M> {
     announced: BTreeMap<u64, Message<M>>,
     /// The number of the last message that was [traded](trade).
     last_traded: Option<u64>,
-    /// Messages that have had their CTS, with what remains to be sent of each.
+    /// Messages that have had their CTS, with what remains to be sent of each. Those that linger come first, with nothing.
     cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
 
@@ -168,6 +175,7 @@ impl<M: Clone> Outbox<M> {
         }
         if bytes > HEAD_BYTES
             && message.is_remote
+            && would_idle(worker)
             && self.can_send_head(peer_table.frame_bytes(worker, self.to))
         {
             self.rts_with_head(worker, peer_table, message);
@@ -205,12 +213,14 @@ impl<M: Clone> Outbox<M> {
         number: u64,
         tag: Tag,
         data: &Buffer<M>,
+        owed_credit: impl FnOnce(&Worker<F>, &PeerTable) -> usize,
     ) -> bool {
         let Some(left_bytes) = self.credit_bytes.checked_sub(eager_cost_bytes(data.bytes)) else {
             return false;
         };
         self.credit_bytes = left_bytes;
-        let frame = Frame::Sender(FromSender::Eager { number, tag });
+        let frame =
+            Frame::Sender(FromSender::Eager { number, tag, credit_bytes: owed_credit(worker, peer_table) });
         peer_table.send(worker, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
         true
     }
@@ -223,10 +233,12 @@ impl<M: Clone> Outbox<M> {
         peer_table: &mut PeerTable,
         &Message { number, tag, ref data, guard, .. }: &Message<M>,
     ) -> bool {
-        let Some(guard) = guard else { return self.send_whole(worker, peer_table, number, tag, data) };
+        let Some(guard) = guard else {
+            return self.send_whole(worker, peer_table, number, tag, data, |_, _| 0);
+        };
         let copy = worker.keep(At(&data.memory, 0), data.bytes);
         let has_left = guard_of(&mut worker.fabric, &copy) == guard
-            && self.send_whole(worker, peer_table, number, tag, &copy);
+            && self.send_whole(worker, peer_table, number, tag, &copy, |_, _| 0);
         worker.recycle(copy);
         has_left
     }
@@ -395,13 +407,13 @@ impl<M: Clone> Outbox<M> {
 
     /// Sends one fragment of the first message that has had its CTS, if the link has room.
     fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
-        let Some((message, rest)) = self.cleared.front_mut() else { return false };
+        let Some((message, rest)) = self.cleared.iter_mut().find(|(_, rest)| rest.start < rest.end) else {
+            return false;
+        };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
         }
-        let is_far = worker.is_remote(peer_table.group.process(self.to));
-        let fragment_bytes = if is_far { FRAGMENT_BYTES } else { NEAR_FRAGMENT_BYTES };
-        let bytes = rest.len().min(fragment_bytes).min(peer_table.frame_bytes(worker, self.to));
+        let bytes = rest.len().min(fragment_bytes(worker, peer_table, self.to));
         let frame = Frame::Sender(FromSender::Fragment {
             number: message.number,
             offset: rest.start,
@@ -416,12 +428,21 @@ impl<M: Clone> Outbox<M> {
             Payload { at: fragment, bytes, checksum: None },
         );
         rest.start += bytes;
-        if rest.start == rest.end
-            && let Some((message, _)) = self.cleared.pop_front()
-        {
+        true
+    }
+
+    /// Ends the sends whose fragments have all left, except for the latest long ones if those `may_linger`.
+    fn end_streamed<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, may_linger: bool) -> bool {
+        let before = self.cleared.len();
+        while let Some((message, rest)) = self.cleared.front().filter(|(_, rest)| rest.is_empty()) {
+            let is_among_latest = self.cleared.get(LINGERING_SENDS).is_none_or(|(_, rest)| !rest.is_empty());
+            if may_linger && message.is_remote && rest.end > FAR_EAGER_BYTES && is_among_latest {
+                break;
+            }
+            let (message, _) = self.cleared.pop_front().expect("it is there");
             message.end(worker, Ok(Outcome::Done));
         }
-        true
+        self.cleared.len() < before
     }
 }
 
@@ -439,7 +460,8 @@ impl<M: Clone> Outgoing<M> {
         Self { outboxes: FxHashMap::default(), streaming: Vec::new(), abstentions: 0 }
     }
 
-    /// Sends a standard message if it can leave eagerly and at once, and so needs no record.
+    /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it
+    /// carries the `owed_credit`.
     #[inline(always)]
     pub fn try_send<F: Fabric<Region = M>>(
         &mut self,
@@ -448,11 +470,12 @@ impl<M: Clone> Outgoing<M> {
         to: Rank,
         tag: Tag,
         data: &Buffer<M>,
+        owed_credit: impl FnOnce(&Worker<F>, &PeerTable) -> usize,
     ) -> bool {
         let Some(outbox) = self.outboxes.get_mut(&to) else { return false };
         let has_left = outbox.held.is_empty()
             && outbox.travels_whole(worker, peer_table, SendMode::Standard, data.bytes)
-            && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data);
+            && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data, owed_credit);
         outbox.next_number += u64::from(has_left);
         has_left
     }
@@ -481,6 +504,24 @@ impl<M: Clone> Outgoing<M> {
         unsent.map(|message| outbox.hold(worker, peer_table, message)).is_some()
     }
 
+    #[inline(never)]
+    pub fn add_credit<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        from: Rank,
+        bytes: usize,
+    ) {
+        let Some(outbox) = self.outboxes.get_mut(&from) else { return };
+        outbox.credit_bytes = outbox.credit_bytes.saturating_add(bytes);
+        if outbox.credit_bytes > outbox.allowance_bytes {
+            let bytes =
+                std::mem::replace(&mut outbox.credit_bytes, outbox.allowance_bytes) - outbox.allowance_bytes;
+            peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
+        }
+        outbox.release(worker, peer_table);
+    }
+
     pub fn hear<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
@@ -492,13 +533,7 @@ impl<M: Clone> Outgoing<M> {
         match frame {
             FromReceiver::Credit { bytes, allowance_bytes } => {
                 outbox.allowance_bytes = allowance_bytes;
-                outbox.credit_bytes = outbox.credit_bytes.saturating_add(bytes);
-                if outbox.credit_bytes > allowance_bytes {
-                    let bytes =
-                        std::mem::replace(&mut outbox.credit_bytes, allowance_bytes) - allowance_bytes;
-                    peer_table.tell(worker, from, Frame::Sender(FromSender::Refund { bytes }));
-                }
-                outbox.release(worker, peer_table);
+                self.add_credit(worker, peer_table, from, bytes);
             }
             FromReceiver::Ask { tag } => outbox.answer(worker, peer_table, tag),
             // A send that has failed meanwhile was not told that it is cancelled.
@@ -513,16 +548,23 @@ impl<M: Clone> Outgoing<M> {
                 message.complete_with_copy(worker);
                 worker.single_copy.recall(&mut worker.fabric);
             }
-            FromReceiver::Cts { number, bytes } => {
+            FromReceiver::Stored { number } => {
+                if outbox
+                    .cleared
+                    .front()
+                    .is_some_and(|(message, rest)| message.number == number && rest.is_empty())
+                    && let Some((message, _)) = outbox.cleared.pop_front()
+                {
+                    message.end(worker, Ok(Outcome::Done));
+                    self.streaming.retain(|&to| to != from || !outbox.cleared.is_empty());
+                }
+            }
+            FromReceiver::Cts { number, offset, bytes } => {
                 let Some(mut message) = outbox.announced.remove(&number) else { return };
                 message.is_retracted = false;
-                let rest = message.head_bytes..bytes.min(message.data.bytes);
+                let rest = message.head_bytes.max(offset)..bytes.min(message.data.bytes);
                 if rest.is_empty() {
                     return message.end(worker, Ok(Outcome::Done));
-                }
-                // A receiver that cannot read an exposed buffer would have every trade cost a round trip more.
-                if outbox.last_traded == Some(number) {
-                    self.abstentions = TRADE_ABSTENTIONS;
                 }
                 let is_short = message.is_remote && rest.end <= SHORT_RENDEZVOUS_BYTES;
                 // Programs count on one test to finish a matched message to oneself, and then free its buffers.
@@ -570,11 +612,12 @@ impl<M: Clone> Outgoing<M> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
+        may_linger: bool,
     ) -> bool {
         let mut moved = false;
         self.streaming.retain(|to| {
             self.outboxes.get_mut(to).is_some_and(|outbox| {
-                moved |= outbox.stream(worker, peer_table);
+                moved |= outbox.stream(worker, peer_table) | outbox.end_streamed(worker, may_linger);
                 !outbox.cleared.is_empty()
             })
         });

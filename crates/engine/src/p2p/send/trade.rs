@@ -1,6 +1,6 @@
-//! Using single copy for a message that could have been eager, to a rank of this node that is about to send one back.
+//! A short message that does not fit a ring's frame, to a rank of this node that is about to send one back.
 //!
-//! In such a *trade*, as in a halo exchange, both cores are at work, so two copies cannot overlap and one is faster.
+//! In such a *trade*, as in a halo exchange, the receive is near, and so the message is exposed without being copied first.
 //! But a standard send of this size must not wait for its receive. So one that stalls is buffered after all, and then
 //! the guess was wrong, and the communicator abstains for long enough to make up for the wait.
 
@@ -17,8 +17,9 @@ use crate::{At, Buffer, Fabric, Request, SendMode, Tag};
 impl<M: Clone> Outgoing<M> {
     /// Whether a message of this size may be traded. If only an abstention rules it out, that abstention is used up.
     #[inline(always)]
-    pub fn may_trade(&mut self, bytes: usize) -> bool {
+    pub fn may_trade(&mut self, bytes: usize, frame_bytes: impl FnOnce() -> usize) -> bool {
         (TRADED_BYTES..=EAGER_BYTES).contains(&bytes)
+            && bytes > frame_bytes()
             && self.abstentions.checked_sub(1).inspect(|&left| self.abstentions = left).is_none()
     }
 

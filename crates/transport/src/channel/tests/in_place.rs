@@ -44,6 +44,25 @@ fn a_payload_is_read_straight_into_its_posted_buffer_and_outlives_a_cancel_half_
     assert!(job.world().written_bytes < written_bytes + BYTES, "the frame was sent again");
 }
 
+/// As when a program gives two receives one buffer.
+#[test]
+fn a_write_to_a_posted_buffer_is_not_taken_for_damage() {
+    let mut job = Job::connected_pair(0);
+    job.world().weather = Weather { packet_time: ms(1), packet_bytes: 5000, ..Weather::FINE };
+    job.members[1].post(BACK);
+    job.send_in(0, 0, FORTH, BYTES);
+    job.run_for(ms(10));
+    job.members[1].posted[&BACK].1.write(0, &[POISON; 100]);
+    job.members[1].mode = Mode::Stopped;
+    let arrival = (0..100).find_map(|_| {
+        job.run_for(ms(1));
+        job.members[1].channels.gather();
+        job.members[1].channels.next_arrival()
+    });
+    assert!(matches!(arrival, Some(Arrival::Received(..))));
+    assert_eq!(job.members[1].posted[&BACK].1.to_vec(0, 100), [POISON; 100], "the frame was sent again");
+}
+
 #[test]
 fn every_send_completes_once_and_no_returned_buffer_is_used_through_resets_damage_and_cancels() {
     const SIZE: usize = 3;

@@ -2,6 +2,7 @@
 
 mod alarms;
 mod crowded_cores;
+mod floods;
 mod full_links;
 mod in_place;
 mod repairs;
