@@ -71,6 +71,7 @@ define install_tree
 	@$(call put,crates/mpi/wrapper,"$(1)/bin/mpicc")
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
 	@$(call put,build/mpi.h,"$(1)/include/mpi.h")
+	@$(call put,crates/mpi/mpi-ext.h,"$(1)/include/mpi-ext.h")
 	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done

@@ -30,6 +30,7 @@ mod objects;
 mod one_sided;
 mod partial;
 mod parting;
+mod recovery;
 mod reductions;
 mod replay;
 mod report;

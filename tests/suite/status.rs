@@ -152,6 +152,14 @@ fn a_dead_rank_that_nobody_waits_for_is_mentioned() {
 }
 
 #[test]
+fn so_is_a_dead_node() {
+    let job = Program::test("recovery").job("shrink_and_step").layout("3x2");
+    let job = job.options("--fault kill:node=1@200ms").start("stepping");
+    let screen = shows(&job, &[], &["ranks 2-3 (node1) are gone"]);
+    assert!(screen.starts_with("RUNNING, but ranks 2-3") || screen.starts_with("STRAGGLER"));
+}
+
+#[test]
 fn idle_spares_are_not_blamed_for_a_deadlock() {
     let job =
         Program::test("troubles").job("deadlocked").layout("3x2").options("--spares 2").start("troubled");

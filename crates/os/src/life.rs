@@ -2,29 +2,32 @@
 //!
 //! One thread owns the word, and the kernel marks it when that thread goes, by a crash, an exit or an `exec`. So unlike
 //! a socket it is not kept alive by a forked child, and unlike a pid it cannot be reused or lie in another namespace.
+//!
+//! The list by which the kernel finds the word lies in the shared memory too. The private memory of a process that is
+//! killed for want of memory may be reaped before its threads end.
 
 use std::ffi::c_void;
 use std::ptr;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
-/// The kernel's `robust_list_head`, followed by the list's one entry.
-#[repr(C)]
-struct RobustList {
-    first: *const c_void,
-    /// From an entry to its word.
-    futex_offset: isize,
-    pending: *const c_void,
-    /// It points back to the head.
-    entry: *const c_void,
-}
+use crate::Region;
 
-/// Runs `body`. Once that returns, or the thread ends in any other way, `word` [has ended](has_ended).
+// Offsets from the word: the kernel's `robust_list_head`. The list is empty, and the word is its pending operation.
+
+const LIST: usize = 8;
+const FUTEX_OFFSET: usize = 16;
+const PENDING: usize = 24;
+
+/// The size of a *life*: the word and its list.
+pub const BYTES: usize = 32;
+
+/// Runs `body`. Once that returns, or the thread ends in any other way, `life` [has ended](has_ended).
 ///
 /// The thread must not use robust pthread mutexes meanwhile, since the kernel would not release them. Where it has no
 /// robust futexes, a crash leaves the word as it was.
-pub fn hold<T>(word: &AtomicU32, body: impl FnOnce() -> T) -> T {
-    const HEAD_BYTES: usize = std::mem::offset_of!(RobustList, entry);
+pub fn hold<T>(life: &Region, body: impl FnOnce() -> T) -> T {
+    const HEAD_BYTES: usize = BYTES - LIST;
 
     struct Release<'a> {
         word: &'a AtomicU32,
@@ -40,16 +43,15 @@ pub fn hold<T>(word: &AtomicU32, body: impl FnOnce() -> T) -> T {
     }
 
     let (mut former_list, mut former_bytes) = (ptr::null::<c_void>(), 0usize);
-    let mut list =
-        RobustList { first: ptr::null(), futex_offset: 0, pending: ptr::null(), entry: ptr::null() };
-    list.first = (&raw const list.entry).cast();
-    list.entry = (&raw const list).cast();
-    list.futex_offset = word.as_ptr().expose_provenance().wrapping_sub(list.first.addr()) as isize;
+    let (word, list) = (life.futex(0), life.word(LIST).as_ptr());
+    life.word(LIST).store(list.expose_provenance() as u64, SeqCst);
+    life.word(FUTEX_OFFSET).store(0, SeqCst);
+    life.word(PENDING).store(word.as_ptr().expose_provenance() as u64, SeqCst);
     // SAFETY: the first call fills in two variables. After the second the kernel may read `list` and write `word`,
     // until `_release` is dropped, which is before either goes.
     unsafe {
         libc::syscall(libc::SYS_get_robust_list, 0, &raw mut former_list, &raw mut former_bytes);
-        libc::syscall(libc::SYS_set_robust_list, &raw const list, HEAD_BYTES);
+        libc::syscall(libc::SYS_set_robust_list, list, HEAD_BYTES);
     }
     let _release = Release { word, former_list };
     // The kernel marks only a word that names the thread.
@@ -57,7 +59,7 @@ pub fn hold<T>(word: &AtomicU32, body: impl FnOnce() -> T) -> T {
     body()
 }
 
-/// Whether a thread has [held](hold) `word`, and no longer does.
+/// Whether a thread has [held](hold) the life that begins with `word`, and no longer does.
 pub fn has_ended(word: &AtomicU32) -> bool {
     word.load(SeqCst) & libc::FUTEX_OWNER_DIED != 0
 }
@@ -67,10 +69,20 @@ mod tests {
     use super::*;
     use crate::Region;
 
+    /// Reaping leaves only shared memory for the kernel to read.
+    #[test]
+    fn the_kernel_needs_no_private_memory_to_find_the_word() {
+        let (_, life) = Region::system_v(BYTES).unwrap();
+        let (mut list, mut bytes) = (ptr::null_mut::<u64>(), 0usize);
+        // SAFETY: the call fills in two variables.
+        hold(&life, || unsafe { libc::syscall(libc::SYS_get_robust_list, 0, &raw mut list, &raw mut bytes) });
+        assert_eq!(list, life.word(LIST).as_ptr());
+    }
+
     #[test]
     fn a_word_ends_with_its_process_and_not_before() {
-        let (_, memory) = Region::system_v(8).unwrap();
-        let (own, childs) = (memory.futex(0), memory.futex(4));
+        let (_, memory) = Region::system_v(2 * BYTES).unwrap();
+        let (own, childs) = (&memory.slice(0, BYTES), &memory.slice(BYTES, BYTES));
         hold(own, || {
             // SAFETY: the child makes only system calls, and never returns.
             unsafe {
@@ -79,8 +91,8 @@ mod tests {
                     child => assert_eq!(libc::waitpid(child, ptr::null_mut(), 0), child),
                 }
             }
-            assert!(has_ended(childs) && !has_ended(own));
+            assert!(has_ended(childs.futex(0)) && !has_ended(own.futex(0)));
         });
-        assert!(has_ended(own));
+        assert!(has_ended(own.futex(0)));
     }
 }

@@ -66,6 +66,9 @@ pub const HARMLESS_PAUSE: Duration = Duration::from_secs(4);
 /// How long a rank may stay stopped while others wait for it in start-up, or if they end without it.
 pub const STALL: Duration = Duration::from_secs(8);
 
+/// How long spares and the victims of injected faults may outlast a job that has finished. Any call returns within it.
+pub const STRANDED: Duration = Duration::from_secs(30);
+
 /// How long the ranks of a job that is over get to say why, before they are killed.
 pub const LAST_WORDS: Duration = Duration::from_millis(500);
 

@@ -25,6 +25,7 @@ pub struct RankTable {
     has_other_machines: bool,
     /// Whether silence counts as a failure.
     timeouts: bool,
+    has_excused: bool,
     /// How many ranks have ended while they ran as members of the job.
     departures: usize,
     /// The job's clock, which stands still while the job is suspended.
@@ -81,6 +82,7 @@ impl RankTable {
             counts: [own, 0, 0, size - own],
             has_other_machines: own < size,
             timeouts,
+            has_excused: false,
             departures: 0,
             clock: Duration::ZERO,
             has_bystander_ended: false,
@@ -147,6 +149,7 @@ impl RankTable {
         for rank in ranks.iter().cloned().flatten() {
             is_news |= !std::mem::replace(&mut self.entries[rank].is_excused, true);
         }
+        self.has_excused |= is_news;
         is_news
     }
 
@@ -198,6 +201,15 @@ impl RankTable {
     /// Whether some ranks are stopped, and the job has ended without every one of them.
     pub fn are_only_stragglers_left(&self, has_started: bool) -> bool {
         self.count(State::Running) == 0 && !self.have_all_ended() && self.are_all_outlived(has_started, STALL)
+    }
+
+    /// Whether the job has finished without all that still run, and those are spares or the victims of injected faults.
+    pub fn are_only_stranded_left(&self, spares: usize) -> bool {
+        let mut running = self.entries.iter().enumerate().filter(|(_, entry)| entry.state == State::Running);
+        let is_stranded = |(rank, entry): (Rank, &Entry)| {
+            entry.is_excused && (entry.is_hit || rank + spares >= self.entries.len())
+        };
+        self.has_excused && self.count(State::Running) > 0 && running.all(is_stranded)
     }
 
     /// Whether each stopped rank has been so for `timeout`, and has missed the end of another that ran on.

@@ -18,7 +18,7 @@ use super::console::{self, say};
 use super::fault::Origin;
 use super::injector::Injector;
 use super::limits::{
-    LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, TICK,
+    LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, STRANDED, TICK,
 };
 use super::machines::{Heard, Note, Survivors, Tree, Vigil};
 use super::proxies::Proxies;
@@ -63,6 +63,8 @@ pub struct Supervisor<'job> {
     stalled_for: Option<Duration>,
     /// For how long only ranks have been left that the job has gone on without.
     deserted_for: Option<Duration>,
+    /// For how long only ranks have run that may be waiting, behind a cut, for a job that has finished.
+    stranded_for: Option<Duration>,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
     /// When to say that ranks have outlived that signal.
@@ -110,6 +112,7 @@ impl<'job> Supervisor<'job> {
             clock: Clock::start(),
             stalled_for: None,
             deserted_for: None,
+            stranded_for: None,
             request_to_end: None,
             reminder: None,
             pace: None,
@@ -138,6 +141,7 @@ impl<'job> Supervisor<'job> {
                 let is_deserted = self.rank_table.are_only_stragglers_left(self.has_started)
                     && !self.injector.will_wake_ranks();
                 time_while(is_deserted, &mut self.deserted_for);
+                time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
             }
             self.remind();
             self.finish_if_over();
@@ -165,14 +169,17 @@ impl<'job> Supervisor<'job> {
         let step = self.clock.step();
         self.rank_table.advance(step, self.has_started);
         self.vigil.advance(step);
-        for time in [&mut self.stalled_for, &mut self.deserted_for].into_iter().flatten() {
+        for time in
+            [&mut self.stalled_for, &mut self.deserted_for, &mut self.stranded_for].into_iter().flatten()
+        {
             *time += step;
         }
     }
 
     fn next_alarm(&self) -> Option<Instant> {
         let keeps_vigil = !self.tree.is_alone() && !self.has_started;
-        let tick = (keeps_vigil || self.rank_table.count(State::Stopped) > 0).then(|| Instant::now() + TICK);
+        let tick = (keeps_vigil || self.stranded_for.is_some() || self.rank_table.count(State::Stopped) > 0)
+            .then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
         [tick, curfew, fault, self.reminder].into_iter().flatten().min()
@@ -189,7 +196,8 @@ impl<'job> Supervisor<'job> {
 
     fn finish_if_over(&mut self) {
         // Stragglers get a moment too, since the last thing that another rank did may have been to wake them.
-        let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS);
+        let is_deserted = self.deserted_for.is_some_and(|time| time >= LAST_WORDS)
+            || self.stranded_for.is_some_and(|time| time >= STRANDED);
         let pace = match self.curfew {
             Some(curfew) if self.has_finished() || curfew <= Instant::now() => Pace::Hasty,
             None if is_deserted || (self.has_finished() && !self.is_needed_by_others()) => Pace::Patient,

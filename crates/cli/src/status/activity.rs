@@ -19,6 +19,8 @@ pub enum State {
     /// Nobody on its node answers.
     Silent,
     Dead,
+    /// Its whole node has died or been left out.
+    Gone,
     Stopped,
     Computing,
     Polling,
@@ -80,6 +82,7 @@ fn state(sighting: Option<&Sighting>) -> State {
     match sighting.map(|it| (it.health, it.is_inside)) {
         None => State::Silent,
         Some((Health::Dead, _)) => State::Dead,
+        Some((Health::Gone, _)) => State::Gone,
         Some((Health::Stopped, _)) => State::Stopped,
         Some((Health::Running, false)) if sighting.is_some_and(|it| it.is_polling) => State::Polling,
         Some((Health::Running, false)) => State::Computing,

@@ -118,9 +118,11 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     let samples = samples(asker, sampler);
     let links = Links::new(job.overview.directory.nodes().len(), &sampler.paths(asker, None));
     let (directory, last) = (&job.overview.directory, &samples[samples.len() - 1]);
+    let mut with_the_failed = Sample { sightings: last.sightings.clone(), ..*last };
+    sampler.find_failed_nodes(asker, &mut with_the_failed);
     let findings = Findings {
         groups: groups::of(last, asker),
-        ranks: activity::of(last, 0..directory.size()),
+        ranks: activity::of(&with_the_failed, 0..directory.size()),
         stragglers: stragglers::of(&samples),
         nodes: nodes::of(directory, [&samples[0], last], &links),
     };

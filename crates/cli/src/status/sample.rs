@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use shoal::diagnose::status::limits::PAGE_PROCESSES;
-use shoal::diagnose::status::{Answer, Question, Sighting};
+use shoal::diagnose::status::{Answer, Health, Question, Sighting};
 use shoal::directory::Directory;
 use shoal_plan::{Node, Rank};
 use shoal_report::links::{Path, partners};
@@ -65,6 +65,19 @@ impl Sampler {
             page.ranks.iter().zip(seen).for_each(|(&rank, sighting)| sightings[rank] = Some(sighting));
         }
         Sample { taken_at, sightings }
+    }
+
+    /// Marks the ranks of the silent nodes that the job knows to have failed.
+    pub fn find_failed_nodes(&self, asker: &mut Asker, sample: &mut Sample) {
+        let (silent, heard): (Vec<_>, Vec<_>) = self.pages.iter().partition(|page| page.is_silent);
+        let Some(witness) = heard.first().filter(|_| !silent.is_empty()) else { return };
+        let answer = asker.ask(&[(witness.node, Question::FailedNodes)]).pop().flatten();
+        let Some(Answer::FailedNodes(bits)) = answer else { return };
+        let has_failed =
+            |page: &&Page| bits.get(page.node / 8).is_some_and(|byte| byte >> (page.node % 8) & 1 == 1);
+        for &rank in silent.into_iter().filter(has_failed).flat_map(|page| &page.ranks) {
+            sample.sightings[rank] = Some(Sighting { health: Health::Gone, ..Sighting::default() });
+        }
     }
 
     /// Asks each node that answers how good its paths are. With a `turn`, it then pings the partner whose turn that is.

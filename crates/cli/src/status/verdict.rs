@@ -19,7 +19,11 @@ pub fn of(findings: &Findings, directory: &Directory) -> String {
         .or_else(|| slow_link(&findings.nodes))
         .or_else(|| standstill(findings).map(|activity| format!("WAITING: {}", doing(activity))))
         .or_else(|| straggler(findings, directory))
-        .or_else(|| idle(findings, State::Dead).map(|activity| format!("RUNNING, but {}", doing(activity))))
+        .or_else(|| {
+            idle(findings, State::Dead)
+                .or(idle(findings, State::Gone))
+                .map(|activity| format!("RUNNING, but {}", doing(activity)))
+        })
         .unwrap_or_else(|| match unjudged(&findings.nodes) {
             None => "RUNNING: no stalled collective, straggler or slow link".into(),
             Some(_) => {
@@ -37,6 +41,7 @@ pub fn doing(activity: &Activity) -> String {
             format!(" {} not answer: the node is stopped, dead or cut off", ranks.verb("does", "do"))
         }
         State::Dead => format!(" {is} dead; the last call was {call}"),
+        State::Gone => format!(" {is} gone: the job has found the node dead, or left it out"),
         State::Stopped => format!(" {is} stopped; the last call was {call}"),
         State::Computing => format!(" {has} been computing for {time} since {call}"),
         State::Polling => format!(" {has} been polling for {time} since {call}"),

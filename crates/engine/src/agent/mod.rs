@@ -242,6 +242,11 @@ impl Agent {
         !self.state.detector.living_nodes().contains(node)
     }
 
+    /// The nodes that [have failed](Self::has_node_failed).
+    pub fn failed_nodes(&self) -> impl Iterator<Item = Node> {
+        (0..self.job.nodes()).filter(|&node| self.has_node_failed(node))
+    }
+
     /// Whether a node has neither failed nor become a suspect.
     pub fn is_node_heard(&self, node: Node) -> bool {
         let State { detector, clock, .. } = &self.state;

@@ -62,6 +62,8 @@ pub(crate) struct Comm<F: Fabric> {
     /// How many tasks are under way, and how many of them are from-group creations.
     pub tasks: usize,
     pub creates_from_group: usize,
+    /// One of those has failed here, and may have left messages that a later one would take for its own.
+    pub has_failed_create_from_group: bool,
     pub listing: Listing,
     /// Failed members in the order of discovery, and how many the program has acknowledged.
     pub failed: Vec<Rank>,
@@ -91,6 +93,7 @@ impl<F: Fabric> Comm<F> {
             parent: None,
             tasks: 0,
             creates_from_group: 0,
+            has_failed_create_from_group: false,
             listing: Listing::default(),
             failed: Vec::new(),
             acknowledged: 0,

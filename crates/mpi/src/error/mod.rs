@@ -242,16 +242,23 @@ fn class_and_cause(kind: FailureKind) -> (c_int, Cause) {
 struct Texts {
     entries: BTreeMap<c_int, String>,
     recorded: BTreeMap<c_int, usize>,
+    /// Each class is its own code, and has only its latest text.
+    are_classes_codes: bool,
 }
 
 fn texts() -> MutexGuard<'static, Texts> {
-    static TEXTS: Mutex<Texts> = Mutex::new(Texts { entries: BTreeMap::new(), recorded: BTreeMap::new() });
+    static TEXTS: Mutex<Texts> =
+        Mutex::new(Texts { entries: BTreeMap::new(), recorded: BTreeMap::new(), are_classes_codes: false });
     lock(&TEXTS)
 }
 
 impl Texts {
     /// A repeated error gets its old code, so that a loop of refused calls pushes no text out.
     fn record(&mut self, class: c_int, text: &str) -> c_int {
+        if self.are_classes_codes {
+            self.entries.insert(class, text.to_owned());
+            return class;
+        }
         let is_same = |&(&code, known): &(&c_int, &String)| class_bits(code) == class && known == text;
         if let Some((&code, _)) = self.entries.iter().find(is_same) {
             return code;
@@ -297,6 +304,11 @@ pub fn error_class(code: c_int, class: &Cell<c_int>) -> Result {
         Some(added) => added.class,
         None => classify(code)?.0,
     });
+    Ok(())
+}
+
+pub fn use_classes_as_codes() -> Result {
+    texts().are_classes_codes = true;
     Ok(())
 }
 

@@ -54,3 +54,16 @@ pub fn comm_ack_failed(comm: Comm, count: c_int, acknowledged: &Cell<c_int>) -> 
     acknowledged.set(comm.acknowledge(count) as c_int);
     Ok(())
 }
+
+pub fn comm_failure_ack(comm: Comm) -> Result {
+    comm::get(comm)?.acknowledge(usize::MAX);
+    Ok(())
+}
+
+pub fn comm_failure_get_acked(comm: Comm, acknowledged: &Cell<Group>) -> Result {
+    let comm = comm::get(comm)?;
+    let (count, mut ranks) = (comm.acknowledge(0), comm.failed());
+    ranks.truncate(count);
+    acknowledged.set(group::select(comm.group(), ranks)?);
+    Ok(())
+}

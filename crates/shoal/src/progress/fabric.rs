@@ -60,7 +60,9 @@ impl RealFabric {
         single_copy: bool,
     ) -> io::Result<Self> {
         let node = Node::new(node_memory, me, directory, secret, single_copy)?;
-        let slot = node.node_memory().slot(node.local(me).expect("a process is on its own node"));
+        let local = node.local(me).expect("a process is on its own node");
+        node.node_memory().detach_for_the_dead(local, heartbeat.watch_for_ends());
+        let slot = node.node_memory().slot(local);
         Ok(Self {
             recorder: Recorder::new(slot, me),
             node,

@@ -17,7 +17,7 @@ use rustix::fs::fstat;
 use shoal_os::Region;
 
 use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SMALLEST_RING_BYTES};
-use super::store::Store;
+use super::store::{Lives, Store};
 use super::{LANES, ring};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::Slot;
@@ -130,6 +130,11 @@ impl NodeMemory {
 
     pub fn reserve_segment(&self, bytes: usize) -> u64 {
         self.store.reserve_segment(bytes)
+    }
+
+    /// From now on process `me` also detaches from each segment for the sharers that have ended.
+    pub fn detach_for_the_dead(&self, me: usize, has_ended: impl Fn(usize) -> bool + Send + Sync + 'static) {
+        self.store.lives.get_or_init(|| Lives { me, has_ended: Box::new(has_ended) });
     }
 
     pub fn attach_segment(&self, key: u64, bytes: usize, sharers: usize) -> Region {

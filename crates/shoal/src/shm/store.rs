@@ -7,9 +7,9 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -33,12 +33,25 @@ const IN_FILE: u64 = u64::MAX;
 
 // The words of the page that precedes a segment.
 
+/// How many sharers have detached, and above those how many of them had ended.
 const LEAVERS: usize = 0;
 const NEXT_VACANCY: usize = size_of::<u64>();
+/// The rest of the page has a bit for each process of the node that is attached.
+const ATTACHED: usize = 2 * size_of::<u64>();
+
+/// What a sharer that has ended adds to [`LEAVERS`].
+const DEAD_LEAVER: u64 = 1 << 32 | 1;
+
+/// This process's number on its node, and which of the others have ended.
+pub struct Lives {
+    pub me: usize,
+    pub has_ended: Box<dyn Fn(usize) -> bool + Send + Sync>,
+}
 
 pub struct Store {
     pub head: Region,
     pub body: Region,
+    pub lives: OnceLock<Lives>,
     allocations: Region,
     backing: Backing,
     file: Checked,
@@ -64,7 +77,7 @@ impl Store {
         let backing = Backing::choose(entry(&allocations, CHOICE), file_bytes)?;
         let file = Checked::new(file);
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
-        Ok(Self { head, body, allocations, backing, file })
+        Ok(Self { head, body, lives: OnceLock::new(), allocations, backing, file })
     }
 
     /// Sets a segment aside. Its key is its offset.
@@ -78,6 +91,9 @@ impl Store {
     /// no address space.
     pub fn attach_segment(self: &Arc<Self>, key: u64, bytes: usize, sharers: usize) -> Region {
         let footprint_bytes = self.footprint_bytes(bytes);
+        if let (Some(lives), Ok(page)) = (self.lives.get(), self.backing.map(&self.file, key, PAGE_BYTES)) {
+            page.word(ATTACHED + lives.me / 64 * size_of::<u64>()).fetch_or(1 << (lives.me % 64), Relaxed);
+        }
         Region::default().guarded(Attachment { store: self.clone(), key, footprint_bytes, sharers })
     }
 
@@ -104,14 +120,18 @@ impl Store {
         key(self.vacancies(footprint_bytes).fetch_update(AcqRel, Acquire, pop).ok()?).map(|key| key as u64)
     }
 
-    /// Nobody has the segment any more, or ever will, so no stale write can reach its next users.
-    fn vacate(&self, key: u64, footprint_bytes: usize) -> io::Result<()> {
+    /// Nobody has the segment any more, or ever will, so no stale write can reach its next users. But a process that has
+    /// ended may have a thread that still runs, so a segment that it shared is not used again.
+    fn vacate(&self, key: u64, footprint_bytes: usize, is_reusable: bool) -> io::Result<()> {
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             return Ok(fallocate(self.file.get()?, punch, key, footprint_bytes as u64)?);
         }
         let whole = self.backing.map(&self.file, key, footprint_bytes)?;
         whole.discard()?;
+        if !is_reusable {
+            return Ok(());
+        }
         let push = |top| {
             whole.word(NEXT_VACANCY).store(top, Relaxed);
             Some(restacked(top, key / PAGE_BYTES as u64))
@@ -198,9 +218,30 @@ impl Drop for Attachment {
     fn drop(&mut self) {
         // If either step fails, the pages go when the job ends.
         let Ok(page) = self.store.backing.map(&self.store.file, self.key, PAGE_BYTES) else { return };
+        let leaving = self.store.lives.get().map_or(1, |lives| lives.detach(&page));
         // Each sharer releases its accesses, and the last acquires them all.
-        if page.word(LEAVERS).fetch_add(1, AcqRel) + 1 == self.sharers as u64 {
-            let _ = self.store.vacate(self.key, self.footprint_bytes);
+        let leavers = page.word(LEAVERS).fetch_add(leaving, AcqRel) + leaving;
+        if leaving > 0 && leavers as u32 as usize == self.sharers {
+            let _ = self.store.vacate(self.key, self.footprint_bytes, leavers < DEAD_LEAVER);
         }
+    }
+}
+
+impl Lives {
+    /// Clears the bits of this process and of those that have ended. Returns what that adds to [`LEAVERS`].
+    fn detach(&self, page: &Region) -> u64 {
+        let mut leaving = 0;
+        for (index, offset) in (ATTACHED..PAGE_BYTES).step_by(size_of::<u64>()).enumerate() {
+            let (word, attached) = (page.word(offset), page.word(offset).load(Relaxed));
+            for bit in (0..64).take_while(|bit| attached >> bit != 0).filter(|bit| attached >> bit & 1 == 1) {
+                let local = 64 * index + bit;
+                if (local == self.me || (self.has_ended)(local))
+                    && word.fetch_and(!(1 << bit), Relaxed) >> bit & 1 == 1
+                {
+                    leaving += if local == self.me { 1 } else { DEAD_LEAVER };
+                }
+            }
+        }
+        leaving
     }
 }

@@ -150,6 +150,21 @@ fn a_room_keeps_its_pages_until_the_last_occupant_has_been_and_gone() {
 }
 
 #[test]
+fn the_last_living_sharer_gives_a_segment_back() {
+    let (nodes, file) = node::<3>(3);
+    let (key, before) = (nodes[0].node_memory().reserve_segment(SEGMENT_BYTES), resident_bytes(&file));
+    let [first, dead, last] = [0, 1, 2].map(|me| {
+        nodes[me].node_memory().detach_for_the_dead(me, |local| local == 1);
+        nodes[me].node_memory().attach_segment(key, SEGMENT_BYTES, 3)
+    });
+    std::mem::forget(dead);
+    drop(first);
+    assert!(resident_bytes(&file) > before);
+    drop(last);
+    assert_eq!(resident_bytes(&file), before);
+}
+
+#[test]
 fn rings_that_were_never_written_take_no_memory() {
     let (mut nodes, file) = node::<8>(64);
     let before = resident_bytes(&file);

@@ -293,10 +293,13 @@ fn thousands_of_revocations_all_arrive_in_time() {
     assert!(time < PROMISED, "{time:?}");
 }
 
-/// Every rank of some nodes starts so many agreements on the world, and then waits for all.
-fn time_of_a_queue_of_agreements(nodes: usize, count: usize) -> Duration {
+/// Every rank of some nodes starts so many agreements on the world, and then waits for all. If it is revoked, they need the agents.
+fn time_of_a_queue_of_agreements(nodes: usize, count: usize, is_revoked: bool) -> Duration {
     time_taken(&Layout::block(&vec![1; nodes]), async |caller| {
         let (world, since) = (caller.world().await, caller.now());
+        if is_revoked {
+            caller.with(|engine| engine.revoke(world));
+        }
         let requests: Vec<_> = (0..count).map(|_| caller.with(|engine| engine.agree(world, 1))).collect();
         for request in requests {
             caller.run(|_| request).await.unwrap();
@@ -308,16 +311,21 @@ fn time_of_a_queue_of_agreements(nodes: usize, count: usize) -> Duration {
 #[test]
 fn agreements_that_queue_on_one_group_take_two_milliseconds_each_among_three_nodes() {
     for count in [1000, 12_000] {
-        let time = time_of_a_queue_of_agreements(3, count);
+        let time = time_of_a_queue_of_agreements(3, count, true);
         assert!(time < Duration::from_micros(2100) * count as u32, "{count} took {time:?}");
     }
+}
+
+#[test]
+fn on_an_open_group_thousands_end_in_time() {
+    assert!(time_of_a_queue_of_agreements(4, 12_000, false) < PROMISED_FOR_VOTES);
 }
 
 /// A known issue: they run in turn, and the proposer's packets are rationed. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the last agreement took")]
 fn any_number_of_them_end_in_time() {
-    let time = time_of_a_queue_of_agreements(4, 12_000);
+    let time = time_of_a_queue_of_agreements(4, 12_000, true);
     assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
 }
 

@@ -1,7 +1,7 @@
 //! A node's control block: all that its processes and its agent share.
 //!
 //! ```text
-//! | lease, clock | view, news | for each process: life, beat, report, two queues | buffers ...
+//! | lease, clock | view, news | for each process: beat, report, two queues, life | buffers ...
 //! ```
 //! Reports, queues and the view are *versioned words*: the place of a buffer, and above it a count that only grows. The *lease* is
 //! one word too, which names both the holder and the buffer with the agent's saved state. Taking the lease and committing a
@@ -19,7 +19,7 @@ use rustix::thread::futex::{self, Flags};
 use rustix::time::{ClockId, Timespec, clock_gettime};
 use shoal_engine::Vitals;
 use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
-use shoal_os::life;
+use shoal_os::{Region, life};
 
 use super::arena::{Arena, DoubleBuffer, Place, RESERVED_BYTES};
 use super::limits::{LEASE_DOUBLINGS, QUEUE_MESSAGES};
@@ -44,16 +44,16 @@ const PROCESSES: usize = 5 * LINE_BYTES;
 
 // The words of a process, as offsets in its line.
 
-const LIFE: usize = 0;
-const BEAT: usize = 8;
-const REPORT: usize = 16;
+const BEAT: usize = 0;
+const REPORT: usize = 8;
+const LIFE: usize = LINE_BYTES - life::BYTES;
 
 /// The latest [control messages](super::messages) to a process from the holder, and from it to the holder.
 /// Each adds one to the queue's version.
 #[derive(Clone, Copy)]
 pub enum MessageQueue {
-    In = 24,
-    Out = 32,
+    In = 16,
+    Out = 24,
 }
 
 /// The lease's word holds a place, then the holder's number plus one in so many bits, then a count of its changes.
@@ -91,13 +91,13 @@ impl Block {
         read_clock(ClockId::Monotonic).saturating_sub(self.clock_origin())
     }
 
-    /// The word that a process's heartbeat thread [holds](life::hold).
-    pub fn life(&self, local: usize) -> &AtomicU32 {
-        self.arena.mapped.futex(line(local) + LIFE)
+    /// What a process's heartbeat thread [holds](life::hold).
+    pub fn life(&self, local: usize) -> Region {
+        self.arena.mapped.slice(line(local) + LIFE, life::BYTES)
     }
 
     pub fn has_ended(&self, local: usize) -> bool {
-        life::has_ended(self.life(local))
+        life::has_ended(self.arena.mapped.futex(line(local) + LIFE))
     }
 
     pub fn have_all_ended(&self) -> bool {

@@ -97,6 +97,12 @@ impl HeartbeatThread {
         self.shared.view_event_fd.clone()
     }
 
+    /// [`has_ended`](Self::has_ended), for what may outlive this thread. It then says that nobody has.
+    pub fn watch_for_ends(&self) -> impl Fn(usize) -> bool + Send + Sync + use<> {
+        let control = Arc::downgrade(&self.shared.control);
+        move |local| control.upgrade().is_some_and(|control| control.files.block.has_ended(local))
+    }
+
     /// Whether the node's process number `local` has ended.
     pub fn has_ended(&self, local: usize) -> bool {
         self.shared.control.files.block.has_ended(local)
@@ -125,7 +131,7 @@ impl Drop for HeartbeatThread {
 impl Shared {
     fn run(&self, mut handler: MessageHandler, ready: mpsc::Sender<()>) -> io::Result<()> {
         let (block, mut buffers) = (&self.control.files.block, HolderBuffers::default());
-        life::hold(block.life(self.local), || {
+        life::hold(&block.life(self.local), || {
             block.beat(self.local, block.now());
             drop(ready);
             self.beat(&mut buffers, &mut handler)

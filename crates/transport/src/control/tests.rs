@@ -31,7 +31,7 @@ fn view(block: &Block) -> Vec<u8> {
 fn a_lease_lapses_when_its_holder_stops_beating_or_ends() {
     let ([block], mut buffers) = (blocks(2), HolderBuffers::default());
     let beat = Duration::from_secs(5);
-    life::hold(block.life(1), || {
+    life::hold(&block.life(1), || {
         block.beat(1, beat);
         seize(&block, 1, &mut buffers).unwrap();
         assert!(block.lapsed_lease(beat + LEASE / 2).is_none());
@@ -44,7 +44,7 @@ fn a_lease_lapses_when_its_holder_stops_beating_or_ends() {
 fn the_lease_grows_until_a_turn_is_committed() {
     let ([block], mut buffers) = (blocks(1), HolderBuffers::default());
     let beat = Duration::from_secs(5);
-    life::hold(block.life(0), || {
+    life::hold(&block.life(0), || {
         block.beat(0, beat);
         seize(&block, 0, &mut buffers).unwrap();
         let (mut lease, _) = seize(&block, 0, &mut buffers).unwrap();

@@ -9,6 +9,9 @@
 //! have failed. There bad news takes the place of whichever control messages a member still owes. So each call sends
 //! exactly one each way along every edge of the tree, and none can be taken for a later call's.
 //!
+//! A parent that was closed by the loss of an outsider still serves too, until a call fails on it. To close it again would
+//! tell nobody, so bad news goes along the tree there as well.
+//!
 //! After a while each member that waits starts a [roll call](super::roll_call). A member that has left may have taken
 //! part, unless this member, or the one above it, has yet to report.
 
@@ -26,7 +29,7 @@ use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::{
     CREATE_FROM_GROUP_RADIX, FROM_GROUP_MESSAGE_BYTES, FROM_GROUP_QUERY_PERIOD, LEADER_QUERY_PERIOD,
-    LINK_TIMEOUT, ROLL_CALL_AFTER, STALL,
+    LINK_TIMEOUT, ROLL_CALL_AFTER, SILENCE, STALL,
 };
 use crate::task::deadline::StallDeadline;
 use crate::task::{Ending, Work, control_message};
@@ -281,23 +284,34 @@ impl<M: Clone> CreateFromGroup<M> {
         let Some(comm_error) = comm.error_state.comm_error else {
             return self.abandoned_link(engine, parent);
         };
-        if parent != CommId::JOB || comm_error.revoked {
+        let in_parent = &comm.peer_table.group;
+        let is_member = |&rank: &Rank| self.group.rank_of(in_parent.process(rank)).is_some();
+        let Failure { cause, culprit, .. } = comm_error.failure;
+        let has_lost_outsider =
+            matches!(cause, Cause::Dead | Cause::LeftOut | Cause::Silent { .. }) && !is_member(&culprit);
+        // A member that has had the parent's error may never come, and a program that ignores the loss need not revoke.
+        let may_wait =
+            comm.acknowledged >= comm.failed.len().max(1) || self.deadline.waited(&engine.worker) < SILENCE;
+        let still_serves =
+            parent == CommId::JOB || has_lost_outsider && may_wait && !comm.has_failed_create_from_group;
+        if !still_serves || comm_error.revoked {
             return Some(comm_error.failure);
         }
-        let is_member = |&process: &Rank| self.group.rank_of(process).is_some();
         let loss = comm.failed.iter().copied().find(is_member).and_then(|rank| comm.peer_table.broken(rank));
         // An old accusation may have been of a pause that is long over, and an outsider's may be its own node's fault.
         let first = Some(comm_error.failure).filter(|failure| {
-            let witness = self.first_on(&engine.worker, engine.worker.node_of(failure.witness));
+            let witness =
+                self.first_on(&engine.worker, engine.worker.node_of(in_parent.process(failure.witness)));
             !self.was_closed && is_member(&failure.culprit) && witness.is_some()
         });
         let silence = || {
             let culprit =
                 engine.first_silent(&self.group).filter(|_| self.deadline.waited(&engine.worker) >= STALL)?;
-            Some(comm.peer_table.blame(culprit, Cause::Silent { whole_node: false }))
+            Some(comm.peer_table.blame(in_parent.rank_of(culprit)?, Cause::Silent { whole_node: false }))
         };
         let is_new_break = |failure: &Failure| {
             failure.cause.breaks_link()
+                && failure.fits(in_parent.size())
                 && [failure.culprit, failure.witness].iter().all(is_member)
                 && !self.old_failures.contains(failure)
         };
@@ -328,14 +342,17 @@ impl<M: Clone> CreateFromGroup<M> {
             let peers: Vec<_> = self.unheard.iter().map(|it| engine.group(parent).process(it.rank)).collect();
             engine.reject_crossed_calls(self.address, &peers);
         }
+        self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
         if parent == CommId::JOB {
-            self.tell(engine, parent, self.below.iter().copied().chain(self.above), Err(failure));
             // A neighbour that rejects the call must use up those control messages.
             if !is_crossed {
                 self.send_queries(engine, parent, false);
             }
         } else {
-            engine.with_comm(parent, |comm, worker| comm.close(worker, failure));
+            engine.with_comm(parent, |comm, worker| {
+                comm.has_failed_create_from_group = true;
+                comm.close(worker, failure);
+            });
             self.unheard.iter().for_each(|neighbour| engine.cancel(neighbour.receive));
         }
         self.unheard.iter().for_each(|neighbour| engine.detach(neighbour.receive));

@@ -21,6 +21,7 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
             Answer::Sightings(page.iter().map(|slot| slot.read().map(sight).unwrap_or_default()).collect())
         }
         Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
+        Question::FailedNodes => Answer::FailedNodes(bits(holder.agent().failed_nodes())),
         Question::For(process, _) => {
             if let Ok(local) = residents.binary_search(&process) {
                 holder.deliver(local, &encode(&Delivery::Question(message)));
@@ -58,9 +59,17 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
 }
 
 fn members(engine: &RealEngine, comm: CommId) -> Vec<u8> {
-    let mut bits = vec![0; engine.config().nodes.len().div_ceil(8)];
-    if engine.standing(comm).is_some() {
-        engine.group(comm).processes().for_each(|process| bits[process / 8] |= 1 << (process % 8));
+    let mut bits = engine.standing(comm).map(|_| bits(engine.group(comm).processes())).unwrap_or_default();
+    bits.resize(engine.config().nodes.len().div_ceil(8), 0);
+    bits
+}
+
+/// A bit for each number up to the last of these.
+fn bits(numbers: impl Iterator<Item = usize>) -> Vec<u8> {
+    let mut bits = Vec::new();
+    for number in numbers {
+        bits.resize(bits.len().max(number / 8 + 1), 0);
+        bits[number / 8] |= 1 << (number % 8);
     }
     bits
 }

@@ -42,6 +42,8 @@ pub enum Question {
         /// And now time the one to this node, for the next answer.
         ping: Option<Node>,
     },
+    /// On which nodes have all processes failed?
+    FailedNodes,
     /// Pass this on to one of your processes.
     For(Process, Query),
 }
@@ -70,6 +72,8 @@ pub enum Answer {
     Standings(Vec<Standing>),
     /// A bit for each process of the job.
     Group(Vec<u8>),
+    /// A bit for each node of the job.
+    FailedNodes(Vec<u8>),
     /// The paths that the node has timed lately.
     Paths(Vec<Path>),
 }
@@ -115,6 +119,8 @@ pub enum Health {
     Stopped,
     /// It has exited or been killed.
     Dead,
+    /// Its node does not answer, and another knows that all processes there have died or been left out.
+    Gone,
 }
 
 /// A collective that a process has started.
