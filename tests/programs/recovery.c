@@ -87,12 +87,21 @@ static void shrink_and_step(void) {
         usleep(1000);
 }
 
+/* A child's next vote can reach its parent in the very pass in which that commits the last. */
+static void votes_in_a_row(void) {
+    for (int vote = 0; vote < 2000; vote++) {
+        int flag = rank == vote % size ? vote : -1;
+        MPIX_Comm_agree(WORLD, &flag);
+        CHECK(flag == vote, "%d in vote %d", flag, vote);
+    }
+}
+
 static void work_briefly(void) {
     sleep(2);
 }
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(older_names), CASE(survivors_make_a_group), CASE(outage), CASE(shrink_and_step),
-                          CASE(work_briefly)};
+                          CASE(work_briefly), CASE(votes_in_a_row)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

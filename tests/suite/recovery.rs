@@ -29,3 +29,10 @@ fn a_spare_that_is_cut_off_does_not_hold_up_a_job_that_has_finished() {
     let job = job.options("--spares 1 --fault cut:node=2@500ms").out_of_turn(Duration::from_secs(120));
     assert_eq!(job.run().assert_passed(), 2);
 }
+
+#[test]
+fn votes_in_a_row_do_not_mix() {
+    for layout in ["1x16", "3x2"] {
+        passes_on(layout, "block", "recovery", "votes_in_a_row");
+    }
+}

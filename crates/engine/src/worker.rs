@@ -106,8 +106,8 @@ pub(crate) struct Worker<F: Fabric> {
     pub unreported_errors: Vec<ErrorBroadcast>,
     pub revocations: Revocations,
     pub message_deadlines: MessageDeadlines,
-    /// The communicators and numbers of the quick votes that have been committed, and whose calls have yet to end.
-    pub committed_votes: Vec<(CommId, u64)>,
+    /// The communicators and results of the quick votes that have been committed, and whose calls have yet to end.
+    pub committed_votes: Vec<(CommId, [u32; 2])>,
     pub deadlock_probes: DeadlockProbes,
     /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
     /// for.

@@ -107,7 +107,11 @@ impl QuickVote {
             peers.tell(worker, child, self.frame(pass));
         }
         match pass {
-            VotePass::Commit => worker.committed_votes.push((peers.id, self.number)),
+            // A child's flags for the next vote may overwrite this state before the call has ended.
+            VotePass::Commit => {
+                self.entered_at = None;
+                worker.committed_votes.push((peers.id, self.flags()));
+            }
             _ => self.send_up(worker, peers),
         }
     }

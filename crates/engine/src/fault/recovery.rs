@@ -289,14 +289,11 @@ impl<F: Fabric> Engine<F> {
     /// Ends the calls whose quick votes have been committed.
     #[inline(never)]
     pub(crate) fn end_quick_votes(&mut self) {
-        while let Some((id, number)) = self.worker.committed_votes.pop() {
-            // The agents' decision may have come first.
-            if let Some(comm) = self.comms.get_mut(&id)
-                && comm.agreements.is_pending()
-                && comm.agreements.number == number
-                && let Some(flags) = comm.agreements.quick_vote.leave(number)
-            {
-                let key = AgreementKey { comm: comm.peer_table.key(&self.worker), number };
+        while let Some((id, flags)) = self.worker.committed_votes.pop() {
+            // This process may have been left out meanwhile, which has ended its calls.
+            if let Some(comm) = self.comms.get(&id).filter(|comm| comm.agreements.is_pending()) {
+                let key =
+                    AgreementKey { comm: comm.peer_table.key(&self.worker), number: comm.agreements.number };
                 self.carry_out(key, &Decision::of_everybody(flags));
             }
         }
