@@ -44,6 +44,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [node-agent](node-agent.md): a third thread beats, and one word in shared memory is both the lease and the saved state.
 - [failure-detection](failure-detection.md) and [agreement](agreement.md): the first design, in which every rank probed and voted.
 - [outages](outages.md): an agreement outlasts the call that had no quorum.
+- [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
 - [absences](absences.md): the newer calls, held to the same promises.
 - [left-out](left-out.md): a rank that has been out of touch asks before it aborts or starts a collective.
 - [descriptors](descriptors.md): above the soft limit on open files they need no check before each use.

@@ -23,3 +23,9 @@ The class is `MPI_ERR_OTHER`, which already meant that nobody was left out. But 
 ## Healing
 A node proposes no eviction for `SILENCE` after it last distrusted half the electors. The test uses `DISTRUST` (5 s) and not silence, since an outage of 7 s silences only the rack that is heard last.
 
+## What the simulator found
+Seeds from 9000000000000 on cut the network into racks, often in the middle of a vote, and heal it near the instants at which calls fail. Half of them do not repeat an agree.
+
+- At first 166 ranks withdrew in 149 seeds, since the cut came after the draft. In most of those nobody had had the result. Now the next rebuild carries a flag that shows this, and in 150 seeds none withdrew.
+- A shrink of one communicator abandoned the agree of another for good, so repeating that agree gave a mismatch. It can now be claimed again.
+- One seed failed by a fault of the test: among three racks, a death and a spare gave one rack a true majority. Deaths are now drawn only among four racks or more.
