@@ -63,7 +63,7 @@ route: on 7x1 the direct one was as fast, but steps beside it took 936 us agains
 ## Shifts
 
 A step needs every rank two or three times, and each time it finds one that has just taken up a slab. So a rank that waits for a small call
-now does its bulk work [once](../crates/shoal/src/progress/shifts.rs), after its own first part, and then leaves it for up to 200 us.
+now does its bulk work once, after its own first part, and then leaves it for up to 200 us. [Fitted slices](pacing.md) have since replaced that.
 
 | A step during a transpose, us; that transpose, ms | Without shifts | With |
 |---|---|---|

@@ -234,10 +234,11 @@ impl Requests {
         }
     }
 
-    /// Whether this request can hold up no other that the caller cares about: it blocks on this one and has started
-    /// nothing since, or it is away.
+    /// Whether this request can hold up no other that the caller cares about: it blocks on this one, which is its
+    /// latest or its only one, or it is away.
     pub fn may_fill_link(&self, request: Request) -> bool {
-        self.is_unattended || self.insisted == Some(request) && request.serial + 1 == self.next_serial
+        self.is_unattended
+            || self.insisted == Some(request) && (request.serial + 1 == self.next_serial || self.pending == 1)
     }
 
     /// Whether `whole` is a task that waits for `part`.

@@ -145,6 +145,10 @@ pub trait Link {
 pub trait Clock {
     /// The time, which is the same for all processes of a node. It runs on while they are suspended.
     fn now(&self) -> Duration;
+    /// What to add to the time so that its multiples of a period fall at the same instants on all nodes.
+    fn phase(&self) -> Duration {
+        Duration::ZERO
+    }
     /// Has [`Token::Clock`] reported from `time` on, until this is called again.
     fn set_alarm(&mut self, time: Option<Duration>);
 }

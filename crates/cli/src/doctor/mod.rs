@@ -4,6 +4,7 @@
 
 mod limits;
 mod network;
+mod qdisc;
 mod room;
 mod trial;
 

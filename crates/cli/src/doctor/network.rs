@@ -10,8 +10,8 @@ use shoal::init::settings::Settings;
 use shoal::init::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
 use shoal::net::{Endpoint, SocketOptions, accept_queues};
 
-use super::Finding;
 use super::limits::{ECHO_TIMEOUT, QUEUED_BYTES_PER_NODE};
+use super::{Finding, qdisc};
 use crate::launch::capacity::number;
 
 /// `ranks` are on this machine, and `nodes` in the whole job.
@@ -46,13 +46,17 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
             chosen.iter().filter_map(|it| it.device.as_deref()).any(filters_strictly),
             "sysctl -w net.ipv4.conf.all.rp_filter=2, unless each address has routes of its own",
         );
-    vec![
+    let mut findings = vec![
         interface,
         ports(settings, &chosen, ranks + if is_one_node { 1 } else { nodes }),
         streams(&settings.sockets),
         datagrams(&sockets[0]),
         buffers(ranks, nodes),
-    ]
+    ];
+    if is_networked {
+        findings.extend(chosen.iter().map(|it| qdisc::examine(name(it.ip))));
+    }
+    findings
 }
 
 /// Whether a device drops what comes from an address that the routes would reach by another.

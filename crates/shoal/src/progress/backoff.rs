@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_engine::Sources;
 use shoal_os::process::preemptions;
 
+use super::home::Home;
 use super::limits::{
     LONG_HOP, LONGEST_YIELD_TIME, NETWORK_PASS_WEIGHT, SAMPLE_YIELDS, SPIN_PASSES, WAKEFUL_TIME, YIELD_TIME,
 };
@@ -23,6 +24,7 @@ pub struct Backoff {
     is_exhausted: bool,
 
     has_long_hops: bool,
+    home: Option<Home>,
     is_crowded: bool,
     yields: u32,
     preemptions: u64,
@@ -31,6 +33,12 @@ pub struct Backoff {
 impl Backoff {
     pub fn set_hop(&mut self, hop: Duration) {
         self.has_long_hops = hop >= LONG_HOP;
+    }
+
+    /// Says that no core need be shared.
+    pub fn set_home(&mut self, home: Home) {
+        self.home = Some(home);
+        home.go();
     }
 
     /// Something has moved.
@@ -106,6 +114,9 @@ impl Backoff {
             self.is_crowded = self.preemptions.wrapping_sub(before) >= u64::from(SAMPLE_YIELDS / 8);
             self.is_exhausted = waited >= YIELD_TIME;
             self.yields = 0;
+            if let Some(home) = self.home.filter(|_| self.is_crowded) {
+                home.go();
+            }
         }
         true
     }

@@ -1,15 +1,14 @@
-//! The instants at which all processes of a machine do their housekeeping.
+//! The instants at which all processes of a job do their housekeeping.
 //!
 //! Housekeeping is a system call or two, and neighbours in a halo exchange or a collective wait for each
 //! other. If each chose its own moments, all would pay for the pauses of every one. On a common beat they pay
 //! once.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use super::limits::ROUND_INTERVAL;
-use crate::diagnose::recorder;
 
-/// Beats at the multiples of [`ROUND_INTERVAL`] on the machine's monotonic clock.
+/// Beats at the multiples of [`ROUND_INTERVAL`] on the wall clock, which the job's machines have in common.
 pub struct HousekeepingTimer {
     /// An instant, and what that clock said then.
     origin: (Instant, Duration),
@@ -17,7 +16,7 @@ pub struct HousekeepingTimer {
 
 impl HousekeepingTimer {
     pub fn new() -> Self {
-        Self { origin: (Instant::now(), recorder::now()) }
+        Self { origin: (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default()) }
     }
 
     /// The first beat after `now`.

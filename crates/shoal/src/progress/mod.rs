@@ -9,6 +9,7 @@ mod backoff;
 pub mod ending;
 mod engine_guard;
 mod fabric;
+mod home;
 mod housekeeping_timer;
 mod idle_memory;
 mod limits;
@@ -35,6 +36,7 @@ use shoal_pmi::Bootstrap;
 use self::alarm::Alarm;
 pub use self::engine_guard::EngineGuard;
 use self::fabric::RealFabric;
+use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
@@ -130,6 +132,12 @@ impl Runtime {
         state.engine.set_machine(machine);
         state.engine.fabric().set_crowding(machine.crowding, directory);
         state.backoff.set_hop(Duration::from_nanos(machine.hop_ns as u64));
+        if machine.crowding == 1 {
+            let me = state.engine.config().me;
+            let residents = || directory.residents(directory.node_of(me));
+            let local = residents().filter(|&process| process < me).count();
+            state.backoff.set_home(Home { local, locals: residents().count() });
+        }
         self.answer_summons(&mut state);
         State::leave(state);
     }

@@ -123,7 +123,8 @@ impl Service {
         let now = Instant::now();
         if !has_sleepers && state.alarm.is_takeover_pending(now) {
             // The caller will be back soon, and would lose its core for as long as this thread moved data.
-            state.look_around(now);
+            let has_moved = state.engine.progress(Sources::All);
+            state.run_timers(has_moved, now);
             return Sleep::default();
         }
         loop {

@@ -207,13 +207,14 @@ impl State {
         self.next_round = self.alarm.housekeeping_timer.next_beat(now);
         self.undriven_since = None;
         self.expect_tick(now);
-        self.look_around(now);
+        let has_moved = self.engine.poll(Sources::All);
+        self.run_timers(has_moved, now);
         self.alarm.put_off(now, LAST_LOOK_TIME);
     }
 
-    /// Makes one pass over all sources, runs the timers and answers `shoal status`.
-    pub fn look_around(&mut self, now: Instant) {
-        if self.engine.poll(Sources::All) || self.is_tick_due(now) {
+    /// Follows a pass over all sources: runs the timers and answers `shoal status`.
+    pub fn run_timers(&mut self, has_moved: bool, now: Instant) {
+        if has_moved || self.is_tick_due(now) {
             self.tick(now);
         }
         answer_questions(&mut self.engine, &mut self.queues);

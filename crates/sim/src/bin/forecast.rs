@@ -26,6 +26,9 @@ struct Options {
     /// Each node's link, each way
     #[arg(long, default_value_t = 100_000)]
     mbit: usize,
+    /// What a card takes over each message that it receives; the testbed's wire takes 3200
+    #[arg(long, default_value_t = 400)]
+    card_ns: u64,
     /// Let small messages pass the switch's queues
     #[arg(long)]
     priorities: bool,
@@ -105,6 +108,7 @@ impl Options {
             network: self.network,
             latency,
             link_bytes_per_ms: 125 * self.mbit,
+            card_time: Duration::from_nanos(self.card_ns),
             has_priorities: self.priorities,
             noise,
         }

@@ -63,7 +63,7 @@ pub(super) const SEGMENT_BYTES: usize = 8_948;
 /// The kinds of network.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Network {
-    /// Cards and a switch. A card takes as long over each message as the testbed's wire does
+    /// Cards and a switch
     Switched,
     /// bench/testbed: the kernel's shaper, and a thread for each node that copies every packet in and out
     Testbed,
@@ -89,6 +89,8 @@ pub struct Hardware {
     pub latency: Duration,
     /// Each node's link, each way.
     pub link_bytes_per_ms: usize,
+    /// What a card takes over each message that it receives. Sending takes half as long.
+    pub card_time: Duration,
     /// Whether the switch lets the small lane pass its queues.
     pub has_priorities: bool,
     /// The interruptions of each core.
@@ -124,11 +126,11 @@ impl Hardware {
 
     /// What a packet takes of a node's one interface, on the way out and on the way in.
     pub(super) fn interface_times(&self, bytes: usize, starts_frame: bool) -> [Duration; 2] {
-        [COLLECT, DELIVER].map(|price| match self.network {
-            Network::Testbed => price.of(bytes),
-            Network::Switched if starts_frame => price.of(0),
-            Network::Switched | Network::Bridge => Duration::ZERO,
-        })
+        match self.network {
+            Network::Testbed => [COLLECT, DELIVER].map(|price| price.of(bytes)),
+            Network::Switched if starts_frame => [self.card_time / 2, self.card_time],
+            Network::Switched | Network::Bridge => [Duration::ZERO; 2],
+        }
     }
 
     /// What TCP does for a packet that has come in, unless the interface has done it. The socket's owner pays.

@@ -17,6 +17,7 @@ fn switched(link_bytes_per_ms: usize) -> Hardware {
         network: Network::Switched,
         latency: Duration::from_micros(50),
         link_bytes_per_ms,
+        card_time: Duration::from_nanos(3_200),
         has_priorities: false,
         noise: Noise::default(),
     }

@@ -31,11 +31,6 @@ impl Pauses {
     }
 }
 
-/// The first multiple of `period` after `now`.
-fn next_multiple(now: Duration, period: Duration) -> Duration {
-    Duration::from_nanos(((now.as_nanos() / period.as_nanos() + 1) * period.as_nanos()) as u64)
-}
-
 impl<L: Link, C: Clock> Channels<L, C> {
     /// A random part of `time`.
     fn part_of(&mut self, time: Duration) -> Duration {
@@ -47,7 +42,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// packets would crowd each other out of a short queue, or meet the same burst of other packets, every
     /// time.
     fn plan_standby(&mut self, route: Route, now: Duration) {
-        let time = now + self.part_of(next_multiple(now, TICK) - now);
+        let time = now + self.part_of(self.next_multiple(now, TICK) - now);
         self.standbys_due.insert((time, route));
     }
 
@@ -69,11 +64,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
             if self.next_tick.is_none() {
                 self.last_tick = now;
             }
-            let due = next_multiple(now, if is_busy { TICK } else { IDLE_TICK });
+            let due = self.next_multiple(now, if is_busy { TICK } else { IDLE_TICK });
             self.next_tick = Some(self.next_tick.map_or(due, |earlier| earlier.min(due)));
             self.is_ticking_often = is_busy;
             self.set_alarm();
         }
+    }
+
+    /// The first multiple of `period` after `now`. A tick takes a rank's core, and a job that steps pays for it only
+    /// once if all nodes tick together.
+    fn next_multiple(&self, now: Duration, period: Duration) -> Duration {
+        now + period
+            - Duration::from_nanos(((now + self.cx.clock.phase()).as_nanos() % period.as_nanos()) as u64)
     }
 
     fn set_alarm(&mut self) {
@@ -101,7 +103,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     fn tick(&mut self, now: Duration) {
         // Whole ticks, or a sum of steps that are each a little short would miss its mark by one.
-        let beats = |time: Duration| (time.as_nanos() / TICK.as_nanos()) as u64;
+        let phase = self.cx.clock.phase();
+        let beats = |time: Duration| ((time + phase).as_nanos() / TICK.as_nanos()) as u64;
         let step = LONGEST_TICK.min(TICK * (beats(now) - beats(self.last_tick)).min(1 << 16) as u32);
         self.last_tick = now;
         self.cx.running += step;

@@ -7,7 +7,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::io::Errno;
@@ -142,13 +142,17 @@ impl Drop for Watched {
 }
 
 /// The alarm comes as an event too, so polling reads no clock, and setting it need not wake a sleeper.
-pub(crate) struct Timer(Checked);
+pub(crate) struct Timer {
+    timer: Checked,
+    /// How far the wall clock was ahead of the monotonic one at the start.
+    phase: Duration,
+}
 
 impl Timer {
     pub fn new(poller: &Poller) -> io::Result<Self> {
         let timer = Checked::new(time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
         poller.change(timer.unchecked(), Token::Clock, Events::NONE, Events::READ)?;
-        Ok(Self(timer))
+        Ok(Self { timer, phase: UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(monotonic_time()) })
     }
 }
 
@@ -162,9 +166,14 @@ impl Clock for Timer {
         monotonic_time()
     }
 
+    fn phase(&self) -> Duration {
+        self.phase
+    }
+
     fn set_alarm(&mut self, time: Option<Duration>) {
         let setting = Itimerspec { it_interval: ZERO, it_value: time.map_or(ZERO, timespec) };
-        time::timerfd_settime(self.0.get().expect(LOST), TimerfdTimerFlags::ABSTIME, &setting).expect(LOST);
+        time::timerfd_settime(self.timer.get().expect(LOST), TimerfdTimerFlags::ABSTIME, &setting)
+            .expect(LOST);
     }
 }
 
