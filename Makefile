@@ -33,7 +33,7 @@ PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
 SKIP ?= --skip at_full_size
-SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
+SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 14000..14018 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
 	18800..18812 18900..18918 19000..19015 19100..19142 19300..19324 19400..19430 19500..19524 19700..19712 19800..19815 \
 	19900..19948 19950..19974 20000..20120 25000..25030 26000..26012 27000..27008 28000..28015 29000..29024
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
@@ -250,7 +250,7 @@ CARGO_TEST := $(CARGO) test --locked --no-fail-fast
 
 # Sets of tests, in nextest's filter language. The simulated ones fill every core, and the others hold real processes to a time.
 SIMULATED := package(shoal-sim) | package(shoal-engine) | package(shoal-plan)
-LONG_SIMULATIONS := absences|conformance|crowds|extremes|faults|links|miscarriages|multitudes|overlaps|plans|renewals|retries|roll_calls|soundings|spares
+LONG_SIMULATIONS := absences|conformance|crowds|damage|extremes|faults|links|miscarriages|multitudes|overlaps|plans|renewals|retries|roll_calls|spares
 LONG_AGENT_TESTS := budget|delays|finalizing|losses|paused|reach|routes|second_reader|suspensions
 QUICK_JOBS := collectives|communicators|datatypes|errors|examples|fortran|install|interface|messages|objects|reductions|tidal|topologies|uneven|windows
 LONG := binary(endurance) | binary(launcher) | binary(flood) \

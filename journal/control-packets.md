@@ -17,7 +17,7 @@ Every IP packet counts. In a stall, all ranks but one wait in a barrier.
 | 32x1, stalled | | 267 |
 | 48x1, stalled | 98 | 344 |
 
-The growth is mostly [soundings](../docs/design/failures.md#soundings), which then tested each link that a stalled call needs every second.
+The growth is mostly soundings, which then tested each link that a stalled call needs every second.
 
 ## Cheaper soundings
 

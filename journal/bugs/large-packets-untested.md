@@ -8,10 +8,10 @@ a call got their error only 8 s after a late rank had entered it, which was 21 t
 
 **Cause.** Until a rank sends data, only the agent's probes tested a link. A probe is a bare SYN, and needs a new socket.
 
-**Fix.** Ranks [sound](../../docs/design/failures.md#soundings) the links of stalled waits: a frame of 1,500 bytes and its echo, by the channels, whose
+**Fix.** Ranks sound the links of stalled waits: a frame of 1,500 bytes and its echo, by the channels, whose
 watchdogs judge them. That needs no descriptor where there is a connection, or one that can make way. The errors now come after 8.0 to 8.7 s (measured).
 
-**Test.** [soundings.rs](../../crates/sim/tests/sim/soundings.rs): four of its five tests fail without the fix. So does the one in
+**Test.** soundings.rs: four of its five tests fail without the fix. So does the one in
 [test_faults.py](../../tests/network/test_faults.py) that cuts the link of a process with no descriptor left. The weather seed 2000000000395, which once
 showed the bug, had already stopped doing so.
 

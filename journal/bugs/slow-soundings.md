@@ -15,10 +15,10 @@ Cases: what `lasting_damage_error_comes_late` and `size_limited_link_unseen_whil
 **Cause.** A process made 10 soundings a second at most, and a node's last ranks one in 1.6 s. The awaited rank sounded only while it was asked,
 but an inquiry lapsed after 3 s and was repeated after 4. That started the count of 5 s afresh each time. Long calls named no partners, and a sounding had 1,500 bytes.
 
-**Fix.** [Credits](../../docs/design/failures.md#soundings) replace the fixed pace, so a process speeds up for as long as echoes are prompt. One that a crowd sounds takes the soundings over,
+**Fix.** Credits replace the fixed pace, so a process speeds up for as long as echoes are prompt. One that a crowd sounds takes the soundings over,
 where it used to put them off. An inquiry lives for two periods and a second. A stalled call has the peers of all its rounds sounded, and a sounding is as long as the MTU.
 
-**Test.** Four tests in [soundings.rs](../../crates/sim/tests/sim/soundings.rs), and that of jumbo frames in [test_faults.py](../../tests/network/test_faults.py). All failed before.
+**Test.** Four tests in soundings.rs, and that of jumbo frames in [test_faults.py](../../tests/network/test_faults.py). All failed before.
 
 **Cost.** The echo's frame has changed. A node of 64 stalled ranks with one peer each sends 279 packets a second, where it sent 216 (simulated).
 With prompt echoes it may make up to 6,000 soundings a second, if its ranks have that many peers. A stalled transpose opens the connections of its later rounds early.

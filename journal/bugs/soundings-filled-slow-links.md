@@ -8,9 +8,9 @@ That was measured on 6 nodes of 16 with four receives each. In the simulator it 
 **Cause.** The slowest pace of soundings was fixed, at 84 a second for a node of 64. With their echoes that is over 2 Mbit/s. Most of a node's processes also earned their credits at the same moment.
 Once the queue overflowed, the channels' repairs kept it full.
 
-**Fix.** The agent [watches its pings](../../crates/engine/src/agent/load.rs), and the pace falls to a fourteenth while they meet a queue. A node's processes take turns.
+**Fix.** The agent watches its pings, and the pace falls to a fourteenth while they meet a queue. A node's processes take turns.
 
-**Test.** `soundings_leave_room_on_a_slow_link` in [soundings.rs](../../crates/sim/tests/sim/soundings.rs), which failed before. The 6 nodes of 16 now wait without an error (measured).
+**Test.** `soundings_leave_room_on_a_slow_link` in soundings.rs, which failed before. The 6 nodes of 16 now wait without an error (measured).
 
 **Cost.** Two more fields in the view, and one in a report. On a link that stays full, a node's n-th process sounds only every 0.8 n seconds, so a link that also loses large packets is found later than before.
 

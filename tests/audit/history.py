@@ -9,7 +9,8 @@ from types import SimpleNamespace
 
 SIDE = -1
 # These must cost time and no error, so they are kept apart from the faults that may excuse one.
-HARDSHIPS = ("reset", "stuck", "damage", "weather", "slow")
+HARDSHIPS = ("reset", "stuck", "damage", "weather", "slow", "detour")
+ONE_LINK = re.compile(r"link=\d+-\d+|from=\d+:to=\d+")
 APPLIED = re.compile(r"fault (\w+):?(\S*)@\S+ applied at ([\d.]+)")
 
 
@@ -175,6 +176,9 @@ class History:
         for kind, target, at_s in APPLIED.findall(self.output):
             if kind == "blackhole":
                 kind = "stuck" if target.endswith(":existing") else "cut"
+            # No scenario that spoils a link also takes away every third node.
+            if kind == "cut" and ONE_LINK.match(target) and self.scenario.nodes > 2:
+                kind = "detour"
             victims = self.victims(kind, target) if kind not in HARDSHIPS else set()
             frames = int(target.partition(":frames=")[2] or 1) if kind == "corrupt" else 0
             if kind not in ("resume", "heal"):

@@ -175,7 +175,6 @@ def swallowed_connections(s):
 
 
 def link_without_tcp(s):
-    s.one_link = True
     a, b = s.random.sample(range(s.nodes), 2)
     s.inject(f"blackhole:{in_turn(s, [f'link={a}-{b}', f'from={a}:to={b}'])}")
     s.inject("heal", LATE_MS)
@@ -184,6 +183,26 @@ def link_without_tcp(s):
 def node_without_tcp(s):
     s.inject(f"blackhole:{in_turn(s, ['node', 'from', 'to'])}={s.pick(s.nodes)}")
     s.inject("heal", LATE_MS)
+
+
+def link_without_large_packets(s):
+    a, b = s.random.sample(range(s.nodes), 2)
+    s.inject(f"blackhole:{in_turn(s, [f'link={a}-{b}', f'from={a}:to={b}'])}:large")
+    s.inject("heal", LATE_MS)
+    last_for(s, LATE_MS + 6000)
+
+
+def node_without_large_packets(s):
+    s.inject(f"blackhole:{in_turn(s, ['node', 'from', 'to'])}={s.pick(s.nodes)}:large")
+    s.inject("heal", LATE_MS)
+
+
+def relay_is_lost(s):
+    """Two of the three nodes that might relay are lost, while data goes round a link."""
+    lay_out(s, s.random.choice(["5x2", "5x3"]))
+    a, b, *lost = s.random.sample(range(s.nodes), 4)
+    s.inject(s.random.choice([f"cut:link={a}-{b}", f"blackhole:link={a}-{b}:large"]))
+    s.inject(f"{in_turn(s, ['kill', 'cut'])}:{nodes(sorted(lost))}", s.random.randint(2500, 5000))
 
 
 def resets_in_recovery(s):
@@ -276,7 +295,6 @@ def dead_path(s):
 
 
 def selective_link(s):
-    s.one_link = True
     a, b = s.random.sample(range(s.nodes), 2)
     s.act(f"cut:link={a}-{b}", "black_hole", [a], [b], in_turn(s, SELECTIONS), s.random.random() < 0.5)
     s.act("heal", "heal", after_ms=LATE_MS)
@@ -379,6 +397,7 @@ EMULATED_FAMILIES = [
     silence_in_recovery, lowest_ranks, stuttering_leaders, paused_majority, pauses_across_a_partition,
     swallowed_connections, link_without_tcp, node_without_tcp,
 ]  # fmt: skip
+DETOUR_FAMILIES = [link_without_large_packets, node_without_large_packets, relay_is_lost]
 KERNEL_FAMILIES = [
     real_weather, power_off_in_weather, real_congestion, real_resets, real_damage, stuck_flows, dead_path, selective_link,
     selective_node, no_new_connections, rejecting_firewall, brief_firewall, power_off, majority_rebooted, frozen_host,

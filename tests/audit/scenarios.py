@@ -33,6 +33,7 @@ FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
 # The families of those and of later seeds, by the first seed of their range.
 LATER_FAMILIES = {
     FIRST_WEATHER_SEED: network_scenarios.EMULATED_FAMILIES,
+    14000: network_scenarios.DETOUR_FAMILIES,
     15000: agent_scenarios.EMULATED_FAMILIES,
     16000: agent_scenarios.FAMILIES_OF_DELAYS,
     17000: [agent_scenarios.cut_as_the_job_ends],
@@ -93,7 +94,6 @@ class Scenario:
         self.plain_crash = False  # Errors are due within a second.
         self.majority = True  # Whoever no fault has hit must finish.
         self.outnumbered = False  # Nobody may get a new group.
-        self.one_link = False  # The fault is one broken link, which evicts nobody.
         self.on_kernel = seed >= FIRST_KERNEL_SEED
         self.acts = []  # On the kernel's network: (milliseconds, the fault's name for the record, method, arguments).
         self.at_ms = self.random.randint(150, 600)

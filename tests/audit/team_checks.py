@@ -179,15 +179,15 @@ def left_out_everywhere(history):
                     yield f"processes {sorted((before - after) & members)} were left out by {first}, but kept by {later}"
 
 
-def links_evict_nobody(history):
-    """A broken link fails only the groups that span it."""
-    if history.scenario.family not in ("team_link", "late_link") and not history.scenario.one_link:
+def links_cost_only_time(history):
+    """A link with a way round excuses no error, which `no_false_alarm` holds. Nor may it hold up a call that all have entered."""
+    breaks_s = [hardship.at_s for hardship in history.hardships if hardship.kind == "detour"]
+    if not breaks_s or history.faults:
         return
-    ends = {history.processes[victim].node for victim in history.hit("cut")}
-    for group in history.groups.values():
-        spans = ends <= {history.processes[member].node for member in group.members.values()}
-        if not spans and not group.frees and len(group.members) == group.size and first_errors(group):
-            yield f"an error in a group that does not span the link: {first_errors(group)[0]}"
+    for calls in (calls for group in history.groups.values() for calls in group.collectives()):
+        due_s = max(*breaks_s, *(call.entry_s for call in calls))
+        for call in (call for call in successes(calls) if call.exit_s > due_s + ERROR_LIMIT_S):
+            yield f"a detour took {call.exit_s - due_s:.2f} s: {call}"
     for process in history.processes.values():
         if process.outcome == "left out":
             yield f"process {process.number} was evicted by a broken link"
@@ -298,6 +298,7 @@ def finalize_in_time(history):
     """Counted from the last fault, or from the last entry before it returned."""
     starts_s = [fault.at_s for fault in history.faults] + [event["at_s"] for _, event in events(history, "leave")]
     starts_s += [fault.at_s + NAP_S for fault in history.faults if fault.kind == "nap"]
+    starts_s += [hardship.at_s for hardship in history.hardships if hardship.kind == "detour"]
     for process, event in events(history, "end"):
         wait_s = event["at_s"] - max(at_s for at_s in starts_s if at_s <= event["at_s"])
         if wait_s > ERROR_LIMIT_S and process not in history.hit("pause"):
@@ -313,7 +314,7 @@ def report_is_whole(history):
 
 CHECKS = [
     integers_exact, legs_agree, missing_members_fail_agreement, failures_listed, closed_groups_carry_messages,
-    revocation_arrives, error_classes, crashes_reach_teams, recovery_in_time, left_out_everywhere, links_evict_nobody,
+    revocation_arrives, error_classes, crashes_reach_teams, recovery_in_time, left_out_everywhere, links_cost_only_time,
     closings_reach_all, cancellations_hold, locks_exclude, frees_wait_for_nobody, spares_know_themselves, one_report,
     mistakes_are_refused, status_names_the_culprit, strangers_get_nothing, hunts_strike, finalize_in_time,
     report_is_whole,

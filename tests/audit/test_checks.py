@@ -473,15 +473,21 @@ class DoctoredTeamRecords(Doctored):
         self.history.groups["survivors", 0, 0, other.name] = other
         self.objects(team_checks.left_out_everywhere)
 
-    def test_an_error_in_a_group_with_one_end_of_a_broken_link(self):
-        self.history.scenario.family, self.history.faults = "team_link", [Fault("cut", {3, 4, 5, 9, 10, 11}, 0)]
-        self.objects(team_checks.links_evict_nobody)
+    def test_an_error_for_a_link_with_a_way_round(self):
+        self.history.output = "fault cut:link=1-3@1s applied at 0"
+        self.history.sort_faults()
+        self.objects(checks.no_false_alarm)
 
     def test_an_eviction_for_a_broken_link(self):
-        self.history.scenario.family = "team_link"
-        self.assertFalse(list(team_checks.links_evict_nobody(self.history)))
+        self.history.faults, self.history.hardships = [], [Fault("detour", set(), 0)]
+        self.assertFalse(list(team_checks.links_cost_only_time(self.history)))
         self.history.processes[1].events["leave"] = [{"outcome": "left out"}]
-        self.objects(team_checks.links_evict_nobody)
+        self.objects(team_checks.links_cost_only_time)
+
+    def test_a_detour_that_takes_too_long(self):
+        self.history.faults, self.history.hardships = [], [Fault("detour", set(), 0)]
+        self.call("allreduce").exit_s += 11
+        self.objects(team_checks.links_cost_only_time)
 
     def test_a_misdeed_that_nobody_notices(self):
         self.history.successor(self.team).closings.append(Fault("count", {0}, 0))

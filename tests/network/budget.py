@@ -16,8 +16,6 @@ import rig
 from job import BUILD, START_S, Job
 
 BUDGET = 200  # Packets a second, each way.
-# In a stall, the 10 s need each link probed every second and sounded every 1.5 s. That passes the budget from 39 nodes on.
-STALL_BASE, STALL_PER_LINK = 70, 3.5
 # What the live view of `shoal status` asks each node in a second. Its own node sends all of those.
 QUESTIONS = 15
 FLOOD = 100 * BUDGET
@@ -95,7 +93,7 @@ def watch_steps(nodes, ranks_each):
 
 
 def judge(nodes, ranks_each, condition, victim, sent, received, errors):
-    allowed = max(BUDGET, STALL_BASE + STALL_PER_LINK * (nodes - 1))
+    allowed = BUDGET
     allowed += PACKETS_A_NODE_FOR_AN_ERROR * nodes / WINDOW_S if condition in FAILURES else 0
     # The last rank is in no barrier.
     waiting = (nodes - 1) * ranks_each - (victim != nodes - 1)

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Faults that only a real network stack shows. The limits are the promises', but a shrink after one loss gets 10 s."""
 
+import re
 import subprocess
 import sys
 import time
@@ -10,6 +11,9 @@ import rig
 from job import Job
 
 ERROR_S, SHRINK_S = 10, 30
+STALL_MS = 5000
+# As in trials.c.
+LATE_S = 12
 PROC_FAILED, REVOKED = 101, 103
 # How long a test waits before it calls a rank hung.
 PATIENCE_S = ERROR_S + SHRINK_S + 5
@@ -33,6 +37,16 @@ class JobTest(unittest.TestCase):
             self.assertIn(event.error, (PROC_FAILED, REVOKED), event)
             self.assertGreaterEqual(event.exit_s, self.outcome.fault_s, event)
             self.assertLessEqual(event.exit_s - max(event.entry_s, self.outcome.fault_s), ERROR_S, event)
+
+    def assert_all_succeed_in_time(self, ranks: range, late_s: float = 0) -> None:
+        outcomes = self.events("outcome")
+        self.assertEqual(sorted((event.rank, event.text) for event in outcomes), [(rank, "") for rank in ranks])
+        for event in outcomes:
+            self.assertLessEqual(event.exit_s - max(event.entry_s, self.outcome.fault_s + late_s), ERROR_S, event)
+
+    def assert_transposes_hardly_stall(self, ranks: range) -> None:
+        self.assert_all_succeed_in_time(ranks)
+        self.assertLessEqual(max(event.value for event in self.events("outcome")), STALL_MS)
 
     def assert_one_shrink_each(self, ranks, limit_s):
         shrinks = self.events("shrink")
@@ -61,12 +75,63 @@ class Faults(JobTest):
         self.run_job(2, 2, "chatter", lambda network: network.drop("ip protocol tcp"), limit_s=ERROR_S + 5)
         self.assert_all_fail_in_time("outcome", range(4))
 
-    def test_a_link_that_loses_large_packets_ends_a_wildcard_receive(self):
+    def test_a_wildcard_receive_gets_its_message_round_a_link_that_loses_large_packets(self):
         def fault(network):
             network.black_hole([3], [0], "meta length gt 1400", both_ways=False)
 
         self.run_job(4, 2, "serve", fault, limit_s=ERROR_S + 5)
+        self.assert_all_succeed_in_time(range(8))
+
+    def test_a_host_that_can_send_no_large_packet_ends_a_wildcard_receive(self) -> None:
+        def fault(network: rig.Network) -> None:
+            network.black_hole([3], [0, 1, 2], "meta length gt 1400", both_ways=False)
+
+        self.run_job(4, 2, "serve", fault, limit_s=ERROR_S + 5)
         self.assert_all_fail_in_time("outcome", range(8))
+
+    def test_a_host_that_gets_no_large_packet_is_left_out(self) -> None:
+        def fault(network: rig.Network) -> None:
+            network.black_hole([0, 1, 2], [3], "meta length gt 1400", both_ways=False)
+
+        self.run_job(4, 2, "legs", fault)
+        self.assert_all_fail_in_time("error", range(8))
+        self.assert_finishers(range(6))
+
+    def test_transposes_go_round_a_link_that_loses_jumbo_frames_and_back_when_it_heals(self) -> None:
+        def fault(network: rig.Network) -> None:
+            time.sleep(1)
+            network.black_hole([0], [1], "meta length gt 8000", both_ways=False)
+            time.sleep(ERROR_S)
+            network.heal()
+            time.sleep(6)
+
+        self.run_job(3, 2, "transposes-until-go", fault, before_launch=lambda network: network.set_mtu(9000))
+        self.assert_transposes_hardly_stall(range(6))
+        self.assertEqual(re.findall("by way of node host2|carries data again", self.outcome.output), ["by way of node host2", "carries data again"])
+
+    def test_transposes_outlive_the_hosts_that_relay_them(self) -> None:
+        """Only hosts 0 and 1 transpose, while the others sleep. At first only host 2 reaches both."""
+
+        def fault(network: rig.Network) -> None:
+            network.black_hole([0], [1, 3])
+            time.sleep(5)
+            network.heal()
+            network.black_hole([0], [1])
+            network.power_off([2])
+            time.sleep(ERROR_S)
+
+        self.run_job(4, 2, "transposes-until-go 4", fault)
+        self.assert_transposes_hardly_stall(range(4))
+        self.assertIn("by way of node host2", self.outcome.output)
+
+    def test_transposes_hardly_stall_when_a_hosts_mtu_shrinks(self) -> None:
+        def fault(network: rig.Network) -> None:
+            time.sleep(2)
+            network.ip(1, "link set eth0 mtu 1000")
+            time.sleep(ERROR_S)
+
+        self.run_job(6, 2, "transposes-until-go", fault)
+        self.assert_transposes_hardly_stall(range(12))
 
     def test_stuck_flows_are_replaced_without_an_error(self):
         def fault(network):
@@ -99,23 +164,26 @@ class Faults(JobTest):
         self.assertEqual([event.error for event in ends], [PROC_FAILED])
         self.assertLessEqual(ends[0].exit_s - self.outcome.fault_s, delay_s + ERROR_S)
 
-    def test_so_does_one_that_has_no_connection_either_and_not_before_the_cut(self):
-        self.assert_fails_only_after_a_cut("no-files-or-connections")
+    def test_a_cut_link_that_no_data_needs_is_no_error_to_a_process_with_no_file_or_connection(self):
+        self.assert_an_idle_link_may_be_cut("no-files-or-connections")
 
-    def test_so_does_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches(self):
-        self.assert_fails_only_after_a_cut("lowered-limit 2")
+    def test_nor_to_one_whose_limit_is_lowered_to_fewer_files_than_its_agent_watches(self):
+        self.assert_an_idle_link_may_be_cut("lowered-limit 2")
 
-    def assert_fails_only_after_a_cut(self, trial):
+    def assert_an_idle_link_may_be_cut(self, trial: str) -> None:
+        """The receive fails only once the sender's host has no TCP at all."""
         delay_s = 9
 
-        def fault(network):
+        def fault(network: rig.Network) -> None:
             time.sleep(delay_s)
             network.black_hole([2], [1], "ip protocol tcp", both_ways=False)
+            time.sleep(ERROR_S)
+            network.black_hole([2], [0, 1], "ip protocol tcp")
 
         self.run_job(3, 2, trial, fault, limit_s=ERROR_S)
         ends = self.events("outcome")
         self.assertEqual([event.error for event in ends], [PROC_FAILED])
-        self.assertTrue(delay_s <= ends[0].exit_s - self.outcome.fault_s <= delay_s + ERROR_S, ends)
+        self.assertTrue(0 <= ends[0].exit_s - (self.outcome.fault_s + delay_s + ERROR_S) <= ERROR_S, ends)
 
     def test_a_link_that_loses_only_jumbo_frames_is_found_while_the_sender_computes(self):
         def fault(network):

@@ -9,13 +9,13 @@ import unittest
 
 import rig
 from job import Job
-from test_faults import ERROR_S, PROC_FAILED, SHRINK_S, JobTest
+from test_faults import ERROR_S, LATE_S, SHRINK_S, JobTest
 
 RANKS_OWN = f"th sport != {rig.RENDEZVOUS_PORT} th dport != {rig.RENDEZVOUS_PORT}"
 FULL = "ip protocol tcp meta length gt 1400"
 SYN = "tcp flags & (syn | ack) == syn"
 # How long the partners of trials.c's `pairs` compute, and then as long as their own error may take.
-PAIRS_S = 12 + ERROR_S + 3
+PAIRS_S = LATE_S + ERROR_S + 3
 
 
 def two_rails(shares_subnet):
@@ -38,7 +38,7 @@ class Routes(JobTest):
                         cable, card = rig.port(host, rail), rig.hardware_address(host, rail)
                         matches[f"sent{host}{rail}"] = f"{FULL} iifname {cable}"
                         matches[f"received{host}{rail}"] = f"{FULL} ether daddr {card}"
-                        # The kernel answers probes by its routes.
+                        # The kernel sends some resets by its routes.
                         matches[f"stray_from{host}{rail}"] = f"ip saddr {ip} iifname != {cable} tcp flags & rst == 0 {RANKS_OWN}"
                         matches[f"stray_to{host}{rail}"] = f"ip daddr {ip} ether daddr != {card}"
 
@@ -115,8 +115,8 @@ class Sockets(JobTest):
 
         return rig.isolated(look)
 
-    def test_datagrams_probes_and_their_answers_carry_the_class_that_is_set(self):
-        kinds = {"datagrams": "ip protocol udp", "probes": SYN, "answers": "tcp flags & rst == rst"}
+    def test_datagrams_and_checks_carry_the_class_that_is_set(self):
+        kinds = {"datagrams": "ip protocol udp", "checks": SYN, "ends": "tcp flags & rst == rst"}
         matches = {name: f"ip dscp 34 {match}" for name, match in kinds.items()}
         counts, _ = self.observe("stall 1", {**matches, "others": f"ip dscp != 34 {RANKS_OWN}"}, SHOAL_DSCP="34")
         self.assertEqual({name: count > 0 for name, count in counts.items()}, {**dict.fromkeys(kinds, True), "others": False})
@@ -129,49 +129,55 @@ class Sockets(JobTest):
 
 
 class Cuts(JobTest):
-    """Host 1 loses its second interface. Its agent has the first, so the node is still heard."""
+    """Host 1 loses one interface of two, which costs only time, or both."""
 
-    def assert_only_pairs_on_the_cut_rail_fail(self, shares_subnet, ways, ranks_each):
+    def assert_all_pairs_get_through(self, shares_subnet, ways, ranks_each):
         def cut(network):
             network.cut_interface(1, 1, ways)
 
         self.run_job(2, ranks_each, "pairs", cut, two_rails(shares_subnet), PAIRS_S)
-        outcomes = self.events("outcome")
-        self.assertEqual(sorted(event.rank for event in outcomes), list(range(2 * ranks_each)), "the others never returned")
-        for event in outcomes:
-            needs_it = event.rank % 2 == 1 or event.rank % ranks_each == 6
-            self.assertEqual(event.error, PROC_FAILED if needs_it else 0, event)
-            if needs_it:
-                self.assertLessEqual(event.exit_s - max(event.entry_s, self.outcome.fault_s), ERROR_S, event)
+        self.assert_all_succeed_in_time(range(2 * ranks_each), LATE_S)
 
-    def test_on_separate_subnets_only_those_who_need_it_fail(self):
-        self.assert_only_pairs_on_the_cut_rail_fail(False, "both", 8)
+    def test_on_separate_subnets_pairs_take_the_other_rail(self):
+        self.assert_all_pairs_get_through(False, "both", 8)
 
-    def test_on_one_subnet_only_those_who_need_it_fail(self):
-        self.assert_only_pairs_on_the_cut_rail_fail(True, "both", 8)
+    def test_on_one_subnet_pairs_take_the_other_rail(self):
+        self.assert_all_pairs_get_through(True, "both", 8)
 
-    def test_a_receive_fails_while_its_sender_computes_behind_a_deaf_interface(self):
-        self.assert_only_pairs_on_the_cut_rail_fail(True, "in", 2)
+    def test_so_does_a_sender_that_has_computed_behind_a_deaf_interface(self):
+        self.assert_all_pairs_get_through(True, "in", 2)
 
-    def test_a_receive_fails_while_its_sender_computes_behind_a_mute_interface(self):
-        # The receiver's probes are answered by the other interface.
-        self.assert_only_pairs_on_the_cut_rail_fail(True, "out", 2)
+    def test_and_behind_a_mute_interface(self):
+        self.assert_all_pairs_get_through(True, "out", 2)
 
-    def assert_a_transpose_fails_everywhere(self, shares_subnet, fault, survivors=range(12)):
-        self.run_job(3, 4, "transposes 1000000", fault, two_rails(shares_subnet))
+    def assert_transposes_go_on(self, shares_subnet, cut):
+        def fault(network):
+            cut(network)
+            time.sleep(ERROR_S)
+
+        self.run_job(3, 4, "transposes-until-go", fault, two_rails(shares_subnet))
+        self.assert_transposes_hardly_stall(range(12))
+
+    def test_transposes_go_on_when_the_cable_is_pulled(self):
+        self.assert_transposes_go_on(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
+
+    def test_transposes_go_on_when_the_interface_is_deleted(self):
+        self.assert_transposes_go_on(False, lambda network: network.ip(1, "link delete eth1"))
+
+    def test_transposes_go_on_when_it_is_the_first_interface_that_is_cut(self):
+        self.assert_transposes_go_on(True, lambda network: network.cut_interface(1, 0))
+
+    def test_a_transpose_fails_everywhere_when_both_are_cut(self):
+        def fault(network):
+            for rail in range(2):
+                network.cut_interface(1, rail)
+
+        survivors = [*range(4), *range(8, 12)]
+        self.run_job(3, 4, "transposes 1000000", fault, two_rails(True))
         self.assert_all_fail_in_time("outcome", range(12))
         self.assert_one_shrink_each(range(12), SHRINK_S)
         sizes = {event.rank: event.value for event in self.events("shrink") if not event.error}
         self.assertEqual(sizes, dict.fromkeys(survivors, len(survivors)))
-
-    def test_a_transpose_fails_everywhere_when_the_cable_is_pulled(self):
-        self.assert_a_transpose_fails_everywhere(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
-
-    def test_a_transpose_fails_everywhere_when_the_interface_is_deleted(self):
-        self.assert_a_transpose_fails_everywhere(False, lambda network: network.ip(1, "link delete eth1"))
-
-    def test_a_transpose_fails_everywhere_when_it_is_the_agents_interface_that_is_cut(self):
-        self.assert_a_transpose_fails_everywhere(True, lambda network: network.cut_interface(1, 0), [*range(4), *range(8, 12)])
 
 
 if __name__ == "__main__":

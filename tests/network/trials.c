@@ -126,18 +126,22 @@ static void serve(void) {
     if (record("outcome", code ? code : MPI_Barrier(comm), 0)) MPIX_Comm_revoke(comm);
 }
 
-/* Checked transposes of large blocks, until so many are made, or one fails and the group shrinks. */
+/* Checked transposes of large blocks, until so many are made, or one fails and the group shrinks. With a count of 0
+ * they go on until the test has applied its fault. The value is the longest, in milliseconds. */
 static void transposes(int count) {
     int *sent = calloc(processes, BLOCK_WORDS * sizeof(int)), *received = calloc(processes, BLOCK_WORDS * sizeof(int));
-    int code = MPI_SUCCESS;
-    for (int round = 0; round < count && !code; round++) {
+    int code = MPI_SUCCESS, is_over = 0;
+    double longest_s = 0;
+    for (int round = 0; (count ? round < count : !is_over) && !code; round++) {
         for (int i = 0; i < processes * BLOCK_WORDS; i++) sent[i] = round + process + i;
         code = TIMED(MPI_Alltoall(sent, BLOCK_WORDS, MPI_INT, received, BLOCK_WORDS, MPI_INT, comm));
         for (int i = 0; i < processes * BLOCK_WORDS && !code; i++)
             if (received[i] != round + i / BLOCK_WORDS + process * BLOCK_WORDS + i % BLOCK_WORDS)
                 record("wrong", code, i), exit(1);
+        if (!count && !code) code = MPI_Allreduce(&(int){exists("go")}, &is_over, 1, MPI_INT, MPI_MAX, comm);
+        if (now_s() - entry_s > longest_s) longest_s = now_s() - entry_s;
     }
-    if (!record("outcome", code, 0)) return;
+    if (!record("outcome", code, 1000 * longest_s)) return;
     MPI_Comm survivors;
     code = TIMED(MPIX_Comm_shrink(comm, &survivors));
     record("shrink", code, code ? 0 : size_of(survivors));
@@ -254,6 +258,11 @@ int main(int argc, char **argv) {
         step_for_ever();
     } else if (!strcmp(trial, "pairs")) {
         pairs();
+    } else if (!strcmp(trial, "transposes-until-go")) {
+        /* Only so many of the first ranks take part. */
+        if (argc > 3) processes = atoi(argv[3]);
+        MPI_Comm_split(MPI_COMM_WORLD, process < processes, 0, &comm);
+        if (process < processes) announce_ready(), transposes(0);
     } else if (!strcmp(trial, "transposes")) {
         announce_ready();
         transposes(atoi(argv[3]));

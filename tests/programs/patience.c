@@ -48,9 +48,23 @@ static void one_rank_misses_the_deadline(void) {
         MPI_Send(NULL, 0, MPI_BYTE, slow, 0, WORLD);
 }
 
-/* The link between nodes 1 and 2 of 4x2 is cut while all sleep. The second rank of each stays away from an allreduce
- * until it hears that the allreduce has failed, so no data ever tries to cross. */
+/* A link between nodes 1 and 2 of 4x2 goes bad while all sleep. The second rank of each is late for a transpose. */
 static void a_link_breaks_before_late_ranks(void) {
+    enum { WORDS = 4000, RANKS = 8, LATE_S = 11 };
+    static int sent[RANKS * WORDS], received[RANKS * WORDS];
+    for (int i = 0; i < RANKS * WORDS; i++) sent[i] = rank + RANKS * i;
+    MPI_Barrier(WORLD);
+    double start = MPI_Wtime();
+    sleep(argument + (rank == 3 || rank == 5 ? LATE_S : 0));
+    MPI_Alltoall(sent, WORDS, MPI_INT, received, WORDS, MPI_INT, WORLD);
+    CHECK(MPI_Wtime() - start < argument + LATE_S + 10, "it ended after %.1f s", MPI_Wtime() - start);
+    for (int i = 0; i < RANKS * WORDS; i++)
+        CHECK(received[i] == i / WORDS + RANKS * (rank * WORDS + i % WORDS), "word %d is wrong", i);
+}
+
+/* Node 2 of 4x2 loses TCP while all sleep. The second ranks of nodes 1 and 2 stay away from an allreduce until they hear
+ * that it has failed, so no data ever tries to cross. */
+static void a_node_is_cut_off_before_late_ranks(void) {
     int word = 1;
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     CHECK(MPI_Barrier(WORLD) == MPI_SUCCESS, "the link broke too soon");
@@ -62,6 +76,8 @@ static void a_link_breaks_before_late_ranks(void) {
     CHECK(MPI_Wtime() - start < 10, "the error took %.1f s", MPI_Wtime() - start);
     if (rank == 2 || rank == 4)
         MPI_Send(NULL, 0, MPI_BYTE, rank + 1, 0, WORLD);
+    /* The node is heard again before anybody finalizes. */
+    while (MPI_Wtime() - start < 13) sleep(1);
 }
 
 /* Holds the address space's lock. Every page is the one of zeroes, so only their tables take memory. */
@@ -111,6 +127,6 @@ static void a_link_breaks_before_a_shrink(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(one_rank_computes), CASE(one_rank_misses_the_deadline),
                           CASE(a_link_breaks_before_late_ranks), CASE(one_rank_populates),
-                          CASE(a_link_breaks_before_a_shrink)};
+                          CASE(a_link_breaks_before_a_shrink), CASE(a_node_is_cut_off_before_late_ranks)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

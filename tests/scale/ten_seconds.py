@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
-"""Cuts a link, pauses a node and kills a node, during a transpose and during a halo exchange, among real processes on
-emulated nodes. Fails unless every survivor gets an error within 10 s, and none gets one before the fault."""
+"""Cuts off, pauses and kills a node, during a transpose and during a halo exchange, among real processes on emulated
+nodes. Fails unless every survivor gets an error within 10 s, and none gets one before the fault.
+
+It also spoils one link. Then nobody may get an error, and no call may take over 5 s longer than those before the fault."""
 
 import argparse
 import os
@@ -16,6 +18,7 @@ from pathlib import Path
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
 PROMISED_S = 10
+STALL_S = 5
 START_S = 120
 # From the fault. The late rank of trial.c is back well before then.
 PATIENCE_S = 35
@@ -26,14 +29,17 @@ Error = namedtuple("Error", "entry_s exit_s text")
 
 
 def trials(nodes):
-    # The middle node has the next one beside it in the grid. Its turn in the transpose with the last comes after 100 s.
+    # The middle node has the next one beside it in the grid.
     victim = nodes // 2
     beside, far = victim + 1, nodes - 1
-    for call, peer in ("transpose", far), ("halo", beside):
-        yield Trial(f"{call}-cut", f"cut:link={victim}-{peer}", None, [call])
+    for call in "transpose", "halo":
+        yield Trial(f"{call}-cut", f"blackhole:node={victim}", None, [call])
         yield Trial(f"{call}-pause", f"pause:node={victim}", victim, [call])
         yield Trial(f"{call}-kill", f"kill:node={victim}", victim, [call])
-    yield Trial("halo-idle-cut", f"cut:link={victim}-{beside}", None, ["halo", str(victim)])
+    yield Trial("halo-idle-cut", f"blackhole:node={victim}", None, ["halo", str(victim)])
+    yield Trial("transpose-detour", f"cut:link={victim}-{far}", None, ["checked"])
+    yield Trial("transpose-large", f"blackhole:link={victim}-{far}:large", None, ["checked"])
+    yield Trial("halo-detour", f"cut:link={victim}-{beside}", None, ["halo"])
 
 
 def rows(log, event):
@@ -76,11 +82,27 @@ def judge(trial, nodes, fault_s, began_s, errors):
     if missing := [rank for rank in range(nodes) if rank != trial.lost and rank not in errors]:
         return False, f"NO ERROR on {len(missing)} ranks, such as {missing[0]}"
     culprits = re.findall(r"\d+", trial.fault)
-    if wrong := [error for error in errors.values() if not set(re.findall(r"rank (\d+)", error.text)) & set(culprits)]:
+    # A node that is cut off finds the others silent.
+    others = [error for rank, error in errors.items() if str(rank) not in culprits]
+    if wrong := [error for error in others if not set(re.findall(r"rank (\d+)", error.text)) & set(culprits)]:
         return False, f"WRONG CULPRIT on {len(wrong)} ranks: {wrong[0].text}"
     slowest_s = max(error.exit_s - max(error.entry_s, fault_s) for error in errors.values())
     is_in_time = slowest_s <= PROMISED_S
     return is_in_time, f"{'' if is_in_time else 'LATE: '}{len(errors)} errors, the slowest after {slowest_s:.1f} s"
+
+
+def judge_detour(nodes: int, fault_s: float, log: Path, output: str, errors: dict[int, Error]) -> tuple[bool, str]:
+    calls = [(int(rank), float(entry_s), float(exit_s)) for rank, entry_s, exit_s in rows(log, "done")]
+    # A rank's first call also makes its connections, so its last before the fault is the measure.
+    usual_s = {rank: exit_s - entry_s for rank, entry_s, exit_s in calls if exit_s < fault_s}
+    if errors:
+        return False, f"FALSE ALARM on {len(errors)} ranks: {next(iter(errors.values())).text}"
+    if len(usual_s) < nodes or "by way of node" not in output:
+        return False, "NOT STAGED: no call ended before the fault, or none needed the link"
+    if len({rank for rank, entry_s, _ in calls if entry_s > fault_s + PROMISED_S}) < nodes:
+        return False, "STUCK: not all ranks went on"
+    stall_s = max(exit_s - entry_s for _, entry_s, exit_s in calls if exit_s > fault_s) - max(usual_s.values())
+    return stall_s <= STALL_S, f"{'' if stall_s <= STALL_S else 'LATE: '}no error, and a stall of {stall_s:.1f} s"
 
 
 def run(trial, nodes, fault_after_s):
@@ -90,7 +112,10 @@ def run(trial, nodes, fault_after_s):
         stage(trial, nodes, fault_after_s, log, output)
         began_s = [float(at) for _, at in rows(log, "looping")]
         errors = {int(rank): Error(float(a), float(b), text) for rank, a, b, text in rows(log, "failed")}
-        holds, seen = judge(trial, nodes, fault_time(output), began_s, errors)
+        if "link=" in trial.fault:
+            holds, seen = judge_detour(nodes, fault_time(output) or 0, log, output.read_text(errors="replace"), errors)
+        else:
+            holds, seen = judge(trial, nodes, fault_time(output), began_s, errors)
         details = "" if holds else "\n" + output.read_text(errors="replace")[-1000:]
         print(f"{nodes} nodes, {trial.name}: {seen} (load {os.getloadavg()[0]:.0f}){details}", flush=True)
         return holds

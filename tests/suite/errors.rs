@@ -42,9 +42,24 @@ fn an_abort_is_never_a_success() {
 }
 
 #[test]
-fn a_broken_link_fails_a_collective_while_ranks_at_both_its_ends_stay_away() {
+fn a_collective_goes_round_a_link_that_broke_while_ranks_at_both_its_ends_stayed_away() {
     let job = Program::test("patience").job("a_link_breaks_before_late_ranks 3").layout("4x2");
-    job.options("--latency 50us --fault cut:link=1-2@2s").run().assert_passed();
+    let run = job.options("--latency 50us --fault cut:link=1-2@2s --fault blackhole:link=0-3:large@2s").run();
+    run.assert_passed();
+    for link in ["node1 and node2", "node0 and node3"] {
+        assert_eq!(
+            run.stderr.matches(&format!("stuck on the link between nodes {link}")).count(),
+            1,
+            "{run}"
+        );
+    }
+}
+
+#[test]
+fn a_node_without_tcp_fails_a_collective_while_ranks_stay_away() {
+    let job = Program::test("patience").job("a_node_is_cut_off_before_late_ranks 3").layout("4x2");
+    let run = job.options("--latency 50us --fault blackhole:node=2@2s --fault heal@14s").run();
+    run.assert_passed();
 }
 
 #[test]

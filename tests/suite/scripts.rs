@@ -60,6 +60,12 @@ fn transposes_and_halos_fail_within_ten_seconds() {
 }
 
 #[test]
+fn transposes_and_halos_go_round_a_bad_link_within_five_seconds() {
+    let trials = "transpose-detour transpose-large halo-detour";
+    passes(4, &format!("python3 tests/scale/ten_seconds.py --nodes 4 --fault-after 4 --jobs 3 {trials}"));
+}
+
+#[test]
 fn the_fleets_judge_objects_to_doctored_records() {
     passes(11, "python3 tests/fleet/test_judge.py");
 }

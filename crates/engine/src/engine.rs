@@ -13,7 +13,7 @@ use crate::comm::active::ActiveComms;
 use crate::comm::create::failed::{FailedCreate, NewComms};
 use crate::comm::create::{Continuation, PendingCreate};
 use crate::error::{Cause, Failure};
-use crate::fault::{Answers, Overflow, Soundings, Spares, Unclaimed};
+use crate::fault::{Answers, Overflow, Spares, Unclaimed};
 use crate::inbound::Premature;
 use crate::limits::{BEAT, MANY_REQUESTS, POLLED_STALLS};
 use crate::losses::Unattended;
@@ -66,7 +66,6 @@ pub struct Engine<F: Fabric> {
     pub(crate) spares: Spares,
     pub(crate) unclaimed: Vec<Unclaimed>,
     pub(crate) answers: Answers,
-    pub(crate) soundings: Soundings,
     pub(crate) overflow: Overflow,
     /// Why this process takes no further part.
     pub(crate) excluded: Option<Cause>,
@@ -122,7 +121,6 @@ impl<F: Fabric> Engine<F> {
             spares: Spares::default(),
             unclaimed: Vec::new(),
             answers: Answers::default(),
-            soundings: Soundings::default(),
             overflow: Overflow::default(),
             excluded: None,
             finalizing: None,
@@ -623,7 +621,6 @@ impl<F: Fabric> Engine<F> {
             || *buffered_bytes > 0
             || !loopback.is_empty()
             || fabric.has_backlog()
-            || self.soundings.is_active()
     }
 
     /// Names the processes on this node whose next signal may let a call go on.
@@ -666,7 +663,6 @@ impl<F: Fabric> Engine<F> {
             || self.answers.has_stuck_frames()
             || self.spares.is_welcoming()
             || self.worker.report.waits != Default::default()
-            || !self.worker.report.stuck_links.is_empty()
             || self.comms.values().any(|comm| comm.needs_beats());
         is_watching.then(|| self.beat_at.saturating_sub(self.worker.clock))
     }

@@ -96,15 +96,11 @@ impl<F: Fabric> Engine<F> {
         let Some(comm) = self.comms.get_mut(&id) else {
             if id == CommId::NONE {
                 self.take_answer(from, lane, header, payload);
-            } else if id == CommId::SOUNDINGS {
-                match Frame::decode(header) {
-                    Some(Frame::Fault(FaultFrame::StallQuery { holds })) => {
-                        let mut question = vec![0; header.length()];
-                        self.worker.fabric.read(payload, &mut question);
-                        self.overflow.hear(&self.worker, from, holds, question);
-                    }
-                    Some(Frame::Fault(frame)) => self.soundings.hear(&mut self.worker, from, frame),
-                    _ => {}
+            } else if id == CommId::STALL_QUERIES {
+                if let Some(Frame::Fault(FaultFrame::StallQuery { holds })) = Frame::decode(header) {
+                    let mut question = vec![0; header.length()];
+                    self.worker.fabric.read(payload, &mut question);
+                    self.overflow.hear(&self.worker, from, holds, question);
                 }
             } else if matches!(Frame::decode(header), Some(Frame::Sender(FromSender::Retract { .. })))
                 && self.is_stranger_for_good(id, false)

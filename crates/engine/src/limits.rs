@@ -135,10 +135,6 @@ pub const SILENCE: Duration = Duration::from_millis(7200);
 /// How long a channel tries to repair itself before it reports a broken link. It is longer than [`SILENCE`], which
 /// is the better explanation where both apply.
 pub const LINK_TIMEOUT: Duration = Duration::from_millis(7500);
-/// How long a channel is stuck before its node lists the link as failing, in case it cannot report it in the end.
-pub const LINK_WARNING: Duration = Duration::from_secs(1);
-/// For how many nodes a process reports such a link: those that have been stuck for longest.
-pub(crate) const REPORTED_STUCK_LINKS: usize = table(8, 2);
 /// How often each process shows its node that it is running.
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_millis(200);
 /// How long the process that runs a node's agent may fail to do so before another takes over.
@@ -164,40 +160,6 @@ pub(crate) const STALL_QUERY_TURN: Duration = Duration::from_secs(3);
 /// longer than any period of stall queries.
 pub(crate) const WILDCARD_QUERY_DELAY: Duration = Duration::from_secs(30);
 pub(crate) const WILDCARD_TURN: Duration = Duration::from_secs(5);
-/// How many rounds of a stalled plan are searched for the links that it needs, which are probed first.
-pub(crate) const PARTNER_ROUNDS: usize = 16;
-/// How many rounds are searched for the links to sound. A plan with more rounds than a job has processes only repeats
-/// its peers.
-pub(crate) const SOUNDED_ROUNDS: usize = 1 << 16;
-/// The padding of a sounding is the MTU, where that is in this range, and otherwise the least. A larger MTU is a loopback's.
-pub(crate) const SOUNDING_BYTES: std::ops::RangeInclusive<usize> = 1500..=16 << 10;
-/// The time between two soundings of a link. The longest leaves an error half a second to spread.
-pub(crate) const SOUNDING_PERIOD: Duration = Duration::from_secs(1);
-pub(crate) const LONGEST_SOUNDING_PERIOD: Duration = Duration::from_millis(1500);
-/// Between those bounds, the period is this much for each of a process's links, times the process's place on its node.
-pub(crate) const SOUNDING_PERIOD_PER_LINK: Duration = Duration::from_millis(50);
-/// The time between two soundings of a node's first process while echoes are slow. The second has twice that, and so on
-/// up to [`SOUNDING_GAPS`] times. A node of 64 then makes at most 84 a second.
-pub(crate) const SOUNDING_GAP: Duration = BEAT;
-pub(crate) const SOUNDING_GAPS: usize = 10;
-/// An echo that comes this soon shows that no queue is building up, so another peer may be sounded at once.
-pub(crate) const PROMPT_ECHO: Duration = Duration::from_millis(50);
-/// Replaces [`PROMPT_ECHO`] while the agent's pings show that the link has room.
-pub(crate) const DISTANT_ECHO: Duration = Duration::from_millis(400);
-/// The most soundings that a process keeps going by prompt echoes.
-pub(crate) const SOUNDING_WINDOW: usize = 16;
-/// The most soundings that a process makes in a beat.
-pub(crate) const SOUNDINGS_PER_BEAT: usize = 128;
-/// How long a process leaves a link to a peer that has taken over its soundings, if it hears no more of that peer.
-pub(crate) const SOUNDING_HANDOVER: Duration = Duration::from_secs(10);
-/// A stalled collective on at most so many nodes has all links among them sounded. On up to
-/// [`SOUNDED_PARTNERS`], those of late nodes are.
-pub(crate) const SOUNDED_NODES: usize = 32;
-/// A process sounds the peers of all its call's rounds only if it has at most so many. Each takes a connection, and
-/// 1,000 processes that connect to 1,000 each can starve their machines of processor time.
-pub(crate) const SOUNDED_PARTNERS: usize = 128;
-/// A stuck sounding ends only waits that are this old. A younger one may have begun after the link had healed.
-pub(crate) const SOUNDED_WAIT: Duration = Duration::from_secs(5);
 /// How many runs of consecutive processes one packet lists for a spare. Each takes up to six bytes.
 pub(crate) const WELCOME_RUNS: usize = table(180, 2);
 /// How many such packets a process reports at a time, so that they fit with all else. They list 34,560 runs.

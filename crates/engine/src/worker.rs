@@ -30,9 +30,6 @@ pub struct JobConfig {
     pub nodes: RankMap,
     /// The name of each node, for errors.
     pub node_names: Vec<String>,
-    /// How many network interfaces each node has. Its processes take them in turn, and those that have the same place
-    /// on their nodes make up a *rail*.
-    pub rails: usize,
     /// How many of the last processes are spares, and not in the world.
     pub spares: usize,
     /// The processes that run another program than the last spare. They can neither be replaced nor replace anybody.
@@ -242,15 +239,6 @@ impl<F: Fabric> Worker<F> {
 
     pub fn node_of(&self, process: Process) -> Node {
         self.everybody.layout().node_of(process)
-    }
-
-    /// Whether probes show that the link to the node of `process` is broken on its rail or on this process's. Their
-    /// connection may run on either.
-    pub fn is_cut_off_from(&self, process: Process) -> bool {
-        [self.config.me, process].into_iter().any(|end| {
-            let rail = self.everybody.layout().local_of(end) % self.config.rails;
-            self.view.broken_links.get(rail).is_some_and(|nodes| nodes.contains(self.node_of(process)))
-        })
     }
 
     pub fn sorted_index(&self, process: Process) -> SortedIndex {

@@ -16,8 +16,6 @@ pub fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
 
 /// What the kernel knows of a TCP connection.
 pub struct TcpState {
-    /// Whether its SYN still awaits an answer.
-    pub is_connecting: bool,
     /// If no packet is in flight: how long ago the peer last acknowledged anything. With bytes to send, that means that its
     /// window is shut.
     pub idle: Option<Duration>,
@@ -38,8 +36,6 @@ pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
     const AVERAGE_ROUND_TRIP_US: usize = 17;
     const RESENT: usize = 25;
     const ROUND_TRIP_US: usize = 37;
-    /// A value of `tcpi_state`, which is its first byte.
-    const SYN_SENT: u8 = 2;
     let mut info = [0u32; ROUND_TRIP_US + 1];
     let (socket, mut bytes) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at the pointer.
@@ -47,7 +43,6 @@ pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
         libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, info.as_mut_ptr().cast(), &raw mut bytes)
     };
     (status == 0).then(|| TcpState {
-        is_connecting: info[0].to_ne_bytes()[0] == SYN_SENT,
         idle: (info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into())),
         resent_packets: info[RESENT],
         average_round_trip: Duration::from_micros(info[AVERAGE_ROUND_TRIP_US].into()),
@@ -65,11 +60,6 @@ pub fn last_arrival(socket: impl AsFd) -> Option<Duration> {
     // SAFETY: the descriptor is open, and the kernel writes at most one `timespec` at the pointer.
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), REQUEST, &raw mut time) };
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
-}
-
-/// Limits how often a TCP socket repeats its SYN.
-pub fn limit_syn_retries(socket: impl AsFd, retries: u8) -> io::Result<()> {
-    set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, libc::c_int::from(retries))
 }
 
 /// Limits the bytes that a TCP socket sends in a second, or lifts that limit.

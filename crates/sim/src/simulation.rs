@@ -64,7 +64,6 @@ impl Setup {
             me,
             nodes: self.nodes.iter().copied().collect(),
             node_names: node_names.to_vec(),
-            rails: 1,
             spares: self.spares,
             machine: self.machine,
             algorithm: self.algorithm.clone(),
@@ -216,6 +215,17 @@ impl<'a> Simulation<'a> {
     /// Lets it pass again.
     pub fn close_black_hole(&mut self, from_node: usize, to_node: usize) {
         self.world.borrow_mut().close_black_hole(from_node, to_node);
+    }
+
+    /// Lets no more full packets of TCP pass from one node to another.
+    pub fn limit_size(&mut self, from_node: usize, to_node: usize) {
+        self.world.borrow_mut().set_size_limit(from_node, to_node, true);
+    }
+
+    /// Has every process refuse to relay, as one with no file to spare does. Data then has no way round a bad link, though
+    /// both its nodes reach the others.
+    pub fn refuse_relays(&mut self) {
+        self.world.borrow_mut().refuses_relays = true;
     }
 
     /// Damages frames that a process sends to other nodes.

@@ -20,7 +20,7 @@ pub use crate::interface::Interface;
 pub struct Node {
     /// What errors call it.
     pub name: String,
-    /// One for each rail, so every node has as many. Its processes take them in turn, and its agent has the first.
+    /// One for each rail, so every node has as many. Its processes take them in turn, and its agent uses all.
     pub interfaces: Vec<Interface>,
     /// The UDP port of its agent.
     pub agent_port: u16,
@@ -55,14 +55,14 @@ pub struct Listing {
 pub struct Directory {
     nodes: Vec<Node>,
     /// A listing for each process; connect limits, one for each process and one for each node; two words on
-    /// the traffic to each node; and the rail of each process. A node's processes share them.
+    /// the traffic to each node, and one on the path to it; and the rail of each process. A node's processes share them.
     memory: Region,
 }
 
 impl Directory {
     /// The memory that it takes for each process.
     pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
-    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 4 * size_of::<AtomicU64>();
+    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 5 * size_of::<AtomicU64>();
 
     /// The most interfaces that a node may use.
     pub const MOST_RAILS: usize = 16;
@@ -157,7 +157,7 @@ impl Directory {
         mtu.ok().map(|bytes| bytes as usize)
     }
 
-    /// Where a node's agent listens.
+    /// Where a node's agent listens on the first rail.
     pub fn agent_address(&self, node: usize) -> SocketAddr {
         SocketAddr::new(self.nodes[node].ip(), self.nodes[node].agent_port)
     }
@@ -185,6 +185,12 @@ impl Directory {
         let index = 2 * (self.size() + interface % self.size());
         let start = self.size() * size_of::<Listing>();
         [index, index + 1].map(|index| self.memory.word(start + index * size_of::<AtomicU64>()))
+    }
+
+    /// The word in which this node's processes note the path to `node`.
+    pub(crate) fn path_word(&self, node: usize) -> &AtomicU64 {
+        let index = 4 * self.size() + node % self.size();
+        self.memory.word(self.size() * size_of::<Listing>() + index * size_of::<AtomicU64>())
     }
 
     fn listing(&self, process: Process) -> Listing {

@@ -1,7 +1,7 @@
 //! All that [channels](crate::channel) ask of the world: streams of bytes between processes, and a clock.
 
 use std::io::{self, IoSlice};
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use shoal_engine::Process;
@@ -41,6 +41,15 @@ pub struct Interest {
     pub write: bool,
     /// Whether all of this must wake the service thread. The stream's end always does.
     pub is_urgent: bool,
+    /// Its reader has no room, so bytes to read and the stream's end need not be reported.
+    pub is_full: bool,
+}
+
+impl Interest {
+    /// For a stream that cannot wait while the program computes.
+    pub fn urgent(write: bool) -> Self {
+        Self { write, is_urgent: true, is_full: false }
+    }
 }
 
 /// How far the bytes written to a stream have come. The peer's host says so, whether or not its process runs.
@@ -63,6 +72,15 @@ pub struct Ends {
     pub listener: SocketAddr,
 }
 
+impl Ends {
+    /// Stands for the ends of a stream whose initiator has already shown that it belongs to the job. Behind a relay, the two
+    /// processes see different addresses.
+    pub const AFTER_TRIAL: Self = {
+        let nowhere = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+        Self { initiator: nowhere, listener: nowhere }
+    };
+}
+
 /// How a stream is opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Connect {
@@ -70,6 +88,8 @@ pub enum Connect {
     Plain,
     /// To a queue that strangers cannot fill. The stream may be much slower.
     Signed,
+    /// As anybody can, between the two nodes' interfaces on this rail.
+    OnRail(usize),
 }
 
 /// How a stream is closed.
@@ -128,6 +148,10 @@ pub trait Link {
     }
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
+    /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.
+    fn mtu(&self) -> Option<usize> {
+        None
+    }
     /// Ends a stream.
     fn close(&mut self, stream: Self::Stream, ending: Ending);
 

@@ -24,6 +24,7 @@ Faults:
   cut:link=1-2@1s       one link, both ways
   cut:from=1:to=2@1s    one link, one way
   blackhole:node=2@1s   like cut, but datagrams pass: only TCP is swallowed
+  blackhole:link=1-2:large@1s    swallow only packets of full size
   blackhole:node=2:existing@1s   swallow the open connections; new ones pass
   reset:node=2@1s       reset its connections; both take links as cut does
   heal:link=1-2@9s      undo a cut or a black hole; plain heal@9s undoes all
@@ -193,6 +194,7 @@ fn action(verb: &str, fields: &Fields) -> Result<Action, String> {
         ("restart", _) => Action::Restart(target(fields)?),
         ("cut", _) => Action::Cut(links(fields)?, PathFault::Cut),
         ("blackhole", [fields @ .., ("existing", "")]) => Action::Cut(links(fields)?, PathFault::DeadFlows),
+        ("blackhole", [fields @ .., ("large", "")]) => Action::Cut(links(fields)?, PathFault::DropLarge),
         ("blackhole", _) => Action::Cut(links(fields)?, PathFault::BlackHole),
         ("reset", _) => Action::Cut(links(fields)?, PathFault::Reset),
         ("heal", []) => Action::Heal(Links { from: None, to: None, both_ways: false }),

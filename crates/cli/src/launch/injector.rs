@@ -133,7 +133,7 @@ impl<'job> Injector<'job> {
             Action::Kill(target) | Action::Restart(target) => (target.ranks(layout), RankTable::hit),
             Action::Pause(target) => (target.ranks(layout), RankTable::inject_pause),
             Action::Resume(target) => (target.ranks(layout), RankTable::end_injected_pause),
-            Action::Cut(links, PathFault::Cut | PathFault::BlackHole) => {
+            Action::Cut(links, PathFault::Cut | PathFault::BlackHole | PathFault::DropLarge) => {
                 (links.losers(layout), RankTable::hit)
             }
             // What is repaired, or only slow, is no reason for anybody to fail.

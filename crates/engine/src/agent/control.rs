@@ -3,9 +3,6 @@
 //! The two sides share state, not messages. Each rank keeps a [`Report`] up to date, and the agent keeps one
 //! [`View`] for the whole node. So nothing is lost or repeated when another process takes the agent over.
 
-use std::cmp::Reverse;
-use std::time::Duration;
-
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
@@ -48,9 +45,6 @@ pub(crate) struct Report {
     /// The agreements that the rank has been asked about, and will not enter.
     pub excuses: Vec<(AgreementKey, Excuse)>,
     pub waits: Waits,
-    /// While the rank waits or is waited for: the nodes to which its frames are stuck, and for how long they
-    /// have been.
-    pub stuck_links: Vec<(Node, Duration)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,14 +61,6 @@ pub(crate) enum Phase {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Waits {
     pub stall_queries: Vec<StallQuery>,
-    /// The nodes of the communicators in which a collective is open.
-    pub collective_nodes: RangeSet,
-    /// Those of `collective_nodes` that the rank's part in the collectives is known to need.
-    pub partner_nodes: RangeSet,
-    /// The process [sounds](crate::fault::Soundings) more than one link.
-    pub sounds_many: bool,
-    /// The nodes of the peers that the rank is waiting for just now.
-    pub awaited_nodes: RangeSet,
 }
 
 /// A question or statement that some members of a communicator (`askers`) repeat to others (`about`) while it
@@ -245,11 +231,6 @@ pub(crate) struct View {
     pub failure_log: FailureLog,
     /// The processes that have not been heard of for [`SILENCE`](crate::limits::SILENCE), and have not failed.
     pub silent: RangeSet,
-    /// For each [rail](crate::JobConfig::rails), the nodes that are alive, but that TCP does not reach by it from here.
-    /// It is empty while no link is broken.
-    pub broken_links: Vec<RangeSet>,
-    /// The ends of links that have long been failing, by the last word of the first end, which has since gone quiet.
-    pub abandoned_links: Vec<[Node; 2]>,
     /// The processes whose nodes have been unheard for so long that they may be deaf. It is empty while there is no error.
     pub distrusted: RangeSet,
     pub errors: Vec<ErrorBroadcast>,
@@ -260,13 +241,6 @@ pub(crate) struct View {
     /// The [`Report::receipt`] of each of the node's processes.
     pub receipts: Vec<u32>,
     pub has_heard_all_nodes: bool,
-    /// Only a few of the node's processes sound many links, and its last ping has met no queue.
-    pub link_has_room: bool,
-    /// How many times the pace of soundings is halved, since pings have met a queue. It is 0 while no wait is
-    /// stalled.
-    pub link_strain: u32,
-    /// The nodes whose links have lately had deep queues. It is empty while no wait is stalled.
-    pub swamped_nodes: RangeSet,
     /// The others may have gone on without this node, and it cannot know yet.
     pub is_in_doubt: bool,
     /// While it is in doubt, the processes on the nodes that it has not heard lately.
@@ -418,20 +392,6 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 
 pub(crate) fn digest(value: &impl Serialize) -> u32 {
     crate::wire::checksum(&encode(value))
-}
-
-/// The `most` nodes that have the longest times, each with its longest, in ascending order of node.
-pub(crate) fn longest_by_node(
-    times: impl Iterator<Item = (Node, Duration)>,
-    most: usize,
-) -> Vec<(Node, Duration)> {
-    let mut times: Vec<_> = times.collect();
-    times.sort_unstable_by_key(|&(node, time)| (node, Reverse(time)));
-    times.dedup_by_key(|&mut (node, _)| node);
-    times.sort_by_key(|&(_, time)| Reverse(time));
-    times.truncate(most);
-    times.sort_unstable();
-    times
 }
 
 /// Indices 1, 2, 4, ... places ahead of `own` on a ring of `count`, and then as far behind it. News that everybody

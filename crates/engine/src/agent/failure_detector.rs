@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, FAILING_LINK_SILENCE, FAILING_LINK_TIMEOUT, GOSSIP_DOUBLING, HEALING, LONGEST_GAP,
-    QUIET, RISING, SHORT_PAUSE, SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, TICK, WAKING,
-    WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
+    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, QUIET, RISING, SHORT_PAUSE, SHORTEST_PAUSE,
+    STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals};
@@ -57,10 +56,6 @@ pub struct FailureDetector {
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
-    /// Whether `answered_ping_at` was long before the last answer came. Such a node neither lists failing
-    /// links nor counts on from another's list: its queue explains them, and a pause makes the heartbeats
-    /// that cross it seem as old as it is deep.
-    pub is_behind_queue: bool,
     /// Set while most neighbours do not answer this node: the last node that did.
     pub gateway: Option<Node>,
 }
@@ -94,14 +89,9 @@ struct Heard {
     uncounted_ms: u64,
     /// Age that was left out at first, and counts now that the node has had time to be heard.
     made_up_ms: u64,
-    /// The heartbeat was asked for before a suspension of this node and read after it, and no later answer
-    /// has borne out its age.
-    is_backdated: bool,
     /// The heartbeat arrived after a pause of this node, and is dated less than [`SUSPICION`] after that.
     is_early: bool,
     work: Work,
-    /// The node has said that its link is [swamped](super::load).
-    is_swamped: bool,
     /// The version of the status that the heartbeat names, or zero if that is empty.
     version: u32,
     /// The latest status to have arrived, which may be older than `version`.
@@ -128,7 +118,7 @@ pub struct Heartbeat {
     /// How far the counter is behind that of the packet's sender.
     lag: i32,
     age: u32,
-    /// The status's version, above a bit for a swamped link and two for the [`Work`].
+    /// The status's version, above two bits for the [`Work`].
     mark: u64,
 }
 
@@ -167,7 +157,6 @@ impl FailureDetector {
             outage_at: None,
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
-            is_behind_queue: false,
             gateway: None,
         }
     }
@@ -204,10 +193,14 @@ impl FailureDetector {
         if living.contains(job.node) { 1 } else { (job.nodes() - living.len()).div_ceil(self.ring.len()) }
     }
 
+    /// The gateway that `node` names in its status.
+    pub fn gateway_of(&self, job: &JobMap, node: Node) -> Option<Node> {
+        self.heard[node].status.as_ref()?.gateway.filter(|&gateway| gateway < job.nodes())
+    }
+
     /// A relay that is known to work, if this node or `to` has lost most of its links.
     pub fn known_relay(&self, job: &JobMap, to: Node) -> Option<Node> {
-        let theirs = self.heard[to].status.as_ref().and_then(|status| status.gateway);
-        theirs.into_iter().chain(self.gateway).find(|&it| it < job.nodes() && it != to && it != job.node)
+        self.gateway_of(job, to).into_iter().chain(self.gateway).find(|&it| it != to && it != job.node)
     }
 
     /// A node by which to try to reach `to`, and a different one each time.
@@ -255,7 +248,6 @@ impl FailureDetector {
         (now, clock): (Duration, Duration),
         vitals: &[Vitals],
         reports: &[Report],
-        failing_links: &[(Node, Duration)],
     ) {
         self.make_up_for_suspensions(job, clock);
         if !self.is_majority(job, &self.derived.living.without(&self.silent_nodes(clock, DISTRUST))) {
@@ -290,7 +282,7 @@ impl FailureDetector {
             return;
         }
         (own.counter, own.at_ms, own.uncounted_ms) = (own.counter + 1, millis(clock), 0);
-        let mut status = Status::new(own.counter, &quiet, failing_links);
+        let mut status = Status::new(own.counter, &quiet);
         if work != Work::Done {
             status.finalizing = finalizing.into_iter().collect();
         }
@@ -327,11 +319,6 @@ impl FailureDetector {
     fn is_watched(&self, local: usize) -> bool {
         let Beat { seen_at, awake, .. } = self.beats[local];
         self.awake >= awake + WATCH && self.long_pause_at.is_none_or(|then| then < seen_at)
-    }
-
-    /// For how long this node has seen no beat of one of its processes, if that makes it quiet.
-    pub fn pause(&self, local: usize, clock: Duration) -> Duration {
-        Some(clock - self.beats[local].seen_at).filter(|&pause| pause >= QUIET).unwrap_or_default()
     }
 
     /// Takes the time since the agent's last run, of which the clock has counted at most [`LONGEST_GAP`].
@@ -427,15 +414,6 @@ impl FailureDetector {
         first.filter(|_| job.timeouts && self.is_majority(job, &present))
     }
 
-    pub fn note_load(&mut self, job: &JobMap, is_swamped: bool) {
-        self.heard[job.node].is_swamped = is_swamped;
-    }
-
-    /// The nodes whose latest heartbeats say that their links are swamped.
-    pub fn swamped_nodes(&self) -> RangeSet {
-        (0..self.heard.len()).filter(|&node| self.heard[node].is_swamped).collect()
-    }
-
     pub fn counter(&self, node: Node) -> u32 {
         self.heard[node].counter
     }
@@ -445,7 +423,7 @@ impl FailureDetector {
         Heartbeat {
             lag: self.counter(job.node).wrapping_sub(*counter).cast_signed(),
             age: ((heard.silence_ms(clock) + uncounted_ms) / AGE_UNIT_MS) as u32,
-            mark: u64::from(*version) << 3 | u64::from(heard.is_swamped) << 2 | *work as u64,
+            mark: u64::from(*version) << 2 | *work as u64,
         }
     }
 
@@ -470,9 +448,6 @@ impl FailureDetector {
         if counter == heard.counter {
             // The heartbeat may first have come ahead of its failure log, and been taken as still at work.
             heard.work = heard.work.max(heartbeat.work());
-        }
-        if counter == heard.counter && woke_at.is_none() {
-            heard.is_backdated &= age_ms + 2 * millis(TICK) < heard.silence_ms(clock);
         } else if counter > heard.counter {
             // An answer that may have waited through a suspension of this node counts as having come when that began.
             let (clock, slept_ms) = match woke_at {
@@ -485,10 +460,8 @@ impl FailureDetector {
             heard.made_up_ms = heard.made_up_ms.min(left_out_ms);
             let uncounted_ms = left_out_ms - heard.made_up_ms;
             (heard.counter, heard.at_ms, heard.uncounted_ms) = (counter, at_ms, uncounted_ms);
-            heard.is_backdated = woke_at.is_some();
             heard.is_early = self.resumed_at.is_some_and(|then| at_ms < millis(then + SUSPICION));
-            (heard.version, heard.work) = ((heartbeat.mark >> 3) as u32, heartbeat.work());
-            heard.is_swamped = heartbeat.mark & 4 != 0;
+            (heard.version, heard.work) = ((heartbeat.mark >> 2) as u32, heartbeat.work());
             if heard.version == 0 {
                 heard.status = None;
             }
@@ -609,38 +582,6 @@ impl FailureDetector {
         let has_slept_long = self.long_pause_at.is_some_and(|then| heard.at_ms < millis(then));
         let spent_ms = if status.is_watched && !has_slept_long { heard.uncounted_ms } else { 0 };
         if self.resumed_at.is_some_and(is_rising) { millis(RISING).saturating_sub(spent_ms) } else { 0 }
-    }
-
-    /// Whether a heartbeat was dated before a suspension so recent that a newer may be on its way. After a long one
-    /// even a sure date says little: its author may have been suspended too, and may wake later.
-    fn only_seems_old(&self, job: &JobMap, heard: &Heard, clock: Duration) -> bool {
-        let may_be_waking = |then| heard.at_ms < millis(then) && clock < then + RISING + time_to_cross(job);
-        heard.is_backdated && self.woke_at.is_some_and(|then| clock < then + RISING)
-            || self.long_pause_at.is_some_and(may_be_waking)
-    }
-
-    /// The links that were failing when a node at one end was last heard, and that it would by now have called broken.
-    /// The same goes for a process at one end that has stopped.
-    pub fn abandoned_links(&self, job: &JobMap, clock: Duration) -> Vec<[Node; 2]> {
-        let mut links = Vec::new();
-        for (node, heard) in self.heard.iter().enumerate().filter(|_| !self.is_behind_queue) {
-            let Some(status) = heard.status.as_ref().filter(|it| it.version == heard.version) else {
-                continue;
-            };
-            let silence = self.silence(node, clock);
-            let limit = if (FAILING_LINK_SILENCE..SILENCE).contains(&silence)
-                && !self.only_seems_old(job, heard, clock)
-            {
-                FAILING_LINK_TIMEOUT.saturating_sub(silence)
-            } else if silence < SILENCE && status.has_quiet_processes() {
-                FAILING_LINK_TIMEOUT
-            } else {
-                continue;
-            };
-            let ends = status.failing_at(heard.counter, limit);
-            links.extend(ends.filter(|&end| end < job.nodes()).map(|end| [node, end]));
-        }
-        links
     }
 
     /// The processes that may be about to count as silent.

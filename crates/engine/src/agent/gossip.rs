@@ -24,11 +24,10 @@ use super::Context;
 use super::error_broadcasts::{ErrorBroadcasts, Offer};
 use super::failure_detector::{FailureDetector, Heartbeat, Listing};
 use super::limits::{
-    ANSWERS_PER_TICK, DISTRUST, GATEWAY_TICKS, LATE_ANSWER, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
+    ANSWERS_PER_TICK, DISTRUST, GATEWAY_TICKS, NEWS_RATE, NEWS_RETRIES, NEWS_RETRY, NEWS_WINDOW,
     PACKET_BYTES, PROMPT_ANSWER, PROMPT_STATUS_PACKETS, SEARCH_AFTER_TICKS, SEARCH_PINGS, SEARCH_ROUND_TICKS,
     STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
-use super::load::Load;
 use super::packet::{Body, Budget, fill, size_of_encoded};
 use crate::agent::control::{ErrorBroadcast, Report};
 use crate::range_set::RangeSet;
@@ -66,7 +65,17 @@ pub struct Pong {
     statuses: Vec<Listing>,
 }
 
+impl Ping {
+    pub fn for_news_only(self) -> Self {
+        Self { wants_heartbeats: false, ..self }
+    }
+}
+
 impl Pong {
+    pub fn without_heartbeats(self) -> Self {
+        Self { heartbeats: Vec::new(), ..self }
+    }
+
     /// Whether the table of heartbeats goes on in another packet.
     pub fn has_sequel(&self, nodes: usize) -> bool {
         !self.heartbeats.is_empty() && self.first_node.saturating_add(self.heartbeats.len()) < nodes
@@ -119,7 +128,6 @@ pub struct Gossip {
     last_contact: Option<Node>,
     /// The ticks since any node answered.
     unanswered_ticks: usize,
-    pub load: Load,
     /// How many answers have been made. Each starts its statuses at another node.
     answers: u32,
     budget: Budget,
@@ -149,10 +157,6 @@ impl Gossip {
 
     pub fn tick(&mut self, context: &mut Context) {
         self.error_broadcasts.tick(context);
-        // Until then, pings are lost because nodes have yet to start.
-        if context.detector.has_heard_all_nodes() {
-            self.load.tick();
-        }
         // Tries for news that is no longer owed say nothing of the next.
         let behind: RangeSet = self.behind(context.detector).collect();
         for (&node, peer) in &mut self.peers {
@@ -440,8 +444,6 @@ impl Gossip {
         }
         let Context { job, clock, detector, .. } = context;
         detector.answered_ping_at = detector.answered_ping_at.max(pong.asked_at.min(*clock));
-        detector.is_behind_queue = *clock >= detector.answered_ping_at + LATE_ANSWER;
-        self.load.note_answer(clock.saturating_sub(pong.asked_at));
         // Only the packet with the failure log can say that this node is still a member.
         if !pong.is_waking && !pong.is_ahead_of_failure_log {
             detector.reassure(pong.asked_at);

@@ -3,13 +3,11 @@
 //! | Packets a second, at most | Sent | Received | |---|---|---|
 //! | Pings to neighbours, and their answers of one to three packets | 40 | 40 |
 //! | Stall queries of stalled ranks, and those that it relays | 30 | 30 |
-//! | Link probes, and its answers to others' | 100 | 100 |
+//! | The channels' checks that the node is not cut off, and their answers to others' | 20 | 20 |
 //! | Polls of an agreement that waits for a late member | 30 | 30 |
 //!
 //! While hundreds of nodes have new statuses, those add up to 200 packets a second. An error or an agreement
-//! adds a few packets for each node of the job. Among more than 100 nodes, a stalled call adds the probes and
-//! stall queries that its error needs to be on time, up to 875 packets a second for each interface while
-//! those are answered.
+//! adds a few packets for each node of the job. A node that hundreds of others wait for is sent more stall queries.
 
 use std::time::Duration;
 
@@ -40,19 +38,6 @@ pub const WATCHED_ALLOWANCE: Duration = Duration::from_millis(500);
 pub const QUIET: Duration = Duration::from_millis(1200);
 /// How long a node's processes have to wake after it was suspended.
 pub const RISING: Duration = Duration::from_secs(2);
-/// The most links that a status lists as failing.
-pub const LISTED_LINKS: usize = table(8, 2);
-/// A link that is listed as failing counts as broken for other nodes once it has been failing for the first
-/// of these times, if the node that lists it has been silent for the second. That node would otherwise have
-/// said so by then, or taken it back.
-pub const FAILING_LINK_TIMEOUT: Duration = Duration::from_millis(7800);
-pub const FAILING_LINK_SILENCE: Duration = Duration::from_millis(1500);
-/// A node whose pings all take this long to be answered neither lists failing links nor counts another's as
-/// broken.
-pub const LATE_ANSWER: Duration = Duration::from_millis(1200);
-/// By how much a failing link's listed time may be out before the status is made anew. Channels count in
-/// steps of two ticks.
-pub const LINK_SLACK_TICKS: u8 = 4;
 /// The most silences in one status, at a byte each. The status of a node of 2,048 processes then fits in a packet.
 pub const LISTED_SILENCES: usize = table(512, 2);
 /// How many versions of a status form a series. Those of the first add no byte to a heartbeat.
@@ -142,63 +127,25 @@ pub const KEPT_ERROR_BROADCASTS: usize = 1 << 16;
 
 // Stalls.
 
-/// Packets of stall queries, and link probes. Each rate grows if a round of all that are due would take over
+/// Packets of stall queries. The rate grows if a round of all that are due would take over
 /// two seconds.
 pub const STALL_QUERY_RATE: Rate = Rate { per_second: 20, burst: 20 };
-pub const PROBE_RATE: Rate = Rate { per_second: 50, burst: 10 };
-/// The least time between two stall queries to a node, or two probes of a link that passes.
+/// The least time between two stall queries to a node.
 pub const STALL_PERIOD: Duration = Duration::from_secs(1);
 /// What each node of the job adds to [`STALL_PERIOD`] in a wait for messages, since all nodes may be waiting
 /// for the same one.
 pub const MESSAGE_PERIOD_PER_NODE: Duration = Duration::from_millis(25);
 /// What each node adds in a wait for a process that is finalizing, whose answer ends the wait.
 pub const FINALIZING_PERIOD_PER_NODE: Duration = Duration::from_millis(4);
-/// What each link adds to the period of probes, among those that a node probes for a collective.
-pub const PROBE_PERIOD_PER_LINK: Duration = Duration::from_millis(25);
 /// No period of stall queries is longer, so that an error is on time even if one is lost.
 pub const LONGEST_STALL_QUERY_PERIOD: Duration = Duration::from_secs(4);
-/// The first stall query comes so many times sooner than its node's turn, since the soundings of a link wait
-/// for it.
+/// The first stall query comes so many times sooner than its node's turn, since a node whose ranks compute checks
+/// that it is not cut off only once it is asked.
 pub const FIRST_STALL_QUERY_HURRY: u32 = 5;
 /// The most packets in which a node asks another at a time. They hold all that its ranks report about messages.
 pub const STALL_QUERY_PACKETS: usize = 4;
-/// A longer period of probes would find a broken link too late. The period is cut to this, but no interface
-/// gets over `MOST_HURRY` times as many probes.
-pub const TIMELY_PROBE_PERIOD: Duration = Duration::from_millis(2500);
-pub const MOST_HURRY: u32 = 10;
-/// [`TIMELY_PROBE_PERIOD`] for a collective. Its error must then cross the job, which takes over a second on
-/// full links.
-pub const COLLECTIVE_PROBE_PERIOD: Duration = Duration::from_millis(1500);
-/// A job of up to so many nodes has this period instead of [`COLLECTIVE_PROBE_PERIOD`], which keeps it within
-/// the budget of packets. A larger one would pass the budget anyway.
-pub const FRUGAL_NODES: usize = 208;
-pub const FRUGAL_PROBE_PERIOD: Duration = Duration::from_millis(1700);
-/// In a job of up to so many nodes, no relay brings a node a question that it asks itself. A larger job would pass the budget anyway.
-pub const THRIFTY_NODES: usize = 256;
-/// Where the period of probes was cut, hundreds of nodes may be probing one. They make so many tries slowly,
-/// until it would be a suspect if it had failed, and the rest at this rate.
-pub const SLOW_TRIES: u32 = 3;
-pub const HURRIED_RETRIES_PER_SECOND: u32 = 4;
-/// The time between the first tries of a collective's link, until it is listed as failing. This holds if the
-/// link used to answer within a tick, and the node has at most `LISTED_LINKS` unanswered. Other nodes then
-/// know of the link before a second fault can hold up the news for long.
-pub const QUICK_RETRY: Duration = Duration::from_millis(150);
-/// The pace of soundings is halved at each tick once so many pings in a row have met a queue or been lost.
-pub const STRAINING_TICKS: u32 = 3;
-/// How many times the pace of soundings is halved at most. A node of 64 then makes 6 soundings a second, and
-/// its first process still one.
-pub const MOST_STRAIN: u32 = 3;
-/// Each halving is taken back after so many ticks.
-pub const EASING_TICKS: u32 = 20;
-/// A link is swamped once pings have met a queue this deep in so many ticks, with no quick answer between. It stays so for
-/// as long as a sounding that was starved by then can take to be reported.
-pub const DEEP_QUEUE: Duration = Duration::from_millis(400);
-pub const SWAMPING_TICKS: u32 = 3;
-pub const SWAMPED_TICKS: u32 = (crate::limits::LINK_TIMEOUT.as_millis() / TICK.as_millis()) as u32;
-/// Only so many processes of a node may hurry their soundings. More could fill a slow link before a ping showed that.
-pub const FEW_SOUNDERS: usize = 4;
-/// Among so few nodes, each link is probed from both ends.
-pub const FEW_NODES: usize = 32;
+/// In a job of so many nodes, no relay brings a node a question that it asks itself.
+pub const THRIFTY_NODES: std::ops::RangeInclusive<usize> = 33..=256;
 /// How long a stall query stays in the view after it was last made, beside two of its periods.
 pub const STALL_QUERY_GRACE: Duration = Duration::from_secs(1);
 /// The most stall queries that the view holds. Those about collectives have as much room again.
@@ -208,16 +155,6 @@ pub const SHOWING_TURN: Duration = Duration::from_millis(500);
 /// The most stall queries that wait for their turn: more than the packets that a node is sent in a query's
 /// life can hold.
 pub const KEPT_STALL_QUERIES: usize = 16 * STALL_QUERIES;
-/// The time between probes of a link that has not answered.
-pub const PROBE_RETRY: Duration = Duration::from_millis(400);
-/// A link is broken when it has answered none of so many probes in so long. With a tenth of all packets lost, that
-/// happens by chance to one probe in ten billion.
-pub const PROBE_TRIES: u32 = 14;
-pub const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
-/// A link is listed as failing after so many of those. In a job of more than `FEW_NODES`, chance would list too many, so it is one more.
-pub const FAILING_TRIES: u32 = 3;
-/// A suspect's link is broken only if its probes began to fail this long before its heartbeats stopped.
-pub const PROBE_LEAD: Duration = Duration::from_secs(2);
 
 // Agreement.
 

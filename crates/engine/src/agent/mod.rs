@@ -13,8 +13,6 @@
 //! | [`gossip`] | How do heartbeats, the failure log and errors reach every node? |
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
-//! | [`probes`] | Does TCP reach the nodes that a rank waits for? |
-//! | [`load`] | Has the node's link room for soundings? |
 //! | [`agreement`] | Who is in the next communicator? |
 
 mod agreement;
@@ -24,9 +22,7 @@ mod failure_detector;
 mod fragments;
 mod gossip;
 mod limits;
-mod load;
 mod packet;
-mod probes;
 mod stall_queries;
 mod status;
 #[cfg(test)]
@@ -46,11 +42,9 @@ use self::fragments::Assembly;
 use self::gossip::Gossip;
 pub use self::limits::OUTAGE_DEADLINE;
 pub(crate) use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
-use self::limits::{FEW_SOUNDERS, LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
+use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
 pub use self::packet::describe_packet;
 use self::packet::{Body, Outbox, Packet, Route};
-pub use self::probes::Probe;
-use self::probes::Probes;
 use self::stall_queries::StallQueries;
 use crate::limits::{LEASE, SILENCE};
 use crate::range_set::RangeSet;
@@ -62,8 +56,6 @@ pub struct AgentConfig {
     pub node: Node,
     /// The node of each process. Nodes are numbered in the order of their lowest processes.
     pub nodes: RankMap,
-    /// How many [network interfaces](crate::JobConfig::rails) each node has.
-    pub rails: usize,
     /// How many of the last processes are spares.
     pub spares: usize,
     /// Off under a debugger: then only a confirmed death is a failure.
@@ -75,7 +67,7 @@ pub struct AgentConfig {
 impl AgentConfig {
     /// For a job with one interface on each node, no spares and the default settings.
     pub fn new(node: Node, nodes: RankMap) -> Self {
-        Self { node, nodes, rails: 1, spares: 0, timeouts: true, outage_deadline: OUTAGE_DEADLINE }
+        Self { node, nodes, spares: 0, timeouts: true, outage_deadline: OUTAGE_DEADLINE }
     }
 }
 
@@ -102,8 +94,6 @@ impl Vitals {
 pub struct Actions {
     /// Datagrams for other nodes' agents.
     pub packets: Vec<(Node, Vec<u8>)>,
-    /// Where to send one TCP SYN. Any answer goes to [`Agent::probe_answered`].
-    pub probes: Vec<Probe>,
     /// The view to publish to the node's ranks, if it has changed.
     pub view: Option<Vec<u8>>,
     /// When the next run is due if nothing arrives before.
@@ -118,6 +108,7 @@ pub struct Agent {
     attendance: Attendance,
     /// Whether any report is new since the last run.
     has_new_reports: bool,
+    is_cut_off: bool,
     datagrams: Vec<(Node, Packet)>,
     assembly: Assembly,
     published: Option<View>,
@@ -134,7 +125,6 @@ struct State {
     detector: FailureDetector,
     gossip: Gossip,
     stall_queries: StallQueries,
-    probes: Probes,
     agreements: Agreements,
 }
 
@@ -143,7 +133,6 @@ struct JobMap {
     node: Node,
     /// The first sorted index of each node, and then the size of the job.
     starts: Vec<SortedIndex>,
-    rails: usize,
     spares: RangeSet,
     timeouts: bool,
     outage_deadline: Duration,
@@ -176,7 +165,6 @@ impl Agent {
             detector: FailureDetector::new(&job),
             gossip: Gossip::default(),
             stall_queries: StallQueries::default(),
-            probes: Probes::default(),
             agreements: Agreements::default(),
         };
         let reports = vec![Report::default(); job.own().len()];
@@ -186,6 +174,7 @@ impl Agent {
             reports,
             attendance: Attendance::default(),
             has_new_reports: false,
+            is_cut_off: false,
             datagrams: Vec::new(),
             assembly: Assembly::default(),
             published: None,
@@ -220,9 +209,16 @@ impl Agent {
         needs_tick
     }
 
-    /// Notes that TCP has passed to a node and back.
-    pub fn probe_answered(&mut self, probe: Probe) {
-        self.state.probes.note_answer(probe, self.state.clock);
+    /// Says whether the node can exchange data with no other. While that is so, the agent exchanges no heartbeats and
+    /// hears no agreement, so the node falls silent like any that is deaf. Errors and the failure log still pass.
+    pub fn set_cut_off(&mut self, is_cut_off: bool) {
+        self.is_cut_off = is_cut_off;
+    }
+
+    /// The other nodes that have lost most of their links, each with a node by way of which it can be reached.
+    pub fn gateways(&self) -> impl Iterator<Item = (Node, Node)> {
+        let others = (0..self.job.nodes()).filter(|&node| node != self.job.node);
+        others.filter_map(|node| Some((node, self.state.detector.gateway_of(&self.job, node)?)))
     }
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
@@ -264,7 +260,7 @@ impl Agent {
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
-        let State { clock, detector, gossip, stall_queries, probes, agreements, .. } = state;
+        let State { clock, detector, gossip, stall_queries, agreements, .. } = state;
         let mut context =
             Context { job, clock: *clock, reports, attendance, detector, outbox: Outbox::default() };
         if context.record_deaths(vitals) | std::mem::take(&mut self.has_new_reports) {
@@ -273,9 +269,7 @@ impl Agent {
             stall_queries.note_new_reports();
         }
         if is_tick {
-            context.detector.note_load(job, gossip.load.is_swamped());
-            let failing_links = probes.failing_links(&context);
-            context.detector.beat(job, (now, *clock), vitals, reports, &failing_links);
+            context.detector.beat(job, (now, *clock), vitals, reports);
         }
         let mut pings = Vec::new();
         // The agent's own votes reach it like any others, so a run lasts until the agent has nothing more to
@@ -289,6 +283,14 @@ impl Agent {
                         }
                         stall_queries.hear(&context, &news);
                     }
+                    Some((author, Body::Ping(ping))) if self.is_cut_off => {
+                        pings.push((author.node, ping.for_news_only()))
+                    }
+                    Some((author, Body::Pong(pong))) if self.is_cut_off => {
+                        gossip.hear(&mut context, author.node, pong.without_heartbeats());
+                    }
+                    Some((_, Body::Agreement(..) | Body::Bundle(_)))
+                        if self.is_cut_off && from != job.node => {}
                     Some((author, Body::Ping(ping))) => pings.push((author.node, ping)),
                     Some((author, Body::Pong(pong))) => gossip.hear(&mut context, author.node, pong),
                     Some((author, Body::Revocations(offers))) => {
@@ -316,7 +318,6 @@ impl Agent {
             context.record(&FailureLog { is_finished: true, ..FailureLog::default() });
         }
         gossip.answer_all(&mut context, pings);
-        let probed = if is_tick { probes.tick(&context, stall_queries.shown()) } else { Vec::new() };
         if is_tick {
             stall_queries.tick(&mut context, agreements.stall_queries(*clock));
             gossip.tick(&mut context);
@@ -325,12 +326,7 @@ impl Agent {
         let due = context.outbox.due;
         let packets = context.outbox.encode();
         let next_tick = due.map_or(Duration::MAX, |due| now + due.saturating_sub(self.state.clock));
-        Actions {
-            packets,
-            probes: probed,
-            view: self.new_view(),
-            next_tick: next_tick.min(self.next_tick(now)),
-        }
+        Actions { packets, view: self.new_view(), next_tick: next_tick.min(self.next_tick(now)) }
     }
 
     /// Returns whether a tick is due.
@@ -355,23 +351,17 @@ impl Agent {
     fn new_view(&mut self) -> Option<Vec<u8>> {
         let Self {
             job,
-            state: State { clock, detector, gossip, stall_queries, probes, agreements, .. },
+            state: State { clock, detector, gossip, stall_queries, agreements, .. },
             reports,
             attendance,
             ..
         } = self;
         let is_in_doubt = detector.is_in_doubt(job, *clock);
-        // Each change of the view wakes the ranks, so the link's load is told only while it matters.
-        let is_stalled =
-            !stall_queries.shown().is_empty() || reports.iter().any(|it| !it.waits.stall_queries.is_empty());
-        let sounders = reports.iter().filter(|report| report.waits.sounds_many).count();
         let errors = gossip.error_broadcasts(reports);
         let may_finalize = detector.is_nobody_working(job, *clock, SILENCE);
         let view = View {
             failure_log: detector.failure_log().clone(),
             silent: detector.silent(job, *clock, SILENCE),
-            broken_links: probes.broken_links().to_vec(),
-            abandoned_links: detector.abandoned_links(job, *clock),
             distrusted: if errors.is_empty() { RangeSet::EMPTY } else { detector.distrusted(job, *clock) },
             errors,
             stall_queries: stall_queries.shown().to_vec(),
@@ -379,9 +369,6 @@ impl Agent {
             without_quorum: agreements.without_quorum(*clock),
             receipts: reports.iter().map(|report| report.receipt).collect(),
             has_heard_all_nodes: detector.has_heard_all_nodes(),
-            link_has_room: (1..=FEW_SOUNDERS).contains(&sounders) && gossip.load.has_room(),
-            link_strain: if is_stalled { gossip.load.halvings() } else { 0 },
-            swamped_nodes: if is_stalled { detector.swamped_nodes() } else { RangeSet::EMPTY },
             is_in_doubt,
             unheard: if is_in_doubt { detector.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize,
@@ -477,7 +464,6 @@ impl JobMap {
             node: config.node,
             starts: (0..layout.nodes()).map(|node| layout.first_sorted_rank(node)).chain([size]).collect(),
             spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
-            rails: config.rails,
             timeouts: config.timeouts,
             outage_deadline: config.outage_deadline,
         }

@@ -13,7 +13,7 @@ use super::fragments::{Outline, cut};
 use super::gossip::{Ping, Pong};
 use super::limits::{
     BUNDLE_BYTES, FINALIZING_PERIOD_PER_NODE, LONGEST_STALL_QUERY_PERIOD, MESSAGE_PERIOD_PER_NODE,
-    MOST_HURRY, PACKET_BYTES, PROBE_PERIOD_PER_LINK, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD,
+    PACKET_BYTES, Rate, SHORTEST_GOSSIP_BYTES, STALL_PERIOD,
 };
 use crate::agent::control::{AgreementKey, FailureLog, StallQuery, decode};
 
@@ -195,19 +195,9 @@ impl Pace {
         Self::in_turns(job, MESSAGE_PERIOD_PER_NODE).at_most(LONGEST_STALL_QUERY_PERIOD)
     }
 
-    /// Like [`Self::towards_one_node`], for probes, of which each node sends one on every rail.
-    pub fn towards_one_node_on_all_rails(job: &JobMap) -> Self {
-        Self::in_turns(job, MESSAGE_PERIOD_PER_NODE * job.rails as u32)
-    }
-
     /// Like [`Self::towards_one_node`], where each node will need to ask only once.
     pub fn for_a_last_answer(job: &JobMap) -> Self {
         Self::in_turns(job, FINALIZING_PERIOD_PER_NODE)
-    }
-
-    /// The pace of probes that finds a broken link in time, if that needs a period of `timely`.
-    pub fn hurried(self, timely: Duration, rails: usize) -> Self {
-        self.at_most(timely.max(self.period / (MOST_HURRY * rails as u32)))
     }
 
     fn at_most(self, period: Duration) -> Self {
@@ -220,11 +210,6 @@ impl Pace {
     fn in_turns(job: &JobMap, turn: Duration) -> Self {
         let period = STALL_PERIOD.max(turn * job.nodes() as u32);
         Self { delay: (period - STALL_PERIOD) * job.node as u32 / job.nodes() as u32, period }
-    }
-
-    /// The pace where every node probes about so many others.
-    pub fn over_links(links: usize) -> Self {
-        Self { delay: Duration::ZERO, period: STALL_PERIOD.max(PROBE_PERIOD_PER_LINK * links as u32) }
     }
 }
 

@@ -12,7 +12,7 @@ use shoal_plan::Node;
 
 use super::Context;
 use super::limits::{
-    FEW_NODES, FIRST_STALL_QUERY_HURRY, KEPT_STALL_QUERIES, Rate, SHOWING_TURN, STALL_PERIOD, STALL_QUERIES,
+    FIRST_STALL_QUERY_HURRY, KEPT_STALL_QUERIES, Rate, SHOWING_TURN, STALL_PERIOD, STALL_QUERIES,
     STALL_QUERY_GRACE, STALL_QUERY_PACKETS, STALL_QUERY_RATE, THRIFTY_NODES,
 };
 use super::packet::{Body, Budget, Pace, fill};
@@ -74,7 +74,7 @@ impl StallQueries {
                 _ => false,
             })
         };
-        if (FEW_NODES + 1..=THRIFTY_NODES).contains(&context.job.nodes())
+        if THRIFTY_NODES.contains(&context.job.nodes())
             && let Some(ours) = self.outgoing.as_ref().and_then(|outgoing| outgoing.get(&node))
             && let Some(asked) = self.asked.get_mut(&node)
         {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::limits::{LINK_SLACK_TICKS, LISTED_SILENCES, QUIET, TICK, VERSIONS_PER_SERIES};
+use super::limits::{LISTED_SILENCES, QUIET, TICK, VERSIONS_PER_SERIES};
 use crate::range_set::RangeSet;
 
 /// One node's status. Processes are given by their index on the node, so that a set takes at most a bit for
@@ -30,15 +30,13 @@ pub struct Status {
     /// How many of the node's spares had been recruited. One more recruit makes the heartbeat's word on work
     /// out of date.
     pub recruits: usize,
-    /// The nodes whose links fail the probes or the data of stalled waits, each with the ticks for which they have.
-    failing_links: Vec<(Node, u8)>,
     /// See [`FailureDetector::gateway`](super::failure_detector::FailureDetector::gateway).
     pub gateway: Option<Node>,
 }
 
 impl Status {
     /// `quiet` is in ascending order of the processes.
-    pub fn new(made: u32, quiet: &[(usize, Duration)], failing_links: &[(Node, Duration)]) -> Self {
+    pub fn new(made: u32, quiet: &[(usize, Duration)]) -> Self {
         let ticks = |&(_, silence): &(usize, Duration)| {
             u8::try_from(silence.as_millis() / TICK.as_millis()).unwrap_or(u8::MAX)
         };
@@ -47,17 +45,12 @@ impl Status {
             made,
             quiet: quiet.iter().map(|&(local, _)| local).collect(),
             silences: sharers.filter_map(|sharers| sharers.iter().map(ticks).min()).collect(),
-            failing_links: failing_links.iter().map(|link| (link.0, ticks(link))).collect(),
             ..Self::default()
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.quiet.is_empty()
-            && self.failing_links.is_empty()
-            && self.finalizing.is_empty()
-            && self.recruits == 0
-            && self.gateway.is_none()
+        self.quiet.is_empty() && self.finalizing.is_empty() && self.recruits == 0 && self.gateway.is_none()
     }
 
     /// Becomes `fresh`, under a new version, unless it still says the same. `locals` is the node's number of processes.
@@ -74,21 +67,12 @@ impl Status {
         drop(actual);
         let is_same = (&self.quiet, &self.finalizing, self.recruits, self.gateway)
             == (&fresh.quiet, &fresh.finalizing, fresh.recruits, fresh.gateway)
-            && self.is_watched == fresh.is_watched
-            && self.has_same_links(&fresh);
+            && self.is_watched == fresh.is_watched;
         if is_overstated {
             *self = Self { version: (self.version + 1).next_multiple_of(VERSIONS_PER_SERIES), ..fresh };
         } else if is_understated || !is_same {
             *self = Self { version: self.version + 1, ..fresh };
         }
-    }
-
-    fn has_same_links(&self, fresh: &Self) -> bool {
-        let is_same = |(old, new): (&(Node, u8), &(Node, u8))| {
-            old.0 == new.0 && self.grown(old.1, fresh.made).abs_diff(new.1) <= LINK_SLACK_TICKS
-        };
-        self.failing_links.len() == fresh.failing_links.len()
-            && self.failing_links.iter().zip(&fresh.failing_links).all(is_same)
     }
 
     pub fn has_quiet_processes(&self) -> bool {
@@ -113,12 +97,6 @@ impl Status {
             self.silences.iter().copied().max().is_some_and(|it| is_enough(self.grown(it, counter)));
         let silences = has_any.then(|| self.silences_at(counter, locals)).into_iter().flatten();
         silences.filter(move |&(_, ticks)| is_enough(ticks)).map(|(local, _)| local)
-    }
-
-    /// The other ends of the links that had been failing for `limit` at the heartbeat with this counter.
-    pub fn failing_at(&self, counter: u32, limit: Duration) -> impl Iterator<Item = Node> {
-        let is_enough = move |link: &&(Node, u8)| TICK * self.grown(link.1, counter).into() >= limit;
-        self.failing_links.iter().filter(is_enough).map(|link| link.0)
     }
 
     fn silences_at(&self, counter: u32, locals: usize) -> impl Iterator<Item = (usize, u8)> {

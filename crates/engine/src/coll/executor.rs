@@ -1,13 +1,12 @@
 //! Runs the steps of one plan.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_plan::limits::MARK_BITS;
 use shoal_plan::limits::{STAMP_BYTES, counter_offset, exposed_buffer_offset};
-use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Plan, Rank, Space, Step, Strand};
+use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, Step, Strand};
 
 use super::buffer_guard::{BufferGuards, Excerpt};
 use super::receives::{Envelope, Receive, Receives};
@@ -16,8 +15,7 @@ use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::{Cause, Failure};
 use crate::limits::{
-    FETCHED_BYTES, FRAME_BYTES, PARTNER_ROUNDS, POSTED_RECEIVE_BYTES, SLICE_BYTES, SOUNDED_ROUNDS,
-    TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
+    FETCHED_BYTES, FRAME_BYTES, POSTED_RECEIVE_BYTES, SLICE_BYTES, TRANSPOSE_BYTES, UNCACHED_OUTPUT_BYTES,
 };
 use crate::pacing::Stage;
 use crate::wire::signature::Signature;
@@ -213,7 +211,6 @@ pub(super) struct RunningPlan<M> {
     pub is_output_uncached: bool,
     /// See [`Engine::is_transposing`](crate::Engine::is_transposing).
     pub is_transpose: bool,
-    partners: [OnceCell<Vec<Rank>>; 2],
 }
 
 impl<M: Clone> RunningPlan<M> {
@@ -272,7 +269,6 @@ impl<M: Clone> RunningPlan<M> {
                 Collective::Alltoall | Collective::VectorColl(Flow::AllToAll)
             ) && locals < peer_table.size()
                 && call.output_bytes(peer_table.rank, peer_table.size()) >= TRANSPOSE_BYTES,
-            partners: Default::default(),
         }
     }
 
@@ -286,8 +282,7 @@ impl<M: Clone> RunningPlan<M> {
             .strand_states
             .iter()
             .map(|strand_state| bytes(&strand_state.steps) + strand_state.receives.heap_bytes());
-        let partners = self.partners.iter().filter_map(OnceCell::get).map(bytes);
-        bytes(&self.strand_states) + steps.chain(partners).sum::<usize>()
+        bytes(&self.strand_states) + steps.sum::<usize>()
     }
 
     pub fn rewind(&mut self) {
@@ -382,32 +377,6 @@ impl<M: Clone> RunningPlan<M> {
     pub fn needs_network(&self) -> bool {
         self.strand_states.iter().any(|strand_state| {
             matches!(strand_state.step(), Some(Step::Send { .. } | Step::AwaitReceive { .. }))
-        })
-    }
-
-    /// One rank of each node that the first rounds, or all, send to or receive from. Only a stall pays for finding them.
-    pub fn partners(&self, layout: &Layout, of_all_rounds: bool) -> &[Rank] {
-        self.partners[usize::from(of_all_rounds)].get_or_init(|| {
-            let rounds = if of_all_rounds { SOUNDED_ROUNDS } else { PARTNER_ROUNDS };
-            let (mut partners, mut written) = (Vec::new(), Vec::new());
-            for strand_state in &self.strand_states {
-                for round in 0..strand_state.rounds.min(rounds) {
-                    let steps = match &strand_state.strand {
-                        Some(strand) => {
-                            strand.write_round(round, &mut written);
-                            &written
-                        }
-                        None => &strand_state.steps,
-                    };
-                    partners.extend(steps.iter().filter_map(|step| match *step {
-                        Step::Send { to: peer, .. } | Step::PostReceive { from: peer, .. } => Some(peer),
-                        _ => None,
-                    }));
-                }
-            }
-            partners.sort_unstable_by_key(|&peer| layout.node_of(peer));
-            partners.dedup_by_key(|peer| layout.node_of(*peer));
-            partners
         })
     }
 

@@ -17,7 +17,7 @@ mod vector;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Layout, Rank, Space};
+use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Rank, Space};
 
 use self::buffer_guard::BufferGuards;
 use self::executor::{Context, RunningPlan, Spaces, Unexpected};
@@ -552,23 +552,6 @@ impl<F: Fabric> Collectives<F> {
 
     pub fn needs_network(&self) -> bool {
         self.lane_queues.iter().filter_map(LaneQueue::running_plan).any(RunningPlan::needs_network)
-    }
-
-    /// Ranks of other nodes that this member's short call needs. If it has yet to enter one, they are those of its
-    /// last, since models repeat a call.
-    pub fn likely_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
-        let lane_queue = &self.lane_queues[Lane::Small as usize];
-        let running_plan = lane_queue.running_plan().or_else(|| lane_queue.plans.latest());
-        running_plan.map_or(&[][..], |running_plan| running_plan.partners(layout, false)).iter().copied()
-    }
-
-    /// Ranks of other nodes that the running calls, short or long, need at any point.
-    pub fn all_partners(&self, layout: &Layout) -> impl Iterator<Item = Rank> {
-        self.lane_queues
-            .iter()
-            .filter_map(LaneQueue::running_plan)
-            .flat_map(|it| it.partners(layout, true))
-            .copied()
     }
 
     /// Names the members that the running calls are waiting for.

@@ -150,10 +150,6 @@ impl<M: Clone> Plans<M> {
         spared
     }
 
-    pub fn latest(&self) -> Option<&RunningPlan<M>> {
-        self.latest.map(|latest| &self[latest])
-    }
-
     /// Has later calls choose and plan anew.
     pub fn forget(&mut self) {
         *self = Self {

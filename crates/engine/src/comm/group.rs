@@ -25,8 +25,8 @@ impl CommId {
     pub const ALONE: Self = Self(2);
     /// Every process, spares included. It meets only to start and to finalize.
     pub const JOB: Self = Self(3);
-    /// The id that soundings carry, which only test a link. No communicator has it.
-    pub const SOUNDINGS: Self = Self(4);
+    /// The id of the stall queries that go by the channels. No communicator has it.
+    pub const STALL_QUERIES: Self = Self(4);
 
     /// The id as one word.
     #[inline]

@@ -81,8 +81,6 @@ pub(crate) struct PeerTable {
     /// How many point-to-point frames have been sent to all members together, and received from them.
     pub posted_frames: u64,
     pub taken_frames: u64,
-    /// How many frames of any kind have been received.
-    admitted_frames: u64,
     pub is_revoked: bool,
     /// Whether the caller knows of the revocation. Until then collectives fail with the class of the first cause, so
     /// that it does not depend on how soon another member revokes.
@@ -99,7 +97,6 @@ impl PeerTable {
             breaks: FxHashMap::default(),
             posted_frames: 0,
             taken_frames: 0,
-            admitted_frames: 0,
             is_revoked: false,
             is_forewarned: Cell::new(false),
         }
@@ -139,11 +136,6 @@ impl PeerTable {
     pub fn break_channel(&mut self, peer: Rank, failure: Failure) {
         self.channel_mut(peer).is_broken = true;
         self.breaks.insert(peer, failure);
-    }
-
-    /// How many frames have been received that are not point to point.
-    pub fn call_frames(&self) -> u64 {
-        self.admitted_frames - self.taken_frames
     }
 
     /// Whether nothing more will come from `peer`.
@@ -250,7 +242,6 @@ impl PeerTable {
         }
         channel.received[lane as usize] = header.sequence.wrapping_add(1);
         let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
-        self.admitted_frames += 1;
         self.taken_frames += u64::from(frame.is_point_to_point());
         Ok(Some(frame))
     }

@@ -1,7 +1,5 @@
 //! Frames between processes.
 
-use std::time::Duration;
-
 use shoal_plan::Lane;
 
 use super::{At, Process};
@@ -38,7 +36,7 @@ pub enum Event<M> {
     Received(Transfer, Header),
     /// A frame that was [sent in place](Transport::send_in_place) no longer needs its source.
     Sent(Transfer),
-    /// Frames for `peer` have made no progress for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT), though new connections
+    /// Frames for `peer` have made no progress for [`LINK_TIMEOUT`](crate::limits::LINK_TIMEOUT), though new connections and detours
     /// were tried. It comes again for as long as that lasts. The frames are kept, and arrive if the link heals.
     Broken {
         /// The process that they are for.
@@ -65,10 +63,6 @@ pub struct Transfer {
 
 /// Carries frames exactly once and in order on each lane. `M` is a [handle to memory](super::Memory::Region).
 pub trait Transport<M> {
-    /// The largest packet that the transport sends to other nodes, if known.
-    fn mtu(&self) -> Option<usize> {
-        None
-    }
     /// The largest payload that crosses to `to` without waiting for the receiver, at most
     /// [`MESSAGE_BYTES`](shoal_plan::limits::MESSAGE_BYTES). Within a node, no frame may be larger.
     fn frame_bytes(&self, to: Process) -> usize;
@@ -108,9 +102,11 @@ pub trait Transport<M> {
     fn cut_burst_short(&mut self) {}
     /// Whether any frame is still queued here.
     fn has_backlog(&self) -> bool;
-    /// The peers on other nodes whose frames have made no progress for [`LINK_WARNING`](crate::limits::LINK_WARNING) or more,
-    /// and for how long. It leaves out those on a link that is known to be full.
-    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        Vec::new()
+    /// Whether data for `peer` has made no progress for a second or more, and so may never arrive.
+    fn is_stuck(&self, _peer: Process) -> bool {
+        false
     }
+    /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot
+    /// [falls silent](crate::Agent::set_cut_off). It is called at each beat while this process waits or is waited for.
+    fn check_reach(&mut self) {}
 }

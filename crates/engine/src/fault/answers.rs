@@ -237,7 +237,6 @@ impl<F: Fabric> Engine<F> {
         match query.topic {
             Topic::Collective(call) => comm.examine(worker, call),
             Topic::Messages { is_long } => {
-                comm.note_askers(worker, query);
                 let answers = comm.answer_waiters(worker, &query.askers, is_long);
                 // Without this, a rank that still waits in the failed creation would blame this process.
                 let last = self.failed_creates.back().map(|&last| Answer::FailedCreate(last));

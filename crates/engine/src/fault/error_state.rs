@@ -269,11 +269,10 @@ impl<F: Fabric> Comm<F> {
     /// are stuck.
     fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         let process = self.peer_table.group.process(peer);
-        let is_stuck = || worker.fabric.stuck_peers().iter().any(|&(stuck, _)| stuck == process);
         if self.counts_lost_messages(worker, failure)
             && self.peer_table.posted_frames > 0
             && self.peer_table.channel(peer).is_some_and(|channel| channel.frames_sent() > 0)
-            && (self.outgoing.has_copies_for(peer) || is_stuck())
+            && (self.outgoing.has_copies_for(peer) || worker.fabric.is_stuck(process))
         {
             let error = self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
             worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);

@@ -8,7 +8,6 @@
 //! | [`stalled_waits`] | Fails waits for the unreachable, and asks the rest why they have not come |
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
-//! | [`soundings`] | Tests the links of stalled waits with data of full size |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
 //! | [`quick_vote`] | Agrees without the agents while nothing fails |
 //! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
@@ -37,7 +36,6 @@ mod quick_vote;
 mod recovery;
 mod revocations;
 mod rollback;
-mod soundings;
 mod spares;
 pub(crate) mod stalemate;
 pub(crate) mod stalled_waits;
@@ -52,6 +50,5 @@ pub(crate) use self::no_quorum::Unclaimed;
 pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;
-pub(crate) use self::soundings::Soundings;
 pub(crate) use self::spares::Spares;
 pub use self::view::Membership;

@@ -79,7 +79,7 @@ impl Overflow {
     }
 }
 
-/// Sends a query, or takes it back. As with a sounding, no data depends on it, so a peer that has no
+/// Sends a query, or takes it back. No data depends on it, so a peer that has no
 /// descriptor left is no broken link.
 fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: bool) {
     if to == worker.config.me || worker.failed.contains_key(&to) {
@@ -88,6 +88,6 @@ fn send<F: Fabric>(worker: &mut Worker<F>, to: Process, question: &[u8], holds: 
     let memory = worker.fabric.allocate(question.len());
     worker.fabric.write(At(&memory, 0), question);
     let header =
-        Header::new(CommId::SOUNDINGS, Frame::Fault(FaultFrame::StallQuery { holds }), question.len(), 0);
+        Header::new(CommId::STALL_QUERIES, Frame::Fault(FaultFrame::StallQuery { holds }), question.len(), 0);
     worker.send_frame(to, Lane::Small, header, At(&memory, 0), Lifetime::Call);
 }

@@ -1,7 +1,7 @@
 //! A communicator's stalled waits: holding them against the agent's view, and asking and answering who is to
 //! blame.
 //!
-//! A wait that has stalled fails if a process that it needs is silent, or behind a broken link. If they all live, the
+//! A wait that has stalled fails if a process that it needs is silent, or if no route carries its data. If they all live, the
 //! cause may be a member that has left, has made another call or is late. Only that member knows, so it is asked.
 
 use std::cell::OnceCell;
@@ -10,16 +10,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use shoal_plan::{Lane, Rank};
 
-use crate::agent::control::{Age, OpenCall, StallQuery, Topic, Waits, ring_neighbours};
+use crate::agent::control::{Age, OpenCall, StallQuery, Topic, ring_neighbours};
 use crate::comm::create::failed::{FailedCreate, Origin};
 use crate::comm::peer_table::FrameCounts;
 use crate::comm::{Comm, CommState};
 use crate::error::{Cause, Failure};
 use crate::fault::Answer;
-use crate::limits::{
-    LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, SOUNDED_NODES, SOUNDED_PARTNERS, SOUNDED_WAIT, STALL,
-    WILDCARD_QUERY_DELAY, WILDCARD_TURN,
-};
+use crate::limits::{LATE_WARNING, LINK_TIMEOUT, OVERDRAFTS, STALL, WILDCARD_QUERY_DELAY, WILDCARD_TURN};
 use crate::range_set::RangeSet;
 use crate::worker::Worker;
 use crate::{CommId, Fabric, Group, Process};
@@ -45,15 +42,6 @@ pub(crate) struct Watch {
     pub(crate) frames: Option<u64>,
     /// The members on this node and on its neighbours among the communicator's nodes.
     nearby: OnceCell<RangeSet>,
-    /// The processes that have asked this node for messages since the last beat, if this member is the one to
-    /// sound them.
-    askers: RangeSet,
-    /// The nodes whose links stalled waits need, at either end, and since when there have been any.
-    needed_links: Option<(RangeSet, Duration)>,
-    /// Whether another member has asked about a stalled collective since the last beat.
-    is_asked_about_call: bool,
-    /// How many frames had come for calls, and since when that has been so.
-    call_frames: Option<(u64, Duration)>,
 }
 
 /// Keeps in `oldest` the `serial` of the oldest wait, and since when it has been the oldest.
@@ -74,21 +62,14 @@ impl<F: Fabric> Comm<F> {
     pub fn needs_beats(&self) -> bool {
         self.watch.announced.is_some()
             || !self.watch.told_of_waiting.is_empty()
-            || self.watch.needed_links.is_some()
             || self.is_seeking()
             || self.agreements.is_put_off
             || self.state == CommState::Left
     }
 
-    /// Fails what began before the request numbered `fresh` and cannot end. If anything is left to ask about, adds it to
-    /// `waits`, and returns the serial of the oldest request and the peers that messages wait for. Adds to `to_sound` too.
-    pub fn beat(
-        &mut self,
-        worker: &mut Worker<F>,
-        fresh: u64,
-        waits: &mut Waits,
-        to_sound: &mut Vec<Process>,
-    ) -> Option<(u64, Vec<Rank>)> {
+    /// Fails what began before the request numbered `fresh` and cannot end. If anything is left to ask about,
+    /// returns the serial of the oldest request and the peers that messages wait for.
+    pub fn beat(&mut self, worker: &mut Worker<F>, fresh: u64) -> Option<(u64, Vec<Rank>)> {
         self.outgoing.end_stalled_trades(worker, fresh);
         self.drop_unwanted_sends(worker);
         if self.tasks == 0 {
@@ -110,31 +91,9 @@ impl<F: Fabric> Comm<F> {
         let (mut peers, any_source) = self.stalled_peers(worker, fresh);
         // A receive from any rank waits for the next that might yet send, so that it notices when none is left.
         peers.extend(self.hopes().take(any_source.into()));
-        self.blame_the_unreachable(
-            worker,
-            &peers,
-            any_source || self.creates_from_group > 0 && !peers.is_empty(),
-        );
-        self.blame_abandoned_links(worker);
-
+        self.blame_the_silent(worker, &peers, any_source || self.creates_from_group > 0 && !peers.is_empty());
         let has_open_call = self.has_open_call(worker);
-        if has_open_call {
-            waits.collective_nodes.add(self.peer_table.group.nodes(&worker.everybody));
-            let mut awaited = Vec::new();
-            self.collectives.awaited(&self.peer_table, |peer| {
-                awaited.push(worker.node_of(self.peer_table.group.process(peer)))
-            });
-            waits.awaited_nodes.add(&awaited.into_iter().collect());
-            let partners = self.collectives.likely_partners(self.peer_table.layout());
-            waits
-                .partner_nodes
-                .add(&partners.map(|peer| worker.node_of(self.peer_table.group.process(peer))).collect());
-        }
         peers.retain(|&peer| has_lasted(worker, self.watch.messages, STALL) && !self.has_taken_all(peer));
-        waits
-            .awaited_nodes
-            .add(&peers.iter().map(|&peer| worker.node_of(self.peer_table.group.process(peer))).collect());
-        self.choose_links_to_sound(worker, has_open_call, &peers, to_sound);
         if any_source && has_lasted(worker, self.watch.messages, STALL) {
             // The more have turned out to be gone, the more are asked at once.
             peers.extend(self.hopes().skip(1).take(4 * self.watch.departures));
@@ -191,79 +150,6 @@ impl<F: Fabric> Comm<F> {
         ranks.take_while(move |_| is_due).filter(move |&rank| rank != own && !self.has_sent_all(rank))
     }
 
-    /// Any number may be waiting for one process's messages, so it is the awaited end that sounds: for each node that
-    /// asks, the first process that is asked.
-    pub fn note_askers(&mut self, worker: &Worker<F>, stall_query: &StallQuery) {
-        let own_node = worker.sorted_indices_on(worker.node_of(worker.config.me));
-        if stall_query.about.first_from(own_node.start) == Some(worker.sorted_index(worker.config.me)) {
-            self.watch.askers.add(&stall_query.askers);
-        }
-    }
-
-    /// Adds to `to_sound` the processes whose links this member is to test. `peers` are the ranks that
-    /// stalled messages wait for.
-    fn choose_links_to_sound(
-        &mut self,
-        worker: &Worker<F>,
-        has_open_call: bool,
-        peers: &[Rank],
-        to_sound: &mut Vec<Process>,
-    ) {
-        let (peer_table, layout) = (&self.peer_table, self.peer_table.layout());
-        let askers = std::mem::take(&mut self.watch.askers);
-        // A late member may enter the call, or even get through it. The time of those that still wait must run on.
-        let is_call_stalled = std::mem::take(&mut self.watch.is_asked_about_call) || has_open_call;
-        if !is_call_stalled && peers.is_empty() && askers.is_empty() {
-            return self.watch.needed_links = None;
-        }
-        let first_on = |node| askers.within(worker.sorted_indices_on(node)).first();
-        let askers =
-            (0..worker.everybody.layout().nodes()).filter(|_| !askers.is_empty()).filter_map(first_on);
-        let askers =
-            askers.filter_map(|it| peer_table.group.rank_of(worker.everybody.layout().rank_at_sorted(it)));
-        let mut ranks: Vec<_> = askers.collect();
-        let mut nodes: RangeSet =
-            ranks.iter().chain(peers).map(|&rank| worker.node_of(peer_table.group.process(rank))).collect();
-        if is_call_stalled {
-            nodes.add(peer_table.group.nodes(&worker.everybody));
-        }
-        if has_open_call {
-            track_oldest(&mut self.watch.call_frames, Some(peer_table.call_frames()), worker.clock);
-        }
-        // A long call that is moving has no packets to spare.
-        if has_open_call && has_lasted(worker, self.watch.call_frames, STALL) {
-            self.collectives.awaited(peer_table, |rank| ranks.push(rank));
-            ranks.extend(self.collectives.likely_partners(layout));
-            // Each member begins with the ranks after its own, or all would sound the same ones first.
-            let first = ranks.len();
-            ranks.extend(self.collectives.all_partners(layout).take(SOUNDED_PARTNERS + 1));
-            if ranks.len() - first > SOUNDED_PARTNERS {
-                ranks.truncate(first);
-            }
-            ranks[first..].sort_unstable_by_key(|&rank| rank.wrapping_sub(peer_table.rank));
-            let (own, count) = (layout.node_of(peer_table.rank), layout.nodes());
-            // A member that is late has no plan yet, and the other end of a link that it will need may be late too.
-            let most_nodes = if self.is_late() { SOUNDED_PARTNERS } else { SOUNDED_NODES };
-            if count <= most_nodes && layout.local_of(peer_table.rank) == 0 {
-                ranks.extend((1..count).map(|step| layout.rank_at((own + step) % count, 0)));
-            }
-        }
-        let since = self.watch.needed_links.as_ref().map_or(worker.clock, |needed| needed.1);
-        self.watch.needed_links = Some((nodes, since));
-        if worker.config.timeouts && !worker.is_finalizing && !peer_table.is_revoked {
-            let processes = ranks.into_iter().filter(|&rank| !peer_table.is_spent(rank));
-            let processes = processes.map(|rank| peer_table.group.process(rank));
-            to_sound.extend(processes.filter(|&it| worker.is_remote(it) && !worker.failed.contains_key(&it)));
-        }
-    }
-
-    /// Whether a wait has stalled long ago, here or at the other end, and may need the link to the node of `process`.
-    pub fn has_long_needed_link_to(&self, worker: &Worker<F>, process: Process) -> bool {
-        self.watch.needed_links.as_ref().is_some_and(|(nodes, since)| {
-            nodes.contains(worker.node_of(process)) && worker.clock >= *since + SOUNDED_WAIT
-        })
-    }
-
     /// The peers that stalled sends, receives and probes wait for, and whether any waits for any rank.
     fn stalled_peers(&mut self, worker: &Worker<F>, fresh: u64) -> (Vec<Rank>, bool) {
         let [latest, earlier] = std::mem::take(&mut self.sought);
@@ -286,8 +172,8 @@ impl<F: Fabric> Comm<F> {
         (peers, any_source)
     }
 
-    fn blame_the_unreachable(&mut self, worker: &mut Worker<F>, peers: &[Rank], needs_everybody: bool) {
-        if worker.view.silent.is_empty() && worker.view.broken_links.is_empty() {
+    fn blame_the_silent(&mut self, worker: &mut Worker<F>, peers: &[Rank], needs_everybody: bool) {
+        if worker.view.silent.is_empty() {
             return;
         }
         let group = self.peer_table.group.clone();
@@ -296,41 +182,15 @@ impl<F: Fabric> Comm<F> {
             let everybody = group.sorted_indices(&worker.everybody);
             let silent = everybody.intersection(&worker.view.silent).first();
             let layout = worker.everybody.layout();
-            let nodes = RangeSet::from_ranges(worker.view.broken_links.iter().flat_map(RangeSet::ranges));
-            let cut_off = nodes.below(layout.nodes()).flat_map(|node| worker.sorted_indices_on(node)).find(
-                |&sorted_index| {
-                    everybody.contains(sorted_index)
-                        && worker.is_cut_off_from(layout.rank_at_sorted(sorted_index))
-                },
-            );
-            let silent = silent.filter(|_| needs_everybody || self.watch.call.is_some());
-            let culprit = silent.or(cut_off.filter(|_| self.open_call(worker).is_some()));
+            let culprit = silent.filter(|_| needs_everybody || self.watch.call.is_some());
             let culprit = culprit.and_then(|sorted_index| group.rank_of(layout.rank_at_sorted(sorted_index)));
             needed.splice(..0, culprit);
         }
         for peer in needed.into_iter().filter(|&peer| peer != self.peer_table.rank).collect::<Vec<_>>() {
             let process = group.process(peer);
-            if worker.view.silent.contains(worker.sorted_index(process)) || worker.is_cut_off_from(process) {
+            if worker.view.silent.contains(worker.sorted_index(process)) {
                 self.lose_link(worker, peer, Cause::LinkDown);
             }
-        }
-    }
-
-    /// The ends of a broken link close the communicator. If they fall silent first, a collective must not
-    /// wait for that to count too.
-    fn blame_abandoned_links(&mut self, worker: &mut Worker<F>) {
-        if self.error_state.comm_error.is_some() || !has_lasted(worker, self.watch.call, LINK_TIMEOUT) {
-            return;
-        }
-        let group = &self.peer_table.group;
-        let first_on = |node| {
-            let first =
-                group.sorted_indices(&worker.everybody).within(worker.sorted_indices_on(node)).first()?;
-            group.rank_of(worker.everybody.layout().rank_at_sorted(first))
-        };
-        let ends = worker.view.abandoned_links.iter().find_map(|&[a, b]| first_on(a).zip(first_on(b)));
-        if let Some((witness, culprit)) = ends {
-            self.close(worker, Failure { cause: Cause::LinkDown, culprit, witness });
         }
     }
 
@@ -447,7 +307,6 @@ impl<F: Fabric> Comm<F> {
         if call.rank >= self.peer_table.size() {
             return;
         }
-        self.watch.is_asked_about_call = true;
         let is_late = call.signature.is_beyond(self.collectives.calls);
         let confession = |cause| Failure { cause, culprit: self.peer_table.rank, witness: call.rank };
         let failure = match (is_late, call.age) {
@@ -479,7 +338,6 @@ impl<F: Fabric> Comm<F> {
         is_long: bool,
     ) -> Vec<(Process, Answer)> {
         self.announce(worker);
-        self.lose_unreachable_askers(worker, askers);
         self.answer_if_freeing(worker, askers);
         let (is_job, has_left) = (self.peer_table.id == CommId::JOB, self.has_left(worker));
         let is_waiting = is_long && self.tasks > 0;
@@ -508,20 +366,6 @@ impl<F: Fabric> Comm<F> {
             }
         }
         answers
-    }
-
-    /// An interface that receives but cannot send may pass the asker's probes, since the kernel can answer them by
-    /// another. Only this end's probes show it.
-    fn lose_unreachable_askers(&mut self, worker: &mut Worker<F>, askers: &RangeSet) {
-        if worker.config.rails == 1 || worker.view.broken_links.is_empty() {
-            return;
-        }
-        for asker in worker.processes(askers) {
-            if let Some(rank) = self.peer_table.group.rank_of(asker).filter(|_| worker.is_cut_off_from(asker))
-            {
-                self.lose_link(worker, rank, Cause::LinkDown);
-            }
-        }
     }
 
     pub fn hear_answer(&mut self, worker: &mut Worker<F>, from: Rank, lane: Lane, answer: Answer) {

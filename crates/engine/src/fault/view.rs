@@ -1,16 +1,14 @@
 //! Acting on the agent's view and on broken channels, and reporting stalled waits in return.
 
 use std::collections::hash_map::Entry;
-use std::time::Duration;
 
 use rustc_hash::FxHashSet;
-use shoal_plan::{Node, Rank};
+use shoal_plan::Rank;
 
-use super::soundings::is_swamped;
-use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode, longest_by_node};
+use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use crate::comm::Comm;
 use crate::error::Cause;
-use crate::limits::{REPORTED_STALLS, REPORTED_STUCK_LINKS, REPORTED_WAITS_PER_NODE};
+use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Process};
@@ -245,23 +243,20 @@ impl<F: Fabric> Engine<F> {
     /// The channel to `peer` has given up on repairs for now. The frames of `comms` are stuck in it.
     #[cold]
     pub(crate) fn take_broken_channel(&mut self, peer: Process, comms: &[CommId], is_damaged: bool) {
-        // Soundings may be what has swamped the link. One that stays stuck is reported again.
-        let is_starved =
-            comms.iter().all(|&id| id == CommId::SOUNDINGS) && !is_damaged && is_swamped(&self.worker, peer);
-        if !self.worker.config.timeouts || is_starved {
+        // No data depends on a stall query, and its receiver may only have no descriptor left.
+        if !self.worker.config.timeouts || comms == [CommId::STALL_QUERIES] {
             return;
         }
         self.worker.read_clock();
         self.worker.outages.note_stuck_frames(self.worker.clock);
         // No communicator here can speak for such frames, and the peer cannot see that they are missing.
-        let has_strays = comms.iter().any(|id| *id != CommId::SOUNDINGS && !self.comms.contains_key(id));
+        let has_strays = comms.iter().any(|id| *id != CommId::STALL_QUERIES && !self.comms.contains_key(id));
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
         }
         self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
             comms.contains(&comm.peer_table.id)
                 || comm.is_held_up_by(worker, rank)
-                || comms.contains(&CommId::SOUNDINGS) && comm.has_long_needed_link_to(worker, peer)
                 || has_strays && comm.has_long_awaited(worker, rank)
         });
     }
@@ -300,10 +295,9 @@ impl<F: Fabric> Engine<F> {
             self.worker.requests.insisted.and_then(|request| self.worker.requests.pending_in(request));
         let insisted = insisted.filter(|id| self.comms.contains_key(id)).map(|id| [id, self.side(id)]);
         let (mut waits, mut stalled) = (Waits::default(), Vec::<(_, _, Vec<Rank>)>::new());
-        let mut to_sound = Vec::new();
         for id in self.comm_ids() {
             let Some(comm) = self.comms.get_mut(&id) else { continue };
-            if let Some((serial, peers)) = comm.beat(&mut self.worker, fresh, &mut waits, &mut to_sound) {
+            if let Some((serial, peers)) = comm.beat(&mut self.worker, fresh) {
                 let is_insisted = insisted.is_some_and(|ids| ids.contains(&id));
                 stalled.push(((!is_insisted, !comm.has_open_call(&self.worker), serial), id, peers));
             }
@@ -312,7 +306,6 @@ impl<F: Fabric> Engine<F> {
             }
             self.retire(id);
         }
-        waits.sounds_many = self.soundings.beat(&mut self.worker, to_sound) > 1;
         stalled.sort_unstable();
         let mut overflow = Vec::new();
         self.share_out_stall_queries(
@@ -331,16 +324,14 @@ impl<F: Fabric> Engine<F> {
         self.judge_abandoned_agreements();
         self.report_if_done();
         let is_needed = waits != Waits::default() || self.is_asked();
-        self.worker.report.stuck_links = if is_needed { self.stuck_links() } else { Vec::new() };
+        // Once the job has finished, other nodes exit and refuse connections.
+        if is_needed && self.worker.config.timeouts && !self.worker.view.failure_log.is_finished {
+            self.worker.fabric.check_reach();
+        }
         self.worker.report.waits = waits;
         self.worker.is_seeking_afar &= self.comms.values().any(|comm| comm.is_seeking());
         self.share_new_comm_errors();
         self.worker.publish_report();
-    }
-
-    fn stuck_links(&self) -> Vec<(Node, Duration)> {
-        let peers = self.worker.fabric.stuck_peers().into_iter().filter(|_| self.worker.config.timeouts);
-        longest_by_node(peers.map(|(peer, time)| (self.worker.node_of(peer), time)), REPORTED_STUCK_LINKS)
     }
 
     /// The agents carry the first of the `stalled` communicators' stall queries, and the channels the rest.

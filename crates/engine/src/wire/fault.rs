@@ -10,10 +10,6 @@ pub(crate) enum FaultFrame {
     StallQuery { holds: bool },
     /// An [answer](crate::fault::Answer) to a stall query.
     Answer,
-    /// Padding that [tests a link](crate::fault::Soundings).
-    Sounding,
-    /// Padding in reply. Its sender says whether it needs the link too, and whether it will test it from now on.
-    Echo { is_needed: bool, takes_over: bool },
 }
 
 /// The passes of a quick vote, in their order.
@@ -36,10 +32,8 @@ impl FaultFrame {
             Self::StallQuery { holds } => (0, [holds.into(), 0, 0]),
             Self::Answer => (1, [0; 3]),
             Self::Vote { pass, number, flags } => {
-                (4, [pass as u64, number, u64::from(flags[1]) << 32 | u64::from(flags[0])])
+                (2, [pass as u64, number, u64::from(flags[1]) << 32 | u64::from(flags[0])])
             }
-            Self::Sounding => (2, [0; 3]),
-            Self::Echo { is_needed, takes_over } => (3, [is_needed.into(), takes_over.into(), 0]),
         }
     }
 
@@ -48,9 +42,7 @@ impl FaultFrame {
         Some(match kind {
             0 => Self::StallQuery { holds: a != 0 },
             1 => Self::Answer,
-            2 => Self::Sounding,
-            3 => Self::Echo { is_needed: a != 0, takes_over: b != 0 },
-            4 => Self::Vote {
+            2 => Self::Vote {
                 pass: *VotePass::ALL.get(a as usize)?,
                 number: b,
                 flags: [c as u32, (c >> 32) as u32],

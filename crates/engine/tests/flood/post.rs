@@ -37,7 +37,6 @@ pub fn config(me: Process, nodes: RankMap) -> JobConfig {
         me,
         nodes,
         node_names: Vec::new(),
-        rails: 1,
         spares: 0,
         machine: Machine::default(),
         algorithm: None,

@@ -113,7 +113,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
     let interfaces = if size > 1 { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
     let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
-    let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
+    let endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
     let program = match pmi.as_deref_mut() {
@@ -156,7 +156,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     let Modex { directory, crowding, may_fetch, other_programs } = modex::read(modex, size)?;
     let directory = Arc::new(directory);
     check_interfaces(&directory, me, &interfaces)?;
-    let endpoint = endpoints.swap_remove(directory.rail(me));
+    let endpoint = Endpoint::on_rail(endpoints, directory.rail(me));
     Ok(Joined {
         me,
         directory,

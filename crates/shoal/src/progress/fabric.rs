@@ -29,7 +29,6 @@ pub struct RealFabric {
     heartbeat: HeartbeatThread,
     recorder: Recorder,
     started: Instant,
-    mtu: Option<usize>,
     /// A view that has yet to be handed out. The last frames of this node's processes that have ended come first.
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
@@ -69,7 +68,6 @@ impl RealFabric {
             network,
             heartbeat,
             started: Instant::now(),
-            mtu: directory.mtu(me),
             view: None,
             is_threaded: false,
         })
@@ -376,10 +374,6 @@ impl SharedMemory for RealFabric {
 }
 
 impl Transport<Region> for RealFabric {
-    fn mtu(&self) -> Option<usize> {
-        self.mtu
-    }
-
     #[inline(always)]
     fn frame_bytes(&self, to: Process) -> usize {
         match self.node.local(to) {
@@ -482,8 +476,12 @@ impl Transport<Region> for RealFabric {
         self.node.cut_burst_short();
     }
 
-    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        self.network.stuck_peers()
+    fn is_stuck(&self, peer: Process) -> bool {
+        self.network.is_stuck(peer)
+    }
+
+    fn check_reach(&mut self) {
+        self.network.check_reach();
     }
 
     #[inline]

@@ -351,7 +351,6 @@ fn job(joined: &Joined, settings: &Settings) -> JobConfig {
         me: joined.me,
         nodes: (0..directory.size()).map(|process| directory.node_of(process) as u32).collect(),
         node_names: directory.nodes().iter().map(|node| node.name.clone()).collect(),
-        rails: directory.rails(),
         spares: joined.spares,
         other_programs: joined.other_programs.clone(),
         machine: settings.machine.over(Machine::default()),

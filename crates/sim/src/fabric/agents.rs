@@ -1,9 +1,10 @@
-//! Each node's production [`Agent`], driven as the runtime drives it: the lease, beats, reports, views and probes.
+//! Each node's production [`Agent`], driven as the runtime drives it: the lease, beats, reports and views.
 
 use std::time::Duration;
 
 use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
-use shoal_engine::{Actions, Agent, AgentConfig, Probe, Process, Vitals, describe_packet};
+use shoal_engine::{Actions, Agent, AgentConfig, Process, Vitals, describe_packet};
+use shoal_transport::channel::Reach;
 
 use super::world::{Happening, World};
 
@@ -13,9 +14,6 @@ const WAKING: Duration = Duration::from_micros(50);
 /// From the end of a node's last process until its launcher speaks, and the most that it then does so for.
 const LAUNCHER_DELAY: Duration = Duration::from_millis(1);
 const LAUNCHER_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// How long the answer to a probe still counts.
-const PROBE_LIFE: Duration = Duration::from_secs(6);
 
 /// How many packets the socket keeps while the agent does not run.
 const SOCKET_PACKETS: usize = 4096;
@@ -30,36 +28,25 @@ pub enum Holder {
     Nobody,
 }
 
-/// What passes between the agents of two nodes.
-#[derive(Clone)]
-pub enum Control {
-    Packet(Vec<u8>),
-    /// A SYN, and when it was sent.
-    Probe(Duration),
-    /// The RST for the SYN of that time.
-    ProbeAnswer(Duration),
-}
-
 /// A node's agent, with its socket and its part of the node's shared memory.
 pub struct Agency {
     config: AgentConfig,
     /// It is given its inputs only as a turn begins. So between turns it is just what the holder last committed.
     agent: Agent,
     pub holder: Holder,
-    held_since: Duration,
     /// How many of the node's processes had ended when the launcher last spoke for it.
     announced_ends: usize,
     renewed_at: Duration,
     next_turn: Option<Duration>,
     /// By local index: the latest report, and whether the agent has yet to read it.
     reports: Vec<(Vec<u8>, bool)>,
-    inbox: Vec<(usize, Control)>,
+    inbox: Vec<(usize, Vec<u8>)>,
     pub view: Vec<u8>,
     pub sent: PacketCounts,
     pub received: PacketCounts,
 }
 
-/// Control packets, probes and their answers included, in each second of a run.
+/// Control packets in each second of a run.
 #[derive(Clone, Debug, Default)]
 pub struct PacketCounts(Vec<u32>);
 
@@ -88,7 +75,6 @@ impl Agency {
             agent: Agent::new(&config),
             config,
             holder: Holder::Process(processes[0]),
-            held_since: Duration::ZERO,
             announced_ends: 0,
             renewed_at: Duration::ZERO,
             next_turn: None,
@@ -103,30 +89,27 @@ impl Agency {
     fn hand_over(&mut self, holder: Holder, now: Duration) {
         self.agent =
             Agent::resume(&self.config, &self.agent.save()).expect("an agent resumes from what it saved");
-        (self.holder, self.held_since, self.renewed_at) = (holder, now, now);
+        (self.holder, self.renewed_at) = (holder, now);
         self.reports.iter_mut().for_each(|(report, is_fresh)| *is_fresh = !report.is_empty());
     }
 
-    fn turn(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
+    fn turn(&mut self, now: Duration, vitals: &[Vitals], reach: &Reach) -> Actions {
         for (local, (report, is_fresh)) in self.reports.iter_mut().enumerate() {
             if std::mem::take(is_fresh) {
                 self.agent.read_report(local, report);
             }
         }
-        for (from, control) in self.inbox.drain(..) {
-            match control {
-                Control::Packet(bytes) => _ = self.agent.receive(from, &bytes),
-                // A probe's socket belongs to the holder that opened it.
-                Control::ProbeAnswer(sent_at)
-                    if sent_at >= self.held_since && now <= sent_at + PROBE_LIFE =>
-                {
-                    self.agent.probe_answered(Probe { node: from, rail: 0 })
-                }
-                Control::Probe(_) | Control::ProbeAnswer(_) => {}
-            }
+        self.agent.set_cut_off(reach.is_cut_off(now));
+        for (from, bytes) in self.inbox.drain(..) {
+            reach.note_contact(from);
+            self.agent.receive(from, &bytes);
         }
         self.renewed_at = now;
-        self.agent.tick(now, vitals)
+        let actions = self.agent.tick(now, vitals);
+        for (node, gateway) in self.agent.gateways() {
+            reach.note_gateway(node, gateway);
+        }
+        actions
     }
 }
 
@@ -148,17 +131,14 @@ impl World {
             return;
         }
         let vitals: Vec<_> = self.nodes[node].processes.iter().map(|&process| self.vitals(process)).collect();
-        let Actions { packets, probes, view, next_tick: next_turn } = self.agencies[node].turn(now, &vitals);
+        let reach = Reach::of(&self.directories[node], node);
+        let Actions { packets, view, next_tick: next_turn } = self.agencies[node].turn(now, &vitals, &reach);
         assert!(next_turn > now, "the agent of node {node} never comes to rest");
         for (to, bytes) in packets {
             if self.tracing {
                 self.trace_node(node, format_args!("sends to node {to} {}", describe_packet(&bytes)));
             }
-            self.send_control(node, to, Control::Packet(bytes));
-        }
-        for Probe { node: to, .. } in probes {
-            self.trace_node(node, format_args!("probes node {to}"));
-            self.send_control(node, to, Control::Probe(now));
+            self.send_control(node, to, bytes);
         }
         if let Some(view) = view {
             self.trace_node(node, format_args!("publishes a view of {} bytes", view.len()));
@@ -183,17 +163,12 @@ impl World {
         self.wake_agent(node, self.agenda.now() + WAKING);
     }
 
-    pub fn receive_control(&mut self, from: usize, to: usize, control: Control) {
+    pub fn receive_control(&mut self, from: usize, to: usize, packet: Vec<u8>) {
         let (now, agency) = (self.agenda.now(), &mut self.agencies[to]);
         agency.received.count(now);
-        match control {
-            // The kernel answers, whatever has become of the node's processes.
-            Control::Probe(sent_at) => self.send_control(to, from, Control::ProbeAnswer(sent_at)),
-            _ if agency.inbox.len() == SOCKET_PACKETS => {}
-            _ => {
-                agency.inbox.push((from, control));
-                self.wake_agent(to, now);
-            }
+        if agency.inbox.len() < SOCKET_PACKETS {
+            agency.inbox.push((from, packet));
+            self.wake_agent(to, now);
         }
     }
 
@@ -280,17 +255,16 @@ impl World {
         self.ended_before(process, self.agenda.now())
     }
 
-    fn send_control(&mut self, from: usize, to: usize, control: Control) {
+    fn send_control(&mut self, from: usize, to: usize, packet: Vec<u8>) {
         assert_ne!(from, to, "control packets go to other nodes");
         let (now, [sender, receiver]) =
             (self.agenda.now(), [from, to].map(|node| self.nodes[node].processes[0]));
         self.agencies[from].sent.count(now);
-        let bytes = match &control {
-            Control::Packet(bytes) => bytes.len(),
-            _ if self.carries(sender, receiver) => 0,
-            _ => return,
-        };
-        self.post(sender, receiver, bytes, now, || Happening::Control { from, to, control: control.clone() });
+        self.post(sender, receiver, packet.len(), now, || Happening::Control {
+            from,
+            to,
+            packet: packet.clone(),
+        });
     }
 
     fn trace_node(&self, node: usize, what: std::fmt::Arguments) {

@@ -87,6 +87,12 @@ impl Link for Kernel {
     fn write(&mut self, id: &mut SocketId, parts: &[IoSlice]) -> io::Result<usize> {
         self.check_writable(id)?;
         let (now, world) = (self.now(), &mut *self.world.borrow_mut());
+        if let Some(first) = parts.first() {
+            world.note_hello(*id, first);
+        }
+        if world.refuses_relays && world.carried_route(*id) != world.sockets[*id].route {
+            return Err(ErrorKind::ConnectionReset.into());
+        }
         let (socket, mut bytes) = (&mut world.sockets[*id], 0);
         for part in parts {
             if !socket.flow.has_room() {

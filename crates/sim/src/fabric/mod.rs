@@ -461,8 +461,12 @@ impl Transport<Memory> for Port {
         Some(event)
     }
 
-    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        self.channels.stuck_peers()
+    fn is_stuck(&self, peer: Process) -> bool {
+        self.channels.is_stuck(peer)
+    }
+
+    fn check_reach(&mut self) {
+        self.channels.check_reach();
     }
 
     fn has_backlog(&self) -> bool {

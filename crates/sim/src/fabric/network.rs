@@ -16,6 +16,9 @@ const PACKET_HEADER_BYTES: usize = 66;
 /// `fq_codel`. Those of a handshake, and acknowledgements, are that short.
 const SPARSE_BYTES: usize = 80;
 
+/// The most data in a packet that passes a link with a size limit.
+const LIMITED_BYTES: usize = 1400;
+
 /// How long an unused path between two nodes stays open.
 const PATH_LIFE: Duration = Duration::from_secs(30);
 
@@ -156,6 +159,18 @@ impl World {
 
     pub fn close_black_hole(&mut self, from_node: usize, to_node: usize) {
         *self.black_holes.get_mut(&(from_node, to_node)).expect("only an open one is closed") -= 1;
+    }
+
+    /// Begins or ends the loss of TCP's full packets from one node to another.
+    pub fn set_size_limit(&mut self, from_node: usize, to_node: usize, is_limited: bool) {
+        let limits = self.size_limits.entry((from_node, to_node)).or_default();
+        *limits = if is_limited { *limits + 1 } else { *limits - 1 };
+    }
+
+    /// Whether a link loses a packet for its size.
+    pub fn is_too_large(&self, Route { from, to, .. }: Route, payload_bytes: usize) -> bool {
+        let link = (self.hosts[from].node, self.hosts[to].node);
+        payload_bytes > LIMITED_BYTES && self.size_limits.get(&link).is_some_and(|&limits| limits > 0)
     }
 
     /// Whether packets get from the node of one process to that of another.

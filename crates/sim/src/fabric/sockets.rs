@@ -91,9 +91,9 @@ impl Socket {
 
     /// Whether a poll would report it.
     pub fn is_ready(&self) -> bool {
-        self.watch.is_some_and(|(_, Interest { write, .. })| {
-            !self.unread.is_empty()
-                || self.is_at_end()
+        self.watch.is_some_and(|(_, Interest { write, is_full, .. })| {
+            !is_full && (!self.unread.is_empty() || self.is_at_end())
+                || write && matches!(self.state, State::Failed(_))
                 || write && self.state == State::Open && self.flow.has_room()
         })
     }
@@ -317,7 +317,7 @@ impl World {
 
     fn emit(&mut self, id: SocketId, packet: Packet, payload_bytes: usize, now: Duration) {
         let route = self.sockets[id].route;
-        if !self.carries(route.from, route.to) {
+        if !self.carries(route.from, route.to) || self.is_too_large(route, payload_bytes) {
             return self.note_cut(id, now);
         }
         let leaves_at = self.leave(route, payload_bytes, now);
@@ -365,8 +365,8 @@ impl World {
             return self.transmit(id, now);
         }
         if std::mem::take(&mut socket.has_lost) {
-            let (route, since) = (socket.route, now.saturating_sub(socket.flow.timeout()));
-            self.note_timeout(route, since..now);
+            let since = now.saturating_sub(socket.flow.timeout());
+            self.note_timeout(self.carried_route(id), since..now);
         }
         let socket = &mut self.sockets[id];
         socket.flow.time_out();

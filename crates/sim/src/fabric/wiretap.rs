@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use shoal_engine::CommId;
 use shoal_engine::wire::Header;
+use shoal_engine::{CommId, Process};
 use shoal_transport::channel::record::{BARE, PREFIX_BYTES, Prefix};
+use shoal_transport::link::HELLO_BYTES;
 
 use super::network::Route;
 use super::sockets::SocketId;
@@ -15,15 +16,22 @@ use super::world::{Damage, World};
 
 /// The frames that a socket has begun to send, and that have not arrived whole: their numbers and places in its stream.
 #[derive(Default)]
-pub struct Wiretap(VecDeque<(u32, Range<u64>)>);
+pub struct Wiretap {
+    frames: VecDeque<(u32, Range<u64>)>,
+    /// The two ends of the channel that the socket carries, by its latest hello. On a detour the socket joins only one of them.
+    ends: Option<[Process; 2]>,
+}
+
+/// Bytes that are no frame, such as a trial's padding, are damaged if so many arrive together.
+const DAMAGED_PADDING_BYTES: usize = 1000;
 
 impl Wiretap {
     /// Takes note if `bytes`, which are written at `offset` in the stream, begin a frame.
     pub fn note_write(&mut self, offset: u64, bytes: &[u8]) {
-        if self.0.back().is_none_or(|(_, last)| last.end <= offset)
+        if self.frames.back().is_none_or(|(_, last)| last.end <= offset)
             && let Some(prefix) = Prefix::parse(bytes).filter(|prefix| prefix.flags & BARE == 0)
         {
-            self.0
+            self.frames
                 .push_back((prefix.number, offset..offset + (PREFIX_BYTES + prefix.header.length()) as u64));
         }
     }
@@ -32,7 +40,7 @@ impl Wiretap {
 /// How far the frames of a route between two nodes have come, over all its connections.
 #[derive(Default)]
 pub struct Transit {
-    /// How many the channel has been given: in all, and up to the last that is no sounding.
+    /// How many the channel has been given: in all, and up to the last that is no stall query.
     sent: u32,
     needed: u32,
     /// How many have reached the receiver's kernel intact.
@@ -48,6 +56,24 @@ impl Transit {
 }
 
 impl World {
+    /// Takes note if `bytes`, which are written to a socket, look like a hello.
+    pub fn note_hello(&mut self, id: SocketId, bytes: &[u8]) {
+        let mut words = bytes.as_chunks().0.iter().map(|&word| u32::from_ne_bytes(word) as Process);
+        if let (HELLO_BYTES, Some(from), Some(to)) = (bytes.len(), words.next(), words.next())
+            && from != to
+            && from.max(to) < self.hosts.len()
+        {
+            self.sockets[id].wiretap.ends = Some([from, to]);
+            self.sockets[id.peer()].wiretap.ends = Some([to, from]);
+        }
+    }
+
+    /// The route of the frames that a socket sends.
+    pub fn carried_route(&self, id: SocketId) -> Route {
+        let (route, ends) = (self.sockets[id].route, self.sockets[id].wiretap.ends);
+        ends.map_or(route, |[from, to]| Route { from, to, ..route })
+    }
+
     /// A channel is given a frame.
     pub fn note_frame(&mut self, route: Route, header: &Header) {
         let now = self.running_time(route.from);
@@ -56,20 +82,23 @@ impl World {
             transit.since = now;
         }
         transit.sent += 1;
-        if header.comm() != CommId::SOUNDINGS {
+        if header.comm() != CommId::STALL_QUERIES {
             transit.needed = transit.sent;
         }
     }
 
     /// Looks at the next bytes from `sender` as they arrive. Damage flips a bit in the last byte of a frame.
     pub fn tap(&mut self, sender: SocketId, data: &mut [u8]) {
-        let socket = &mut self.sockets[sender];
-        let (route, end, frames) = (socket.route, socket.flow.received_bytes, &mut socket.wiretap.0);
-        if data.is_empty() || frames.front().is_none_or(|(_, first)| first.start >= end) {
-            return;
-        }
+        let (carried, socket) = (self.carried_route(sender), &mut self.sockets[sender]);
+        let (route, end, frames) = (socket.route, socket.flow.received_bytes, &mut socket.wiretap.frames);
         let (to_node, damage) = (self.hosts[route.to].node, &mut self.hosts[route.from].damage);
         let is_futile = [Some(Damage::EveryFrame), Some(Damage::EveryFrameTo(to_node))].contains(damage);
+        if data.is_empty() || frames.front().is_none_or(|(_, first)| first.start >= end) {
+            if is_futile && data.len() >= DAMAGED_PADDING_BYTES {
+                data[data.len() - 1] ^= 1;
+            }
+            return;
+        }
         let (mut arrived, mut is_intact) = (0, true);
         for (number, place) in frames.drain(..frames.partition_point(|(_, place)| place.end <= end)) {
             if is_futile || damage.take_if(|damage| *damage == Damage::OneFrame).is_some() {
@@ -80,7 +109,7 @@ impl World {
             }
         }
         if !is_futile && self.hardware.weather.is_some() {
-            self.note_progress(route, arrived);
+            self.note_progress(carried, arrived);
         }
     }
 

@@ -12,7 +12,7 @@ use shoal_plan::RankMap;
 use shoal_transport::directory::Directory;
 
 use super::agenda::Agenda;
-use super::agents::{Agency, Control};
+use super::agents::Agency;
 use super::network::{Link, Packets, Route};
 use super::rings::{Frame, Ring};
 use super::sockets::{Packet, SocketId, Sockets};
@@ -43,7 +43,7 @@ pub enum Happening {
     /// The lease of a node may have lapsed.
     Lease(usize),
     /// Something from one node's agent reaches another node.
-    Control { from: usize, to: usize, control: Control },
+    Control { from: usize, to: usize, packet: Vec<u8> },
 }
 
 /// One process.
@@ -75,7 +75,7 @@ pub struct Host {
     pub ready: Vec<SocketId>,
     /// When its channels want to be polled.
     pub alarm: Option<Duration>,
-    /// In weather, when it had packets on their way that then got through. Soundings do not count.
+    /// In weather, when it had packets on their way that then got through. Stall queries do not count.
     pub transits: Vec<Range<Duration>>,
     /// When its TCP was waiting out a timeout, for such a packet that was lost at random.
     pub timeouts: Vec<Range<Duration>>,
@@ -141,6 +141,10 @@ pub struct World {
     pub cuts: FxHashMap<(usize, usize), usize>,
     /// Likewise of black holes, which swallow all of TCP and let datagrams pass.
     pub black_holes: FxHashMap<(usize, usize), usize>,
+    /// Likewise of limits on the size of TCP's packets.
+    pub size_limits: FxHashMap<(usize, usize), usize>,
+    /// Whether every request to relay is reset.
+    pub refuses_relays: bool,
     /// When the path from one node to another opens, and when it closes again.
     pub paths: FxHashMap<(usize, usize), (Duration, Duration)>,
     pub tracing: bool,
@@ -189,6 +193,8 @@ impl World {
             selections: FxHashMap::default(),
             cuts,
             black_holes,
+            refuses_relays: false,
+            size_limits: FxHashMap::default(),
             paths: FxHashMap::default(),
             tracing: false,
         };
@@ -210,7 +216,7 @@ impl World {
                 Happening::Report(process, report) => self.store_report(process, report),
                 Happening::AgentTurn(node) => self.agent_turn(node),
                 Happening::Lease(node) => self.review_lease(node),
-                Happening::Control { from, to, control } => self.receive_control(from, to, control),
+                Happening::Control { from, to, packet } => self.receive_control(from, to, packet),
             }
         }
     }

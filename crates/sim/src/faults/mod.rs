@@ -5,6 +5,7 @@
 //! [`history`], which the [`oracles`] judge at the end.
 
 mod budget;
+mod detours;
 mod exchanges;
 mod history;
 mod oracles;
@@ -69,6 +70,9 @@ pub const FIRST_WITH_OVERLAPS: u64 = 4_000_000_000_000;
 /// From this seed on, small jobs in good weather also make exchanges, floods of messages and crowds of groups. With the
 /// feature `small-tables`, those fill every table of the engine.
 pub const FIRST_WITH_EXCHANGES: u64 = 5_000_000_000_000;
+
+/// From this seed on, most faults are bad links, and some of those lose only full packets.
+pub const FIRST_WITH_DETOURS: u64 = 5_500_000_000_000;
 
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
@@ -155,6 +159,7 @@ pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
 fn trial(seed: u64, tracing: bool) -> Tally {
     let mut rng = Rng::with_seed(seed);
     // In all else such a seed is like one with every call.
+    let has_detours = seed >= FIRST_WITH_DETOURS;
     let has_exchanges = seed >= FIRST_WITH_EXCHANGES;
     let seed = if has_exchanges { FIRST_WITH_EVERY_CALL + seed % 4 } else { seed };
     let layout: fn(&mut Rng) -> (Layout, usize) = match seed {
@@ -192,6 +197,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     }
     let history = RefCell::new(History::new(&setup));
     let mut schedule = Schedule::new(&setup, seed, rng.fork());
+    schedule.has_detours = has_detours;
     let script = Script {
         seed: rng.u64(..),
         has_every_call,
@@ -225,6 +231,7 @@ fn trial(seed: u64, tracing: bool) -> Tally {
     let survivors: Vec<_> =
         (0..world.hosts.len()).filter(|&process| world.hosts[process].ended_at.is_none()).collect();
     let pace = has_weather.then(|| Pace::new(&world.hosts));
+    detours::mark_detours(&mut history.borrow_mut(), &world.hosts);
     oracles::judge(&history.borrow(), &survivors, pace, &simulation.control_packets())
 }
 

@@ -36,8 +36,6 @@ struct Judge<'a> {
     entries: FxHashMap<Meeting, Vec<Duration>>,
     /// When each process last entered a collective or a vote that then succeeded.
     went_on_at: FxHashMap<Process, Duration>,
-    /// When each process got the result of each collective.
-    results: FxHashMap<(Meeting, Process), Duration>,
     /// When any process stopped working, and any fault began or ended, in order.
     ends_of_work_and_faults: Vec<Duration>,
     /// By process: when it began to finalize, or `Duration::MAX`.
@@ -134,10 +132,15 @@ fn says_out(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Evicted | ErrorKind::NoMajority)
 }
 
-/// When the last of some faults struck before some time. One that only delays the answer does so until it ends.
+/// When the last of some faults struck before some time. A pause that only delays the answer does so until it ends.
 fn last_fault<'a>(incidents: impl IntoIterator<Item = &'a Incident>, before: Duration) -> Duration {
-    let restart =
-        |incident: &Incident| if incident.is_harmless() { incident.span.end } else { incident.span.start };
+    let restart = |incident: &Incident| {
+        if incident.is_harmless() && !matches!(incident.fault, Fault::Detour(..)) {
+            incident.span.end
+        } else {
+            incident.span.start
+        }
+    };
     let begun = incidents.into_iter().filter(|incident| incident.span.start <= before);
     begun.filter(|incident| !incident.is_repaired()).map(restart).max().unwrap_or_default()
 }
@@ -176,15 +179,8 @@ impl<'a> Judge<'a> {
                 *latest = entered_at.max(*latest);
             }
         }
-        let result = |wait: &Wait| match wait.end {
-            Some((at, Ok(()))) if wait.activity == Activity::Collective => {
-                Some(((wait.meeting, wait.process), at))
-            }
-            _ => None,
-        };
         Self {
             history,
-            results: history.waits.iter().filter_map(result).collect(),
             troubles: history.teams.iter().map(|(&id, team)| (id, Troubles::of(history, team))).collect(),
             entries: history.entries.iter().map(|(&meeting, entries)| (meeting, in_order(entries))).collect(),
             went_on_at,
@@ -431,7 +427,7 @@ impl<'a> Judge<'a> {
                 }
                 _ => incident.span.start,
             };
-            let is_needed = self.needs(wait, incident, since.max(start) + PROMISED, result);
+            let is_needed = self.needs(wait, incident, result);
             let at = if is_needed { start } else { self.all_entered_at(wait)?.max(start) };
             (!incident.is_harmless() && incident.span.end >= ended_at.min(since.max(at) + PROMISED))
                 .then_some(at)
@@ -445,18 +441,10 @@ impl<'a> Judge<'a> {
         faults.chain(deeds).min().filter(|&at| at <= ended_at)
     }
 
-    /// Whether a wait needs what one of the faults among its processes stops or breaks. A collective is taken to need
-    /// every link that has, at both ends, a member with no result by the `deadline`.
-    fn needs(
-        &self,
-        wait: &Wait,
-        incident: &Incident,
-        deadline: Duration,
-        result: &Result<(), Error>,
-    ) -> bool {
-        let (history, members) = (self.history, &self.history.teams[&wait.meeting.0].members);
-        let is_waiting =
-            |&member: &Process| self.results.get(&(wait.meeting, member)).is_none_or(|&at| at > deadline);
+    /// Whether a wait needs what one of the faults among its processes stops or breaks. A link that silences nobody is
+    /// needed only once data waits for it, which is sure to be so when all have entered.
+    fn needs(&self, wait: &Wait, incident: &Incident, result: &Result<(), Error>) -> bool {
+        let history = self.history;
         // Either half of a swap may be over, unless its sender has yet to come, or the call has failed for that peer.
         if let Activity::Swap { to, from, .. } = wait.activity {
             let has_sent = history.entered_at(wait.meeting, from).is_some_and(|at| at <= incident.span.start);
@@ -472,16 +460,12 @@ impl<'a> Judge<'a> {
         match incident.fault {
             // A receive from a rank that lives has no deadline, even if that rank has freed the group.
             Fault::Misdeed(_, Misdeed::Free) => wait.activity == Activity::Collective,
-            // Only a process that has frames to send can have them damaged.
-            Fault::Damage(_) => matches!(result, Err(error) if error.kind == ErrorKind::Damaged),
-            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::Collective => {
-                let waiting: Vec<_> = members.iter().copied().filter(is_waiting).collect();
-                incident.parts(members, history) || incident.touches(&waiting, history)
+            // The node's other processes may pass its checks.
+            Fault::Damage(culprit) => {
+                history.nodes.iter().filter(|&&it| it == history.nodes[culprit]).count() == 1
             }
-            Fault::Cut { .. } | Fault::BlackHole { .. } if wait.activity == Activity::CreateFromGroup => {
-                incident.parts(members, history)
-            }
-            _ => incident.breaks_a_link() || !incident.victims().is_empty(),
+            Fault::Cut { .. } | Fault::BlackHole { .. } => incident.parts_the_job(history),
+            _ => !incident.victims().is_empty(),
         }
     }
 

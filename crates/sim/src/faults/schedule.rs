@@ -51,7 +51,11 @@ pub enum Fault {
         from: usize,
         to: usize,
         both_ways: bool,
+        /// Only full packets are lost.
+        is_by_size: bool,
     },
+    /// What a bad link between two nodes is in the history, for as long as there is a way round it.
+    Detour(usize, usize),
     Reset(Process, Process),
     /// A bit flips in the next frame that this process sends to another node.
     Garble(Process),
@@ -86,6 +90,8 @@ pub struct Schedule {
     is_gentle: bool,
     has_black_holes: bool,
     has_lasting_damage: bool,
+    /// Most faults are then bad links, and half of those lose only full packets.
+    pub has_detours: bool,
 }
 
 impl Schedule {
@@ -106,6 +112,7 @@ impl Schedule {
             is_gentle: rng.u8(..8) == 0,
             has_black_holes,
             has_lasting_damage,
+            has_detours: false,
             rng,
             cues,
             actions: Vec::new(),
@@ -176,11 +183,23 @@ impl Schedule {
         let neighbours = world.nodes[node].processes.clone();
         let victims = if rng.u8(..3) == 0 { neighbours.clone() } else { vec![victim] };
         let outage = SHORT_PAUSE + (LONGEST_OUTAGE - SHORT_PAUSE).mul_f64(rng.f64());
-        if self.has_black_holes && !self.is_gentle && node != other_node && rng.bool() {
+        if self.has_black_holes
+            && !self.is_gentle
+            && node != other_node
+            && (rng.bool() || self.has_detours && rng.bool())
+        {
             let (from, to) = pick(rng, [(node, other_node), (other_node, node)]);
             let blink = time_between(rng, Duration::from_millis(1), SHORT_PAUSE);
             let length = pick(rng, [None, None, Some(outage), Some(blink)]);
-            return (Fault::BlackHole { from, to, both_ways: rng.bool() }, length);
+            return (
+                Fault::BlackHole {
+                    from,
+                    to,
+                    both_ways: rng.bool(),
+                    is_by_size: self.has_detours && rng.bool(),
+                },
+                length,
+            );
         }
         match if self.is_gentle { 0 } else { rng.u8(..16) } {
             0 => {
@@ -252,19 +271,25 @@ pub fn inflict(fault: &Fault, world: &mut World) {
         }
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, true)),
         Fault::Cut { .. } => links(fault).into_iter().for_each(|(from, to)| world.cut(from, to)),
+        Fault::BlackHole { is_by_size: true, .. } => {
+            links(fault).into_iter().for_each(|(from, to)| world.set_size_limit(from, to, true))
+        }
         Fault::BlackHole { .. } => {
             links(fault).into_iter().for_each(|(from, to)| world.open_black_hole(from, to))
         }
         Fault::Reset(a, b) => world.reset(*a, *b),
         Fault::Garble(process) => _ = world.hosts[*process].damage.get_or_insert(Damage::OneFrame),
         Fault::Damage(process) => world.set_damage(*process, Some(Damage::EveryFrame)),
-        Fault::Misdeed(..) => {}
+        Fault::Misdeed(..) | Fault::Detour(..) => {}
     }
 }
 
 pub fn lift(fault: &Fault, world: &mut World) {
     match fault {
         Fault::Pause(processes) => processes.iter().for_each(|&process| world.set_paused(process, false)),
+        Fault::BlackHole { is_by_size: true, .. } => {
+            links(fault).into_iter().for_each(|(from, to)| world.set_size_limit(from, to, false))
+        }
         Fault::BlackHole { .. } => {
             links(fault).into_iter().for_each(|(from, to)| world.close_black_hole(from, to))
         }
@@ -274,10 +299,10 @@ pub fn lift(fault: &Fault, world: &mut World) {
 }
 
 /// The links that a fault breaks, each in one direction.
-fn links(fault: &Fault) -> Vec<(usize, usize)> {
+pub fn links(fault: &Fault) -> Vec<(usize, usize)> {
     let (from, to, both_ways) = match fault {
         Fault::Cut { from, to, both_ways } => (&from[..], &to[..], both_ways),
-        Fault::BlackHole { from, to, both_ways } => (from_ref(from), from_ref(to), both_ways),
+        Fault::BlackHole { from, to, both_ways, .. } => (from_ref(from), from_ref(to), both_ways),
         _ => return Vec::new(),
     };
     let forth = from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_engine::Process;
 
 use super::history::{History, Incident, Team};
-use super::schedule::{Fault, Misdeed, SHORT_PAUSE};
+use super::schedule::{Fault, Misdeed, SHORT_PAUSE, links};
 use super::script::LONG_COMPUTATION;
 
 /// "Every surviving participant in an affected collective returns an error within 10 seconds."
@@ -133,12 +133,14 @@ impl<'a> Troubles<'a> {
 
 /// Since when no member has been sure to be running on a third node that can reach both ends of a broken link.
 fn last_detour_lost(history: &History, team: &Team, cut: &Incident) -> Duration {
-    let Fault::Cut { from, to, .. } = &cut.fault else { return NEVER };
+    let Some([from, to]) = cut.nodes_on_each_side(history) else { return NEVER };
     let ends = [from[0], to[0]];
     let lost_at = |&member: &Process| {
         let node = history.nodes[member];
         let spoils = |it: &&Incident| {
-            let is_cut = ends.iter().any(|&end| it.cuts(node, end) || it.cuts(end, node));
+            let is_cut = links(&it.fault)
+                .iter()
+                .any(|&(a, b)| ends.iter().any(|&end| [(node, end), (end, node)].contains(&(a, b))));
             !it.is_harmless()
                 && it.span.end.saturating_add(PROMISED) >= cut.span.start
                 && (is_cut || it.victims().contains(&member))
@@ -197,6 +199,7 @@ impl Incident {
     /// "A pause of a second or two only delays the answer."
     pub fn is_harmless(&self) -> bool {
         self.is_repaired()
+            || matches!(self.fault, Fault::Detour(..))
             || (matches!(self.fault, Fault::Pause(_)) && self.span.end - self.span.start <= SHORT_PAUSE)
     }
 
@@ -229,27 +232,50 @@ impl Incident {
             Fault::Misdeed(..)
             | Fault::Cut { .. }
             | Fault::BlackHole { .. }
+            | Fault::Detour(..)
             | Fault::Reset(..)
             | Fault::Garble(_)
             | Fault::Damage(_) => &[],
         }
     }
 
-    /// Which of some processes are on each side, if this is a cut that comes between any.
+    /// Which of some processes are on each side, if this is a cut that comes between any. "A node that can exchange data with
+    /// nobody is cut off, whatever else it passes", so a fault of TCP alone may be one too.
     fn sides(&self, processes: &[Process], history: &History) -> Option<[Vec<Process>; 2]> {
-        let Fault::Cut { from, to, .. } = &self.fault else { return None };
-        let on = |nodes: &Vec<usize>| {
+        let on = |nodes: Vec<usize>| {
             processes.iter().copied().filter(|&each| nodes.contains(&history.nodes[each])).collect()
         };
-        Some([from, to].map(on)).filter(|sides: &[Vec<_>; 2]| sides.iter().all(|side| !side.is_empty()))
+        Some(self.nodes_on_each_side(history)?.map(on))
+            .filter(|sides: &[Vec<_>; 2]| sides.iter().all(|side| !side.is_empty()))
+    }
+
+    fn nodes_on_each_side(&self, history: &History) -> Option<[Vec<usize>; 2]> {
+        match &self.fault {
+            Fault::Cut { from, to, .. } => Some([from.clone(), to.clone()]),
+            Fault::BlackHole { from, to, .. } => Some([vec![*from], vec![*to]]),
+            Fault::Damage(process) => {
+                let nodes = 0..=history.nodes.iter().copied().max()?;
+                Some(nodes.partition(|&node| node == history.nodes[*process]).into())
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether it leaves no way between two parts of the whole job, so that each finds the other silent.
+    pub fn parts_the_job(&self, history: &History) -> bool {
+        let sides = self.nodes_on_each_side(history).map(|sides| sides.concat());
+        sides.is_some_and(|nodes| history.nodes.iter().max() < Some(&nodes.len()))
     }
 
     /// Whether it may make a call of these processes fail.
     pub fn touches(&self, processes: &[Process], history: &History) -> bool {
         match self.fault {
-            Fault::Damage(culprit) | Fault::Misdeed(culprit, _) => processes.contains(&culprit),
+            Fault::Misdeed(culprit, _) => processes.contains(&culprit),
+            Fault::Damage(culprit) => {
+                processes.contains(&culprit) || self.sides(processes, history).is_some()
+            }
             Fault::Cut { .. } => self.sides(processes, history).is_some(),
-            Fault::BlackHole { from, to, .. } => {
+            Fault::BlackHole { from, to, .. } | Fault::Detour(from, to) => {
                 [from, to].iter().all(|&node| processes.iter().any(|&each| history.nodes[each] == node))
             }
             _ => self.victims().iter().any(|victim| processes.contains(victim)),

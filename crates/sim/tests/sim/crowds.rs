@@ -1,4 +1,4 @@
-//! A crowd that waits for one member neither buries it in probes nor is late to learn of its failure.
+//! A crowd that waits for one member neither buries it in questions nor is late to learn of its failure.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -7,6 +7,8 @@ use shoal_engine::SendMode;
 use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::faults::BUDGET_PACKETS_PER_SECOND;
 use shoal_sim::{Caller, Setup, Simulation};
+
+use crate::detours::exact;
 
 const NODES: usize = 16;
 const RANKS_A_NODE: usize = 64;
@@ -86,123 +88,40 @@ fn packets_of_200_waiting_nodes() -> u32 {
     most.div_ceil(PROMISED.as_secs()) as u32
 }
 
-/// Soundings come on top of the agents' packets. On the wire those of 200 nodes were up to 40 a second.
+/// It is MEASURED, and those relays would add about 17.
 #[test]
-fn so_do_200_nodes_that_wait_in_a_short_collective_with_room_for_their_soundings() {
-    const SOUNDINGS_PER_SECOND: u32 = 40;
+fn no_relay_brings_200_nodes_that_wait_a_question_that_they_ask_themselves() {
     let each_second = packets_of_200_waiting_nodes();
-    assert!(
-        each_second + SOUNDINGS_PER_SECOND <= BUDGET_PACKETS_PER_SECOND,
-        "{each_second} packets a second"
-    );
+    assert!(each_second <= 38, "{each_second} packets a second");
 }
 
-/// It is 156, and those relays would add about 17.
-#[test]
-fn no_relay_brings_them_a_question_that_they_ask_themselves() {
-    let each_second = packets_of_200_waiting_nodes();
-    assert!(each_second <= 159, "{each_second} packets a second");
-}
-
-/// 200 nodes wait for [`SOUGHT`] in `calls`, and a link is cut just after `prober` has tried it. Returns how soon all have failed.
-fn time_to_find_a_cut(calls: &[Call], prober: Rank) -> Duration {
+/// 200 nodes wait for [`SOUGHT`] in `calls`, and a link from `end` is cut meanwhile.
+fn a_cut_fails_nobody(calls: &[(Collective, usize)], end: Rank) {
     const NODES: usize = 200;
-    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
-    let ends_after_cut = |at: Duration| {
-        let ends = RefCell::new(Vec::new());
-        let program = async |caller: Caller| {
-            let world = caller.world().await;
-            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
-            caller.compute(if caller.me() == SOUGHT { 100 * PROMISED } else { Duration::ZERO }).await;
-            let start = |call: &Call| {
-                caller.collective(world, call.clone(), &vec![0; call.contribution_bytes(caller.me(), NODES)])
-            };
-            for pending in calls.iter().map(start).collect::<Vec<_>>() {
-                caller.finish(pending).await.unwrap_err();
-            }
-            ends.borrow_mut().push(caller.now());
-            caller.compute(100 * PROMISED).await;
-        };
-        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
-        run_until(&mut simulation, at);
-        simulation.cut(prober, prober + 87);
-        while ends.borrow().len() < NODES - 1 {
-            assert!(simulation.step(at + PROMISED), "the error is late");
+    let finished = RefCell::new(0);
+    let program = async |caller: Caller| {
+        exact(&caller, Collective::Barrier, 0).await.unwrap();
+        caller.compute(if caller.me() == SOUGHT { 2 * PROMISED } else { Duration::ZERO }).await;
+        for &(collective, bytes) in calls {
+            exact(&caller, collective, bytes).await.unwrap();
         }
-        ends.take()
+        *finished.borrow_mut() += 1;
+        caller.compute(100 * PROMISED).await;
     };
-    // A first run shows when the link is probed.
-    let at = ends_after_cut(PROMISED / 2)[0] - PROBE_TIMEOUT + Duration::from_millis(10);
-    ends_after_cut(at)[NODES - 2] - at
-}
-
-#[test]
-fn a_cut_link_is_found_with_room_for_a_second_fault_even_if_their_calls_do_not_need_it() {
-    let (barrier, long) = (Call::BARRIER, Call::new(Collective::Broadcast { root: SOUGHT }, 256 << 10));
-    for (calls, prober) in [
-        (vec![barrier.clone()], 20),
-        (vec![barrier.clone()], SOUGHT),
-        (vec![barrier; 2], 20),
-        (vec![long], 20),
-    ] {
-        let time = time_to_find_a_cut(&calls, prober);
-        assert!(time < Duration::from_millis(8400), "{time:?} by rank {prober} in {calls:?}");
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
+    run_until(&mut simulation, PROMISED / 2);
+    simulation.cut(end, end + 87);
+    while *finished.borrow() < NODES {
+        assert!(simulation.step(3 * PROMISED), "a call is late");
     }
 }
 
-/// 200 nodes wait for [`SOUGHT`] in a barrier, which a transpose follows. The two ends of a link are late for that.
-/// The link is cut just after a probe, and its prober is cut off 3 s later. Unless the others `start_both` calls at once,
-/// the barrier ends as the link is cut.
-fn a_link_that_only_the_next_call_needs_fails_in_time(start_both: bool) {
-    const NODES: usize = 200;
-    const LINK: [Rank; 2] = [20, 107];
-    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
-    let ends_after_cut = |at: Duration, is_rehearsal: bool| {
-        let ends = RefCell::new(Vec::new());
-        let program = async |caller: Caller| {
-            let (world, me) = (caller.world().await, caller.me());
-            caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
-            if me == SOUGHT {
-                caller
-                    .compute(if start_both || is_rehearsal { 100 * PROMISED } else { at - caller.now() })
-                    .await;
-            }
-            let call = Call::new(Collective::Alltoall, 4096);
-            let transpose = || caller.collective(world, call.clone(), &vec![0; 4096 * NODES]);
-            let barrier = caller.collective(world, Call::BARRIER, &[]);
-            let started = (start_both && !LINK.contains(&me)).then(transpose);
-            _ = caller.finish(barrier).await;
-            if !LINK.contains(&me) {
-                caller.finish(started.unwrap_or_else(transpose)).await.unwrap_err();
-                ends.borrow_mut().push(caller.now());
-            }
-            caller.compute(100 * PROMISED).await;
-        };
-        let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
-        run_until(&mut simulation, at);
-        simulation.set_cut(LINK[0], LINK[1], true);
-        if !is_rehearsal {
-            run_until(&mut simulation, at + Duration::from_secs(3));
-            (0..NODES).filter(|&it| it != LINK[0]).for_each(|node| simulation.set_cut(LINK[0], node, true));
-        }
-        while ends.borrow().len() < NODES - LINK.len() - usize::from(start_both || is_rehearsal) {
-            assert!(simulation.step(at + PROMISED), "the error is late");
-        }
-        ends.take()
-    };
-    // A rehearsal shows when the link is probed.
-    let probed_at = ends_after_cut(Duration::from_secs(3), true)[0] - PROBE_TIMEOUT;
-    ends_after_cut(probed_at + Duration::from_millis(10), false);
-}
-
 #[test]
-fn two_faults_are_found_in_time_if_the_next_call_needs_the_link() {
-    a_link_that_only_the_next_call_needs_fails_in_time(false);
-}
-
-#[test]
-fn also_if_only_other_members_have_started_that_call() {
-    a_link_that_only_the_next_call_needs_fails_in_time(true);
+fn a_cut_link_fails_none_of_them_whether_or_not_their_calls_need_it() {
+    let (barrier, long) = ((Collective::Barrier, 0), (Collective::Broadcast { root: SOUGHT }, 256 << 10));
+    a_cut_fails_nobody(&[barrier], SOUGHT);
+    a_cut_fails_nobody(&[long], 20);
+    a_cut_fails_nobody(&[barrier, barrier, (Collective::Alltoall, 4096)], 20);
 }
 
 #[test]
@@ -222,9 +141,29 @@ fn they_do_so_though_their_deputies_pause_with_it() {
 }
 
 #[test]
-fn one_node_learns_in_time_of_a_cut_either_way() {
-    for (from, to) in [(0, NODES - 1), (NODES - 1, 0)] {
-        fails_in_time(|simulation| simulation.cut(from, to), |rank| rank / RANKS_A_NODE == NODES - 1);
+fn a_node_whose_tcp_passes_nowhere_learns_of_that_in_time() {
+    for is_deaf in [false, true] {
+        let swallow = |simulation: &mut Simulation| {
+            for other in 0..NODES - 1 {
+                let (from, to) = if is_deaf { (other, NODES - 1) } else { (NODES - 1, other) };
+                simulation.open_black_hole(from, to);
+            }
+        };
+        fails_in_time(swallow, |rank| rank / RANKS_A_NODE == NODES - 1);
+    }
+}
+
+#[test]
+fn a_cut_of_one_link_either_way_fails_nobody() {
+    for ((from, to), moment) in
+        [(0, NODES - 1), (NODES - 1, 0)].into_iter().flat_map(|it| MOMENTS.map(|at| (it, at)))
+    {
+        let failed_at = crowd(|simulation| {
+            run_until(simulation, moment);
+            simulation.cut(from, to);
+            run_until(simulation, 2 * PROMISED);
+        });
+        assert!(failed_at.iter().all(Option::is_none));
     }
 }
 

@@ -1,16 +1,32 @@
-//! One broken link leaves nobody out of an agreement, whichever nodes it joins. A partition still does.
+//! One broken link costs only time, and leaves nobody out of an agreement, whichever nodes it joins. A partition still does.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
 use fastrand::Rng;
 use rayon::prelude::*;
-use shoal_engine::{CommId, ErrorKind, Outcome};
+use shoal_engine::{CommId, Error, ErrorKind, Outcome};
 use shoal_plan::{Call, Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
+
+/// Makes a barrier, a broadcast or a transpose on the world, and checks every byte of a success.
+pub async fn exact(caller: &Caller, collective: Collective, bytes: usize) -> Result<(), Error> {
+    let (world, call) = (caller.world().await, Call::new(collective, bytes));
+    let (me, size) = caller.place_in(world);
+    let byte = |from: usize, at: usize| (from * 7 + at % 251) as u8;
+    let data: Vec<_> = (0..call.contribution_bytes(me, size)).map(|at| byte(me, at)).collect();
+    let (_, result) = caller.finish(caller.collective(world, call, &data)).await?;
+    let expected: Vec<_> = match collective {
+        Collective::Barrier => Vec::new(),
+        Collective::Broadcast { root } => (0..bytes).map(|at| byte(root, at)).collect(),
+        _ => (0..size * bytes).map(|at| byte(at / bytes, me * bytes + at % bytes)).collect(),
+    };
+    assert!(result == expected, "rank {me} has a wrong result");
+    Ok(())
+}
 
 /// Runs `program` in every process. After a second, nothing passes over `cuts`, each of which is one way.
 fn run(sizes: &[usize], cuts: &[[Node; 2]], seed: u64, program: impl AsyncFn(&Caller)) {
@@ -21,6 +37,8 @@ fn run(sizes: &[usize], cuts: &[[Node; 2]], seed: u64, program: impl AsyncFn(&Ca
         caller.compute(20 * SECOND).await;
     });
     while simulation.step(SECOND) {}
+    // The agents go round a link by themselves.
+    simulation.refuse_relays();
     cuts.iter().for_each(|&[from, to]| simulation.cut(from, to));
     simulation.run(100 * SECOND);
 }
@@ -102,5 +120,52 @@ fn no_detour_reaches_a_node_that_is_deaf_or_mute() {
         });
         let expected: Vec<_> = (0..6).map(|rank| (rank / 2 != node).then_some(4)).collect();
         assert_eq!(sizes.into_inner(), expected, "{cuts:?}, seed {seed}");
+    }
+}
+
+#[test]
+fn data_finds_the_only_link_that_a_node_of_sixty_has_left() {
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 60]), 0), async |caller: Caller| {
+        for _ in 0..6 {
+            let began_at = caller.now();
+            exact(&caller, Collective::Alltoall, 2000).await.unwrap();
+            assert!(caller.now() - began_at < 10 * SECOND);
+            caller.compute(SECOND).await;
+        }
+        caller.compute(20 * SECOND).await;
+    });
+    while simulation.step(SECOND * 3 / 2) {}
+    (1..60).filter(|&node| node != 37).for_each(|node| simulation.set_cut(0, node, true));
+    simulation.run(100 * SECOND);
+}
+
+#[test]
+fn a_node_that_passes_only_heartbeats_or_short_packets_is_left_out_by_the_first_shrink() {
+    let faults: [fn(&mut Simulation, Node); 5] = [
+        |it, other| it.open_black_hole(1, other),
+        |it, other| it.open_black_hole(other, 1),
+        |it, other| it.limit_size(1, other),
+        |it, other| it.limit_size(other, 1),
+        |it, _| [2, 3].into_iter().for_each(|process| it.damage(process, shoal_sim::Damage::EveryFrame)),
+    ];
+    for ((index, fault), late) in
+        faults.into_iter().enumerate().flat_map(|it| [(it, None), (it, Some(1)), (it, Some(3))])
+    {
+        let sizes = RefCell::new(vec![None; 8]);
+        let mut simulation =
+            Simulation::new(&Setup::new(&Layout::block(&[2; 4]), 0), async |caller: Caller| {
+                caller.compute(if late == Some(caller.me() / 2) { 20 * SECOND } else { 2 * SECOND }).await;
+                let began_at = caller.now();
+                while exact(&caller, Collective::Alltoall, 8000).await.is_ok() {}
+                assert!(caller.now() - began_at < 10 * SECOND, "fault {index}, {late:?}: the error is late");
+                let size = size_after_shrinking(&caller, caller.world().await).await.ok();
+                sizes.borrow_mut()[caller.me()] = size;
+                caller.compute(100 * SECOND).await;
+            });
+        while simulation.step(SECOND) {}
+        [0, 2, 3].into_iter().for_each(|other| fault(&mut simulation, other));
+        while simulation.step(50 * SECOND) {}
+        let expected: Vec<_> = (0..8).map(|rank| (rank / 2 != 1).then_some(6)).collect();
+        assert_eq!(*sizes.borrow(), expected, "fault {index}, {late:?}");
     }
 }

@@ -166,10 +166,8 @@ fn the_seeds_in_which_a_link_broke_before_a_wildcard_needed_it() {
     all_pass(faults::FIRST_WITH_EXCHANGES + 910_098_524, 1);
 }
 
-/// A known issue: see the same. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "after it was due")]
-fn and_one_in_which_it_hears_of_the_link_late() {
+fn and_one_in_which_it_heard_of_the_link_late() {
     all_pass(faults::FIRST_WITH_EXCHANGES + 880_010_179, 1);
 }
 
@@ -308,7 +306,7 @@ fn waking_from_a_suspension_of_the_whole_job_blames_nobody() {
     let (layout, second) = (Layout::block(&[2, 3, 1]), Duration::from_secs(1));
     for seed in 0..200 {
         let rng = &mut Rng::with_seed(seed);
-        // Rank 0 keeps the others waiting, so that inquiries and probes are on their way when everything stops.
+        // Rank 0 keeps the others waiting, so that stall queries and checks are on their way when everything stops.
         let program = async |caller: Caller| {
             let world = caller.world().await;
             caller.compute(if caller.me() == 0 { 40 * second } else { Duration::ZERO }).await;

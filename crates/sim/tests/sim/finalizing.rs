@@ -64,7 +64,7 @@ fn a_spare_counts_once_it_has_a_rank() {
     }
 }
 
-/// Heartbeats go round the link, so nobody is silent. One message leaves at once, and of 40 some wait as copies.
+/// Only heartbeats go round the link, so nobody is silent. One message leaves at once, and of 40 some wait as copies.
 #[test]
 fn a_completed_send_that_a_broken_link_has_lost_fails_it_unless_the_sender_recovers() {
     for (messages, recovers) in [(1, false), (40, false), (40, true)] {
@@ -83,7 +83,11 @@ fn a_completed_send_that_a_broken_link_has_lost_fails_it_unless_the_sender_recov
                 caller.run(|engine| engine.shrink(world)).await.unwrap();
             }
         };
-        let results = finalize_after(0, |it| it.set_cut(0, 1, true), work);
+        let cut = |it: &mut Simulation| {
+            it.refuse_relays();
+            it.set_cut(0, 1, true);
+        };
+        let results = finalize_after(0, cut, work);
         assert_eq!(results, [(0, recovers), (1, true), (2, true)], "{messages} messages");
     }
 }

@@ -1,4 +1,4 @@
-//! The documented loop of recovery ends although a link stays broken, and goes on if it only breaks now and then.
+//! The documented loop of recovery ends although a link with no way round stays broken, and goes on if it only breaks now and then.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -61,6 +61,7 @@ fn run(program: Program, seconds: u32, is_cut: impl Fn(u32) -> bool) -> Vec<(usi
         endings.borrow_mut().push((rounds, error));
         caller.compute(20 * SECOND).await;
     });
+    simulation.refuse_relays();
     for second in 1..seconds {
         while simulation.step(second * SECOND) {}
         if is_cut(second) != (second > 1 && is_cut(second - 1)) {
@@ -139,6 +140,7 @@ fn a_death_ends_the_wait_for_a_broken_link() {
         shrunk_at.set(Some(caller.now()));
         caller.compute(20 * SECOND).await;
     });
+    simulation.refuse_relays();
     simulation.set_cut(0, 1, true);
     while simulation.step(27 * SECOND) {}
     assert_eq!(rounds.get(), 2);
@@ -173,6 +175,7 @@ fn so_does_one_that_an_agreement_has_already_counted() {
         longest.set(longest.get().max(Some(caller.now() - entered_at)));
         caller.compute(20 * SECOND).await;
     });
+    simulation.refuse_relays();
     simulation.set_cut(0, 1, true);
     while simulation.step(60 * SECOND) {}
     assert!(longest.get().is_some_and(|time| time < 2 * SECOND), "{longest:?}");
@@ -209,6 +212,7 @@ fn a_spare_gets_the_error_from_the_same_shrink_as_the_others() {
         }
         caller.compute(200 * SECOND).await;
     });
+    simulation.refuse_relays();
     simulation.set_cut(0, 1, true);
     while simulation.step(150 * SECOND) {}
     assert_eq!(*endings.borrow(), [4; 4]);

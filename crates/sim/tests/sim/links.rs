@@ -1,4 +1,5 @@
-//! A broken link that a collective needs is found in time, although the ranks that would use it are still computing.
+//! A link that a collective needs breaks while the ranks that would use it are still computing. Once they have entered,
+//! the call goes round it, or fails in time if there is no way round.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -6,6 +7,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use shoal_plan::{Call, Collective, Layout, Node, Rank};
 use shoal_sim::{Caller, Setup, Simulation};
+
+use crate::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const CUT_AT: Duration = Duration::from_millis(500);
@@ -38,7 +41,7 @@ struct Trial {
 }
 
 impl Trial {
-    /// When the last punctual rank's call ended, and how many of them failed.
+    /// When the last rank's call ended, and how many of them failed.
     fn run(self, cut: impl FnOnce(&mut Simulation)) -> (Duration, usize) {
         let layout = Layout::block(&vec![RANKS_A_NODE; self.nodes]);
         let is_late = |rank: Rank| {
@@ -51,9 +54,7 @@ impl Trial {
                 caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
             }
             caller.compute(if is_late(caller.me()) { LATENESS } else { ENTRY_AT }).await;
-            let call = Call::new(self.call.0, self.call.1);
-            let data = vec![0; call.contribution_bytes(caller.me(), layout.size())];
-            let outcome = caller.finish(caller.collective(world, call, &data)).await;
+            let outcome = exact(&caller, self.call.0, self.call.1).await;
             ends.borrow_mut()[caller.me()] = Some((caller.now(), outcome.is_err()));
             caller.compute(10 * LATENESS).await;
         };
@@ -61,29 +62,42 @@ impl Trial {
         while simulation.step(CUT_AT) {}
         cut(&mut simulation);
         while simulation.step(LATENESS + PROMISED) {}
-        let punctual = (0..layout.size()).filter(|&rank| !is_late(rank));
-        let ends = punctual.map(|rank| ends.borrow()[rank].unwrap_or_else(|| panic!("{self:?} hangs")));
+        let ends =
+            (0..layout.size()).map(|rank| ends.borrow()[rank].unwrap_or_else(|| panic!("{self:?} hangs")));
         ends.fold((Duration::ZERO, 0), |(last, errors), (at, failed)| {
             (last.max(at), errors + failed as usize)
         })
     }
 
-    /// Whether anybody fails for the link when nobody is late.
+    /// Whether anybody fails for the link when nobody is late, and nobody relays.
     fn needs_link(self) -> bool {
-        Self { late: &[], ..self }.run(|simulation| simulation.cut(self.link[0], self.link[1])).1 > 0
+        let cut = |simulation: &mut Simulation| {
+            simulation.refuse_relays();
+            simulation.cut(self.link[0], self.link[1]);
+        };
+        Self { late: &[], ..self }.run(cut).1 > 0
     }
 
-    fn fails_in_time(self) {
-        for (name, fault) in FAULTS {
+    fn ends_in_time(self) {
+        for (index, (name, fault)) in FAULTS.into_iter().enumerate() {
             let (at, errors) = self.run(|simulation| fault(simulation, self.link));
-            assert_eq!(errors, RANKS_A_NODE * self.nodes - 2 * self.late.len(), "{self:?}, {name}");
-            assert!(at <= ENTRY_AT + PROMISED, "{self:?}, {name}, failed at {at:?}");
+            assert!(
+                errors == 0 && at <= LATENESS + PROMISED / 2,
+                "{self:?}, {name}: {errors} errors by {at:?}"
+            );
+            if index == self.link[0] % FAULTS.len() {
+                let (_, errors) = self.run(|simulation| {
+                    simulation.refuse_relays();
+                    fault(simulation, self.link);
+                });
+                assert!(errors > 0, "{self:?}, {name}");
+            }
         }
     }
 }
 
 /// Cuts each link that the call needs between the last node and the eight before it.
-fn needed_links_are_found(
+fn needed_links_are_gone_round(
     nodes: usize,
     late: &'static [usize],
     earlier_calls: usize,
@@ -94,20 +108,22 @@ fn needed_links_are_found(
         .flat_map(|node| [[node, nodes - 1], [nodes - 1, node]]);
     let trials =
         links.map(|link| Trial { nodes, link, late, earlier_calls, call }).filter(|trial| trial.needs_link());
-    assert!(trials.map(Trial::fails_in_time).count() > 0, "no link is needed on {nodes} nodes");
+    assert!(trials.map(Trial::ends_in_time).count() > 0, "no link is needed on {nodes} nodes");
 }
 
 #[test]
 fn on_few_nodes_whoever_is_late() {
     for nodes in [4, 8, 32] {
-        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(nodes, late, 0, BARRIER));
+        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_gone_round(nodes, late, 0, BARRIER));
     }
 }
 
 #[test]
 fn on_many_nodes_whoever_is_late() {
     for earlier_calls in [0, 1] {
-        LATE_LOCALS.into_iter().for_each(|late| needed_links_are_found(64, late, earlier_calls, BARRIER));
+        LATE_LOCALS
+            .into_iter()
+            .for_each(|late| needed_links_are_gone_round(64, late, earlier_calls, BARRIER));
     }
 }
 
@@ -115,7 +131,7 @@ fn on_many_nodes_whoever_is_late() {
 #[test]
 fn on_many_nodes_in_a_call_that_is_new() {
     for call in [(Collective::Alltoall, 64), (Collective::Broadcast { root: 50 }, 100_000)] {
-        needed_links_are_found(36, LATE_LOCALS[2], 1, call);
+        needed_links_are_gone_round(36, LATE_LOCALS[2], 1, call);
     }
 }
 

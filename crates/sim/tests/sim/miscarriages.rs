@@ -204,6 +204,7 @@ fn assert_it_is_heard_behind_a_broken_link(others: &[usize]) {
         };
         let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; 4]), 1), program);
         while simulation.step(ENTRY_AT + Duration::from_micros(cut_us)) {}
+        simulation.refuse_relays();
         simulation.open_black_hole(1, 2);
         while simulation.step(3 * PROMISED) {}
         let is_divided = made.get() == 0b011;

@@ -600,6 +600,7 @@ fn one_that_has_left_after_taking_part_does_not() {
     };
     let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; SIZE]), 0), program);
     while simulation.step(2 * SECOND) {}
+    simulation.refuse_relays();
     simulation.open_black_hole(1, 9);
     while simulation.step(7 * SECOND) {}
     simulation.close_black_hole(1, 9);

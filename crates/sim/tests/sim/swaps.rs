@@ -50,8 +50,14 @@ fn the_loss_of_either_peer_is_an_error_in_time() {
         let in_time = [
             ("kill", is_in_time(is_collective, |simulation| simulation.kill(peer))),
             ("pause", is_in_time(is_collective, |simulation| simulation.set_paused(peer, true))),
-            ("cut", is_in_time(is_collective, |simulation| simulation.set_cut(0, peer, true))),
+            (
+                "cut",
+                is_in_time(is_collective, |it| {
+                    [0, 3 - peer].into_iter().for_each(|node| it.set_cut(node, peer, true))
+                }),
+            ),
         ];
+        assert!(!is_in_time(is_collective, |it| it.set_cut(0, peer, true)), "one link has failed it");
         late.extend(in_time.into_iter().filter(|it| !it.1).map(|it| (it.0, is_collective, peer)));
     }
     assert_eq!(late, []);

@@ -1,12 +1,14 @@
-//! A cut link, a paused node and a killed node, during a transpose and during a halo exchange, give errors in time.
+//! A node that is cut off, paused or killed during a transpose or a halo exchange gives errors in time. A bad link gives none.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::SendMode;
-use shoal_plan::{Call, Collective, Layout, Node};
+use shoal_engine::{Error, SendMode};
+use shoal_plan::{Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
+
+use crate::detours::exact;
 
 const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);
@@ -27,48 +29,79 @@ enum Work {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
+    /// The node passes only datagrams.
     Cut,
     Pause,
     Kill,
 }
 
-/// Repeats the work until it fails, and returns when that call began. As a model does, a rank whose halo fails revokes.
-async fn fail(caller: &Caller, work: Work, each: usize) -> Duration {
+/// Does the work once, and checks the result. As a model does, a rank whose halo fails revokes.
+async fn step(caller: &Caller, work: Work, each: usize) -> Result<(), Error> {
     let world = caller.world().await;
     let (me, size) = caller.place_in(world);
+    if work == Work::Transpose {
+        return exact(caller, Collective::Alltoall, NODE_BYTES / (each * size)).await;
+    }
+    let peers = [1, size - 1, each, size - each].map(|step| (me + step) % size);
+    let receives = peers.map(|peer| (caller.receive(world, Some(peer), None, 64), Some(peer)));
+    let sends = peers.map(|peer| (caller.send(world, peer, 0, vec![me as u8; 64], SendMode::Standard), None));
+    for (call, source) in receives.into_iter().chain(sends) {
+        let (_, bytes) =
+            caller.finish(call).await.inspect_err(|_| caller.with(|engine| engine.revoke(world)))?;
+        assert!(source.is_none_or(|source| bytes == [source as u8; 64]));
+    }
+    Ok(())
+}
+
+/// Repeats the work until it fails, and returns when that call began.
+async fn fail(caller: &Caller, work: Work, each: usize) -> Duration {
     caller.compute(ENTRY_AT).await;
     loop {
         let entered_at = caller.now();
-        let calls = match work {
-            Work::Transpose => {
-                let bytes = NODE_BYTES / (each * size);
-                vec![caller.collective(world, Call::new(Collective::Alltoall, bytes), &vec![0; size * bytes])]
-            }
-            Work::Halo => {
-                let peers = [1, size - 1, each, size - each].map(|step| (me + step) % size);
-                let receives = peers.map(|peer| caller.receive(world, Some(peer), None, 64));
-                let sends = peers.map(|peer| caller.send(world, peer, 0, vec![0; 64], SendMode::Standard));
-                receives.into_iter().chain(sends).collect()
-            }
-        };
-        for call in calls {
-            if caller.finish(call).await.is_err() {
-                if work == Work::Halo {
-                    caller.with(|engine| engine.revoke(world));
-                }
-                return entered_at;
-            }
+        if step(caller, work, each).await.is_err() {
+            return entered_at;
         }
         caller.compute(STEP).await;
     }
 }
 
-fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
-    let (layout, victim): (_, Node) = (Layout::block(&vec![each; nodes]), nodes / 2);
+fn hardware(work: Work) -> Hardware {
     let mut hardware = Hardware { tick: Duration::from_millis(100), ..Hardware::default() };
     if work == Work::Transpose {
         hardware.link_bytes_per_second = NODE_BYTES as f64 / TRANSPOSE_SECONDS;
     }
+    hardware
+}
+
+/// No call may take 5 s longer than the link's rate allows.
+fn a_bad_link_costs_seconds(nodes: usize, each: usize, work: Work, fault: fn(&mut Simulation, Node, Node)) {
+    let (layout, victim) = (Layout::block(&vec![each; nodes]), nodes / 2);
+    let (longest, finished) = (Cell::new(Duration::ZERO), Cell::new(0));
+    let program = async |caller: Caller| {
+        caller.compute(ENTRY_AT).await;
+        for _ in 0..if work == Work::Halo { 8 } else { 2 } {
+            let entered_at = caller.now();
+            step(&caller, work, each).await.unwrap();
+            longest.set(longest.get().max(caller.now() - entered_at));
+            caller.compute(STEP).await;
+        }
+        finished.set(finished.get() + 1);
+        caller.compute(2 * LIMIT).await;
+    };
+    let mut simulation =
+        Simulation::new(&Setup { hardware: hardware(work), ..Setup::new(&layout, 1) }, program);
+    while simulation.step(FAULT_AT) {}
+    fault(&mut simulation, victim, if work == Work::Halo { victim + 1 } else { 0 });
+    while finished.get() < layout.size() {
+        assert!(simulation.step(2 * LIMIT), "a call is late");
+    }
+    let stall = longest.get().as_secs_f64() - if work == Work::Halo { 0.0 } else { TRANSPOSE_SECONDS };
+    println!("{nodes}x{each}, {work:?}, a bad link: a stall of {stall:.1} s");
+    assert!(stall <= 5.0);
+}
+
+fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
+    let (layout, victim, hardware) = (Layout::block(&vec![each; nodes]), nodes / 2, hardware(work));
     let failures = RefCell::new(vec![None; layout.size()]);
     let program = async |caller: Caller| {
         let entered_at = fail(&caller, work, each).await;
@@ -78,7 +111,7 @@ fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
     let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, program);
     while simulation.step(FAULT_AT) {}
     match fault {
-        Fault::Cut => simulation.set_cut(victim, if work == Work::Halo { victim + 1 } else { 0 }, true),
+        Fault::Cut => (0..nodes).for_each(|other| simulation.open_black_hole(victim, other)),
         Fault::Pause => layout.ranks_on(victim).for_each(|rank| simulation.set_paused(rank, true)),
         Fault::Kill => layout.ranks_on(victim).for_each(|rank| simulation.kill(rank)),
     }
@@ -108,6 +141,20 @@ fn on_a_few_dozen_nodes() {
         errors_come_in_time(40, 4, Work::Halo, fault);
         errors_come_in_time(40, 4, Work::Transpose, fault);
     }
+}
+
+#[test]
+fn a_bad_link_on_a_few_dozen_nodes() {
+    a_bad_link_costs_seconds(40, 4, Work::Halo, |it, a, b| it.set_cut(a, b, true));
+    a_bad_link_costs_seconds(40, 4, Work::Transpose, |it, a, b| it.set_cut(a, b, true));
+    a_bad_link_costs_seconds(40, 4, Work::Transpose, |it, a, b| it.limit_size(a, b));
+}
+
+#[test]
+#[ignore = "takes 15 GB"]
+fn a_bad_link_at_full_size() {
+    a_bad_link_costs_seconds(512, 64, Work::Halo, |it, a, b| it.set_cut(a, b, true));
+    a_bad_link_costs_seconds(512, 64, Work::Transpose, |it, a, b| it.limit_size(a, b));
 }
 
 #[test]

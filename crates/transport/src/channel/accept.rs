@@ -2,13 +2,15 @@
 //!
 //! An accepted stream is a [`PendingAccept`] until it has said a fresh hello. Those are few and short-lived,
 //! and the oldest makes way for the newest. A peer's hello is normally there by the time that its stream is
-//! accepted, so it never waits among them.
+//! accepted, so it never waits among them. A stream may also begin with a [trial](super::trial).
 
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use super::handshake::{Awaited, Hello};
+use super::handshake::{Awaited, Claim, Hello};
 use super::limits::{ACCEPT_BATCH, HELLO_TIMEOUT, RELAYED_YIELD_TIME};
+use super::path::Path;
+use super::trial::Exchange;
 use super::{Channels, PENDING_ACCEPT_TAG, Route};
 use crate::link::{Clock, Ending, Ends, Interest, Link};
 
@@ -16,6 +18,16 @@ pub(super) struct PendingAccept<S> {
     stream: S,
     hello: Awaited<Hello>,
     age: Duration,
+    /// The trial that the stream has begun with, until that has passed.
+    trial: Option<Box<(Hello, Claim, Exchange)>>,
+    /// The path by which the stream has come, once its trial has passed.
+    tried_path: Option<Path>,
+}
+
+impl<S> PendingAccept<S> {
+    fn new(stream: S) -> Self {
+        Self { stream, hello: Awaited::new(), age: Duration::ZERO, trial: None, tried_path: None }
+    }
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
@@ -29,10 +41,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             match self.cx.link.accept() {
                 Ok(stream) => {
                     self.accepts += 1;
-                    self.read_hello(
-                        self.accepts,
-                        PendingAccept { stream, hello: Awaited::new(), age: Duration::ZERO },
-                    );
+                    self.read_hello(self.accepts, PendingAccept::new(stream));
                 }
                 Err(error)
                     if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::ConnectionAborted) =>
@@ -76,18 +85,38 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Whatever goes wrong, hanging up is the answer. A peer will connect again.
     fn read_hello(&mut self, number: u64, mut pending: PendingAccept<L::Stream>) {
-        match pending.hello.read(&mut self.cx.link, &mut pending.stream) {
-            Ok(hello) => self.admit(pending.stream, &hello),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => self.keep_pending(number, pending),
-            Err(_) => self.cx.link.close(pending.stream, Ending::Abort),
+        let (link, tag) = (&mut self.cx.link, number << 2 | PENDING_ACCEPT_TAG);
+        if let Some((hello, claim, exchange)) = pending.trial.as_deref_mut() {
+            match (exchange.advance(link, &mut pending.stream, tag), claim.trial) {
+                (Ok(false), _) => return self.keep_pending(number, pending),
+                (Ok(true), Some(path)) if claim.to != self.cx.me => {
+                    return self.open_tunnel(pending.stream, hello, *claim, path);
+                }
+                (Ok(true), path) => (pending.trial, pending.tried_path) = (None, path.map(Path::reversed)),
+                (Err(_), _) => return link.close(pending.stream, Ending::Abort),
+            }
+        }
+        let outcome = loop {
+            match pending.hello.read(link, &mut pending.stream) {
+                Ok(hello) if pending.tried_path.is_some() && hello.is_filler() => {
+                    pending.hello = Awaited::new()
+                }
+                outcome => break outcome,
+            }
+        };
+        match outcome {
+            Ok(hello) => self.admit(number, pending, &hello),
+            Err(error)
+                if error.kind() == ErrorKind::WouldBlock
+                    && link.watch(&mut pending.stream, tag, Interest::urgent(false)).is_ok() =>
+            {
+                self.keep_pending(number, pending)
+            }
+            Err(_) => link.close(pending.stream, Ending::Abort),
         }
     }
 
-    fn keep_pending(&mut self, number: u64, mut pending: PendingAccept<L::Stream>) {
-        let interest = Interest { write: false, is_urgent: true };
-        if self.cx.link.watch(&mut pending.stream, number << 2 | PENDING_ACCEPT_TAG, interest).is_err() {
-            return self.cx.link.close(pending.stream, Ending::Abort);
-        }
+    fn keep_pending(&mut self, number: u64, pending: PendingAccept<L::Stream>) {
         self.pending_accepts.insert(number, pending);
         if self.pending_accepts.len() > self.caps.pending_accepts
             && let Some((_, oldest)) = self.pending_accepts.pop_first()
@@ -97,17 +126,42 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.expect_tick(false);
     }
 
-    fn admit(&mut self, mut stream: L::Stream, hello: &Hello) {
-        let ends =
-            self.cx.link.addresses(&mut stream).map(|[listener, initiator]| Ends { initiator, listener });
-        let claim = ends.ok().and_then(|ends| hello.open(&self.cx.secret, ends)).filter(|claim| {
-            claim.to == self.cx.me && claim.from < self.cx.directory.size() && !self.forgotten.get(claim.from)
-        });
-        let Some(claim) = claim else { return self.cx.link.close(stream, Ending::Abort) };
+    /// The claim of a hello that a member has made for this stream. Only a trial may be for another member, and no more than one.
+    fn check(&mut self, stream: &mut L::Stream, hello: &Hello, is_after_trial: bool) -> Option<Claim> {
+        let ends = if is_after_trial {
+            Ends::AFTER_TRIAL
+        } else {
+            let [listener, initiator] = self.cx.link.addresses(stream).ok()?;
+            Ends { initiator, listener }
+        };
+        let claim = hello.open(&self.cx.secret, ends)?;
+        let is_member = |process| process < self.cx.directory.size() && !self.forgotten.get(process);
+        let is_in_order = match claim.trial {
+            Some(_) if is_after_trial => false,
+            Some(Path::Relay { .. }) => is_member(claim.to),
+            _ => claim.to == self.cx.me,
+        };
+        (is_in_order && is_member(claim.from)).then_some(claim)
+    }
+
+    fn admit(&mut self, number: u64, pending: PendingAccept<L::Stream>, hello: &Hello) {
+        let PendingAccept { mut stream, tried_path, .. } = pending;
+        let Some(claim) = self.check(&mut stream, hello, tried_path.is_some()) else {
+            return self.cx.link.close(stream, Ending::Abort);
+        };
+        if claim.trial.is_some() {
+            let trial = Some(Box::new((*hello, claim, Exchange::answering(hello, &claim, &self.cx.secret))));
+            let stream = self.cx.link.identify(stream, claim.from, claim.lane);
+            return self.read_hello(number, PendingAccept { trial, ..PendingAccept::new(stream) });
+        }
         if claim.wants_room {
             self.cx.traffic(self.cx.me).yield_until(self.cx.clock.now() + RELAYED_YIELD_TIME);
         }
         let route = Route { peer: claim.from, lane: claim.lane };
+        if let Some(path) = tried_path {
+            self.note_path(claim.from, path);
+        }
+        let stream = (stream, tried_path.unwrap_or(Path::Direct));
         self.open(route);
         if self.update(route, |channel, cx| channel.accept(cx, stream, hello, claim.generation)) == Some(true)
         {

@@ -10,6 +10,7 @@ use super::deframer::{Deframer, End, Pool, Record};
 use super::handshake::{FILLER, Greeting};
 use super::limits::{TURN_BYTES, WRITTEN_FRAMES};
 use super::outbox::Outbox;
+use super::path::Path;
 use super::record::{PREFIX_BYTES, Prefix, is_before};
 use super::watchdog::Flow;
 use crate::directory::Secret;
@@ -21,6 +22,13 @@ pub(super) struct Connection<S> {
     pub flow: Flow,
     /// When the connection opened, by the process's running time.
     pub opened_at: Duration,
+    pub path: Path,
+    /// The version of the node's advice when the connection opened.
+    pub advice_version: u8,
+    /// On a detour: when the direct path was last tried.
+    pub tried_at: Duration,
+    /// Whether bytes of records have come since the last receipt.
+    has_read: bool,
     /// The latest acknowledgement that it has taken.
     pub ack: u32,
     pub written_bytes: u64,
@@ -58,6 +66,10 @@ impl<S> Connection<S> {
             generation,
             flow: Flow::new(),
             opened_at,
+            path: Path::Direct,
+            advice_version: 0,
+            tried_at: opened_at,
+            has_read: false,
             ack: received,
             written_bytes: 0,
             has_heard: false,
@@ -88,6 +100,13 @@ impl<S> Connection<S> {
     /// pass for a pause. If the peer has just been paused, it will leave the hello of the next connection
     /// unread.
     pub fn observe(&mut self, receipt: Receipt) -> bool {
+        if self.path.is_relayed() {
+            return self.flow.observe_relayed(
+                self.written_bytes,
+                receipt,
+                std::mem::take(&mut self.has_read),
+            );
+        }
         let is_half_greeted = self.is_welcomed() && !self.is_greeted();
         !is_half_greeted && self.flow.observe(self.written_bytes, receipt)
     }
@@ -229,7 +248,9 @@ impl<S> Connection<S> {
             self.greeting = None;
             self.flow = Flow::after_handshake(self.written_bytes);
         }
-        self.deframer.read(|room| link.read(&mut self.stream, room), pool, posted, deliver)
+        let bytes = self.deframer.read(|room| link.read(&mut self.stream, room), pool, posted, deliver)?;
+        self.has_read |= bytes > 0;
+        Ok(bytes)
     }
 
     /// Closes the connection without losing what it has written.

@@ -1,5 +1,6 @@
 //! The bounds on everything that channels hold or wait for. docs/design/channels.md shows how the times fit together.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 pub use shoal_engine::limits::LINK_TIMEOUT;
@@ -130,6 +131,25 @@ pub const DEEP_QUEUE_DELAY: Duration = ms(500);
 
 /// For how long a flow that has struggled, or has streamed in, is taken to be going on.
 pub const FLOW_MEMORY: Duration = ms(1400);
+
+/// The padding of a trial is as long as the MTU if that is in this range. Otherwise it is as near as it may be to
+/// the bytes that wait.
+pub const TRIAL_BYTES: RangeInclusive<usize> = 1500..=16 << 10;
+
+/// The most paths that a search skips at random. It is more than the few likely ones with which every search begins.
+pub const LONGEST_SKIP: usize = 16;
+
+/// A channel on a detour tries the direct path this often. The time doubles, up to so many times, whenever that path
+/// has come back.
+pub const RETURN_DELAY: Duration = ms(4000);
+/// See [`RETURN_DELAY`].
+pub const RETURN_DOUBLINGS: u8 = 5;
+
+/// While a wait is stalled, a node checks this often that it can exchange data with some other. It is cut off once so many
+/// checks have begun in vain, which takes up to 0.8 s more. That and the silence which follows must fit in 10 s.
+pub const CHECK_PERIOD: Duration = ms(800);
+/// See [`CHECK_PERIOD`].
+pub const CUT_OFF_CHECKS: u8 = 3;
 
 /// How often a broken link is reported again, to the nearest tick before.
 pub const REPORT_INTERVAL: Duration = ms(400);
@@ -273,6 +293,16 @@ impl Caps {
     /// accept.
     pub fn connects(&self) -> usize {
         self.connections / 2
+    }
+
+    /// How many of the connections' places the tunnels of other processes may take.
+    pub fn tunnel_streams(&self) -> usize {
+        self.connections / 3
+    }
+
+    /// How many trials a process has under way for itself. They take the places of standbys.
+    pub fn trials(&self) -> usize {
+        self.standbys.div_ceil(2)
     }
 
     /// How many connections are retired at a time.

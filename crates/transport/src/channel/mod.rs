@@ -2,7 +2,7 @@
 //!
 //! A *channel* is a peer and a lane. It numbers its frames and keeps each until the peer acknowledges it, so
 //! its connection, which is used both ways, is disposable. If that is reset, damaged or stuck, the end that
-//! has frames opens another and sends them again. A channel never gives up, and knows nothing of life or
+//! has frames opens another and sends them again, by a [detour](detours) if the link itself is at fault. A channel never gives up, and knows nothing of life or
 //! death: it only says when its frames have made no progress for a long time. docs/design/channels.md has the
 //! protocol.
 //!
@@ -12,18 +12,23 @@ mod accept;
 mod connect_limit;
 mod connection;
 pub mod deframer;
+mod detours;
 mod flood;
 pub mod handshake;
 mod in_place;
 pub mod limits;
 mod outbox;
+mod path;
+mod reach;
 pub mod record;
+mod relay;
 mod state;
 mod table;
 #[cfg(test)]
 mod tests;
 mod timers;
 mod traffic;
+mod trial;
 mod turns;
 mod watchdog;
 
@@ -41,11 +46,16 @@ use shoal_plan::Lane;
 use self::accept::PendingAccept;
 use self::connect_limit::ConnectLimit;
 use self::deframer::{Pool, Record};
+use self::detours::Detours;
 use self::flood::{Burst, Intake};
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
 use self::limits::Caps;
 use self::outbox::Store;
+pub use self::path::Path;
+use self::path::SharedAdvice;
+pub use self::reach::Reach;
+use self::relay::Tunnels;
 use self::state::{Channel, Summary};
 use self::table::ConnectionCounts;
 use self::timers::Pauses;
@@ -56,8 +66,14 @@ use crate::link::{Clock, Link, Span, Token};
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 
-/// The low two bits of a stream's tag are its channel's lane, or this.
+/// The low two bits of a stream's tag are its channel's lane, or one of these.
 const PENDING_ACCEPT_TAG: u64 = 2;
+const DETOUR_TAG: u64 = 3;
+
+/// The tag of the trial or the tunnel that has this number.
+fn detour_tag(number: u64) -> u64 {
+    number << 2 | DETOUR_TAG
+}
 
 /// Which channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -108,22 +124,6 @@ impl From<Arrival> for Event<Region> {
     }
 }
 
-/// Whether this node's channels are getting answers from an interface just now, through a queue that is seconds deep.
-/// `now` is by their [`Clock`].
-pub(crate) fn is_behind_deep_queue(directory: &Directory, node: usize, rail: usize, now: Duration) -> bool {
-    let [flows, queue] = directory.traffic_to(node, rail);
-    Traffic { flows, queue }.is_deep(now)
-}
-
-/// Makes [`is_behind_deep_queue`] true until `time`, and a little longer.
-#[cfg(test)]
-pub(crate) fn feign_deep_queue(directory: &Directory, node: usize, time: Duration) {
-    let [flows, queue] = directory.traffic_to(node, 0);
-    let traffic = Traffic { flows, queue };
-    traffic.note_round_trip(Some(Duration::from_micros(100)));
-    traffic.note_late_answer(Some(Duration::from_secs(3)), time);
-}
-
 /// What all of a process's channels share.
 struct Context<L, C> {
     link: L,
@@ -153,6 +153,14 @@ impl<L, C> Context<L, C> {
     fn traffic(&self, process: Process) -> Traffic<'_> {
         let [flows, queue] = self.directory.traffic(process);
         Traffic { flows, queue }
+    }
+
+    fn advice(&self, peer: Process) -> SharedAdvice<'_> {
+        SharedAdvice(self.directory.path_word(self.directory.node_of(peer)))
+    }
+
+    fn reach(&self) -> Reach<'_> {
+        Reach::of(&self.directory, self.directory.node_of(self.me))
     }
 
     fn node_connect_limit(&self, route: Route) -> ConnectLimit<'_> {
@@ -187,11 +195,14 @@ pub struct Channels<L: Link, C> {
     is_listening: bool,
     /// How many connections there were when the files ran out. The table holds no more until the next tick.
     shortage: Option<usize>,
-    /// Who is told, once, if the files have run out and no connection can make way.
+    /// Who is told of detours, and once if the files have run out and no connection can make way.
     pub(crate) warn: Option<fn(String)>,
+    has_warned_of_files: bool,
     /// In order of arrival.
     pending_accepts: BTreeMap<u64, PendingAccept<L::Stream>>,
     accepts: u64,
+    detours: Detours<L::Stream>,
+    tunnels: Tunnels<L::Stream>,
 
     last_tick: Duration,
     next_tick: Option<Duration>,
@@ -227,6 +238,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         link.listen(true)?;
         let (inbox, store, running, uses) = Default::default();
         Ok(Self {
+            detours: Detours::new(me, link.mtu()),
+            tunnels: Tunnels::new(),
             cx: Context {
                 link,
                 clock,
@@ -257,6 +270,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             is_listening: true,
             shortage: None,
             warn: None,
+            has_warned_of_files: false,
             pending_accepts: BTreeMap::new(),
             accepts: 0,
             last_tick: Duration::ZERO,
@@ -314,10 +328,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.counts.backlogs > 0 || !self.acks_due.is_empty()
     }
 
-    /// See [`Transport::stuck_peers`](shoal_engine::Transport::stuck_peers).
-    pub fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        let stuck = self.channels.values().filter(|channel| channel.is_failing(&self.cx));
-        stuck.map(|channel| (channel.route.peer, channel.watchdog.stall)).collect()
+    /// See [`Transport::is_stuck`](shoal_engine::Transport::is_stuck).
+    pub fn is_stuck(&self, peer: Process) -> bool {
+        let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
+        channels.any(|channel| {
+            let comms = channel.outbox.comms_sent_by(Duration::MAX);
+            channel.watchdog.stall >= limits::STANDBY_DELAY
+                && comms.iter().any(|&id| id != CommId::STALL_QUERIES)
+        })
     }
 
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.
@@ -326,6 +344,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for lane in LANES {
             self.update(Route { peer, lane }, Channel::abandon);
         }
+        self.close_tunnels(|process| process == peer);
     }
 
     /// Lets go of the buffers that are kept for reuse.
@@ -360,6 +379,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for token in ready.drain(..) {
             match token {
                 Token::Stream(tag) if tag & 3 == PENDING_ACCEPT_TAG => self.advance_pending_accept(tag >> 2),
+                Token::Stream(tag) if tag & 3 == DETOUR_TAG => {
+                    self.advance_attempt(tag >> 2);
+                    self.advance_tunnel(tag >> 2);
+                }
                 Token::Stream(tag) => {
                     self.turns.join(Route { peer: (tag >> 2) as Process, lane: LANES[tag as usize & 1] });
                 }
@@ -455,13 +478,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Winds down, for a process that is ending. Call it after each `gather` until it returns true.
     ///
     /// It asks for every frame to be acknowledged. It waits for no peer that refuses connections or whose link is
-    /// broken, and once `is_late`, for none whose host has taken all that it will.
+    /// broken, and once `is_late`, for none whose host has taken all that it will, or that needs a detour: the
+    /// relays are ending too.
     pub fn wind_down(&mut self, is_late: bool) -> bool {
         self.retire_up_to(usize::MAX);
         let is_over = |channel: &mut Box<Channel<_>>| {
             channel.outbox.is_empty()
                 || channel.watchdog.was_refused
                 || channel.watchdog.is_broken()
+                || is_late && self.cx.advice(channel.route.peer).get().path.is_relayed()
                 || is_late && channel.is_up_to_peer(&mut self.cx.link)
         };
         self.channels.values_mut().all(is_over)
@@ -477,6 +502,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             *self.forgotten.entry(channel.route.peer) = true;
         }
         self.counts = ConnectionCounts::default();
+        self.close_detours();
         is_complete
     }
 }

@@ -217,12 +217,6 @@ impl Outbox {
         }
     }
 
-    /// Whether none of its frames does more than test the link.
-    #[cold]
-    pub fn has_only_soundings(&self) -> bool {
-        self.frames.iter().all(|kept| kept.prefix().header.comm() == CommId::SOUNDINGS)
-    }
-
     /// The communicators of the frames that were sent by `time`, each once.
     pub fn comms_sent_by(&self, time: Duration) -> Vec<CommId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Transfer};
+use shoal_engine::{At, Process, Transfer};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
@@ -14,10 +14,11 @@ use super::deframer::{End, Record};
 use super::handshake::{Claim, Greeting, Hello};
 use super::limits::{
     ACK_DELAY, CHEAP_FRAME_BYTES, CONNECTS, EVICTION_TIMEOUT, HURRY_AFTER, LEAST_RATE, LINK_TIMEOUT,
-    LONG_QUEUE_DELAY, MISSED_CONNECT_TIME, PROBE_INTERVAL, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES,
-    TICK, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
+    LONG_QUEUE_DELAY, MISSED_CONNECT_TIME, RELAYED_YIELD_TIME, SIGNED_TIME, STRUGGLE_BYTES, TICK,
+    TOLERATED_FAILURES, WINDOW_BYTES, YOUNG_ROUND_TRIPS,
 };
 use super::outbox::Outbox;
+use super::path::Path;
 use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
 use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
@@ -71,9 +72,6 @@ pub(super) struct Channel<S> {
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
     ack_age: Duration,
-    /// Whether an acknowledgement is owed for more than soundings. One for soundings waits longer, so as to
-    /// ride on the next.
-    owes_for_data: bool,
     /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
     due_flags: u32,
     /// What it has read since the last tick.
@@ -81,11 +79,6 @@ pub(super) struct Channel<S> {
     /// When the channel last made a signed connect, by the running time, unless it has retired a connection
     /// for that since.
     signed_at: Option<Duration>,
-    /// Whether the peer's process has answered on any of its connections.
-    has_met: bool,
-    /// How long the channel has had one connection after another, and the peer's host has taken nothing on
-    /// any.
-    ignored: Duration,
 }
 
 impl<S> Channel<S> {
@@ -109,12 +102,9 @@ impl<S> Channel<S> {
             own_generation,
             peer_generation,
             ack_age: Duration::ZERO,
-            owes_for_data: false,
             due_flags: 0,
             inflow_bytes: 0,
             signed_at: None,
-            has_met: false,
-            ignored: Duration::ZERO,
         }
     }
 
@@ -150,14 +140,6 @@ impl<S> Channel<S> {
             && self.connection.as_ref().is_some_and(|open| !open.has_unwritten_frames(&self.outbox))
     }
 
-    /// Soundings test large packets, and none leaves before the handshake. If that fails, an end may only be out of files,
-    /// which is no fault until there is data to send. The agents' probes tell whether the link is cut. But a host takes a
-    /// hello whatever its process lacks, so one that is [ignored](Self::ignored) for long is reported all the same.
-    #[inline]
-    fn is_untested(&self) -> bool {
-        !self.has_met && self.outbox.has_only_soundings()
-    }
-
     fn owes_ack(&self) -> bool {
         self.connection.as_ref().is_some_and(|open| open.ack != self.received)
     }
@@ -176,8 +158,6 @@ impl<S> Channel<S> {
         let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
         if self.outbox.is_empty() {
             self.watchdog = Watchdog::default();
-        } else if self.is_untested() {
-            self.watchdog.restart();
         }
         self.mark_used(&mut cx.uses);
         let Some(open) = self
@@ -249,16 +229,16 @@ impl<S> Channel<S> {
                     ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
                     if is_frame && number == self.received {
                         self.received = self.received.wrapping_add(1);
-                        self.owes_for_data |= record.prefix.header.comm() != CommId::SOUNDINGS;
                         cx.inbox.push_back(Arrival::Frame(self.route, record));
                     }
                 }
             });
-        if has_heard && !open.has_heard {
+        let is_first_record = has_heard && !open.has_heard;
+        if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
         }
-        // If no acknowledgement is owed, the answer is in the stream already.
-        self.is_ack_due |= flags & ACK_NOW != 0 && open.ack != self.received;
+        // If no acknowledgement is owed, the answer is in the stream already. Behind a relay the peer has no other receipt.
+        self.is_ack_due |= (flags & ACK_NOW != 0 || open.path.is_relayed()) && open.ack != self.received;
         // The peer may have had all of this end's frames, and then none will carry the first acknowledgement.
         self.is_ack_due |= !was_welcomed && open.is_welcomed();
         if !was_proved && open.is_proved() {
@@ -284,14 +264,11 @@ impl<S> Channel<S> {
                 && !self.outbox.is_empty()
                 && !cx.traffic(self.route.peer).has_queue()
                 && open.is_still_silent(&mut cx.link);
-            self.watchdog.note_ack(is_old_news);
+            self.watchdog.note_ack(is_old_news, is_first_record);
             self.drop_connects(&mut cx.link);
         }
         if flags & YIELD != 0 {
             cx.traffic(self.route.peer).yield_until(cx.clock.now() + RELAYED_YIELD_TIME);
-        }
-        if !self.has_met && self.is_welcomed() {
-            self.meet();
         }
         if self.ticket.is_some() && self.is_welcomed() {
             self.vouch(cx);
@@ -314,15 +291,6 @@ impl<S> Channel<S> {
     ) {
         let round_trip = cx.link.average_round_trip(&mut open.stream);
         cx.traffic(route.peer).note_late_answer(round_trip, cx.clock.now());
-    }
-
-    /// Notes the peer's first answer. A sounding's time begins only now.
-    #[cold]
-    fn meet(&mut self) {
-        if self.is_untested() && !self.outbox.is_empty() {
-            self.watchdog = Watchdog::default();
-        }
-        self.has_met = true;
     }
 
     /// Writes what waits, with an acknowledgement if one is due, and returns how many bytes that was.
@@ -355,7 +323,7 @@ impl<S> Channel<S> {
         let is_deferred = self.is_ack_deferred();
         let Some(open) = &mut self.connection else { return };
         let write = open.wants_to_write(&self.outbox) && !is_deferred;
-        let interest = Interest { write, is_urgent: !open.has_heard || self.is_retiring };
+        let interest = Interest { write, is_urgent: !open.has_heard || self.is_retiring, is_full: false };
         if cx.link.watch(&mut open.stream, self.route.tag(), interest).is_err() {
             self.lose_connection(cx, End::Closed);
         }
@@ -399,16 +367,13 @@ impl<S> Channel<S> {
             cx.link.close(self.connects.remove(1), Ending::Abort);
         }
         match cx.link.connect(self.route.peer, self.route.lane, connect) {
-            Ok(mut stream) => {
-                let interest = Interest { write: true, is_urgent: true };
-                match cx.link.watch(&mut stream, self.route.tag(), interest) {
-                    Ok(()) => self.connects.push(stream),
-                    Err(error) => {
-                        cx.link.close(stream, Ending::Abort);
-                        self.fail_connect(error.kind());
-                    }
+            Ok(mut stream) => match cx.link.watch(&mut stream, self.route.tag(), Interest::urgent(true)) {
+                Ok(()) => self.connects.push(stream),
+                Err(error) => {
+                    cx.link.close(stream, Ending::Abort);
+                    self.fail_connect(error.kind());
                 }
-            }
+            },
             Err(error) => {
                 cx.lacks_files |= is_lack_of_files(&error);
                 self.fail_connect(error.kind());
@@ -463,9 +428,8 @@ impl<S> Channel<S> {
         let since_struggle = cx.traffic(self.route.peer).since_struggle(cx.clock.now());
         let flow = self.connection.as_ref().map(|open| &open.flow);
         let is_kept = self.watchdog.excuse(flow, since_struggle, is_queued) || self.is_young(cx, &mut stream);
-        let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
-        let claim = Claim { from: cx.me, to: peer, lane, generation: 0, wants_room };
-        if is_kept && wants_room {
+        let claim = self.claim(cx.me, 0);
+        if is_kept && claim.wants_room {
             // If this fails, the next standby asks again.
             let _ =
                 cx.link.write(&mut stream, &[IoSlice::new(Hello::new(&cx.secret, claim, ends).as_bytes())]);
@@ -478,10 +442,37 @@ impl<S> Channel<S> {
             Some(_) => self.watchdog.note_failure(false),
             None => {}
         }
-        self.own_generation = self.own_generation.max(self.peer_generation) + 1;
-        let generation = self.own_generation;
-        let hello = Hello::new(&cx.secret, Claim { generation, ..claim }, ends);
-        self.adopt(cx, stream, generation, Greeting::new(hello, true));
+        self.greet(cx, stream, ends, Path::Direct);
+    }
+
+    fn claim(&self, me: Process, generation: u32) -> Claim {
+        let (Route { peer, lane }, wants_room) = (self.route, self.watchdog.wants_room());
+        Claim { from: me, to: peer, lane, generation, wants_room, trial: None }
+    }
+
+    /// Makes a stream that this end has opened the connection.
+    fn greet(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        stream: S,
+        ends: Ends,
+        path: Path,
+    ) {
+        // A path that has passed its trial wins against the standbys that the peer has opened meanwhile.
+        let lead = if ends == Ends::AFTER_TRIAL { TOLERATED_FAILURES } else { 1 };
+        self.own_generation = self.own_generation.max(self.peer_generation) + lead;
+        let hello = Hello::new(&cx.secret, self.claim(cx.me, self.own_generation), ends);
+        self.adopt(cx, (stream, path), self.own_generation, Greeting::new(hello, true));
+    }
+
+    /// Makes a stream whose trial has passed the connection.
+    pub fn move_to(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, stream: S, path: Path) {
+        self.drop_connects(&mut cx.link);
+        self.leave_connect_limits(cx);
+        self.watchdog.note_replacement();
+        self.greet(cx, stream, Ends::AFTER_TRIAL, path);
+        self.flush(cx);
+        self.watch(cx);
     }
 
     /// Whether the connection has had only a few round trips. Its successor, on `connect`, would begin them
@@ -515,7 +506,7 @@ impl<S> Channel<S> {
     pub fn accept(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        mut stream: S,
+        (mut stream, path): (S, Path),
         hello: &Hello,
         generation: u32,
     ) -> bool {
@@ -540,9 +531,9 @@ impl<S> Channel<S> {
         self.drop_connects(&mut cx.link);
         self.leave_connect_limits(cx);
         let mut stream = cx.link.identify(stream, self.route.peer, self.route.lane);
-        let round_trip = cx.link.round_trip(&mut stream);
+        let round_trip = cx.link.round_trip(&mut stream).filter(|_| path == Path::Direct);
         cx.traffic(self.route.peer).note_round_trip(round_trip);
-        self.adopt(cx, stream, generation, Greeting::new(*hello, false));
+        self.adopt(cx, (stream, path), generation, Greeting::new(*hello, false));
         // The welcome leaves alone. It is shorter than the hello, so a link that passed that does not lose it for its size.
         self.flush(cx);
         self.is_ack_due = true;
@@ -554,11 +545,11 @@ impl<S> Channel<S> {
     fn adopt(
         &mut self,
         cx: &mut Context<impl Link<Stream = S>, impl Clock>,
-        stream: S,
+        (stream, path): (S, Path),
         generation: u32,
         greeting: Greeting,
     ) {
-        let connection = Connection::new(
+        let mut connection = Connection::new(
             stream,
             generation,
             greeting,
@@ -567,6 +558,11 @@ impl<S> Channel<S> {
             self.received,
             cx.running,
         );
+        (connection.path, connection.advice_version) = (path, cx.advice(self.route.peer).get().version);
+        if path != Path::Direct {
+            // This calls off a standby that is already planned.
+            self.watchdog.since_connect = Duration::ZERO;
+        }
         // The new connection starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);
         if let Some(old) = self.connection.replace(connection) {
@@ -663,6 +659,20 @@ impl<S> Channel<S> {
     /// Lets `step` of running time pass, and says whether a standby connection should be opened.
     pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
         (self.idle, self.time_in_table) = (self.idle + step, self.time_in_table + step);
+        if let Some(open) = &self.connection {
+            if self.inflow_bytes > 0 && !open.is_between_records() {
+                // Behind a relay, the peer hears only in this way that a long frame is getting through.
+                self.is_ack_due |= open.path.is_relayed();
+                cx.reach().note_pass(cx.clock.now());
+            }
+            // Otherwise each idle connection would find out by a stall of its own, one after another.
+            let advice = cx.advice(self.route.peer).get();
+            let is_outdated =
+                advice.is_detour() && advice.version != open.advice_version && advice.path != open.path;
+            if is_outdated && self.outbox.is_empty() && self.inflow_bytes == 0 {
+                self.hang_up(cx);
+            }
+        }
         if std::mem::take(&mut self.inflow_bytes) >= STRUGGLE_BYTES / 2 {
             cx.traffic(cx.me).note_flow(cx.clock.now());
             if cx.traffic(cx.me).should_yield(cx.clock.now()) {
@@ -670,8 +680,7 @@ impl<S> Channel<S> {
             }
         }
         self.ack_age = if self.owes_ack() { self.ack_age + step } else { Duration::ZERO };
-        self.owes_for_data &= self.owes_ack();
-        if self.ack_age >= if self.owes_for_data { ACK_DELAY } else { PROBE_INTERVAL } {
+        if self.ack_age >= ACK_DELAY {
             self.is_ack_due = true;
         }
         if let Some(open) = self.connection.as_mut().filter(|open| open.is_yielding)
@@ -705,7 +714,7 @@ impl<S> Channel<S> {
         if !self.watchdog.elapse(step, self.connection.as_mut().map(|open| &mut open.flow)) {
             return Need::None;
         }
-        let (now, ignored) = (cx.clock.now(), std::mem::take(&mut self.ignored));
+        let now = cx.clock.now();
         if let Some(open) = &mut self.connection {
             let receipt = cx.link.receipt(&mut open.stream);
             let was_silent_long = open.flow.is_long_silent();
@@ -713,7 +722,9 @@ impl<S> Channel<S> {
             if works && was_silent_long {
                 Self::note_late_answer(cx, self.route, open);
             }
-            self.ignored = if works { Duration::ZERO } else { ignored + step };
+            if open.flow.is_struggling {
+                cx.reach().note_pass(now);
+            }
             let wants_probe = open.flow.wants_probe(step, receipt);
             // A queue can be too short to time.
             if open.flow.is_struggling && (open.flow.has_recovered || cx.traffic(self.route.peer).has_queue())
@@ -754,6 +765,10 @@ impl<S> Channel<S> {
         }
         let is_connect_queued = cx.traffic(self.route.peer).is_deep(now)
             && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());
+        if cx.traffic(self.route.peer).is_deep(now) {
+            // TCP passes, but the answer to a check would come too late.
+            cx.reach().note_pass(now);
+        }
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);
         }
@@ -767,25 +782,25 @@ impl<S> Channel<S> {
             return Need::None;
         }
         let is_dear = self.outbox.lengths().take(2).any(|bytes| bytes > CHEAP_FRAME_BYTES);
-        self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear)
+        match self.watchdog.need(self.connection.as_ref().map(|open| &open.flow), is_dear) {
+            // A link that drops only large packets would open the standby, which would end the detour.
+            Need::Early if cx.advice(self.route.peer).get().is_detour() && !self.is_on_full_link(cx) => {
+                Need::None
+            }
+            need => need,
+        }
+    }
+
+    pub fn is_on_full_link<L, C>(&self, cx: &Context<L, C>) -> bool {
+        self.watchdog.is_excused() || cx.traffic(self.route.peer).has_queue()
     }
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        if (!self.is_untested() || self.ignored >= LINK_TIMEOUT / 2) && self.watchdog.should_report() {
+        if self.watchdog.should_report() {
             let comms = self.outbox.comms_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, comms, is_damaged });
         }
-    }
-
-    /// Whether the channel is on the way to being reported, with nothing in sight that might yet excuse its
-    /// stall.
-    pub fn is_failing<L, C>(&self, cx: &Context<L, C>) -> bool {
-        self.watchdog.stall >= shoal_engine::limits::LINK_WARNING
-            && !self.outbox.is_empty()
-            && !self.is_untested()
-            && !self.watchdog.is_excused()
-            && !cx.traffic(self.route.peer).has_queue()
     }
 
     /// Whether the channel has had its turn in the table, and has got nowhere. A stuck one is not idle, since

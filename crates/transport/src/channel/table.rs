@@ -114,7 +114,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Whether the table has room for a connection. An empty table always has, so that a connect is tried and
     /// its failure is reported.
     pub(super) fn has_room(&self) -> bool {
-        (self.counts.connections as usize) < self.shortage.unwrap_or(self.caps.connections).max(1)
+        let places = self.caps.connections.saturating_sub(self.tunnels.streams());
+        (self.counts.connections as usize) < self.shortage.unwrap_or(places).max(1)
+    }
+
+    /// How many of the places for connections and standbys are free. Trials and tunnels take those.
+    pub(super) fn spare_files(&self) -> usize {
+        let own = (self.counts.connections + self.counts.standbys) as usize;
+        (self.caps.connections + self.caps.standbys)
+            .saturating_sub(own + self.detours.streams() + self.tunnels.streams())
     }
 
     /// Takes the table for full, until the next tick.
@@ -127,7 +135,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn end_shortage(&mut self) {
         if self.shortage.take().is_some() && self.counts.connections == self.counts.unanswered {
             self.cx.link.turn_away();
-            if let Some(warn) = self.warn.take() {
+            if let Some(warn) = self.warn
+                && !std::mem::replace(&mut self.has_warned_of_files, true)
+            {
                 let me = self.cx.me;
                 warn(format!(
                     "process {me} has no file left for a connection; close some, or raise `ulimit -n`"
@@ -173,6 +183,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     fn start_connect(&mut self, route: Route) {
         let can_make_room = self.counts.connections > 0;
+        let is_advised = |it: &Channel<_>| it.wait == Wait::Room && it.watchdog.stall < HURRY_AFTER;
+        if self.cx.advice(route.peer).get().is_detour()
+            && self.channels.get(&route).is_some_and(|it| is_advised(it))
+        {
+            self.update(route, |channel, _| channel.wait = Wait::Pause);
+            return self.follow_advice(route);
+        }
         self.update(route, |channel, cx| {
             if channel.wait == Wait::Room {
                 channel.wait = channel.enter_connect_limits(cx);
@@ -195,6 +212,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// of time gives up its stream instead, and connects afresh.
     pub(super) fn connect_standby(&mut self, route: Route) {
         let has_room = (self.counts.standbys as usize) < self.caps.standbys;
+        if has_room && self.counts.standbys as usize + self.detours.streams() >= self.caps.standbys {
+            self.end_oldest_attempt();
+        }
         self.update(route, |channel, cx| {
             // The channel may have moved, or connected afresh, since the tick.
             if channel.streams() == 0 || channel.watchdog.since_connect.is_zero() {

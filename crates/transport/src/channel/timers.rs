@@ -31,11 +31,16 @@ impl Pauses {
     }
 }
 
+/// Sixteen random bits.
+pub(super) fn roll(dice: &mut u64) -> u32 {
+    *dice = dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
+    (*dice >> 48) as u32
+}
+
 impl<L: Link, C: Clock> Channels<L, C> {
     /// A random part of `time`.
     fn part_of(&mut self, time: Duration) -> Duration {
-        self.dice = self.dice.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(1);
-        time * (self.dice >> 48) as u32 / (1 << 16)
+        time * roll(&mut self.dice) / (1 << 16)
     }
 
     /// Standbys are opened at a random time before the next tick. If all were opened at the tick, their first
@@ -123,10 +128,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for (_, route) in early.into_iter().take(EARLY_STANDBYS) {
             self.plan_standby(route, now);
         }
+        self.tick_detours();
+        self.tick_tunnels(step);
         self.relieve_pressure();
         self.end_shortage();
 
-        let is_busy = !self.is_listening || self.channels.values().any(|channel| channel.is_busy());
+        let is_busy = !self.is_listening
+            || self.detours.is_busy()
+            || self.tunnels.streams() > 0
+            || self.channels.values().any(|channel| channel.is_busy());
         (self.next_tick, self.is_ticking_often) = (None, false);
         if is_busy || !self.channels.is_empty() || !self.pending_accepts.is_empty() {
             self.expect_tick(is_busy);

@@ -23,7 +23,10 @@ pub(super) struct Flow {
     /// receipt was asked for.
     delivered_bytes: Option<u64>,
     /// How long its peer's host has taken nothing of what waits.
-    silence: Duration,
+    pub silence: Duration,
+    /// Through a relay: its age when the relay's host last took bytes, and when the peer's last came.
+    relay_heard_at: Duration,
+    peer_heard_at: Duration,
     /// How long nothing has waited, although frames are unacknowledged.
     settled: Duration,
     has_zero_window: bool,
@@ -48,6 +51,8 @@ impl Flow {
             age,
             delivered_bytes: Some(0),
             silence,
+            relay_heard_at: age,
+            peer_heard_at: age,
             settled,
             has_zero_window: false,
             resent_packets,
@@ -120,12 +125,38 @@ impl Flow {
         written_bytes: u64,
         receipt: impl FnOnce() -> Receipt,
     ) -> bool {
+        self.silence_after(step, written_bytes, receipt) >= LINK_TIMEOUT + LONGEST_EXCUSE
+    }
+
+    /// Lets `step` pass for a stream that no watchdog looks after, and returns how long its bytes have not moved.
+    pub fn silence_after(
+        &mut self,
+        step: Duration,
+        written_bytes: u64,
+        receipt: impl FnOnce() -> Receipt,
+    ) -> Duration {
         // The first look, and those after it, are for the handshake's bytes.
         if self.delivered_bytes != Some(written_bytes) || self.age == self.silence {
             (self.age, self.silence) = (self.age + step, self.silence + step);
             self.observe(written_bytes, receipt());
         }
-        self.silence >= LINK_TIMEOUT + LONGEST_EXCUSE
+        self.silence
+    }
+
+    /// Like [`observe`](Self::observe) for a connection through a relay, whose receipts speak only for the way to the relay.
+    /// Something must `have_come` from the peer's process as well, and the older of the two signs counts.
+    pub fn observe_relayed(&mut self, written_bytes: u64, receipt: Receipt, have_come: bool) -> bool {
+        let silence = self.silence;
+        self.observe(written_bytes, receipt);
+        if self.silence < silence {
+            self.relay_heard_at = self.age.saturating_sub(self.silence);
+        }
+        if have_come {
+            self.peer_heard_at = self.age;
+        }
+        self.silence = silence.min(self.age - self.relay_heard_at.min(self.peer_heard_at));
+        self.is_struggling = false;
+        !self.is_silent()
     }
 
     /// Whether it is time to write something, only to see that it still arrives.
@@ -158,6 +189,8 @@ pub(super) struct Watchdog {
     /// How long the channel has waited for a node's connect limit, or was stalled before a late
     /// acknowledgement, if no connect has opened since.
     pub held_back: Duration,
+    /// The stall before acknowledgements that showed no new progress. It counts towards a search for a detour.
+    earlier_wait: Duration,
     /// How much of `stall` is a wait for a place in the table.
     shared: Duration,
     /// The stall when a connection that could carry frames was replaced, until another can.
@@ -191,24 +224,46 @@ pub(super) struct Watchdog {
     pub was_refused: bool,
     /// Whether the last connect was signed.
     was_signed: bool,
+    /// How many paths the channel's search has tried, and when it tried the last.
+    pub searches: usize,
+    pub searched_at: Duration,
+    /// The version of the node's advice that the channel has tried.
+    pub tried_advice: Option<u8>,
 }
 
 impl Watchdog {
-    /// Counts time afresh. If a connection has failed, the next hello is still no progress by itself.
-    pub fn restart(&mut self) {
-        *self = Self { failures: self.failures.min(1), ..Self::default() };
-    }
-
     /// The peer has acknowledged frames. If that `is_old_news`, the way there may have been cut since they
     /// arrived. So the stall so far counts after all, unless a connect opens or more bytes are delivered.
-    pub fn note_ack(&mut self, is_old_news: bool) {
+    ///
+    /// A connection's `is_first` acknowledgement is for what an earlier one has carried, so it does not put a search off either.
+    pub fn note_ack(&mut self, is_old_news: bool, is_first: bool) {
+        let earlier_wait =
+            if is_old_news || is_first { self.earlier_wait + self.stall } else { Duration::ZERO };
         let held_back = if is_old_news { self.held_back + self.stall } else { Duration::ZERO };
         // No acknowledgement waits for longer, and a slow link needs the rest of the time for a connect.
-        *self = Self { held_back: held_back.min(PROBE_INTERVAL), ..Self::default() };
+        *self = Self { held_back: held_back.min(PROBE_INTERVAL), earlier_wait, ..Self::default() };
     }
 
     pub fn is_broken(&self) -> bool {
         self.stall + self.held_back >= LINK_TIMEOUT
+    }
+
+    /// How long the frames have not moved, whether or not a full link explains that.
+    pub fn waited(&self) -> Duration {
+        self.stall + self.excused
+    }
+
+    /// A relay has found the peer's host, and the peer's process is not reading.
+    pub fn note_busy_peer(&mut self) {
+        self.stall = self.stall.min(TICK);
+        (self.excused, self.held_back, self.earlier_wait) = Default::default();
+    }
+
+    /// Whether to try one more path. A search begins after `delay`, or once a full link has excused as much as a whole timeout.
+    /// It slows down when it is too late.
+    pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
+        (self.stall + self.held_back.max(self.earlier_wait) >= delay || self.waited() >= LINK_TIMEOUT)
+            && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
     /// Notes a wait for a node's connect limit. The connects ahead are being answered, so the wait is no
@@ -370,7 +425,7 @@ impl Watchdog {
             (self.stall, self.absence) = (flow.silence, self.absence.min(flow.silence));
             if !flow.is_silent() {
                 (self.excused, self.excused_by_depth, self.queued, self.shared) = Default::default();
-                (self.is_crowded_out, self.held_back) = Default::default();
+                (self.is_crowded_out, self.held_back, self.earlier_wait) = Default::default();
             }
         }
         is_progress && !flow.is_silent()

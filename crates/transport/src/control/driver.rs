@@ -12,7 +12,7 @@ use shoal_report::links::Path;
 use super::NodeControl;
 use super::block::{HolderBuffers, Lease, MessageQueue};
 use super::messages::Author;
-use super::network::{ControlNetwork, Ready};
+use super::network::ControlNetwork;
 use super::packets::Kind;
 
 /// The lease's holder. Its public methods are what it can do about a control message.
@@ -43,7 +43,6 @@ impl<'a> Driver<'a> {
         let config = AgentConfig {
             node: setup.node,
             nodes,
-            rails: setup.directory.rails(),
             spares: setup.spares,
             timeouts: setup.timeouts,
             outage_deadline: setup.outage_deadline,
@@ -52,7 +51,7 @@ impl<'a> Driver<'a> {
         let agent = if saved.is_empty() { Some(Agent::new(&config)) } else { Agent::resume(&config, &saved) };
         let mut agent = agent.ok_or_else(|| io::Error::other("the agent's saved state is damaged"))?;
         let mut network = ControlNetwork::new(control);
-        network.deliver(&Ready::default(), &mut agent);
+        network.deliver(&mut agent);
         let reports_seen = vec![0; block.locals()];
         // Earlier control messages are dropped, since the last holder may have acted on them.
         let messages_seen =
@@ -90,8 +89,8 @@ impl<'a> Driver<'a> {
         }
         self.lease.publish_view();
         self.next_turn = actions.next_tick;
-        for probe in actions.probes {
-            self.network.probe(probe);
+        for (node, gateway) in self.agent.gateways() {
+            self.network.reach().note_gateway(node, gateway);
         }
         Ok(true)
     }
@@ -111,15 +110,15 @@ impl<'a> Driver<'a> {
         let block = &self.control.files.block;
         let until = self.next_turn.min(next_beat(block.now()));
         loop {
-            let ready = self.network.wait(until);
+            let has_rung = self.network.wait(until);
             // After a pause of the node, others wake to a lapsed lease. If one took it now, all that has queued would be lost.
             if !self.lease.renew() {
                 return false;
             }
-            if ready.event_fd {
+            if has_rung {
                 self.control.files.event_fd.silence();
             }
-            if self.network.deliver(&ready, &mut self.agent) || ready.event_fd || block.now() >= until {
+            if self.network.deliver(&mut self.agent) || has_rung || block.now() >= until {
                 return true;
             }
         }

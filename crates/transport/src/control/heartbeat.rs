@@ -10,14 +10,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use rustix::process::{Resource, getrlimit};
 use shoal_os::{life, process};
 
 use super::arena::DoubleBuffer;
 use super::block::{HolderBuffers, MessageQueue};
 use super::driver::{Driver, next_beat};
 use super::limits::{HEAP_BYTES, STACK_BYTES, TIME_SLICE};
-use super::probes::Reserve;
 use super::{ControlFiles, ControlQueues, EventFd, MessageHandler, NodeControl};
 
 /// What the thread and its handle share.
@@ -39,9 +37,7 @@ pub struct HeartbeatThread {
 
 impl HeartbeatThread {
     /// The heartbeat thread of the node's process number `local`. It does not beat yet.
-    pub fn new(mut control: NodeControl, local: usize) -> io::Result<Self> {
-        let file_limit = getrlimit(Resource::Nofile).current;
-        control.reserve = Reserve::new(&control.setup.directory, control.setup.node, file_limit);
+    pub fn new(control: NodeControl, local: usize) -> io::Result<Self> {
         let (control, view_event_fd) = (Arc::new(control), Arc::new(EventFd::new()?));
         let shared = Arc::new(Shared { control, local, is_stopping: AtomicBool::new(false), view_event_fd });
         Ok(Self { shared, thread: None, report: DoubleBuffer::default(), view_seen: 0 })

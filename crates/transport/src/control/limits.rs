@@ -38,37 +38,9 @@ pub const RECEIVE_QUEUE_BYTES: usize = 4 << 20;
 /// The most packets that are read between two turns of the agent.
 pub const PACKETS_PER_TURN: usize = 1024;
 
-/// How long the answer to a probe counts. It holds a descriptor until then.
-pub const PROBE_LIFE: Duration = Duration::from_secs(6);
-
-/// How many probes of a link wait for their answers. Before they expire, Linux sends each one's SYN six times, or three before 6.5.
-pub const PROBES_PER_LINK: usize = 4;
-
-/// While so many probes are open, a link has only half of [`PROBES_PER_LINK`] until its oldest has waited for
-/// half its life.
-pub const BUSY_PROBES: usize = 48;
-
-/// While so many probes are open, a link's third or fourth takes the place of the one before it.
-pub const CROWDED_PROBES: usize = 310;
-
-/// How many sockets a process keeps for the probes of each rail, in case its program uses up the descriptors: enough for
-/// four silent links, or for one and a burst of others. They take at most a sixteenth of its files. With too few for one link,
-/// chance losses could pass for a cut, so then it keeps none.
-pub fn reserved_probes(file_limit: Option<u64>, rails: usize) -> usize {
-    let count = (file_limit.unwrap_or(u64::MAX) as usize / 16 / rails).min(4 * PROBES_PER_LINK);
-    count - count % PROBES_PER_LINK
-}
-
-/// The fewest repetitions of a SYN with which the kernel keeps a socket open for [`PROBE_LIFE`].
-pub const SYN_RETRIES: u8 = 2;
-
 /// The datagrams of the longest train of pings, and how many of them the trains to one node have, by turns.
 pub const CAR_BYTES: [usize; 5] = [0, 8 << 10, 60 << 10, 60 << 10, 60 << 10];
 pub const TRAIN_CARS: [usize; 4] = [2, 3, 5, 2];
-
-/// [`TRAIN_CARS`] while calls are stalled. Their probes take up most of the budget, and these trains are
-/// about 240 packets.
-pub const STALLED_TRAIN_CARS: [usize; 4] = [2, 3, 2, 2];
 
 /// A train that takes less than the first may be followed by a longer one. Less than the second is not the link's time.
 pub const QUICK_TRAIN_NS: i64 = 2_000_000;

@@ -17,12 +17,11 @@ mod messages;
 mod network;
 mod packets;
 mod ping;
-mod probes;
 #[cfg(test)]
 mod tests;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, Shutdown};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
@@ -39,10 +38,9 @@ use self::limits::LAST_WORD_TIME;
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
 pub use self::messages::{Author, ControlQueues, MessageHandler};
 pub use self::packets::{Keys, Kind, OWNER};
-pub(crate) use self::probes::Reserve;
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::EmulatedNetwork;
-use crate::tcp::endpoint::{Endpoint, SocketOptions, search_ports};
+use crate::tcp::endpoint::search_ports;
 
 /// What a node's processes share. One of them creates it, and passes its [descriptors](Self::descriptors) to the others.
 pub struct ControlFiles {
@@ -50,65 +48,54 @@ pub struct ControlFiles {
     socket: Checked,
     /// Rung when there is a new report or control message.
     event_fd: EventFd,
-    /// Keeps everybody off the TCP port that probes are sent to.
-    probed: Checked,
 }
 
 impl ControlFiles {
     /// How many descriptors it is passed as.
-    pub const COUNT: usize = 4;
+    pub const COUNT: usize = 3;
 
     /// The files of a node of `locals` processes.
     pub fn create(locals: usize, socket: AgentSocket) -> io::Result<Self> {
         let (block, event_fd) = (Block::create(locals)?, EventFd::new()?);
-        let [socket, probed] = [socket.packets, socket.probed].map(|it| Checked::new(it.into()));
-        Ok(Self { block, socket, event_fd, probed })
+        Ok(Self { block, socket: Checked::new(socket.packets.into()), event_fd })
     }
 
     /// The files that another process has passed on.
-    pub fn open([block, socket, event_fd, probed]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
-        let [socket, event_fd, probed] = [socket, event_fd, probed].map(Checked::new);
-        Ok(Self { block: Block::open(block)?, socket, event_fd: EventFd(event_fd), probed })
+    pub fn open([block, socket, event_fd]: [OwnedFd; Self::COUNT]) -> io::Result<Self> {
+        let [socket, event_fd] = [socket, event_fd].map(Checked::new);
+        Ok(Self { block: Block::open(block)?, socket, event_fd: EventFd(event_fd) })
     }
 
     /// What [`open`](Self::open) takes.
     pub fn descriptors(&self) -> [BorrowedFd<'_>; Self::COUNT] {
-        [self.block.as_fd(), self.socket.unchecked(), self.event_fd.as_fd(), self.probed.unchecked()]
+        [self.block.as_fd(), self.socket.unchecked(), self.event_fd.as_fd()]
     }
 }
 
-/// An agent's UDP socket, and the TCP port of the same number, on which nobody listens.
+/// An agent's UDP socket.
 pub struct AgentSocket {
     packets: Socket,
-    /// On the node's one interface, or on all of the machine's.
-    probed: Socket,
     port: u16,
 }
 
 impl AgentSocket {
-    /// Binds both sockets to one of `ports`, or else to any. Packets use the first interface. Packets and
-    /// probes carry `dscp`.
+    /// Binds the socket to one of `ports`, or else to any: on the node's one interface, or on all of the machine's.
+    /// Its packets carry `dscp`.
     pub fn bind(
         interfaces: &[Interface],
         ports: Option<RangeInclusive<u16>>,
         dscp: u8,
         secret: &Secret,
     ) -> io::Result<Self> {
-        let probed_interface = match interfaces {
+        let interface = match interfaces {
             [only] => only.clone(),
             _ if interfaces.iter().all(|it| it.ip.is_ipv4()) => IpAddr::from(Ipv4Addr::UNSPECIFIED).into(),
             _ => IpAddr::from(Ipv6Addr::UNSPECIFIED).into(),
         };
         search_ports(ports, |port| {
-            let endpoint = Endpoint::bind_at(&probed_interface, port, &SocketOptions::default())?;
-            // Closing is not enough while a forked child holds the socket.
-            endpoint.listener.shutdown(Shutdown::Read)?;
-            let (port, probed) = (endpoint.address().port(), endpoint.twin);
-            Ok(Self {
-                packets: packets::bind(&interfaces[0], port, dscp, &Keys::of_job(secret))?,
-                probed,
-                port,
-            })
+            let packets = packets::bind(&interface, port, dscp, &Keys::of_job(secret))?;
+            let port = packets.local_addr()?.as_socket().ok_or(io::ErrorKind::Unsupported)?.port();
+            Ok(Self { packets, port })
         })
     }
 
@@ -141,7 +128,6 @@ pub struct NodeControl {
     files: ControlFiles,
     setup: AgentSetup,
     keys: Keys,
-    reserve: Reserve,
 }
 
 impl NodeControl {
@@ -149,7 +135,7 @@ impl NodeControl {
     pub fn new(files: ControlFiles, setup: AgentSetup) -> Self {
         let keys = Keys::of_job(&setup.secret);
         packets::narrow(files.socket.unchecked(), &keys, setup.node);
-        Self { files, keys, setup, reserve: Reserve::default() }
+        Self { files, keys, setup }
     }
 
     /// Whether `process` is one of the node's.

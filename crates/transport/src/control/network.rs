@@ -1,43 +1,46 @@
-//! The agent's side of the network for one term of the lease: packets, pings and probes, through the emulated switch if there
+//! The agent's side of the network for one term of the lease: packets and pings, through the emulated switch if there
 //! is one.
 
+use std::collections::VecDeque;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
-use rustix::net::{RecvFlags, recv};
-use shoal_engine::{Agent, Probe};
+use rustix::net::{RecvFlags, recvfrom};
+use shoal_engine::Agent;
+use shoal_engine::limits::HEARTBEAT_PERIOD;
+use shoal_engine::wire::checksum;
 use shoal_os::descriptor::await_input;
 
 use super::limits::{LEAST_EMULATED_DELAY, PACKET_BYTES, PACKETS_PER_TURN};
 use super::messages::Author;
 use super::packets::{Kind, Sender};
 use super::ping::Trains;
-use super::probes::Probes;
 use super::{ControlFiles, NodeControl};
-use crate::channel::is_behind_deep_queue;
+use crate::channel::Reach;
 use crate::emulation::Port;
-use crate::tcp::endpoint::dscp_of;
 use crate::tcp::poller::monotonic_time;
 
 pub struct ControlNetwork<'a> {
     pub control: &'a NodeControl,
-    sender: Sender,
-    probes: Probes,
+    /// One for each rail.
+    senders: Vec<Sender>,
+    /// On several rails, the packets that have come in the last beat, oldest first.
+    first_copies: VecDeque<FirstCopy>,
     pub trains: Trains,
     pub port: Option<Port>,
     /// The control messages that have come, and have yet to be handled.
     pub messages: Vec<(Author, Vec<u8>)>,
-    /// What the emulator holds back, and until when.
-    delayed: Vec<(Duration, Outgoing)>,
+    /// What the emulator holds back, until when, and for which node.
+    delayed: Vec<(Duration, usize, Vec<u8>)>,
     buffer: Vec<u8>,
 }
 
-/// A packet or a probe, with the node that it is for.
-enum Outgoing {
-    Packet(usize, Vec<u8>),
-    Probe(Probe),
+/// A packet that has come by one rail. Its copies on the other rails are dropped.
+struct FirstCopy {
+    checksum: u32,
+    source: Option<IpAddr>,
+    came_at: Duration,
 }
 
 impl<'a> ControlNetwork<'a> {
@@ -47,14 +50,12 @@ impl<'a> ControlNetwork<'a> {
         let port = setup.emulated_network.clone().and_then(|emulated_network| {
             Port::new(emulated_network, directory.clone(), directory.residents(setup.node).next()?)
         });
-        let sender = Sender::new(directory.interface(setup.node, 0).clone());
-        let probes =
-            Probes::new(dscp_of(control.files.socket.unchecked())).with_reserve(control.reserve.clone());
+        let senders = directory.nodes()[setup.node].interfaces.iter().cloned().map(Sender::new).collect();
         let (delayed, buffer) = (Vec::new(), vec![0; PACKET_BYTES]);
         Self {
             control,
-            sender,
-            probes,
+            senders,
+            first_copies: VecDeque::new(),
             trains: Trains::default(),
             port,
             messages: Vec::new(),
@@ -67,52 +68,52 @@ impl<'a> ControlNetwork<'a> {
         let packed = self.control.keys.pack(kind, self.control.setup.node, node, bytes);
         let delay =
             self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.datagram_delay(node, packed.len()));
-        self.dispatch(delay, Outgoing::Packet(node, packed));
+        match delay {
+            Some(delay) if delay < LEAST_EMULATED_DELAY => self.transmit_on_all_rails(node, &packed),
+            Some(delay) => self.delayed.push((self.control.files.block.now() + delay, node, packed)),
+            // The emulator has lost the packet.
+            None => {}
+        }
     }
 
-    pub fn probe(&mut self, probe: Probe) {
-        self.trains.make_room_for_probes();
-        let delay = self.port.as_ref().map_or(Some(Duration::ZERO), |port| port.probe_delay(probe.node));
-        self.dispatch(delay, Outgoing::Probe(probe));
+    pub fn reach(&self) -> Reach<'a> {
+        Reach::of(&self.control.setup.directory, self.control.setup.node)
     }
 
-    /// Sleeps until the eventfd rings, a packet comes or a probe ends, but not beyond `until`. It takes none
-    /// of them, since they may be another holder's by then.
-    pub fn wait(&self, until: Duration) -> Ready {
+    /// Sleeps until the eventfd rings or a packet comes, but not beyond `until`. It takes neither, since they may be
+    /// another holder's by then. Returns whether the eventfd has rung.
+    pub fn wait(&self, until: Duration) -> bool {
         let ControlFiles { block, socket, event_fd, .. } = &self.control.files;
-        let inputs =
-            [event_fd.as_fd(), socket.unchecked()].map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
-        let probes = self.probes.sockets().map(|socket| PollFd::from_borrowed_fd(socket, PollFlags::OUT));
-        let mut watched: Vec<_> = inputs.into_iter().chain(probes).collect();
-        let until = self.delayed.iter().map(|(due, _)| *due).fold(until, Duration::min);
-        let timeout =
-            if self.probes.has_answers() { Duration::ZERO } else { until.saturating_sub(block.now()) };
-        // An interrupted sleep is only a short one. But Linux refuses to watch more files than the process may open, and the
-        // program may have lowered that limit. Then the probes are looked at after the sleep, which ends by the next tick.
-        if poll(&mut watched, Timespec::try_from(timeout).ok().as_ref()) == Err(Errno::INVAL) {
-            let [event_fd, _] = await_input([event_fd.as_fd(), socket.unchecked()], 2, Some(timeout));
-            return Ready { event_fd, probes: self.probes.have_ended() };
-        }
-        let is_ready: Vec<_> = watched.iter().map(|file| !file.revents().is_empty()).collect();
-        Ready { event_fd: is_ready[0], probes: is_ready[2..].to_vec() }
+        let until = self.delayed.iter().map(|(due, ..)| *due).fold(until, Duration::min);
+        await_input([event_fd.as_fd(), socket.unchecked()], 2, Some(until.saturating_sub(block.now())))[0]
     }
 
-    /// Gives the agent the packets and answers that have come, and keeps the control messages. Returns
-    /// whether any needs a turn. An answer to a probe does not: the agent reads those at its next tick, and
-    /// each turn saves all its state.
-    pub fn deliver(&mut self, ready: &Ready, agent: &mut Agent) -> bool {
+    /// Gives the agent the packets that have come, and keeps the control messages. Returns whether any needs a turn.
+    pub fn deliver(&mut self, agent: &mut Agent) -> bool {
         let NodeControl { files, setup, keys, .. } = self.control;
-        let now = files.block.now();
-        for probe in self.probes.finish(&ready.probes, now) {
-            agent.probe_answered(probe);
-        }
+        let (now, reach) = (files.block.now(), self.reach());
+        agent.set_cut_off(reach.is_cut_off(monotonic_time()));
         let mut needs_turn = false;
         for _ in 0..PACKETS_PER_TURN {
             let Ok(socket) = files.socket.get() else { break };
-            let Ok((length, _)) = recv(socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
+            let Ok((length, _, source)) = recvfrom(socket, &mut self.buffer[..], RecvFlags::DONTWAIT) else {
                 break;
             };
             let Some((kind, from, bytes)) = keys.unpack(setup.node, &self.buffer[..length]) else { continue };
+            if self.senders.len() > 1 {
+                let source = source.and_then(|address| Some(SocketAddr::try_from(address).ok()?.ip()));
+                let checksum = checksum(&self.buffer[..length]);
+                self.first_copies
+                    .drain(..self.first_copies.partition_point(|it| it.came_at + HEARTBEAT_PERIOD < now));
+                if self.first_copies.iter().any(|first| first.checksum == checksum && first.source != source)
+                {
+                    continue;
+                }
+                self.first_copies.push_back(FirstCopy { checksum, source, came_at: now });
+            }
+            if kind == Kind::Agent {
+                reach.note_contact(from);
+            }
             match kind {
                 Kind::Owner => self.messages.push((Author::Owner, bytes.to_vec())),
                 _ if from >= setup.directory.nodes().len() => {}
@@ -129,43 +130,27 @@ impl<'a> ControlNetwork<'a> {
         needs_turn
     }
 
-    /// Sends now, or after `delay`. `None` means that the emulator has lost the packet.
-    fn dispatch(&mut self, delay: Option<Duration>, outgoing: Outgoing) {
-        match delay {
-            Some(delay) if delay < LEAST_EMULATED_DELAY => self.transmit(outgoing),
-            Some(delay) => self.delayed.push((self.control.files.block.now() + delay, outgoing)),
-            None => {}
-        }
-    }
-
     fn release_delayed(&mut self, now: Duration) {
-        for (_, outgoing) in self.delayed.extract_if(.., |(due, _)| *due <= now).collect::<Vec<_>>() {
-            self.transmit(outgoing);
+        for (_, node, packed) in self.delayed.extract_if(.., |(due, ..)| *due <= now).collect::<Vec<_>>() {
+            self.transmit_on_all_rails(node, &packed);
         }
     }
 
-    fn transmit(&mut self, outgoing: Outgoing) {
-        match outgoing {
-            Outgoing::Packet(node, packed) => self.transmit_packet(node, &packed),
-            Outgoing::Probe(probe) => {
-                let NodeControl { files, setup, .. } = self.control;
-                let (directory, Probe { node, rail }) = (&setup.directory, probe);
-                // TCP passes, but the probe's own answer would come too late.
-                if is_behind_deep_queue(directory, node, rail, monotonic_time()) {
-                    return self.probes.take_for_answered(probe);
-                }
-                let source = (directory.rails() > 1).then(|| directory.interface(setup.node, rail));
-                let address = directory.interface(node, rail).at(directory.nodes()[node].agent_port);
-                self.probes.start(probe, source, address, files.block.now());
-            }
+    /// Every packet takes every rail, so the agents lose no time when one fails.
+    fn transmit_on_all_rails(&mut self, node: usize, packed: &[u8]) {
+        for rail in 0..self.senders.len() {
+            self.transmit_packet(node, rail, packed);
         }
     }
 
     /// Sends a packet at once, past the emulator.
-    pub fn transmit_packet(&mut self, node: usize, packed: &[u8]) {
+    pub fn transmit_packet(&mut self, node: usize, rail: usize, packed: &[u8]) {
         let NodeControl { files, setup, keys, .. } = self.control;
-        if let Ok(socket) = files.socket.get() {
-            self.sender.send(socket, keys, packed, setup.directory.agent_address(node));
+        let to = setup.directory.interface(node, rail).at(setup.directory.nodes()[node].agent_port);
+        match (files.socket.get(), &mut self.senders[..]) {
+            (Ok(socket), [only]) => only.send(socket, keys, packed, to),
+            (Ok(socket), senders) => senders[rail].send_by_interface(socket, keys, packed, to),
+            (Err(_), _) => {}
         }
     }
 }
@@ -174,56 +159,5 @@ impl<'a> ControlNetwork<'a> {
 impl Drop for ControlNetwork<'_> {
     fn drop(&mut self) {
         self.release_delayed(Duration::MAX);
-    }
-}
-
-/// What ended a [wait](ControlNetwork::wait).
-#[derive(Default)]
-pub struct Ready {
-    pub event_fd: bool,
-    probes: Vec<bool>,
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{IpAddr, Ipv4Addr, TcpStream};
-    use std::sync::Arc;
-
-    use socket2::{Domain, Socket, Type};
-
-    use super::*;
-    use crate::channel::feign_deep_queue;
-    use crate::control::{AgentSetup, AgentSocket};
-    use crate::directory::{Directory, Listing, Node, Secret};
-
-    #[test]
-    fn a_link_that_answers_through_a_deep_queue_needs_no_probe() {
-        let (ip, secret) = (IpAddr::from(Ipv4Addr::LOCALHOST), Secret::random().unwrap());
-        // A listener whose queue is full answers no SYN.
-        let listener = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        listener.bind(&std::net::SocketAddr::new(ip, 0).into()).unwrap();
-        listener.listen(0).unwrap();
-        let address = listener.local_addr().unwrap().as_socket().unwrap();
-        let _queued = TcpStream::connect(address).unwrap();
-
-        let nodes = (0..3).map(|node| Node::new(node.to_string(), ip, address.port())).collect();
-        let listings = (0..3).map(|node| Listing { pid: 0, node, port: 0 }).collect();
-        let directory = Arc::new(Directory::new(nodes, listings));
-        feign_deep_queue(&directory, 1, monotonic_time() + Duration::from_secs(3600));
-        let socket = AgentSocket::bind(&[ip.into()], None, 0, &secret).unwrap();
-        let setup = AgentSetup {
-            directory,
-            node: 0,
-            secret,
-            spares: 0,
-            timeouts: true,
-            outage_deadline: shoal_engine::OUTAGE_DEADLINE,
-            emulated_network: None,
-        };
-        let control = NodeControl::new(ControlFiles::create(1, socket).unwrap(), setup);
-        let mut network = ControlNetwork::new(&control);
-        let links = [1, 2].map(|node| Probe { node, rail: 0 });
-        links.into_iter().for_each(|link| network.probe(link));
-        assert_eq!(network.probes.finish(&[], Duration::ZERO), links[..1]);
     }
 }

@@ -132,16 +132,31 @@ impl Sender {
 
     /// The packet may be lost.
     pub fn send(&mut self, socket: impl AsFd, keys: &Keys, packed: &[u8], to: SocketAddr) {
-        let is_full = |socket| sendto(socket, packed, SendFlags::DONTWAIT, &to) == Err(Errno::AGAIN);
-        let spare = || self.spare.as_ref()?.get().ok();
-        if is_full(socket.as_fd()) && spare().is_none_or(|spare| is_full(spare.as_fd())) {
+        if is_full(&socket, packed, to) {
+            self.send_by_interface(socket, keys, packed, to);
+        }
+    }
+
+    /// Sends by the extra socket, which is tied to the interface. On several rails, the node's `socket` is tied to none.
+    pub fn send_by_interface(&mut self, socket: impl AsFd, keys: &Keys, packed: &[u8], to: SocketAddr) {
+        if self
+            .spare
+            .as_ref()
+            .and_then(|spare| spare.get().ok())
+            .is_none_or(|spare| is_full(spare, packed, to))
+        {
             let spare = bind(&self.interface, 0, dscp_of(&socket), keys).ok();
-            if let Some(spare) = &spare {
-                let _ = spare.send_to(packed, &to.into());
-            }
+            // If the program has left no file for one, the routes choose the interface.
+            let _ =
+                sendto(spare.as_ref().map_or(socket.as_fd(), AsFd::as_fd), packed, SendFlags::DONTWAIT, &to);
             self.spare = spare.map(Checked::new);
         }
     }
+}
+
+/// Sends a packet, and returns whether the socket had no room for it.
+fn is_full(socket: impl AsFd, packed: &[u8], to: SocketAddr) -> bool {
+    sendto(socket, packed, SendFlags::DONTWAIT, &to) == Err(Errno::AGAIN)
 }
 
 #[cfg(test)]

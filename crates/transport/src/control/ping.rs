@@ -19,8 +19,7 @@ use shoal_report::links::{Path, Speed};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::limits::{
-    CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, STALLED_TRAIN_CARS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE,
-    TRAIN_WINDOW,
+    CAR_BYTES, KEPT_TRAINS, QUICK_TRAIN_NS, TELLING_TRAIN_NS, TRAIN_CARS, TRAIN_LIFE, TRAIN_WINDOW,
 };
 use super::network::ControlNetwork;
 use super::packets::Kind;
@@ -44,8 +43,6 @@ struct Ping {
 pub struct Trains {
     kept: VecDeque<Train>,
     sent: u64,
-    /// When this node last probed a link, which it does only for a call that is stalled.
-    probed_at: Option<Instant>,
 }
 
 struct Train {
@@ -115,16 +112,11 @@ impl ControlNetwork<'_> {
         let ping = Ping { sent_ns: wall_clock().as_nanos() as i64, ..ping };
         let head = self.control.keys.pack(Kind::Ping, self.control.setup.node, node, ping.as_bytes());
         datagram.splice(..head.len().min(padded_bytes), head);
-        self.transmit_packet(node, &datagram);
+        self.transmit_packet(node, 0, &datagram);
     }
 }
 
 impl Trains {
-    /// Keeps the trains short for a while.
-    pub fn make_room_for_probes(&mut self) {
-        self.probed_at = Some(Instant::now());
-    }
-
     /// Returns the new train's number, and how many cars it has. `None` if the budget has no room for one.
     fn make_up(&mut self, node: usize) -> Option<(u64, usize)> {
         let last = self.to(node).last().filter(|train| train.is_quick());
@@ -136,8 +128,7 @@ impl Trains {
             self.kept.pop_front();
         }
         self.sent += 1;
-        let is_stalled = self.probed_at.is_some_and(|then| then.elapsed() < TRAIN_WINDOW);
-        let cars = if is_stalled { STALLED_TRAIN_CARS[turn] } else { TRAIN_CARS[turn] };
+        let cars = TRAIN_CARS[turn];
         let (number, there_ns) = (self.sent, vec![None; cars]);
         self.kept.push_back(Train { number, node, sent_at: Instant::now(), turn, there_ns, back_ns: None });
         Some((number, cars))
@@ -213,20 +204,6 @@ mod tests {
     #[test]
     fn a_slow_link_gets_only_short_trains() {
         assert_eq!(timed(400, [0; 4]), ([2; 4], Speed { delay_ns: DELAY_NS as u64, bytes_per_s: 2_500_000 }));
-    }
-
-    #[test]
-    fn a_node_that_probes_sends_under_50_packets_of_pings_a_second() {
-        let mut trains = Trains::default();
-        trains.make_room_for_probes();
-        let mut packets = 0;
-        for turn in 0..KEPT_TRAINS {
-            let (_, cars) = trains.make_up(turn % 3).unwrap();
-            trains.kept.back_mut().unwrap().there_ns.fill(Some(DELAY_NS));
-            let with_echo = |bytes: &usize| bytes.div_ceil(1480).max(1) + 1;
-            packets += CAR_BYTES[..cars].iter().map(with_echo).sum::<usize>();
-        }
-        assert!(packets < 5 * 50, "{packets}");
     }
 
     #[test]

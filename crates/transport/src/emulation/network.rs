@@ -59,20 +59,23 @@ pub enum PathFault {
     Cut,
     /// Datagrams pass, but no connection, old or new, until it is healed.
     BlackHole,
+    /// Packets of full size are lost until it is healed, so a connection falls silent at its first long write.
+    DropLarge,
     /// The connections that exist now are silent for ever. New ones pass.
     DeadFlows,
     /// The connections that exist now are reset.
     Reset,
 }
 
-/// The faults of one way, in 16 bits: two flags, and two counts that a connection compares with those at its start.
+/// The faults of one way, in 16 bits: three flags, and two counts that a connection compares with those at its start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Way(u16);
 
 impl Way {
     const CUT: u16 = 1;
     const BLACK_HOLE: u16 = 2;
-    const DEAD_FLOWS: u16 = 0x7f << 2;
+    const DROP_LARGE: u16 = 4;
+    const DEAD_FLOWS: u16 = 0x3f << 3;
     const RESETS: u16 = 0x7f << 9;
 
     pub fn passes_datagrams(self) -> bool {
@@ -81,6 +84,10 @@ impl Way {
 
     pub fn passes_connections(self) -> bool {
         self.0 & (Self::CUT | Self::BLACK_HOLE) == 0
+    }
+
+    pub fn passes_full_packets(self) -> bool {
+        self.0 & Self::DROP_LARGE == 0
     }
 
     pub fn has_killed_flows_since(self, earlier: Self) -> bool {
@@ -96,6 +103,7 @@ impl Way {
         Self(match fault {
             PathFault::Cut => self.0 | Self::CUT,
             PathFault::BlackHole => self.0 | Self::BLACK_HOLE,
+            PathFault::DropLarge => self.0 | Self::DROP_LARGE,
             PathFault::DeadFlows => count(Self::DEAD_FLOWS),
             PathFault::Reset => count(Self::RESETS),
         })
@@ -188,9 +196,9 @@ impl EmulatedNetwork {
         self.change_ways(from, to, |way| way.with(fault));
     }
 
-    /// Undoes cuts and black holes in one direction. What was held goes on.
+    /// Undoes the faults that last, in one direction. What was held goes on.
     pub fn heal(&self, from: Option<usize>, to: Option<usize>) {
-        self.change_ways(from, to, |way| Way(way.0 & !(Way::CUT | Way::BLACK_HOLE)));
+        self.change_ways(from, to, |way| Way(way.0 & !(Way::CUT | Way::BLACK_HOLE | Way::DROP_LARGE)));
     }
 
     /// Flips a bit in each of the next writes of a node's connections, in payload and header by turns.

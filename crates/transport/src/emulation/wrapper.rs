@@ -62,6 +62,8 @@ struct Flow<S> {
     interest: Interest,
     /// To the peer and from it, when the flow began.
     ways: [Way; 2],
+    /// Whether the way has dropped one of its packets for its size. Nothing that it writes after that arrives.
+    is_choked: bool,
 
     /// How much of the hello is yet to be written.
     hello_bytes: usize,
@@ -103,7 +105,7 @@ impl<S> Flow<S> {
 
     /// Takes the acknowledgements that are due, if the way is clear. Returns whether it is.
     fn acknowledge(&mut self, port: &Port, now_ns: u64) -> bool {
-        let passes = self.passes(port) && !self.is_dead(port);
+        let passes = self.passes(port) && !self.is_dead(port) && !self.is_choked;
         if passes {
             self.passed_ns = now_ns;
             self.unacknowledged.drain(..self.unacknowledged.partition_point(|write| write.0 <= now_ns));
@@ -124,11 +126,11 @@ impl<S> Flow<S> {
         }
         // The caller believes that `unsent` has left, and may have gone back to computing.
         let is_owing = !self.unsent.is_empty();
-        let Interest { write, is_urgent } = self.interest;
+        let Interest { write, is_urgent, is_full } = self.interest;
         link.watch(
             stream,
             number << 1 | 1,
-            Interest { write: write || is_owing, is_urgent: is_urgent || is_owing },
+            Interest { write: write || is_owing, is_urgent: is_urgent || is_owing, is_full },
         )
     }
 
@@ -189,6 +191,7 @@ impl<L: Link> Emulated<L> {
             tag: 0,
             interest: Interest::default(),
             ways: [port.way_to(peer), port.way_from(peer)],
+            is_choked: false,
             hello_bytes,
             sent_bytes: 0,
             received_bytes: 0,
@@ -242,6 +245,7 @@ impl<L: Link> Emulated<L> {
         let flow = self.flows.get_mut(&number)?;
         // Before the hello, reading would take away the reason why a connect has failed.
         while flow.hello_bytes < HELLO_BYTES
+            && !flow.interest.is_full
             && let State::Open(stream) = &mut flow.state
         {
             let room = Span { region: &self.scratch, offset: 0, bytes: SCRATCH_BYTES };
@@ -287,7 +291,11 @@ impl<L: Link> Emulated<L> {
             }
             self.line.retain_held(|(number, _)| self.flows.contains_key(number));
         }
-        ready.extend(self.readable.iter().map(|number| Token::Stream(self.flows[number].tag)));
+        ready.extend(self.flows_to_read().map(|flow| Token::Stream(flow.tag)));
+    }
+
+    fn flows_to_read(&self) -> impl Iterator<Item = &Flow<L::Stream>> {
+        self.readable.iter().map(|number| &self.flows[number]).filter(|flow| !flow.interest.is_full)
     }
 
     fn write_flow(&mut self, number: u64, parts: &[IoSlice]) -> io::Result<usize> {
@@ -313,6 +321,7 @@ impl<L: Link> Emulated<L> {
         flow.sent_bytes += length;
 
         flow.acknowledge(port, now_ns);
+        flow.is_choked |= length >= PACKET_BYTES && !port.way_to(flow.peer).passes_full_packets();
         let stall_ns = port.retransmission_ns(length);
         let acknowledged_ns = flow.unacknowledged.back().map_or(now_ns, |last| last.0.max(now_ns)) + stall_ns;
         match flow.unacknowledged.back_mut() {
@@ -322,7 +331,7 @@ impl<L: Link> Emulated<L> {
         let depart = if flow.sent_bytes <= PACKET_BYTES { Port::depart_first } else { Port::depart };
         let stamp_ns = depart(port, flow.lane, length, now_ns) + port.detour_ns(flow.peer);
         flow.last_stamp_ns = flow.last_stamp_ns.max(stamp_ns + (acknowledged_ns - now_ns));
-        let is_dead = flow.is_dead(port);
+        let is_dead = flow.is_dead(port) || flow.is_choked;
         let (State::Open(stream), false) = (&mut flow.state, is_dead) else { return Ok(total_bytes) };
 
         let header = [flow.last_stamp_ns, length as u64].map(u64::to_ne_bytes);
@@ -497,6 +506,10 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn mtu(&self) -> Option<usize> {
+        self.inner.mtu()
+    }
+
     fn close(&mut self, stream: Self::Stream, ending: Ending) {
         let number = match stream {
             Stream::Plain(stream) => return self.inner.close(stream, ending),
@@ -533,7 +546,7 @@ impl<L: Link> Link for Emulated<L> {
     }
 
     fn next_due(&self) -> Option<Duration> {
-        if !self.readable.is_empty() {
+        if self.flows_to_read().next().is_some() {
             return Some(Duration::ZERO);
         }
         if self.connects.is_empty() && self.line.is_empty() {

@@ -19,7 +19,6 @@ use shoal_plan::limits::MESSAGE_BYTES;
 use super::{Endpoint, Network, accept_queues};
 use crate::channel::limits::{Caps, TICK};
 use crate::channel::{Channels, Route};
-use crate::control::Reserve;
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, EmulatedNetwork, Port};
 use crate::link::Span;
@@ -62,15 +61,14 @@ impl TcpNetwork {
         Ok(Self { poller, channels })
     }
 
-    /// The caps on streams. The listeners, and the sockets that are kept for probes, also come out of the
-    /// network's half of the files.
+    /// The caps on streams. The listeners also come out of the network's half of the files.
     pub(super) fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
-        let taken = (listeners + Reserve::size(directory, file_limit)) as u64;
+        let taken = (listeners + directory.rails() - 1) as u64;
         let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
         Caps::within(rest, directory.size(), directory.nodes().len())
     }
 
-    /// Has `warn` called, once at most, if the program leaves the process no file for a connection.
+    /// Has `warn` called when a detour begins or ends, and if the program leaves the process no file for a connection.
     pub fn warn_by(&mut self, warn: fn(String)) {
         self.channels.warn = Some(warn);
     }
@@ -140,8 +138,12 @@ impl Transport<Region> for TcpNetwork {
         self.channels.has_backlog()
     }
 
-    fn stuck_peers(&self) -> Vec<(Process, Duration)> {
-        self.channels.stuck_peers()
+    fn is_stuck(&self, peer: Process) -> bool {
+        self.channels.is_stuck(peer)
+    }
+
+    fn check_reach(&mut self) {
+        self.channels.check_reach();
     }
 }
 

@@ -54,7 +54,7 @@ impl SocketOptions {
         Ok(socket)
     }
 
-    fn stream_socket(&self, domain: Domain) -> io::Result<Socket> {
+    pub(super) fn stream_socket(&self, domain: Domain) -> io::Result<Socket> {
         let socket =
             shoal_os::descriptor::above_standard(|| Socket::new(domain, Type::STREAM.nonblocking(), None))?;
         socket.set_tcp_nodelay(true)?;
@@ -71,6 +71,8 @@ pub struct Endpoint {
     pub(crate) listener: Socket,
     /// Bound to the same port. It does not listen yet.
     pub(crate) twin: Socket,
+    /// Listeners on the same port of the node's other interfaces.
+    pub(crate) other_rails: Vec<Socket>,
     pub(crate) options: SocketOptions,
     address: SocketAddr,
 }
@@ -82,7 +84,7 @@ impl Endpoint {
     }
 
     /// Binds an endpoint on each interface, all to the same port: one of `ports`, or else any. A process has
-    /// to publish its port before it learns which of them it will keep.
+    /// to publish its port before it learns which of them is its own.
     pub fn bind_each(
         interfaces: &[Interface],
         ports: Option<RangeInclusive<u16>>,
@@ -98,6 +100,12 @@ impl Endpoint {
         })
     }
 
+    /// The endpoint on `rail`, out of those from [`bind_each`](Self::bind_each). The others go on listening, for detours.
+    pub fn on_rail(mut endpoints: Vec<Self>, rail: usize) -> Self {
+        let own = endpoints.swap_remove(rail);
+        Self { other_rails: endpoints.into_iter().map(|endpoint| endpoint.listener).collect(), ..own }
+    }
+
     /// Where it is bound.
     pub fn address(&self) -> SocketAddr {
         self.address
@@ -109,7 +117,13 @@ impl Endpoint {
         listener.set_reuse_address(true)?;
         let port = interface.bind(&listener, port)?;
         listeners::claim(&listener, &twin)?;
-        Ok(Self { listener, twin, options: options.clone(), address: interface.at(port) })
+        Ok(Self {
+            listener,
+            twin,
+            other_rails: Vec::new(),
+            options: options.clone(),
+            address: interface.at(port),
+        })
     }
 }
 
@@ -136,29 +150,29 @@ pub(crate) fn search_ports<T>(
 
 /// Starts to connect. The socket becomes writable once that has succeeded or failed.
 pub(super) fn connect(
+    socket: &Socket,
     source: Option<&Interface>,
     address: SocketAddr,
     lane: Lane,
     options: &SocketOptions,
     signer: Option<&Secret>,
-) -> io::Result<Socket> {
-    let socket = options.stream_socket(Domain::for_address(address))?;
-    listeners::allow_successors(&socket)?;
+) -> io::Result<()> {
+    listeners::allow_successors(socket)?;
     if let Some(secret) = signer {
         // Where the kernel cannot, a plain connect is better than none.
-        let _ = listeners::sign(&socket, address, secret);
+        let _ = listeners::sign(socket, address, secret);
     }
     if lane == Lane::Small {
-        mark_urgent(&socket, options.dscp);
+        mark_urgent(socket, options.dscp);
     }
     if let Some(source) = source {
-        source.bind_to_connect(&socket)?;
+        source.bind_to_connect(socket)?;
     }
     // The last packet of the handshake then waits for the hello, and rides with it.
     let _ = socket.set_tcp_quickack(false);
     match socket.connect(&address.into()) {
         Err(error) if Errno::from_io_error(&error) != Some(Errno::INPROGRESS) => Err(error),
-        _ => Ok(socket),
+        _ => Ok(()),
     }
 }
 

@@ -25,8 +25,13 @@ pub(crate) struct Tcp {
     pub listener: Watched,
     /// Further listeners on the same port. The first is for signed connects.
     twins: Vec<Watched>,
+    /// A listener on each of the node's other interfaces, for detours.
+    other_rails: Vec<Watched>,
     /// Which listener is asked first at the next `accept`.
     next_listener: usize,
+    /// A socket for trials, for when the program has used up the descriptors. It is used again and again, since the
+    /// program could take the number of one that was closed.
+    reserve: Option<Watched>,
     secret: Secret,
     poller: Poller,
     me: Process,
@@ -45,7 +50,7 @@ impl Tcp {
         secret: Secret,
     ) -> io::Result<Self> {
         let domain = Domain::for_address(endpoint.address());
-        let Endpoint { listener, twin, options, .. } = endpoint;
+        let Endpoint { listener, twin, other_rails, options, .. } = endpoint;
         let mut twins = vec![twin];
         while twins.len() < queues {
             let twin = options.listening_socket(domain)?;
@@ -55,7 +60,21 @@ impl Tcp {
         listeners::open_twins(&twins.iter().collect::<Vec<_>>(), &secret)?;
         let (listener, twins) =
             (poller.adopt(listener), twins.into_iter().map(|it| poller.adopt(it)).collect());
-        Ok(Self { listener, twins, next_listener: 0, secret, poller, me, directory, options })
+        let other_rails = other_rails.into_iter().map(|it| poller.adopt(it)).collect();
+        let mut reserve = options.stream_socket(domain).ok().map(|socket| poller.adopt(socket));
+        reserve.iter_mut().for_each(|stream| stream.is_reserve = true);
+        Ok(Self {
+            listener,
+            twins,
+            other_rails,
+            next_listener: 0,
+            reserve,
+            secret,
+            poller,
+            me,
+            directory,
+            options,
+        })
     }
 }
 
@@ -64,9 +83,24 @@ impl Link for Tcp {
 
     /// The kernel picks another port each time, and so another path where there are several.
     fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Watched> {
-        let (source, address) = (self.directory.source(self.me, peer), self.directory.address(peer));
+        let (directory, address) = (&self.directory, self.directory.address(peer));
+        let (source, address) = match connect {
+            Connect::OnRail(rail) if directory.rails() > 1 => {
+                let [own, theirs] =
+                    [self.me, peer].map(|end| directory.interface(directory.node_of(end), rail));
+                (Some(own), theirs.at(address.port()))
+            }
+            _ => (directory.source(self.me, peer), address),
+        };
         let signer = (connect == Connect::Signed).then_some(&self.secret);
-        Ok(self.poller.adopt(endpoint::connect(source, address, lane, &self.options, signer)?))
+        let start = |socket: &Socket| endpoint::connect(socket, source, address, lane, &self.options, signer);
+        match self.options.stream_socket(Domain::for_address(address)) {
+            Ok(socket) => start(&socket).map(|()| self.poller.adopt(socket)),
+            Err(error) if matches!(connect, Connect::OnRail(_)) => {
+                self.reserve.take_if(|stream| stream.socket().and_then(start).is_ok()).ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
     }
 
     fn is_open(&mut self, stream: &mut Watched) -> io::Result<bool> {
@@ -84,14 +118,17 @@ impl Link for Tcp {
 
     fn listen(&mut self, is_wanted: bool) -> io::Result<()> {
         let events = if is_wanted { Events::READ } else { Events::NONE };
-        self.twins.iter_mut().chain([&mut self.listener]).try_for_each(|it| it.watch(Token::Listener, events))
+        let mut listeners = self.twins.iter_mut().chain(&mut self.other_rails).chain([&mut self.listener]);
+        listeners.try_for_each(|it| it.watch(Token::Listener, events))
     }
 
     /// The listeners take turns, so a flood at one holds up no other.
     fn accept(&mut self) -> io::Result<Watched> {
-        for _ in 0..=self.twins.len() {
-            let listener = self.twins.get(self.next_listener).unwrap_or(&self.listener);
-            self.next_listener = (self.next_listener + 1) % (self.twins.len() + 1);
+        let count = self.twins.len() + self.other_rails.len() + 1;
+        for _ in 0..count {
+            let listener = self.twins.iter().chain(&self.other_rails).nth(self.next_listener);
+            let listener = listener.unwrap_or(&self.listener);
+            self.next_listener = (self.next_listener + 1) % count;
             let listener = listener.socket()?;
             let accept = || net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
             match shoal_os::descriptor::above_standard(accept) {
@@ -157,18 +194,29 @@ impl Link for Tcp {
         let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
     }
 
+    fn mtu(&self) -> Option<usize> {
+        self.directory.mtu(self.me)
+    }
+
     /// Closing alone would tell the peer nothing while a forked child holds the socket. A reset is one packet where
     /// an orderly end is three, and leaves no port in TIME_WAIT.
-    fn close(&mut self, stream: Watched, ending: Ending) {
+    fn close(&mut self, mut stream: Watched, ending: Ending) {
         let _ = stream.socket().and_then(|socket| match ending {
             Ending::Abort => net::connect_unspec(socket).map_err(io::Error::from),
             Ending::Flush => socket.shutdown(Shutdown::Write),
         });
+        if stream.is_reserve && ending == Ending::Abort && stream.watch(Token::Listener, Events::NONE).is_ok()
+        {
+            let _ = stream.socket().and_then(Socket::take_error);
+            self.reserve = Some(stream);
+        }
     }
 
     #[inline]
     fn watch(&mut self, stream: &mut Watched, tag: u64, interest: Interest) -> io::Result<()> {
-        let any = if interest.write { EventFlags::IN | EventFlags::OUT } else { EventFlags::IN };
+        let mut any = EventFlags::empty();
+        any.set(EventFlags::IN, !interest.is_full);
+        any.set(EventFlags::OUT, interest.write);
         let control = if interest.is_urgent { any } else { EventFlags::RDHUP };
         stream.watch(Token::Stream(tag), Events { any, control })
     }

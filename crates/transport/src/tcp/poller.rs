@@ -75,6 +75,7 @@ impl Poller {
             poller: self.clone(),
             token: Token::Listener,
             events: Events::NONE,
+            is_reserve: false,
         }
     }
 
@@ -114,6 +115,8 @@ pub(crate) struct Watched {
     poller: Poller,
     token: Token,
     events: Events,
+    /// Whether the socket is kept for another connection when this one ends.
+    pub is_reserve: bool,
 }
 
 impl Watched {

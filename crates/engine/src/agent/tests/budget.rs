@@ -1,5 +1,5 @@
 //! In a job of 1,000 nodes, none sends or is sent more than 200 packets a second, averaged over 5 s. While
-//! calls are stalled, the probes and stall queries that keep an error on time come on top. Each such test
+//! calls are stalled, the stall queries that keep an error on time come on top. Each such test
 //! holds them to their measured peak.
 
 use super::cluster::{Cluster, State};
@@ -19,11 +19,7 @@ const PACKETS_PER_SECOND: usize = 200;
 const WINDOW_SECONDS: usize = 5;
 
 fn started() -> Cluster {
-    started_on(1)
-}
-
-fn started_on(rails: usize) -> Cluster {
-    let mut cluster = Cluster::on_rails(NODES, 0, rails);
+    let mut cluster = Cluster::new(NODES, 0);
     cluster.run(1.0);
     assert!(cluster.sites.iter().all(|site| site.view.has_heard_all_nodes));
     cluster
@@ -71,27 +67,7 @@ fn when_all_wait_for_a_message_from_one_node() {
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
-    assert_within_budget(&cluster, 840, PACKETS_PER_SECOND);
-}
-
-#[test]
-fn when_all_wait_for_a_message_from_one_node_on_four_rails() {
-    let mut cluster = started_on(4);
-    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
-    // Its own probes of the way back are at their full rate only from the eighth second.
-    cluster.run(12.0);
-    assert_within_budget(&cluster, 3500, PACKETS_PER_SECOND);
-}
-
-/// Every other node needs all its tries to call the link broken, and all need them at once.
-#[test]
-fn when_the_node_that_all_wait_for_answers_no_probe() {
-    let mut cluster = started();
-    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
-    cluster.cut_interfaces.push((VICTIM, 0));
-    cluster.run(10.0);
-    assert!(others().all(|node| cluster.sites[node].view.broken_links == [RangeSet::of(VICTIM)]));
-    assert_within_budget(&cluster, 3700, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, 200, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -101,7 +77,7 @@ fn when_the_node_that_all_wait_for_loses_power() {
     cluster.sites[VICTIM].state = State::Off;
     cluster.run(8.0);
     assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
-    assert_within_budget(&cluster, 650, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, 200, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -111,22 +87,18 @@ fn when_one_node_is_late_for_a_collective() {
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
         let nearby: RangeSet = ring_neighbours(rank, NODES).into_iter().collect();
         let waits = Waits {
-            sounds_many: false,
             stall_queries: vec![StallQuery {
                 comm: COMM,
                 topic,
                 askers: RangeSet::of(rank),
                 about: nearby.clone(),
             }],
-            collective_nodes: (0..NODES).into(),
-            partner_nodes: nearby,
-            awaited_nodes: RangeSet::of(VICTIM),
         };
         cluster.report(rank, &Report { waits, ..Report::default() });
     }
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
-    assert_within_budget(&cluster, 770, 770);
+    assert_within_budget(&cluster, PACKETS_PER_SECOND, PACKETS_PER_SECOND);
 }
 
 /// Calls are stalled in 16 scattered communicators, and in each the victim has 18 neighbours. It has none of the
@@ -137,8 +109,7 @@ fn when_one_node_lacks_many_scattered_communicators() {
     let mut askers: Vec<_> = others().collect();
     rng.shuffle(&mut askers);
     askers.truncate(16 * 18);
-    let report_of =
-        |stall_queries| Report { waits: Waits { stall_queries, ..Waits::default() }, ..Report::default() };
+    let report_of = |stall_queries| Report { waits: Waits { stall_queries }, ..Report::default() };
     for (index, &rank) in askers.iter().enumerate() {
         let comm = CommKey { id: CommId(100 + index as u64 / 18), first: 0 };
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
@@ -182,37 +153,4 @@ fn an_answer_takes_one_turn_and_an_inquiry_none_but_at_its_relay() {
     });
     assert_eq!(parts[..4], [false, true, false, true]);
     assert_eq!(stall_queries[..3], [(false, false), (true, true), (false, false)]);
-}
-
-/// The victim takes in only `ROOM` packets a second, and loses the rest at random, heartbeats too. Its TCP is out for
-/// `outage` ticks. Returns how many nodes have called its link broken at some time. None may ever call it silent.
-fn storm(outage: usize, ticks: usize) -> usize {
-    const ROOM: f64 = 1500.0;
-    let mut cluster = started();
-    others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
-    cluster.run(2.5);
-    cluster.crowded = Some((VICTIM, 0.0, fastrand::Rng::with_seed(1)));
-    let (mut accusers, offered) =
-        (RangeSet::EMPTY, |it: &Cluster| it.sites[VICTIM].received.iter().sum::<usize>());
-    for tick in 0..ticks {
-        cluster.cut_interfaces = if tick < outage { vec![(VICTIM, 0)] } else { Vec::new() };
-        let before = offered(&cluster);
-        cluster.run(0.1);
-        cluster.crowded.as_mut().unwrap().1 = 1.0 - ROOM / 10.0 / (offered(&cluster) - before) as f64;
-        assert!(cluster.sites.iter().all(|site| site.view.silent.is_empty()), "at {:?}", cluster.now);
-        accusers.add(&others().filter(|&node| !cluster.sites[node].view.broken_links.is_empty()).collect());
-    }
-    accusers.len()
-}
-
-#[test]
-#[ignore = "large"]
-fn the_repeats_after_five_seconds_without_tcp_raise_no_alarm() {
-    assert_eq!(storm(50, 100), 0);
-}
-
-#[test]
-#[ignore = "large"]
-fn nor_do_those_of_a_lasting_outage_silence_the_node() {
-    assert_eq!(storm(160, 160), NODES - 1);
 }

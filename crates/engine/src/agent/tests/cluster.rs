@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_plan::Node;
 
 use crate::agent::control::{Report, View, decode, encode};
-use crate::agent::{Actions, Agent, AgentConfig, Probe, Vitals};
+use crate::agent::{Actions, Agent, AgentConfig, Vitals};
 
 /// How long every packet takes.
 const STEP: Duration = Duration::from_millis(5);
@@ -13,7 +13,7 @@ const STEP: Duration = Duration::from_millis(5);
 #[derive(Clone, Copy, PartialEq)]
 pub enum State {
     Running,
-    /// The node's kernel keeps packets for it, and answers probes.
+    /// The node's kernel keeps packets for it.
     Frozen,
     /// The node's process has not beaten since this time, and its launcher runs the agent.
     StoppedAt(Duration),
@@ -28,14 +28,13 @@ pub struct Site {
     /// The last beat of its second process, if it [has one](Cluster::with_companion) and that has stopped.
     pub companion_stopped_at: Option<Duration>,
     pub view: View,
-    /// In each second, probes and their answers included.
+    /// In each second.
     pub sent: Vec<usize>,
     pub received: Vec<usize>,
     config: AgentConfig,
     agent: Agent,
     report: Vec<u8>,
     inbox: Vec<(Node, Vec<u8>)>,
-    answered_probes: Vec<Probe>,
     next_tick: Duration,
 }
 
@@ -44,20 +43,12 @@ pub struct Cluster {
     /// Whether each run is made by an agent that has just been resumed.
     pub hands_over: bool,
     pub now: Duration,
-    /// Interfaces that pass nothing, each as its node and its rail. The agents' own is never one of them.
-    pub cut_interfaces: Vec<(Node, usize)>,
-    /// A node that loses this share of all that it is sent, probes and their answers included, and what decides which.
-    pub crowded: Option<(Node, f64, fastrand::Rng)>,
 }
 
 impl Cluster {
     pub fn new(nodes: usize, spares: usize) -> Self {
-        Self::on_rails(nodes, spares, 1)
-    }
-
-    pub fn on_rails(nodes: usize, spares: usize, rails: usize) -> Self {
         let site = |node| {
-            let config = AgentConfig { rails, spares, ..AgentConfig::new(node, (0..nodes as u32).collect()) };
+            let config = AgentConfig { spares, ..AgentConfig::new(node, (0..nodes as u32).collect()) };
             Site {
                 state: State::Running,
                 companion_stopped_at: None,
@@ -68,17 +59,10 @@ impl Cluster {
                 config,
                 report: Vec::new(),
                 inbox: Vec::new(),
-                answered_probes: Vec::new(),
                 next_tick: Duration::ZERO,
             }
         };
-        Self {
-            sites: (0..nodes).map(site).collect(),
-            hands_over: false,
-            now: Duration::ZERO,
-            cut_interfaces: Vec::new(),
-            crowded: None,
-        }
+        Self { sites: (0..nodes).map(site).collect(), hands_over: false, now: Duration::ZERO }
     }
 
     /// The last node has a second process, whose sorted index is `nodes`.
@@ -120,12 +104,6 @@ impl Cluster {
                         self.sites[to].inbox.push((from, bytes));
                     }
                 }
-                for probe @ Probe { node: to, rail } in actions.probes {
-                    let is_cut = [from, to].iter().any(|&node| self.cut_interfaces.contains(&(node, rail)));
-                    if self.carry(from, to) && !is_cut && self.carry(to, from) {
-                        self.sites[from].answered_probes.push(probe);
-                    }
-                }
             }
         }
     }
@@ -144,9 +122,7 @@ impl Cluster {
         };
         count(&mut self.sites[from].sent);
         count(&mut self.sites[to].received);
-        let is_lost =
-            self.crowded.as_mut().is_some_and(|(node, share, rng)| *node == to && rng.f64() < *share);
-        self.sites[to].state != State::Off && !is_lost
+        self.sites[to].state != State::Off
     }
 }
 
@@ -158,7 +134,7 @@ impl Site {
             State::Ending => Vitals::Ended,
             State::Frozen | State::Off => return None,
         };
-        if now < self.next_tick && self.inbox.is_empty() && self.answered_probes.is_empty() {
+        if now < self.next_tick && self.inbox.is_empty() {
             return None;
         }
         if hands_over {
@@ -167,9 +143,6 @@ impl Site {
         }
         for (from, bytes) in self.inbox.drain(..) {
             self.agent.receive(from, &bytes);
-        }
-        for probe in self.answered_probes.drain(..) {
-            self.agent.probe_answered(probe);
         }
         let locals = self.agent.job.own().len();
         let vitals = [vitals, self.companion_stopped_at.map_or(vitals, Vitals::BeatAt)];

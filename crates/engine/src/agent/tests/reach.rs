@@ -1,6 +1,4 @@
-//! However many nodes a node waits for, and on however many interfaces, it probes and asks them all in time.
-
-use shoal_plan::Node;
+//! However many nodes a node waits for, it asks them all in time.
 
 use super::cluster::Cluster;
 use super::{COMM, waiting_for};
@@ -8,47 +6,15 @@ use crate::agent::control::{Age, OpenCall, Report, StallQuery, Topic, Waits};
 use crate::range_set::RangeSet;
 use crate::wire::signature::Signature;
 
-/// The promised ten, less what a rank takes to report a stall and to act on the view.
-const SECONDS: f64 = 9.4;
-
-fn started(nodes: usize, rails: usize) -> Cluster {
-    let mut cluster = Cluster::on_rails(nodes, 0, rails);
+fn started(nodes: usize) -> Cluster {
+    let mut cluster = Cluster::new(nodes, 0);
     cluster.run(1.0);
     cluster
 }
 
-/// Node 0 waits, and the interfaces are cut just after its first probes.
-fn broken_links(mut cluster: Cluster, waits: Waits, cut: &[(Node, usize)]) -> Vec<RangeSet> {
-    cluster.report(0, &Report { waits, ..Report::default() });
-    cluster.run(0.2);
-    cluster.cut_interfaces.extend(cut);
-    cluster.run(SECONDS);
-    cluster.sites[0].view.broken_links.clone()
-}
-
-#[test]
-fn every_cut_link_of_a_collective_on_four_rails_is_found_in_time() {
-    let waits = Waits { collective_nodes: (0..512).into(), ..Waits::default() };
-    let broken = broken_links(started(512, 4), waits, &[(1, 1), (256, 3)]);
-    assert_eq!(broken, [RangeSet::EMPTY, RangeSet::of(1), RangeSet::EMPTY, RangeSet::of(256)]);
-}
-
-#[test]
-fn cut_links_to_the_peers_of_receives_from_all_nodes_are_found_in_time() {
-    let waits = Waits { awaited_nodes: (1..1000).into(), ..Waits::default() };
-    let broken = broken_links(started(1000, 1), waits, &[(1, 0), (999, 0)]);
-    assert_eq!(broken, [[1, 999].into_iter().collect()]);
-}
-
-#[test]
-fn so_are_all_those_of_a_node_whose_own_interface_is_cut() {
-    let waits = Waits { awaited_nodes: (1..300).into(), ..Waits::default() };
-    assert_eq!(broken_links(started(300, 1), waits, &[(0, 0)]), [(1..300).into()]);
-}
-
 #[test]
 fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
-    let mut cluster = started(257, 1);
+    let mut cluster = started(257);
     let mut report = waiting_for(0, 1);
     report.waits.stall_queries[0].about = (1..257).into();
     cluster.report(0, &report);
@@ -60,17 +26,17 @@ fn all_peers_of_receives_from_256_nodes_are_asked_in_time() {
 #[test]
 fn inquiries_that_fill_several_packets_all_arrive_in_time() {
     const COUNT: usize = 128;
-    let mut cluster = started(200, 1);
+    let mut cluster = started(200);
     let stall_query = |number: usize| {
         let mut comm = COMM;
         comm.id = comm.id.successor(number as u64);
         let (askers, about) = (RangeSet::of(199), RangeSet::of(1));
         StallQuery { comm, topic: Topic::Messages { is_long: false }, askers, about }
     };
-    let waits = Waits { stall_queries: (0..COUNT).map(stall_query).collect(), ..Waits::default() };
+    let waits = Waits { stall_queries: (0..COUNT).map(stall_query).collect() };
     cluster.report(199, &Report { waits, ..Report::default() });
     cluster.run(1.0);
-    // The awaited rank sounds the asker for as long as it is asked, so there must be no gap either.
+    // The awaited rank checks its node for as long as it is asked, so there must be no gap either.
     for _ in 0..18 {
         assert_eq!(cluster.sites[1].view.stall_queries.len(), COUNT, "at {:?}", cluster.now);
         cluster.run(0.5);
@@ -80,12 +46,12 @@ fn inquiries_that_fill_several_packets_all_arrive_in_time() {
 /// A process that never got the communicator answers the askers alone, and the first of them may be cut off by then.
 #[test]
 fn a_process_is_shown_every_node_that_asks_about_a_collective() {
-    let mut cluster = started(3, 1);
+    let mut cluster = started(3);
     for rank in 0..2 {
         let topic = Topic::Collective(OpenCall { signature: Signature([1, 0]), rank, age: Age::Stalled });
         let stall_query =
             StallQuery { comm: COMM, topic, askers: RangeSet::of(rank), about: RangeSet::of(2) };
-        let waits = Waits { stall_queries: vec![stall_query], ..Waits::default() };
+        let waits = Waits { stall_queries: vec![stall_query] };
         cluster.report(rank, &Report { waits, ..Report::default() });
         cluster.run(2.0);
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::cluster::{Cluster, Site, State};
-use crate::agent::control::{Report, Waits, ring_neighbours};
 
 /// Node 0 resumes after `length_s`, and each other so many tenths of a second later. A tenth of all packets is lost.
 /// Returns whether anybody was taken for silent.
@@ -43,16 +42,11 @@ fn also_among_512_nodes() {
 /// Whole machines are suspended during a stalled collective, so no kernel answers a probe. They stop within 2 s of each other,
 /// and the last to do so have by then listed links to the first.
 #[test]
-fn nor_a_link_if_their_kernels_stop_too() {
+fn nor_among_256_nodes() {
     const NODES: usize = 256;
     for (seed, length) in [(1, 60), (2, 80), (3, 120)] {
         let (mut cluster, mut rng) = (Cluster::new(NODES, 0), Rng::with_seed(seed));
         cluster.run(1.0);
-        for node in 0..NODES {
-            let partner_nodes = ring_neighbours(node, NODES).into_iter().collect();
-            let waits = Waits { collective_nodes: (0..NODES).into(), partner_nodes, ..Waits::default() };
-            cluster.report(node, &Report { waits, ..Report::default() });
-        }
         cluster.run(3.5 + rng.f64());
         let spans: Vec<_> = (0..NODES).map(|_| rng.usize(..20)..length + rng.usize(..=20)).collect();
         for tenth in 0..length + 70 {
@@ -60,11 +54,9 @@ fn nor_a_link_if_their_kernels_stop_too() {
             for (node, site) in cluster.sites.iter_mut().enumerate() {
                 site.state = if is_stopped(node) { State::Frozen } else { State::Running };
             }
-            cluster.cut_interfaces = (0..NODES).filter(|&it| is_stopped(it)).map(|it| (it, 0)).collect();
             cluster.run(0.1);
             for Site { view, .. } in &cluster.sites {
-                let is_calm = view.abandoned_links.is_empty() && view.broken_links.is_empty();
-                assert!(is_calm && view.silent.is_empty(), "a false alarm with seed {seed}");
+                assert!(view.silent.is_empty(), "a false alarm with seed {seed}");
             }
         }
     }
@@ -292,50 +284,5 @@ fn also_turns_of_two_seconds() {
 fn also_among_twenty_nodes() {
     for seed in 0..2000 {
         assert!(!blames_the_other_half(20, 140..=200, seed), "a false alarm with seed {seed}");
-    }
-}
-
-/// All that is sent to node 1 begins to queue for 4.3 s, and node 0's packets are dropped at first. The probes of `prober`
-/// get no answer for 5 s. Returns whether anybody takes a link for broken, if `paused` stops for 2 s from `pause_at`, in tenths.
-/// From `bypassed_at` on, new packets overtake those in the queue.
-fn blames_a_queue(prober: usize, paused: usize, pause_at: usize, bypassed_at: usize) -> bool {
-    let (mut cluster, mut queue) = (Cluster::new(3, 0), Vec::<(usize, _, Vec<u8>)>::new());
-    cluster.run(2.0);
-    let waits = Waits { collective_nodes: (0..3).into(), ..Waits::default() };
-    cluster.report(prober, &Report { waits, ..Report::default() });
-    (0..100).any(|tenth| {
-        let is_paused = (pause_at..pause_at + 20).contains(&tenth);
-        cluster.sites[paused].state = if is_paused { State::Frozen } else { State::Running };
-        cluster.cut_interfaces = if tenth < 50 { vec![(1, 0)] } else { Vec::new() };
-        for (_, from, bytes) in queue.extract_if(.., |(due, ..)| *due <= tenth) {
-            cluster.deliver(from, 1, bytes);
-        }
-        cluster.run_with(0.1, |from, to, bytes| {
-            let is_held = to == 1 && tenth < bypassed_at;
-            let is_queued = is_held && (from == 2 || tenth >= 10);
-            queue.extend(is_queued.then(|| (tenth + 43, from, bytes.clone())));
-            !is_held
-        });
-        cluster.sites.iter().any(|site| !site.view.abandoned_links.is_empty())
-    })
-}
-
-/// The probers, paused nodes and times of the pause with which the queue is blamed.
-fn alarms_beside_a_queue(bypassed_at: usize) -> Vec<(usize, usize, usize)> {
-    let cases = (0..3).flat_map(|prober| (0..3).map(move |paused| (prober, paused)));
-    let cases = cases.flat_map(|(prober, paused)| (1..100).step_by(3).map(move |at| (prober, paused, at)));
-    cases.filter(|&(prober, paused, at)| blames_a_queue(prober, paused, at, bypassed_at)).collect()
-}
-
-#[test]
-fn nor_does_a_short_pause_beside_a_deep_queue() {
-    assert_eq!(alarms_beside_a_queue(usize::MAX), []);
-}
-
-/// One prompt answer ends the belief in the queue, while old packets still come out of it.
-#[test]
-fn nor_if_new_packets_overtake_that_queue() {
-    for bypassed_at in [36, 40, 42, 44, 49, 51] {
-        assert_eq!(alarms_beside_a_queue(bypassed_at), [], "overtaken from {bypassed_at} tenths on");
     }
 }

@@ -181,17 +181,11 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    /// Shares out the [doubts](Self::doubts): the agents carry a few, and the channels the rest. The agents get those
-    /// whose channel is stuck first, and then the latest.
+    /// Shares out the [doubts](Self::doubts): the agents carry the latest few, and the channels the rest.
     pub(crate) fn share_out_doubts(&self, reported: &mut Vec<StallQuery>, overflow: &mut Vec<StallQuery>) {
         let mut doubts: Vec<_> = self.doubts().collect();
         if doubts.len() > REPORTED_DOUBTS {
-            let stuck =
-                self.worker.fabric.stuck_peers().into_iter().map(|(peer, _)| self.worker.sorted_index(peer));
-            let stuck: RangeSet = stuck.collect();
-            doubts.sort_by_cached_key(|(number, it)| {
-                (it.about.intersection(&stuck).is_empty(), Reverse(*number))
-            });
+            doubts.sort_by_key(|&(number, _)| Reverse(number));
         }
         let mut stall_queries = doubts.into_iter().map(|(_, stall_query)| stall_query);
         reported.extend(stall_queries.by_ref().take(REPORTED_DOUBTS));

@@ -29,7 +29,7 @@ use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::{
     CREATE_FROM_GROUP_RADIX, FROM_GROUP_MESSAGE_BYTES, FROM_GROUP_QUERY_PERIOD, LEADER_QUERY_PERIOD,
-    LINK_TIMEOUT, ROLL_CALL_AFTER, SILENCE, STALL,
+    ROLL_CALL_AFTER, SILENCE, STALL,
 };
 use crate::task::deadline::StallDeadline;
 use crate::task::{Ending, Work, control_message};
@@ -281,9 +281,7 @@ impl<M: Clone> CreateFromGroup<M> {
     /// error, and no later news need come by way of the tree, where a member that computes would hold it up.
     fn obstacle<F: Fabric<Region = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
         let comm = &engine.comms[&parent];
-        let Some(comm_error) = comm.error_state.comm_error else {
-            return self.abandoned_link(engine, parent);
-        };
+        let comm_error = comm.error_state.comm_error?;
         let in_parent = &comm.peer_table.group;
         let is_member = |&rank: &Rank| self.group.rank_of(in_parent.process(rank)).is_some();
         let Failure { cause, culprit, .. } = comm_error.failure;
@@ -316,17 +314,7 @@ impl<M: Clone> CreateFromGroup<M> {
                 && !self.old_failures.contains(failure)
         };
         let new_break = || engine.announced(parent).find(is_new_break);
-        loss.or(first).or_else(silence).or_else(new_break).or_else(|| self.abandoned_link(engine, parent))
-    }
-
-    /// The ends of a broken link announce it. If they fall silent first, the call must not wait for that to count too.
-    fn abandoned_link<F: Fabric<Region = M>>(&self, engine: &Engine<F>, parent: CommId) -> Option<Failure> {
-        let worker = &engine.worker;
-        let first_on = |node| engine.group(parent).rank_of(self.first_on(worker, node)?);
-        let mut links =
-            worker.view.abandoned_links.iter().filter(|_| self.deadline.waited(worker) >= LINK_TIMEOUT);
-        let (witness, culprit) = links.find_map(|&[a, b]| first_on(a).zip(first_on(b)))?;
-        Some(Failure { cause: Cause::LinkDown, culprit, witness })
+        loss.or(first).or_else(silence).or_else(new_break)
     }
 
     fn first_on<F: Fabric>(&self, worker: &Worker<F>, node: Node) -> Option<Process> {

@@ -376,24 +376,22 @@ fn blocked_ports_are_reported_in_time_behind_a_queue() {
     assert!(blocked().all(|caller| job.reports.iter().any(|report| report.by == caller)), "a report is late");
 }
 
-/// The agent lists these, so that others can count on if this node is cut off before it has reported them.
+/// By this the engine knows that a send which has completed may be lost.
 #[test]
-fn a_channel_says_how_long_it_has_been_stuck_until_it_moves_again() {
+fn a_channel_says_that_it_is_stuck_until_it_moves_again() {
     for seed in seeds(12) {
         let mut job = Job::connected_pair(seed);
         job.world().weather = Weather { passes_bytes: Some(1400), ..Weather::FINE };
         job.send(0, 1, 8000);
         job.run_for(ms(800));
-        assert_eq!(job.members[0].channels.stuck_peers(), [], "seed {seed}");
+        assert!(!job.members[0].channels.is_stuck(1), "seed {seed}");
         for elapsed in (1800..7000).step_by(1000).map(ms) {
             job.run_for(ms(1000));
-            let stuck = job.members[0].channels.stuck_peers();
-            let is_right = matches!(stuck[..], [(1, time)] if time <= elapsed && elapsed - time <= ms(500));
-            assert!(is_right, "seed {seed}: {stuck:?} after {elapsed:?}");
+            assert!(job.members[0].channels.is_stuck(1), "seed {seed}: after {elapsed:?}");
         }
         job.world().weather = Weather::FINE;
         job.deliver_within(ms(4000));
         job.run_for(ms(2000));
-        assert_eq!(job.members[0].channels.stuck_peers(), [], "seed {seed}");
+        assert!(!job.members[0].channels.is_stuck(1), "seed {seed}");
     }
 }

@@ -2,9 +2,11 @@
 
 mod alarms;
 mod crowded_cores;
+mod detours;
 mod floods;
 mod full_links;
 mod in_place;
+mod reach;
 mod repairs;
 mod second_looks;
 mod shortages;

@@ -77,54 +77,20 @@ fn a_receiver_with_a_small_window_may_be_stopped_for_minutes() {
     job.deliver_within(ms(100));
 }
 
-/// A process that has no connection has no file to take from one.
+/// The engine ignores a report that names only stall queries. The data may come in a long pause between connects, and the
+/// hello after that must not pass for progress.
 #[test]
-fn a_sounding_that_finds_no_file_is_no_broken_link() {
-    for seed in seeds(32) {
-        let (needy, has_data) = (seed as usize % 2, seed % 4 < 2);
-        let mut job = Job::new(2, Weather::FINE, seed);
-        job.world().hosts[needy].files = Some(0);
-        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
-        job.run_for(ms(20_000 + 130 * (seed % 32)));
-        if has_data {
-            job.send(0, 1, 8);
-            job.run_for(ms(3000));
-        }
-        job.world().hosts[needy].files = None;
-        job.deliver_within(ms(4000));
-    }
-}
-
-#[test]
-fn data_behind_such_a_sounding_is_reported_in_time() {
-    for needy in 0..2 {
-        let mut job = Job::new(2, Weather::FINE, 0);
-        job.world().hosts[needy].files = Some(0);
-        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
-        job.run_for(ms(20_000));
+fn data_behind_a_stall_query_that_finds_no_file_is_reported_in_time() {
+    for seed in seeds(64) {
+        let mut job = Job::new(2, Weather::FINE, seed / 2);
+        job.world().hosts[seed as usize % 2].files = Some(0);
+        job.send_in(CommId::STALL_QUERIES.to_bits(), 0, SMALL, 1500);
+        job.run_for(ms(20_000 + 130 * (seed / 2 % 32)));
         job.send(0, 1, 8);
-        assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
+        let names_the_data = |job: &mut Job| job.reports.iter().any(|report| report.comms == 2);
+        assert!(!job.run_until(ms(7000), names_the_data), "seed {seed}");
+        assert!(job.run_until(ms(1000), names_the_data), "seed {seed}");
     }
-}
-
-/// The data may come in a long pause between connects, and the hello after that must not pass for progress.
-#[test]
-fn so_it_is_whenever_it_comes() {
-    for seed in seeds(32) {
-        let mut job = Job::new(2, Weather::FINE, seed);
-        job.world().hosts[1].files = Some(0);
-        job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
-        job.run_for(ms(20_000 + 130 * (seed % 32)));
-        job.send(0, 1, 8);
-        assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()), "seed {seed}");
-    }
-}
-
-#[test]
-fn so_is_a_sounding_that_is_stuck_once_the_two_have_met() {
-    let mut job = Job::new(2, Weather { passes_bytes: Some(1400), ..Weather::FINE }, 0);
-    job.send_in(CommId::SOUNDINGS.to_bits(), 0, SMALL, 1500);
-    assert!(job.run_until(ms(8000), |job| !job.reports.is_empty()));
 }
 
 /// Stuck channels keep rewriting their frames, so they are never idle.

@@ -122,6 +122,8 @@ pub struct World {
     pub now: Duration,
     pub weather: Weather,
     pub hosts: Vec<Host>,
+    /// For a sender and a receiver, what takes the place of the weather's `passes_bytes`.
+    pub bad_links: BTreeMap<[Process; 2], Option<usize>>,
     pub connects: usize,
     pub packets: usize,
     pub written_bytes: usize,
@@ -136,7 +138,19 @@ impl World {
         let (connects, packets, written_bytes, ends, agenda, serial) = Default::default();
         let hosts = (0..hosts).map(|_| Host::default()).collect();
         let now = Duration::from_secs(1000) + Duration::from_millis(seed * 37 % 600);
-        Self { now, weather, hosts, connects, packets, written_bytes, ends, agenda, serial, dice: seed }
+        Self {
+            now,
+            weather,
+            hosts,
+            bad_links: BTreeMap::new(),
+            connects,
+            packets,
+            written_bytes,
+            ends,
+            agenda,
+            serial,
+            dice: seed,
+        }
     }
 
     /// A number below `bound`.
@@ -170,6 +184,11 @@ impl World {
     /// How long a packet for a host would now wait at its port.
     pub fn queue_depth(&self, host: Process) -> Duration {
         self.hosts[host].port_free_at.saturating_sub(self.now)
+    }
+
+    /// How many of the bytes that a host has sent on its open streams have arrived.
+    pub fn delivered_bytes(&self, host: Process) -> usize {
+        self.hosts[host].streams.iter().map(|&end| self.ends[end].acknowledged_bytes).sum()
     }
 
     /// How many open streams have a limit on their rate.
@@ -213,7 +232,9 @@ impl World {
                 data[bytes - 1 - self.draw(bytes.min(8))] ^= 4;
             }
         }
-        let passes = weather.passes_bytes.is_some_and(|most| bytes <= most) && !self.ends[from].is_dead;
+        let link = self.bad_links.get(&[from, from ^ 1].map(|end| self.ends[end].host));
+        let passes = link.unwrap_or(&weather.passes_bytes).is_some_and(|most| bytes <= most)
+            && !self.ends[from].is_dead;
         let is_full = bytes == weather.packet_bytes;
         let sender = &self.hosts[self.ends[from].host];
         let passes = passes && !sender.is_mute && !(is_full && sender.loses_full_packets);
@@ -432,6 +453,10 @@ impl Link for Access {
         self.0.borrow_mut().ends[*stream].rate_limit = rate;
     }
 
+    fn mtu(&self) -> Option<usize> {
+        Some(self.0.borrow().weather.packet_bytes)
+    }
+
     fn close(&mut self, stream: usize, ending: Ending) {
         let world = &mut *self.0.borrow_mut();
         world.hosts[self.1].streams.retain(|&open| open != stream);
@@ -460,10 +485,10 @@ impl World {
         ready.extend((host.is_listening && !host.accept_queue.is_empty()).then_some(Token::Listener));
         ready.extend(host.alarm.filter(|&time| time <= self.now).map(|_| Token::Clock));
         for end in host.streams.iter().map(|&index| &self.ends[index]) {
-            let Some((tag, Interest { write, is_urgent })) = end.watch else { continue };
-            let can_move =
-                !end.unread.is_empty() || write && end.is_open && end.unacknowledged.len() < BUFFER_BYTES;
-            if end.error.is_some() || can_move && (is_urgent || !is_for_service) {
+            let Some((tag, Interest { write, is_urgent, is_full })) = end.watch else { continue };
+            let can_move = !end.unread.is_empty() && !is_full
+                || write && end.is_open && end.unacknowledged.len() < BUFFER_BYTES;
+            if end.error.is_some() && (write || !is_full) || can_move && (is_urgent || !is_for_service) {
                 ready.push(Token::Stream(tag));
             }
         }

@@ -112,7 +112,7 @@ fn half_of_the_files_are_left_to_the_program() {
 }
 
 #[test]
-fn the_sockets_in_reserve_come_out_of_the_other_half() {
+fn the_listeners_of_other_rails_come_out_of_the_networks_half() {
     for (limit, rails) in [64, 100, 256, 1024, 8192].into_iter().flat_map(|limit| [(limit, 1), (limit, 4)]) {
         let ip = std::net::IpAddr::from(Ipv4Addr::LOCALHOST);
         let node = Node { interfaces: vec![ip.into(); rails], ..Node::new(String::new(), ip, 0) };
@@ -120,7 +120,7 @@ fn the_sockets_in_reserve_come_out_of_the_other_half() {
         let directory = Directory::new(vec![node; 2], listings);
         let Caps { connections, pending_accepts, standbys: spares } =
             TcpNetwork::caps(Some(limit), 1, &directory);
-        let sockets = connections + pending_accepts + spares + Reserve::size(&directory, Some(limit));
+        let sockets = connections + pending_accepts + spares + rails - 1;
         assert!(sockets + 6 < limit as usize / 2, "{sockets} sockets on {rails} rails, of {limit} files");
     }
 }

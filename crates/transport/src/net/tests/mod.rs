@@ -20,7 +20,6 @@ use shoal_plan::Lane;
 use super::*;
 use crate::channel::Route;
 use crate::channel::limits::Caps;
-use crate::control::Reserve;
 use crate::directory::{Directory, Listing, Node, Secret};
 use crate::emulation::{Conditions, EmulatedNetwork};
 

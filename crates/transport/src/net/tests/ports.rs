@@ -8,7 +8,6 @@ use socket2::{Domain, Socket, Type};
 
 use super::*;
 use crate::channel::limits::LINK_TIMEOUT;
-use crate::control::{AgentSocket, ControlFiles};
 
 /// A port that no other test uses.
 fn own_ip() -> IpAddr {
@@ -35,28 +34,12 @@ fn a_port_on_which_another_user_has_a_socket_is_not_used() {
     let stranger = strangers_socket((own_ip(), 0).into()).unwrap();
     let address = stranger.local_addr().unwrap().as_socket().unwrap();
     assert_eq!(bind_at(address).unwrap_err().kind(), io::ErrorKind::AddrInUse);
-    let ports = Some(address.port()..=address.port());
-    assert!(AgentSocket::bind(&[address.ip().into()], ports, 0, &Secret::random().unwrap()).is_err());
 }
 
 #[test]
 fn nor_can_another_user_join_it_later() {
     let members = job(1);
     assert!(strangers_socket(members[0].directory.address(0)).is_err());
-}
-
-#[test]
-fn the_probed_port_is_kept_by_whoever_has_the_nodes_files() {
-    let ip = own_ip();
-    for interfaces in [vec![ip.into()], vec![own_ip().into(), ip.into()]] {
-        let socket = AgentSocket::bind(&interfaces, None, 0, &Secret::random().unwrap()).unwrap();
-        let address = SocketAddr::new(ip, socket.port());
-        let hosts = ControlFiles::create(2, socket).unwrap();
-        let _guests = ControlFiles::open(hosts.descriptors().map(|file| file.try_clone_to_owned().unwrap()));
-        drop(hosts);
-        assert!(strangers_socket(address).is_err());
-        assert_eq!(TcpStream::connect(address).unwrap_err().kind(), io::ErrorKind::ConnectionRefused);
-    }
 }
 
 #[test]

@@ -4,11 +4,13 @@ use std::net::TcpStream;
 use zerocopy::IntoBytes;
 
 use super::*;
+use crate::channel::Path;
 use crate::channel::handshake::{Claim, Hello};
 use crate::channel::record::Prefix;
 use crate::link::Ends;
 
-const CLAIM: Claim = Claim { from: 0, to: 1, lane: Lane::Small, generation: 1, wants_room: false };
+const CLAIM: Claim =
+    Claim { from: 0, to: 1, lane: Lane::Small, generation: 1, wants_room: false, trial: None };
 
 /// Connects to the second member and says something.
 fn visit(members: &[Member], bytes: &[u8]) -> TcpStream {
@@ -73,6 +75,35 @@ fn a_replayed_hello_is_told_nothing_and_changes_nothing() {
     let replay = replay_to(&members);
     assert_eq!(dismissal(&mut members, replay), 0);
     assert_eq!((members[1].frames(), &members[1].seen[..]), (2, &[][..]));
+}
+
+#[test]
+fn a_relay_serves_only_members_and_only_towards_members() {
+    let mut members = job(4);
+    members[1].network.forget(3);
+    let (ours, theirs) = (members[0].secret.clone(), Secret::random().unwrap());
+    let request =
+        Claim { to: 2, generation: 0, trial: Some(Path::Relay { node: 1, rails: [0; 2] }), ..CLAIM };
+    let strays = [(0, 4), (0, 3), (4, 2), (3, 2)].map(|(from, to)| (&ours, Claim { from, to, ..request }));
+    for (secret, claim) in strays.into_iter().chain([(&theirs, request)]) {
+        let (mut stream, hello) = connect(&members, secret, claim);
+        stream.write_all(hello.as_bytes()).unwrap();
+        assert_eq!(dismissal(&mut members, stream), 0);
+    }
+    let (mut own, hello) = connect(&members, &ours, request);
+    let replay = visit(&members, hello.as_bytes());
+    assert_eq!(dismissal(&mut members, replay), 0);
+    assert_eq!([2, 3].map(|member| members[member].network.channels.accepts().0), [0, 0]);
+
+    own.write_all(hello.as_bytes()).unwrap();
+    run_until(&mut members, |members| members[2].network.channels.accepts().0 == 1);
+}
+
+#[test]
+fn a_hello_from_inside_a_tunnel_is_of_no_use_outside() {
+    let mut members = job(2);
+    let stream = visit(&members, Hello::new(&members[0].secret, CLAIM, Ends::AFTER_TRIAL).as_bytes());
+    assert_eq!(dismissal(&mut members, stream), 0);
 }
 
 #[test]

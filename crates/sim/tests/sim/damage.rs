@@ -1,4 +1,7 @@
-//! A link that passes probes and damages data is found in time, although the rank that would send is still computing.
+//! Lasting damage, while the rank that would send is still computing.
+//!
+//! A node all of whose data is damaged is cut off in time. A damaging link is gone round once data waits for it. Damage to
+//! only one of a node's processes has no way round, and is an error once data waits for it.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -8,11 +11,13 @@ use shoal_plan::{Call, Collective, Layout, Rank};
 use shoal_sim::fabric::{Damage, Hardware, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 
+use crate::detours::exact;
+
 const PROMISED: Duration = Duration::from_secs(10);
 const ENTRY_AT: Duration = Duration::from_secs(1);
 const LATENESS: Duration = Duration::from_secs(40);
 
-/// Before the others enter, and at several points between two soundings.
+/// Before the others enter, and at several points between two checks.
 const FAULTS_AT_MS: [u64; 4] = [500, 4000, 4400, 4800];
 
 /// The last rank is late for `wait`, and at `fault_at` all that `victim` sends begins to be damaged. Returns when each
@@ -22,15 +27,7 @@ fn failures(
     fault: Option<(Rank, Duration)>,
     wait: impl AsyncFn(&Caller) -> bool,
 ) -> Vec<Option<Duration>> {
-    failures_by(layout, fault.map(|(victim, at)| (victim, Damage::EveryFrame, at)), wait)
-}
-
-fn failures_by(
-    layout: &Layout,
-    fault: Option<(Rank, Damage, Duration)>,
-    wait: impl AsyncFn(&Caller) -> bool,
-) -> Vec<Option<Duration>> {
-    failures_on(Hardware::default(), layout, fault, wait)
+    failures_on(Hardware::default(), layout, fault.map(|(victim, at)| (victim, Damage::EveryFrame, at)), wait)
 }
 
 fn failures_on(
@@ -65,6 +62,55 @@ fn all_fail_in_time(layout: &Layout, victim: Rank, wait: impl AsyncFn(&Caller) -
         let is_in_time = |end: &Option<Duration>| end.is_some_and(|end| end <= at.max(ENTRY_AT) + PROMISED);
         assert!(ends.iter().all(is_in_time), "rank {victim} at {at:?}: {ends:?}");
     }
+}
+
+/// When the late ranks enter, in the tests in which they do.
+const LATE_ENTRY_AT: Duration = Duration::from_secs(20);
+
+/// The last rank and those in `also_late` are late for `wait`, and `fault` strikes meanwhile. Every wait must end in time
+/// after they have entered. Returns whether each has succeeded.
+fn outcomes(
+    setup: &Setup,
+    also_late: &[Rank],
+    (at_ms, fault): (u64, impl FnOnce(&mut Simulation)),
+    wait: impl AsyncFn(&Caller) -> bool,
+) -> Vec<bool> {
+    let ends = RefCell::new(vec![None; setup.nodes.len()]);
+    let mut simulation = Simulation::new(setup, async |caller: Caller| {
+        assert!(barrier(&caller).await);
+        let is_late = caller.me() == setup.nodes.len() - 1 || also_late.contains(&caller.me());
+        caller.compute(if is_late { LATE_ENTRY_AT - caller.now() } else { ENTRY_AT }).await;
+        let has_succeeded = wait(&caller).await;
+        ends.borrow_mut()[caller.me()] = Some(has_succeeded);
+        caller.compute(10 * LATENESS).await;
+    });
+    while simulation.step(Duration::from_millis(at_ms)) {}
+    fault(&mut simulation);
+    while ends.borrow().contains(&None) {
+        assert!(simulation.step(LATE_ENTRY_AT + PROMISED), "a wait is late");
+    }
+    ends.borrow().iter().flatten().copied().collect()
+}
+
+/// What rank `from` sends to node `to` is damaged.
+fn a_transpose_goes_round(sizes: &[usize], also_late: &[Rank], from: Rank, to: usize) {
+    let fault = (4000, |it: &mut Simulation| it.damage(from, Damage::EveryFrameTo(to)));
+    let wait = async |caller: &Caller| transpose(caller, 16 << 10).await;
+    assert!(!outcomes(&Setup::new(&Layout::block(sizes), 1), also_late, fault, wait).contains(&false));
+}
+
+/// The ranks in `askers` wait for a message from the last rank, all of whose data is damaged. That is not its node's only one.
+fn all_receives_fail_once_it_sends(layout: &Layout, askers: std::ops::Range<Rank>, at_ms: u64) {
+    let last = layout.size() - 1;
+    let fault = (at_ms, |it: &mut Simulation| it.damage(last, Damage::EveryFrame));
+    let outcomes = outcomes(&Setup::new(layout, 1), &[], fault, async |caller| {
+        for asker in askers.clone().filter(|_| caller.me() == last) {
+            let send = caller.send(caller.world().await, asker, 0, vec![0; 8], SendMode::Standard);
+            caller.finish(send).await.ok();
+        }
+        !askers.contains(&caller.me()) || receive_from_last(caller).await
+    });
+    assert!(!outcomes[askers].contains(&true));
 }
 
 async fn barrier(caller: &Caller) -> bool {
@@ -104,7 +150,9 @@ fn a_late_rank_that_enters_the_call_does_not_put_the_error_off() {
 
 #[test]
 fn a_short_collective_finds_damage_from_a_leader_that_waits_for_its_node() {
-    all_fail_in_time(&Layout::block(&[2, 2]), 2, barrier);
+    let fault = (4000, |it: &mut Simulation| it.damage(2, Damage::EveryFrame));
+    let wait = async |caller: &Caller| barrier(caller).await && barrier(caller).await;
+    assert_eq!(outcomes(&Setup::new(&Layout::block(&[2, 2]), 1), &[], fault, wait), [false; 4]);
 }
 
 #[test]
@@ -129,12 +177,12 @@ fn lateness_alone_fails_nobody() {
     assert!(failures(&Layout::block(&[4; 9]), None, barrier).iter().all(Option::is_none));
 }
 
-/// Every rank waits for one on the next node, so each sounds as often as it may. The agents' packets count too.
+/// Every rank waits for one on the next node, so each node keeps checking its reach. The agents' packets count too.
 #[test]
-fn a_full_node_sounds_within_its_budget() {
+fn a_full_node_checks_within_its_budget() {
     const NODES: usize = 4;
     const RANKS_A_NODE: usize = 64;
-    const PACKETS_PER_SECOND: u64 = 230;
+    const PACKETS_PER_SECOND: u64 = 50;
     const SECONDS: u64 = 10;
     let mut setup = Setup::new(&Layout::block(&[RANKS_A_NODE; NODES]), 1);
     // Packets are counted only in weather.
@@ -191,16 +239,8 @@ fn a_receive_finds_damage_in_time_whichever_rank_of_a_node_it_waits_for() {
 
 /// The two nodes are far apart on the ring, so no short call joins them, and the late rank stalls the call before their turn.
 #[test]
-fn a_stalled_transpose_finds_damage_on_a_link_whose_turn_has_not_come() {
-    const NODES: usize = 100;
-    let at = Duration::from_secs(4);
-    let fault = Some((20, Damage::EveryFrameTo(65), at));
-    let ends = failures_by(&Layout::block(&[1; NODES]), fault, async |caller| {
-        let call = Call::new(Collective::Alltoall, 16 << 10);
-        let data = vec![0; call.contribution_bytes(caller.me(), NODES)];
-        caller.finish(caller.collective(caller.world().await, call, &data)).await.is_ok()
-    });
-    assert!(ends.iter().all(|end| end.is_some_and(|end| end <= at + PROMISED)), "{:?}", ends[0]);
+fn a_stalled_transpose_goes_round_damage_on_a_link_whose_turn_had_not_come() {
+    a_transpose_goes_round(&[1; 100], &[], 20, 65);
 }
 
 #[track_caller]
@@ -217,8 +257,11 @@ fn crowd_and_node(askers: usize, ranks: usize) -> Layout {
 
 #[test]
 fn all_receives_find_damage_in_time_when_it_begins_on_63_links_at_once() {
-    for (ranks, at) in [(1, 500), (1, 4000), (32, 500), (32, 4700)] {
-        let (layout, at) = (crowd_and_node(63, ranks), Duration::from_millis(at));
+    for at in [500, 4700] {
+        all_receives_fail_once_it_sends(&crowd_and_node(63, 32), 0..63, at);
+    }
+    for at in [500, 4000] {
+        let (layout, at) = (crowd_and_node(63, 1), Duration::from_millis(at));
         let ends = failures(&layout, Some((layout.size() - 1, at)), receive_from_last);
         assert_in_time(&ends[..63], at);
     }
@@ -234,27 +277,12 @@ fn a_receive_finds_damage_in_time_though_127_nodes_wait_for_the_last_rank_of_a_f
 }
 
 async fn transpose(caller: &Caller, bytes: usize) -> bool {
-    let world = caller.world().await;
-    let data = vec![0; bytes * caller.place_in(world).1];
-    caller.finish(caller.collective(world, Call::new(Collective::Alltoall, bytes), &data)).await.is_ok()
-}
-
-/// The link is between the last node and one far from it on the ring, and both compute while the others wait in a transpose.
-fn both_ends_are_late(nodes: usize) {
-    let (other, at) = (nodes / 2 - 3, Duration::from_secs(4));
-    let fault = Some((other, Damage::EveryFrameTo(nodes - 1), at));
-    let ends = failures_by(&Layout::block(&vec![1; nodes]), fault, async |caller| {
-        if caller.me() == other {
-            caller.compute(2 * LATENESS).await;
-        }
-        transpose(caller, 16 << 10).await
-    });
-    assert_in_time(&ends[..other], at);
+    exact(caller, Collective::Alltoall, bytes).await.is_ok()
 }
 
 #[test]
-fn a_transpose_finds_damage_between_two_nodes_that_are_both_late() {
-    both_ends_are_late(48);
+fn a_transpose_goes_round_damage_between_two_nodes_that_are_both_late() {
+    a_transpose_goes_round(&[1; 48], &[21], 21, 47);
 }
 
 /// Each rank waits for one on each of the next nodes, so the job has nothing to send.
@@ -274,14 +302,13 @@ fn only_wait_on_links_of_500_kbit(nodes: usize, each: usize, peers: usize) {
 }
 
 #[test]
-fn soundings_leave_room_on_a_slow_link() {
+fn checks_leave_room_on_a_slow_link() {
     only_wait_on_links_of_500_kbit(2, 64, 1);
     only_wait_on_links_of_500_kbit(6, 16, 4);
 }
 
-/// The first soundings leave before any ping has met a queue, and their repairs then keep the link full.
 #[test]
-fn the_soundings_of_384_links_leave_room_on_a_slow_link() {
+fn waits_across_384_links_leave_room_on_a_slow_link() {
     only_wait_on_links_of_500_kbit(8, 64, 6);
 }
 
@@ -296,11 +323,12 @@ fn one_of_a_crowd_fails(latency: Duration) {
 }
 
 #[test]
-fn a_long_way_does_not_slow_soundings_down() {
+fn a_long_way_does_not_put_the_error_off() {
     one_of_a_crowd_fails(Duration::from_millis(40));
 }
 
-/// Three nodes stream to a fourth, and so keep its queue full. Its rank at `place` of 64 waits for a late node.
+/// Three nodes stream to a fourth, and so keep its queue full. Its rank at `place` of 64 waits for a late node,
+/// whose link to it damages data.
 fn beside_streams(place: usize, queue: Duration) {
     const STREAMS: usize = 3;
     const BYTES: usize = 1 << 20;
@@ -312,8 +340,17 @@ fn beside_streams(place: usize, queue: Duration) {
         Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, async |caller: Caller| {
             let (world, me) = (caller.world().await, caller.me());
             if me == STREAMS + place {
-                caller.finish(caller.receive(world, Some(late), None, 8)).await.unwrap_err();
+                assert_eq!(
+                    caller.finish(caller.receive(world, Some(late), None, 8)).await.unwrap().1,
+                    [7; 8]
+                );
                 end.replace(Some(caller.now()));
+            } else if me == late {
+                caller.compute(LATE_ENTRY_AT).await;
+                caller
+                    .finish(caller.send(world, STREAMS + place, 0, vec![7; 8], SendMode::Standard))
+                    .await
+                    .unwrap();
             } else if me <= 2 * STREAMS && me != STREAMS {
                 let next = || match me < STREAMS {
                     true => caller.send(world, me + STREAMS + 1, 0, vec![0; BYTES], SendMode::Standard),
@@ -326,148 +363,114 @@ fn beside_streams(place: usize, queue: Duration) {
     while simulation.step(at) {}
     simulation.damage(late, Damage::EveryFrameTo(STREAMS));
     while end.borrow().is_none() && simulation.step(LATENESS) {}
-    assert_in_time(&[end.take()], at);
+    assert_in_time(&[end.take()], LATE_ENTRY_AT);
 }
 
 #[test]
-fn the_first_rank_of_a_node_finds_damage_behind_a_short_queue() {
+fn a_message_goes_round_damage_to_the_first_rank_behind_a_short_queue() {
     beside_streams(0, Duration::from_millis(100));
 }
 
-/// Each hop takes 0.6 s, as it would behind a queue. See journal/bugs/news-took-six-hops.md.
+/// Each hop takes 0.6 or 0.7 s, as it would behind a queue.
 #[test]
 #[ignore = "large"]
-fn all_of_200_distant_nodes_hear_in_time_of_a_cut_just_after_a_probe() {
-    distant_nodes_hear_in_time::<200>(Duration::from_millis(600));
-}
-
-/// A known issue: here the news takes three hops. Once it is mended, expect no panic.
-#[test]
-#[ignore = "large"]
-#[should_panic(expected = "is late")]
-fn so_do_208_that_are_a_little_further_apart() {
-    distant_nodes_hear_in_time::<208>(Duration::from_millis(700));
-}
-
-fn distant_nodes_hear_in_time<const NODES: usize>(latency: Duration) {
-    const PROBE_TIMEOUT: Duration = Duration::from_millis(6500);
-    let ends_after_cut = |at: Duration| {
-        let hardware = Hardware { latency, ..Hardware::default() };
-        let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
-        let ends = RefCell::new(vec![None; NODES - 1]);
-        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-            if caller.me() < NODES - 1 && !barrier(&caller).await {
-                ends.borrow_mut()[caller.me()] = Some(caller.now());
-            }
-            caller.compute(10 * LATENESS).await;
-        });
-        while simulation.step(at) {}
-        simulation.cut(3, 90);
-        while ends.borrow().contains(&None) && simulation.step(LATENESS) {}
-        ends.borrow().clone()
-    };
-    // A first run shows when the link is probed.
-    let found_at = ends_after_cut(PROMISED)[3].expect("the cut is found");
-    let at = found_at - PROBE_TIMEOUT + Duration::from_millis(10);
-    let ends = ends_after_cut(at);
-    assert!(ends.iter().all(Option::is_some), "some never hear");
-    assert_in_time(&ends, at);
-}
-
-// The rest are known issues. Once one is mended, expect no panic.
-
-#[test]
-#[should_panic(expected = "is late")]
-fn a_transpose_finds_damage_between_two_late_nodes_among_130() {
-    both_ends_are_late(130);
+fn a_cut_link_among_200_distant_nodes_fails_nobody() {
+    for (nodes, hop_ms) in [(200, 600), (208, 700)] {
+        let hardware = Hardware { latency: Duration::from_millis(hop_ms), ..Hardware::default() };
+        let setup = Setup { hardware, ..Setup::new(&Layout::block(&vec![1; nodes]), 1) };
+        assert!(
+            !outcomes(&setup, &[], (10_000, |it: &mut Simulation| it.cut(3, 90)), barrier).contains(&false)
+        );
+    }
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn a_stalled_transpose_among_130_nodes_finds_damage_on_a_link_whose_turn_has_not_come() {
-    let at = Duration::from_secs(4);
-    let fault = Some((20, Damage::EveryFrameTo(85), at));
-    let ends =
-        failures_by(&Layout::block(&[1; 130]), fault, async |caller| transpose(caller, 16 << 10).await);
-    assert_in_time(&ends, at);
+fn a_transpose_goes_round_damage_between_two_late_nodes_among_130() {
+    a_transpose_goes_round(&[1; 130], &[62], 62, 129);
 }
 
-/// An echo takes half a second, as it would behind a long queue.
 #[test]
-#[should_panic(expected = "is late")]
-fn very_slow_echoes_do_not_slow_soundings_down() {
+fn a_stalled_transpose_among_130_nodes_goes_round_damage_on_a_link_whose_turn_had_not_come() {
+    a_transpose_goes_round(&[1; 130], &[], 20, 85);
+}
+
+/// A round trip takes half a second, as it would behind a long queue.
+#[test]
+fn nor_does_a_very_long_way_put_the_error_off() {
     one_of_a_crowd_fails(Duration::from_millis(250));
 }
 
-/// Nobody is late, but the call lasts for 17 s, and the link's turn comes after half of that.
 #[test]
-#[should_panic(expected = "is late")]
-fn a_transpose_that_is_moving_finds_damage_on_a_link_whose_turn_has_not_come() {
+fn a_transpose_that_is_moving_goes_round_damage_on_a_link_whose_turn_had_not_come() {
+    a_moving_transpose_goes_round(Some(Weather {
+        packets_per_second: 1e6,
+        queue: Duration::from_millis(100),
+        loss: 0.0,
+    }));
+}
+
+/// A known issue: the queues are 3 to 5 s deep, and the link is reported before a trial has passed. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "the transpose failed")]
+fn so_it_does_behind_queues_that_are_seconds_deep() {
+    a_moving_transpose_goes_round(None);
+}
+
+/// Nobody is late, but the call lasts for 17 s, and the link's turn comes after half of that.
+fn a_moving_transpose_goes_round(weather: Option<Weather>) {
     const NODES: usize = 40;
     const BYTES: usize = 128 << 10;
     let hardware =
-        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, ..Hardware::default() };
+        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, weather, ..Hardware::default() };
     let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        if !transpose(&caller, BYTES).await {
-            ends.borrow_mut()[caller.me()] = Some(caller.now());
-        }
+        assert!(transpose(&caller, BYTES).await, "the transpose failed");
+        ends.borrow_mut()[caller.me()] = Some(caller.now());
         caller.compute(10 * LATENESS).await;
     });
     while simulation.step(at) {}
     simulation.damage(2, Damage::EveryFrameTo(22));
     while simulation.step(LATENESS) {}
-    assert_in_time(&ends.borrow(), at);
-}
-
-/// As [`both_ends_are_late`], but with two ranks on each node, of which the second is the late one.
-#[test]
-#[should_panic(expected = "is late")]
-fn a_transpose_among_40_nodes_finds_damage_between_two_late_ranks_that_are_not_first() {
-    let (other, at) = (2 * 17 + 1, Duration::from_secs(4));
-    let fault = Some((other, Damage::EveryFrameTo(39), at));
-    let ends = failures_by(&Layout::block(&[2; 40]), fault, async |caller| {
-        if caller.me() == other {
-            caller.compute(2 * LATENESS).await;
-        }
-        transpose(caller, 16 << 10).await
-    });
-    assert_in_time(&ends[..other], at);
+    assert_in_time(&ends.borrow(), Duration::from_secs(17));
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn the_last_rank_of_a_node_finds_damage_behind_a_short_queue() {
+fn a_transpose_among_40_nodes_goes_round_damage_between_two_late_ranks_that_are_not_first() {
+    a_transpose_goes_round(&[2; 40], &[35], 35, 39);
+}
+
+#[test]
+fn so_it_does_to_the_last_rank_behind_a_short_queue() {
     beside_streams(63, Duration::from_millis(100));
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn the_first_rank_of_a_node_finds_damage_behind_a_deep_queue() {
+fn and_behind_a_deep_queue() {
     beside_streams(0, Duration::from_millis(600));
 }
 
 /// 49 nodes wait for the last rank of a node of 8, and two more for each of its other ranks.
-fn beside_seven_sounders(hardware: Hardware, victim: Rank) {
+fn beside_seven_awaited_ranks(hardware: Hardware, victim: Rank) {
     let (layout, at) = (crowd_and_node(63, 8), Duration::from_secs(15));
     let ends = failures_on(hardware, &layout, Some((victim, Damage::EveryFrame, at)), async |caller| {
         let peer = if caller.me() < 14 { 63 + caller.me() / 2 } else { 70 };
         caller.finish(caller.receive(caller.world().await, Some(peer), None, 8)).await.is_ok()
     });
-    assert_in_time(if victim < 63 { &ends[victim..=victim] } else { &ends[14..63] }, at);
+    assert_in_time(&ends[victim..=victim], at);
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn a_long_way_does_not_slow_down_a_node_on_which_many_sound() {
+fn a_long_way_does_not_slow_down_a_node_on_which_many_are_awaited() {
     for victim in [20, 35, 50] {
-        beside_seven_sounders(Hardware { latency: Duration::from_millis(40), ..Hardware::default() }, victim);
+        beside_seven_awaited_ranks(
+            Hardware { latency: Duration::from_millis(40), ..Hardware::default() },
+            victim,
+        );
     }
 }
 
 #[test]
-#[should_panic(expected = "is late")]
-fn damage_on_49_links_at_once_is_found_by_a_node_on_which_many_sound() {
-    beside_seven_sounders(Hardware::default(), 70);
+fn damage_on_49_links_at_once_is_found_once_data_waits() {
+    all_receives_fail_once_it_sends(&crowd_and_node(63, 8), 14..63, 15_000);
 }

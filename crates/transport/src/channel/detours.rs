@@ -1,0 +1,450 @@
+//! Going round a link that does not carry a channel's frames, and going back when it does.
+//!
+//! Nothing here judges a link. A channel that has been stuck for a while *searches*: it puts one path after another on
+//! [trial](super::trial), first the other rails and then third nodes. It moves to the first that passes, if it is still
+//! stuck by then. So a wrong guess costs a few packets, or at worst a longer way for a few seconds.
+//!
+//! The path that has passed becomes the node's [advice](super::path::Advice), and other channels take it without a search.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
+use shoal_engine::Process;
+use shoal_plan::Lane;
+
+use super::limits::{
+    CROWDED_TIMEOUT, HELLO_TIMEOUT, HURRY_AFTER, LONGEST_EXCUSE, LONGEST_SKIP, STANDBY_DELAY, TICK,
+    TRIAL_BYTES,
+};
+use super::path::{Path, scattered};
+use super::state::{Channel, Wait};
+use super::trial::Trial;
+use super::{Channels, Context, Route, detour_tag};
+use crate::link::{Clock, Ending, Link};
+
+/// Why a channel wants a trial. The most pressing comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Want {
+    /// Another channel has found a detour.
+    Advised,
+    Search,
+    /// The channel has long been on a detour.
+    Return,
+}
+
+/// A trial that this process has begun for itself.
+struct Attempt<S> {
+    stream: S,
+    trial: Trial,
+    /// `None` if it is a [check](super::reach).
+    route: Option<Route>,
+    path: Path,
+    /// By the process's running time, as are all times here.
+    started_at: Duration,
+    /// When it began, or was last held.
+    heard_at: Duration,
+}
+
+pub(super) struct Detours<S> {
+    /// Oldest first, by the numbers in their streams' tags.
+    attempts: BTreeMap<u64, Attempt<S>>,
+    numbers: u64,
+    dice: u64,
+    /// The channels that want a trial.
+    queue: VecDeque<Route>,
+    /// How many more searches may begin before the next tick. Many channels stall together on a full link, so a tick
+    /// allows one. Each trial that passes allows two more.
+    searches: usize,
+    /// The last detour that this process has taken. It may well serve for the next peer too.
+    latest_path: Option<Path>,
+    /// Whether the next search is to take a random step. Where several channels search, that of every other tick does. Otherwise a hundred stuck
+    /// channels would all try the same first step before any tried a second.
+    should_skip: bool,
+    /// Whether this process has begun a [check](super::reach), and no data has passed since.
+    is_checking: bool,
+    mtu: Option<usize>,
+    /// The node's count of changes when `mtu` was read.
+    mtu_changes: u8,
+}
+
+impl<S> Detours<S> {
+    pub fn new(me: Process, mtu: Option<usize>) -> Self {
+        Self {
+            attempts: BTreeMap::new(),
+            numbers: 0,
+            dice: FxBuildHasher.hash_one(me),
+            queue: VecDeque::new(),
+            searches: 0,
+            latest_path: None,
+            should_skip: false,
+            is_checking: false,
+            mtu,
+            mtu_changes: 0,
+        }
+    }
+
+    pub fn streams(&self) -> usize {
+        self.attempts.len()
+    }
+
+    /// Whether ticks have anything to do.
+    pub fn is_busy(&self) -> bool {
+        !self.attempts.is_empty() || self.is_checking
+    }
+
+    /// A number for the tag of a trial or a tunnel.
+    pub fn next_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
+    }
+}
+
+impl<S> Channel<S> {
+    fn want<L, C>(&self, cx: &Context<L, C>) -> Option<Want> {
+        let (open, watchdog) = (self.connection.as_ref(), &self.watchdog);
+        if !self.is_stuck() {
+            let open = open.filter(|open| open.path != Path::Direct)?;
+            let delay = cx.advice(self.route.peer).get().return_delay();
+            return (cx.running >= open.tried_at + delay && self.idle < delay).then_some(Want::Return);
+        }
+        if self.wait == Wait::Room {
+            return None;
+        }
+        let advice = cx.advice(self.route.peer).get();
+        if advice.is_detour()
+            && watchdog.tried_advice != Some(advice.version)
+            && open.is_none_or(|open| open.path != advice.path)
+        {
+            return Some(Want::Advised);
+        }
+        let is_new =
+            open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
+        let delay = match () {
+            // No detour cures a full port, and flows need time to make way.
+            () if self.is_on_full_link(cx) => CROWDED_TIMEOUT,
+            () if advice.is_detour() => STANDBY_DELAY,
+            () => HURRY_AFTER,
+        };
+        (!is_new && watchdog.should_search(delay, cx.running)).then_some(Want::Search)
+    }
+
+    /// Whether frames wait, and are not seen to move.
+    fn is_stuck(&self) -> bool {
+        !self.outbox.is_empty() && (self.connection.is_none() || !self.watchdog.waited().is_zero())
+    }
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// Has a channel without a stream try the detour that another has found.
+    pub(super) fn follow_advice(&mut self, route: Route) {
+        self.detours.queue.push_back(route);
+        self.start_attempts();
+    }
+
+    pub(super) fn tick_detours(&mut self) {
+        self.review_attempts();
+        let want = |it: &Channel<_>| Some((it.want(&self.cx)?, it.watchdog.searched_at, it.route));
+        let mut wants: Vec<_> = self.channels.values().filter_map(|channel| want(channel)).collect();
+        wants.sort_unstable();
+        self.detours.should_skip = wants.len() > 1 && self.cx.running.as_millis() / TICK.as_millis() % 2 == 1;
+        (self.detours.queue, self.detours.searches) = (wants.into_iter().map(|want| want.2).collect(), 1);
+        self.start_attempts();
+        // Checks go on until data has passed, whatever becomes of the wait that began them.
+        self.detours.is_checking &= self.cx.reach().is_in_doubt();
+        if self.detours.is_checking {
+            self.check_reach();
+        }
+        if self.detours.mtu_changes != self.cx.reach().mtu_changes() {
+            self.review_mtu();
+        }
+    }
+
+    fn start_attempts(&mut self) {
+        let mut put_off = VecDeque::new();
+        while let Some(route) = self.detours.queue.pop_front() {
+            let Some(want) = self.channels.get(&route).and_then(|it| it.want(&self.cx)) else { continue };
+            if want == Want::Search && self.detours.searches == 0 || !self.make_room_for_attempt(want) {
+                put_off.push_back(route);
+            } else if let Some(path) = self.choose_path(route, want) {
+                self.attempt_path(route, path);
+            }
+        }
+        self.detours.queue = put_off;
+    }
+
+    pub(super) fn end_oldest_attempt(&mut self) {
+        if let Some((_, oldest)) = self.detours.attempts.pop_first() {
+            self.cx.link.close(oldest.stream, Ending::Abort);
+        }
+    }
+
+    /// The oldest attempt makes way for a search, and once it is overdue for any other.
+    fn make_room_for_attempt(&mut self, want: Want) -> bool {
+        let has_room = |this: &Self| this.detours.streams() < this.caps.trials() && this.spare_files() > 0;
+        if !has_room(self)
+            && let Some(oldest) = self.detours.attempts.values().next()
+            && (want == Want::Search || self.cx.running >= oldest.started_at + STANDBY_DELAY)
+        {
+            self.end_oldest_attempt();
+        }
+        has_room(self)
+    }
+
+    /// Says which path a channel tries next, and notes that it has.
+    fn choose_path(&mut self, route: Route, want: Want) -> Option<Path> {
+        let Channel { watchdog, connection, .. } = &mut **self.channels.get_mut(&route)?;
+        match want {
+            Want::Advised => {
+                let advice = self.cx.advice(route.peer).get();
+                watchdog.tried_advice = Some(advice.version);
+                Some(advice.path)
+            }
+            Want::Return => {
+                connection.as_mut()?.tried_at = self.cx.running;
+                Some(Path::Direct)
+            }
+            Want::Search => {
+                let (step, should_skip) = (watchdog.searches, std::mem::take(&mut self.detours.should_skip));
+                (watchdog.searches, watchdog.searched_at) =
+                    (step + usize::from(!should_skip), self.cx.running);
+                let step = if should_skip { step + 1 + self.roll(LONGEST_SKIP) } else { step };
+                let path = self.search_step(route, step)?;
+                self.detours.searches -= 1;
+                Some(path)
+            }
+        }
+    }
+
+    /// The path that a channel's search tries in its turn number `step`. After the last it begins again.
+    fn search_step(&mut self, route: Route, step: usize) -> Option<Path> {
+        let directory = self.cx.directory.clone();
+        let [own, theirs] = [self.cx.me, route.peer].map(|process| directory.node_of(process));
+        let rails = [(); 2].map(|()| self.roll(directory.rails()) as u8);
+        let living = self.living_nodes();
+        let is_third = |node: usize| node != own && node != theirs && living[node];
+        let other_rails = (1..=directory.rails()).filter(|_| directory.rails() > 1);
+        let other_rails = other_rails
+            .map(|step| Path::Rail(((directory.rail(route.peer) + step) % directory.rails()) as u8));
+        // Where one of the two nodes has few links left, the agents know of one that works.
+        let known =
+            [self.cx.advice(route.peer).get().gateway.map(usize::from), Some(self.cx.reach().contact())];
+        // Each channel begins elsewhere, so that together they search faster, and no node relays for all.
+        let thirds = scattered(FxBuildHasher.hash_one((self.cx.me, route)) as u16 as usize, living.len());
+        let relays =
+            known.into_iter().flatten().chain(thirds).map(|node| Path::Relay { node: node as u16, rails });
+        let paths = self.detours.latest_path.into_iter().chain(other_rails).chain(relays);
+        paths
+            .filter(|path| !matches!(path, Path::Relay { node, .. } if !is_third((*node).into())))
+            .cycle()
+            .nth(step)
+    }
+
+    /// A random number below `bound`, or zero if there is none.
+    fn roll(&mut self, bound: usize) -> usize {
+        (super::timers::roll(&mut self.detours.dice) as usize * bound) >> 16
+    }
+
+    /// For each node, whether it has a process that has not failed.
+    fn living_nodes(&self) -> Vec<bool> {
+        let mut living = vec![false; self.cx.directory.nodes().len()];
+        for process in (0..self.cx.directory.size()).filter(|&process| !self.forgotten.get(process)) {
+            living[self.cx.directory.node_of(process)] = true;
+        }
+        living
+    }
+
+    /// Any process of `node` that has not failed.
+    fn pick_resident(&mut self, node: usize) -> Option<Process> {
+        let residents: Vec<_> =
+            self.cx.directory.residents(node).filter(|&it| !self.forgotten.get(it)).collect();
+        residents.get(self.roll(residents.len())).copied()
+    }
+
+    fn attempt_path(&mut self, route: Route, path: Path) {
+        let listener = match path {
+            Path::Relay { node, .. } => self.pick_resident(node.into()),
+            Path::Direct | Path::Rail(_) => Some(route.peer),
+        };
+        if let Some(listener) = listener {
+            self.attempt(listener, Some(route), path);
+        }
+    }
+
+    fn attempt(&mut self, listener: Process, route: Option<Route>, path: Path) {
+        let waiting_bytes = match route.and_then(|route| self.channels.get(&route)) {
+            Some(_) if path == Path::Direct => usize::MAX,
+            channel => channel.map_or(0, |channel| channel.outbox.bytes),
+        };
+        let mtu = self.detours.mtu.filter(|mtu| TRIAL_BYTES.contains(mtu));
+        let bytes = mtu.unwrap_or(waiting_bytes.clamp(*TRIAL_BYTES.start(), *TRIAL_BYTES.end()));
+        let target = route.map_or((listener, Lane::Small), |route| (route.peer, route.lane));
+        let (number, started_at) = (self.detours.next_number(), self.cx.running);
+        match Trial::start(&mut self.cx, listener, target, path, bytes) {
+            Ok((trial, stream)) => {
+                self.advance(
+                    number,
+                    Attempt { stream, trial, route, path, started_at, heard_at: started_at },
+                );
+            }
+            Err(error) if super::table::is_lack_of_files(&error) => {
+                // A check that is under way may have the last socket.
+                if self.detours.attempts.values().all(|attempt| attempt.route.is_some()) {
+                    self.excuse_check();
+                }
+                // A connection makes way for the next attempt.
+                self.retire_up_to(1);
+            }
+            Err(_) => {}
+        }
+    }
+
+    pub(super) fn advance_attempt(&mut self, number: u64) {
+        if let Some(attempt) = self.detours.attempts.remove(&number) {
+            self.advance(number, attempt);
+            self.start_attempts();
+        }
+    }
+
+    fn advance(&mut self, number: u64, mut attempt: Attempt<L::Stream>) {
+        match attempt.trial.advance(&mut self.cx, &mut attempt.stream, detour_tag(number)) {
+            Ok(false) => _ = self.detours.attempts.insert(number, attempt),
+            Ok(true) => self.take_path(attempt),
+            Err(_) => {
+                // A listener that has no file left resets its callers within a tick.
+                if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
+                    self.excuse_check();
+                }
+                self.cx.link.close(attempt.stream, Ending::Abort);
+            }
+        }
+    }
+
+    /// Moves a channel to a stream whose trial has passed, if it still has a reason to.
+    fn take_path(&mut self, Attempt { stream, route, path, started_at, .. }: Attempt<L::Stream>) {
+        let trial_time = self.cx.running - started_at;
+        let is_wanted = |channel: &Channel<_>| match &channel.connection {
+            Some(open) if path == Path::Direct => open.path != path,
+            // A detour's handshake and first frame take as many round trips as a trial.
+            Some(open) if open.path != Path::Direct && open.flow.silence < trial_time + TICK => false,
+            _ => channel.is_stuck(),
+        };
+        let has_room = self.has_room();
+        let Some(channel) = route.and_then(|route| self.channels.get_mut(&route)).filter(|it| is_wanted(it))
+        else {
+            return self.cx.link.close(stream, Ending::Abort);
+        };
+        let route = channel.route;
+        if channel.streams() == 0 && !has_room {
+            channel.watchdog.tried_advice = None;
+            self.note_path(route.peer, path);
+            return self.cx.link.close(stream, Ending::Abort);
+        }
+        self.end_attempts(|attempt| attempt.route == Some(route));
+        self.detours.searches += 2;
+        self.note_path(route.peer, path);
+        self.update(route, |channel, cx| channel.move_to(cx, stream, path));
+    }
+
+    /// Tells the node's other processes that `path` leads to `peer`. The lower of the two nodes tells the user too.
+    pub(super) fn note_path(&mut self, peer: Process, path: Path) {
+        let (directory, ends) = (&self.cx.directory, [self.cx.me, peer]);
+        if path != Path::Direct {
+            self.detours.latest_path = Some(path);
+        }
+        let is_news = self.cx.advice(peer).note_pass(path, ends.map(|end| directory.rail(end) as u8));
+        let [own, theirs] = ends.map(|end| directory.node_of(end));
+        let Some(warn) = self.warn.filter(|_| is_news && own < theirs) else { return };
+        let name = |node: usize| &directory.nodes()[node].name;
+        let link = format!("the link between nodes {} and {}", name(own), name(theirs));
+        warn(match path {
+            Path::Direct => format!("{link} carries data again"),
+            Path::Rail(rail) => {
+                let ip = directory.interface(own, rail.into()).ip;
+                format!("data is stuck on {link}, so it now goes by the rail of {ip}")
+            }
+            Path::Relay { node, .. } => {
+                format!("data is stuck on {link}, so it now goes by way of node {}", name(node.into()))
+            }
+        });
+    }
+
+    fn end_attempts(&mut self, is_over: impl Fn(&Attempt<L::Stream>) -> bool) {
+        for (number, attempt) in std::mem::take(&mut self.detours.attempts) {
+            if is_over(&attempt) {
+                self.cx.link.close(attempt.stream, Ending::Abort);
+            } else {
+                self.detours.attempts.insert(number, attempt);
+            }
+        }
+    }
+
+    /// Ends every trial and tunnel, for a process that is ending.
+    pub(super) fn close_detours(&mut self) {
+        self.end_attempts(|_| true);
+        self.close_tunnels(|_| true);
+        self.detours.is_checking = false;
+    }
+
+    /// See [`Transport::check_reach`](shoal_engine::Transport::check_reach).
+    pub fn check_reach(&mut self) {
+        if self.cx.directory.nodes().len() == 1 || !self.cx.reach().claim_check(self.cx.clock.now()) {
+            return;
+        }
+        self.review_mtu();
+        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
+        let others: Vec<_> = (0..living.len()).filter(|&node| node != own && living[node]).collect();
+        // The node that was last heard is the likeliest to be there, but it may be the very one that is cut off.
+        let contact =
+            Some(self.cx.reach().contact()).filter(|node| others.contains(node) && self.roll(2) == 0);
+        let node = contact.or_else(|| others.get(self.roll(others.len())).copied());
+        let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
+        match node.and_then(|node| self.pick_resident(node)) {
+            Some(listener) if self.make_room_for_attempt(Want::Search) => self.attempt(listener, None, path),
+            _ => self.excuse_check(),
+        }
+        self.detours.is_checking = true;
+        self.expect_tick(true);
+    }
+
+    /// Something other than the network has kept a check from passing.
+    fn excuse_check(&self) {
+        self.cx.reach().note_pass(self.cx.clock.now());
+    }
+
+    /// Ends the attempts that have got nowhere. One that is [held](super::trial) has reached its host, so it excuses the
+    /// node's check or the channel's stall, as a receipt would on a direct connection.
+    fn review_attempts(&mut self) {
+        let (running, cx) = (self.cx.running, &mut self.cx);
+        for Attempt { stream, trial, route, heard_at, .. } in self.detours.attempts.values_mut() {
+            if route.is_none() && trial.hold(&mut cx.link, stream) {
+                *heard_at = running;
+                cx.reach().note_pass(cx.clock.now());
+            } else if std::mem::take(&mut trial.is_held_by_relay)
+                && let Some(channel) = route.and_then(|route| self.channels.get_mut(&route))
+            {
+                *heard_at = running;
+                channel.watchdog.note_busy_peer();
+            }
+        }
+        self.end_attempts(|Attempt { route, started_at, heard_at, .. }| {
+            // A held check sends only short packets, so it must not speak for the node for ever.
+            running >= *heard_at + HELLO_TIMEOUT || route.is_none() && running >= *started_at + LONGEST_EXCUSE
+        });
+    }
+
+    /// Resets every connection if the MTU has shrunk, and has the node's other processes look too. Peers would go on sending
+    /// packets of the old size, and find their connections stuck one after another. A new connection agrees on the new size.
+    fn review_mtu(&mut self) {
+        let Some(mtu) = self.cx.link.mtu() else { return };
+        if self.detours.mtu.replace(mtu).is_some_and(|old| mtu < old) {
+            self.cx.reach().note_mtu_change();
+            self.close_tunnels(|_| true);
+            for route in self.channels.keys().copied().collect::<Vec<_>>() {
+                self.update(route, Channel::abort);
+            }
+        }
+        self.detours.mtu_changes = self.cx.reach().mtu_changes();
+    }
+}

@@ -1,0 +1,114 @@
+//! Whether this node can exchange packets of full size with any other.
+//!
+//! Heartbeats are short datagrams, so they pass a node whose TCP is blocked, or whose port drops large packets. No detour
+//! helps such a node. So while a wait is stalled, the node *checks* itself, by a [trial](super::trial) with any other node.
+//! If check after check fails, the node is *cut off*: its agent exchanges no heartbeats, and it falls silent like any deaf node.
+//! That is no verdict yet. One trial that passes ends it, and nobody has an error unless it lasts as long as any silence must.
+//!
+//! A node makes about one check a second, however many of its ranks wait, and for however many peers.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
+
+use super::limits::{CHECK_PERIOD, CUT_OFF_CHECKS, FLOW_MEMORY, TICK};
+use super::path::SharedAdvice;
+use crate::directory::Directory;
+
+/// What a node's processes and its agent share about the node's reach. Times are by the channels' [`Clock`](crate::link::Clock).
+pub struct Reach<'a> {
+    directory: &'a Directory,
+    word: &'a AtomicU64,
+}
+
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct State {
+    /// When the last check began, or data last passed. It wraps.
+    checked_at_ms: u32,
+    /// The last node from which the agent has had a packet.
+    contact: u16,
+    /// How many checks have begun since data last passed.
+    open_checks: u8,
+    /// How often a process has found its MTU smaller than before. It wraps.
+    mtu_changes: u8,
+}
+
+impl State {
+    fn since_check(self, now: Duration) -> Duration {
+        // Another process may have read the clock later than this one.
+        let ms = (now.as_millis() as u32).wrapping_sub(self.checked_at_ms).cast_signed();
+        Duration::from_millis(ms.unsigned_abs().into())
+    }
+}
+
+impl<'a> Reach<'a> {
+    /// The reach of `node`, whose processes share `directory`.
+    pub fn of(directory: &'a Directory, node: usize) -> Self {
+        // A node needs no path to itself, so that word is free.
+        Self { directory, word: directory.path_word(node) }
+    }
+
+    /// Whether the node's checks keep failing. It is false if nobody goes on making them.
+    pub fn is_cut_off(&self, now: Duration) -> bool {
+        let state = self.get();
+        state.open_checks >= CUT_OFF_CHECKS && state.since_check(now) < FLOW_MEMORY
+    }
+
+    /// Notes that the agent has had a packet from `node`. If this node has only one link left, that is the one.
+    pub fn note_contact(&self, node: usize) {
+        self.update(|state| Some(State { contact: node as u16, ..state }));
+    }
+
+    /// Notes that `node` has lost most of its links, and can be reached by way of `gateway`.
+    pub fn note_gateway(&self, node: usize, gateway: usize) {
+        SharedAdvice(self.directory.path_word(node)).note_gateway(gateway);
+    }
+
+    pub(super) fn contact(&self) -> usize {
+        self.get().contact.into()
+    }
+
+    /// Notes that packets of full size have passed between this node and another.
+    pub(super) fn note_pass(&self, now: Duration) {
+        self.update(|state| Some(State { checked_at_ms: now.as_millis() as u32, open_checks: 0, ..state }));
+    }
+
+    /// Whether a check has begun, and no data has passed since.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.get().open_checks > 0
+    }
+
+    /// Whether a check is due. Only one of the processes that ask is told so.
+    pub(super) fn claim_check(&self, now: Duration) -> bool {
+        self.update(|state| {
+            let since = state.since_check(now);
+            // While checks fail, there is one at every other tick.
+            let period = if state.open_checks == 0 { CHECK_PERIOD } else { TICK * 3 / 2 };
+            // Checks from before a pause of the node say nothing about the present.
+            let earlier = if since < FLOW_MEMORY { state.open_checks } else { 0 };
+            let (checked_at_ms, open_checks) = (now.as_millis() as u32, earlier.saturating_add(1));
+            (since >= period).then_some(State { checked_at_ms, open_checks, ..state })
+        })
+    }
+
+    pub(super) fn mtu_changes(&self) -> u8 {
+        self.get().mtu_changes
+    }
+
+    pub(super) fn note_mtu_change(&self) {
+        self.update(|state| Some(State { mtu_changes: state.mtu_changes.wrapping_add(1), ..state }));
+    }
+
+    fn get(&self) -> State {
+        transmute!(self.word.load(Relaxed))
+    }
+
+    fn update(&self, change: impl Fn(State) -> Option<State>) -> bool {
+        self.word
+            .fetch_update(Relaxed, Relaxed, |word| change(transmute!(word)).map(|it| transmute!(it)))
+            .is_ok()
+    }
+}

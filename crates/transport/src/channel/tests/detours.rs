@@ -1,0 +1,194 @@
+//! A bad link with a way round costs a few seconds. One with none is reported in time.
+
+use super::limits::{LINK_TIMEOUT, RETURN_DELAY};
+use super::*;
+
+const CUT: Option<usize> = None;
+const SIZE_LIMIT: Option<usize> = Some(1400);
+
+/// The longest stall that a detour may take on a quick network.
+const STALL: Duration = ms(3200);
+
+/// Each fault, one way, the other way and both.
+fn faults() -> impl Iterator<Item = (Option<usize>, &'static [[usize; 2]], u64)> {
+    let ways: [&[_]; 3] = [&[[0, 1]], &[[1, 0]], &[[0, 1], [1, 0]]];
+    let faults = [CUT, SIZE_LIMIT].into_iter().flat_map(move |fault| ways.map(|ways| (fault, ways)));
+    faults.flat_map(|(fault, ways)| seeds(6).map(move |seed| (fault, ways, seed)))
+}
+
+impl Job {
+    /// Spoils the links from each process of one node to each of another.
+    fn spoil(&mut self, ways: &[[usize; 2]], fault: Option<usize>) {
+        let directory = self.members[0].channels.cx.directory.clone();
+        for &[from, to] in ways {
+            for from in directory.residents(from) {
+                self.world().bad_links.extend(directory.residents(to).map(|to| ([from, to], fault)));
+            }
+        }
+    }
+
+    /// Members 0 and 1 send each other short and long frames on both lanes.
+    fn swap(&mut self) {
+        for (from, bytes) in [(0, 8), (1, 8), (0, 300_000), (1, 300_000)] {
+            LANES.into_iter().for_each(|lane| self.send_in(0, from, Route { peer: 1 - from, lane }, bytes));
+        }
+    }
+
+    /// Members 0 and 1 of `size` have gone round their link.
+    fn on_a_detour(size: usize, fault: Option<usize>, ways: &[[usize; 2]], seed: u64) -> Self {
+        let mut job = Self::new(size, Weather::FINE, seed);
+        job.members[2..].iter_mut().for_each(|member| member.mode = Mode::Computing);
+        if seed.is_multiple_of(2) {
+            job.swap();
+            job.run_for(Duration::from_micros(300 * seed));
+        }
+        job.spoil(ways, fault);
+        job.swap();
+        job.deliver_within(STALL);
+        job
+    }
+
+    fn relays(&self) -> Vec<Process> {
+        (0..self.members.len()).filter(|&it| self.members[it].channels.tunnels.streams() > 0).collect()
+    }
+}
+
+#[test]
+fn frames_go_round_a_bad_link_by_a_node_that_computes() {
+    for (fault, ways, seed) in faults() {
+        let mut job = Job::on_a_detour(3, fault, ways, seed);
+        for _ in 0..10 {
+            job.run_for(ms(1700));
+            job.swap();
+            job.deliver_within(ms(20));
+        }
+        job.assert_comes_to_rest();
+    }
+}
+
+#[test]
+fn they_go_back_once_it_has_healed() {
+    for (fault, ways, seed) in faults() {
+        let mut job = Job::on_a_detour(3, fault, ways, seed);
+        job.world().bad_links.clear();
+        for _ in 0..=RETURN_DELAY.as_secs() {
+            job.swap();
+            job.deliver_within(ms(20));
+            job.run_for(ms(1000));
+        }
+        assert!(job.relays().is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_relay_that_stops_or_loses_power_is_replaced() {
+    for (fault, ways, seed) in faults() {
+        let mut job = Job::on_a_detour(6, fault, ways, seed);
+        job.swap();
+        job.run_for(Duration::from_micros(200 * seed));
+        for relay in job.relays() {
+            job.members[relay].mode = Mode::Stopped;
+            job.world().hosts[relay].is_mute = seed % 3 > 0;
+        }
+        job.swap();
+        job.deliver_within(STALL);
+    }
+}
+
+#[test]
+fn a_link_is_reported_in_time_once_the_last_way_round_has_failed() {
+    let failures: [fn(&mut Job); 5] = [
+        |job| job.members[2].mode = Mode::Stopped,
+        |job| job.spoil(&[[0, 2]], CUT),
+        |job| job.spoil(&[[2, 1]], CUT),
+        |job| job.spoil(&[[0, 2]], SIZE_LIMIT),
+        |job| job.spoil(&[[2, 1]], SIZE_LIMIT),
+    ];
+    for (index, fail) in failures.into_iter().enumerate() {
+        for (fault, seed) in [CUT, SIZE_LIMIT].into_iter().cycle().zip(seeds(8)) {
+            let mut job = Job::on_a_detour(3, fault, &[[0, 1]], seed);
+            job.run_for(ms(1000));
+            fail(&mut job);
+            job.send(0, 1, 300_000);
+            let start = job.now();
+            // Short frames the other way must not pass for progress.
+            while job.reports.iter().all(|report| report.by != 0) {
+                assert!(job.now() < start + ms(9000), "failure {index}, seed {seed}: the report is late");
+                job.send(1, 0, 8);
+                job.run_for(ms(100));
+            }
+            assert!(job.reports[0].time >= start + LINK_TIMEOUT, "failure {index}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_relay_holds_little_for_a_receiver_that_pauses() {
+    let mut job = Job::on_a_detour(3, CUT, &[[0, 1]], 0);
+    job.members[1].mode = Mode::Stopped;
+    let before = job.world().delivered_bytes(0);
+    (0..10).for_each(|_| job.send(0, 1, 300_000));
+    job.run_for(ms(900));
+    assert!(job.world().delivered_bytes(0) - before <= 512 << 10);
+    job.run_for(ms(1100));
+    job.members[1].mode = Mode::Waiting;
+    job.deliver_within(ms(1500));
+}
+
+#[test]
+fn a_receiver_behind_a_relay_may_be_busy_for_minutes() {
+    for (fault, ways, seed) in faults() {
+        let mut job = Job::on_a_detour(3, fault, ways, seed);
+        job.run_for(ms(1000));
+        job.members[1].mode = Mode::Stopped;
+        job.send(0, 1, [8, 5000, 1 << 20][seed as usize % 3]);
+        job.run_for(2 * MINUTE);
+        job.members[1].mode = Mode::Waiting;
+        job.deliver_within(ms(1500));
+    }
+}
+
+/// As in a transpose, in which each rank sends to one rank of the other node after another.
+#[test]
+fn a_nodes_channels_stall_once_and_not_in_turn() {
+    const EACH: usize = 16;
+    for (fault, seed) in [CUT, SIZE_LIMIT].into_iter().cycle().zip(seeds(4)) {
+        let mut job = Job::on_nodes(&[[0; EACH], [1; EACH], [2; EACH]].concat(), Weather::FINE, seed);
+        let transpose = |job: &mut Job| {
+            for round in 0..EACH {
+                (0..EACH).for_each(|from| job.send(from, EACH + (from + round) % EACH, 5000));
+                job.deliver_within(STALL);
+            }
+        };
+        if seed >= 2 {
+            transpose(&mut job);
+        }
+        job.spoil(&[[0, 1]], fault);
+        let start = job.now();
+        transpose(&mut job);
+        assert!(job.now() - start < ms(4000), "seed {seed}: {:?}", job.now() - start);
+    }
+}
+
+#[test]
+fn a_process_goes_round_a_hundred_bad_links_at_once() {
+    const PEERS: usize = 100;
+    let mut job = Job::new(2 * PEERS, Weather::FINE, 0);
+    job.spoil(&(1..=PEERS).map(|peer| [0, peer]).collect::<Vec<_>>(), SIZE_LIMIT);
+    (1..=PEERS).for_each(|peer| job.send(0, peer, 5000));
+    job.deliver_within(ms(4500));
+}
+
+#[test]
+fn a_detour_bears_a_long_and_lossy_way() {
+    for (fault, ways, seed) in faults() {
+        let weather = match seed % 2 {
+            0 => Weather { latency: ms(200), ..Weather::FINE },
+            _ => Weather { loss: 100, ..Weather::FINE },
+        };
+        let mut job = Job::new(4, weather, seed);
+        job.spoil(ways, fault);
+        job.swap();
+        job.deliver_within(MINUTE);
+    }
+}
