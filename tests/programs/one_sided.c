@@ -260,6 +260,7 @@ static void mistakes(void) {
     EXPECT(MPI_ERR_RMA_SYNC, MPI_Win_wait(window));
     EXPECT(MPI_ERR_RMA_ATTACH, MPI_Win_attach(window, own + 15, 2));
     EXPECT(MPI_ERR_BASE, MPI_Win_detach(window, &word));
+    MPI_Win_fence(0, window);
     MPI_Win_lock_all(0, window);
     EXPECT(MPI_ERR_RMA_SYNC, MPI_Win_start(MPI_GROUP_EMPTY, 0, window));
     EXPECT(MPI_ERR_RANK, MPI_Put(&word, 1, MPI_LONG, size, 0, 1, MPI_LONG, window));
@@ -267,7 +268,9 @@ static void mistakes(void) {
     EXPECT(MPI_ERR_TRUNCATE, MPI_Get(&word, 1, MPI_LONG, 0, starts[0], 2, MPI_LONG, window));
     EXPECT(MPI_ERR_TYPE, MPI_Accumulate(&word, 1, MPI_LONG, 0, starts[0], 1, MPI_DOUBLE, MPI_SUM, window));
     EXPECT(MPI_ERR_OP, MPI_Accumulate(&word, 1, MPI_DOUBLE, 0, starts[0], 1, MPI_DOUBLE, MPI_BOR, window));
+    EXPECT(MPI_ERR_TYPE, MPI_Compare_and_swap(&word, &word, &word, MPI_DOUBLE, 0, starts[0], window));
     EXPECT(MPI_SUCCESS, MPI_Win_unlock_all(window));
+    EXPECT(MPI_ERR_RMA_SYNC, MPI_Get(&word, 1, MPI_LONG, 0, starts[0], 1, MPI_LONG, window));
     close_window();
 }
 

@@ -202,6 +202,7 @@ pub fn win_lock(kind: c_int, rank: c_int, assertions: c_int, window: Win) -> Res
     let mut epochs = lock(&window.epochs);
     epochs.refuse_second_epoch(target..target + 1)?;
     epochs.locks.insert(target, hold);
+    epochs.is_fenced = false;
     drop(epochs);
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock(target, access) };
     Ok(locked
@@ -214,7 +215,7 @@ pub fn win_lock_all(assertions: c_int, window: Win) -> Result {
     let (window, hold) = (rma::get(window)?, hold(Access::Shared, assertions)?);
     let mut epochs = lock(&window.epochs);
     epochs.refuse_second_epoch(all(window))?;
-    epochs.lock_all = Some(hold);
+    (epochs.lock_all, epochs.is_fenced) = (Some(hold), false);
     drop(epochs);
     let locked = if hold == Hold::Asserted { Ok(()) } else { window.raw.lock_all() };
     Ok(locked

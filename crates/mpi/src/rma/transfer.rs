@@ -7,7 +7,7 @@ use std::ffi::c_int;
 
 use shoal::Rank;
 use shoal::raw::{self, window::Place};
-use shoal_os::{Region, Rule, Update};
+use shoal_os::{Element, Region, Rule, Update};
 
 use crate::abi::*;
 use crate::datatype::{self, Type};
@@ -200,8 +200,8 @@ pub fn compare_and_swap(
         Blocking,
         |window, place, element_bytes| {
             let datatype = datatype::get(datatype)?;
-            if !datatype.is_basic() {
-                fail!(ERR_TYPE, "only a predefined datatype of one value can be compared and swapped");
+            if !datatype.is_basic() || datatype.element.is_some_and(Element::is_floating) {
+                fail!(ERR_TYPE, "only a predefined integer, logical or byte can be compared and swapped");
             }
             let update = Update {
                 rule: Rule::ReplaceIfEqual,

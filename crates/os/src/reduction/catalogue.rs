@@ -55,7 +55,8 @@ impl Element {
         Operation::ALL.iter().find_map(|&operation| Some(kernels(operation, self)?.element_bytes))
     }
 
-    pub(super) fn is_floating(self) -> bool {
+    /// Whether it has a floating-point number in it.
+    pub fn is_floating(self) -> bool {
         use Element::*;
         matches!(
             self,
