@@ -72,6 +72,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.
 - [shared-windows](shared-windows.md): locks that a failure cannot strand.
+- [one-sided](one-sided.md): commands go as frames and all answers as messages, so faults need no new handling.
 
 ## Tools
 - [recorder](recorder.md): each rank keeps its last calls in shared memory, and a failed job makes one report.

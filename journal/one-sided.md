@@ -1,0 +1,56 @@
+# One-sided calls: commands go as frames, and all answers as messages
+
+OpenCoarrays passed 1 of its tests, and XIOS3 stopped at `MPI_Win_allocate`. [The protocol](../docs/design/windows.md) has a page of its own.
+
+## Choices that were reasoned, not built twice
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How results return | As ordinary messages. Stall queries, credit, single copy and the ending of requests then apply unchanged | Reply frames, which would need a second copy of each of those |
+| What a failure does | It ends all of the window's messages, as a revocation would | Failing only the lost peer. A program cannot revoke a window, so `MPI_Win_wait` would hang on a rank that had gone to recover |
+| Accumulates in shared memory | A compare-and-swap for each word | A mutex for each part. A paused holder would block the target's engine |
+| Locks on other nodes | The target tries the [same words](shared-windows.md) that neighbours use, and names the holder | A queue at the target. It is fairer, but the waiter would not know whom to watch |
+| `MPI_Win_lock_all` | Far locks are taken at the first access | Taking all: a billion round trips among 32,768 ranks |
+| Puts to a neighbour's own memory | Through its engine | `process_vm_writev`. A paused origin could write after `MPI_Win_free` |
+
+## What each change gained (measured)
+
+Microseconds for a call and its flush, from `bench/one_sided.c`. Single runs on reserved cores of a busy machine.
+
+| Change | Case | Before | After |
+|---|---|---|---|
+| A flush reads two flags and skips the engine, and the latest epoch is known without a mutex | Put of 8 bytes, allocated, one node | 0.21 | 0.05 |
+| The same, with a path for one word | Fetch-and-op, likewise | 0.35 | 0.13 |
+| The origin reads a neighbour by single copy | Get of 4 MiB, created | 461 | 351 |
+| | Get of 8 bytes, created | 0.9 | **3.0** |
+| The service thread takes over in 0.5 ms, not 2, while a window is served | Slowest get from a target that has just begun to compute | 1,571 | 489 |
+
+The system call cost three round trips, so gets under 16 KiB went back to commands.
+
+## Against the peers (measured; two nodes are emulated)
+
+Medians of three on a quiet machine, with direct links and bound ranks. Each cell has Shoal's microseconds, and then those of the best of MPICH, Open MPI and Intel MPI.
+
+| Call | One node, allocated | One node, created | Two nodes, allocated |
+|---|---|---|---|
+| Put, 8 bytes | 0.037, 0.023 | 0.89, 0.33 | 28, 8.6 |
+| Get, 8 bytes | 0.055, 0.024 | 0.74, 0.35 | 27, 18 |
+| Fetch-and-op | 0.060, 0.026 | 0.84, 0.40 | 27, 17 |
+| Put, 128 KiB | 2.9, 3.0 | 23, 14 | 127, 51 |
+| Put, 4 MiB | 165, 151 | 686, 403 | 2,476, 650 |
+| Get, 4 MiB | 153, 151 | 405, 384 | 1,695, 826 |
+| 64 puts of 8 bytes, one flush | 1.6, 1.2 | 9.9, 10.2 | 41, 498 |
+| Slowest get while the target computes for 3 ms | 4.7, 2.8 | 502, 3,003 | 492, 3,042 |
+
+**The aim of being level with the best peer is missed** for single short calls everywhere, and for long ones between nodes.
+
+- A short call between nodes takes as long as Shoal's own ping-pong does there and back, so the gap is the transport's. MPICH's put of 8 bytes takes half of its own get.
+- Long calls are long messages, and a put also has a guard on its buffer. Their shares were not measured.
+- In shared memory the gap is 15 to 35 ns. It was not profiled further.
+
+## What the tests found
+
+- A rank in `MPI_Win_free` still serves, so it never said that it had left, and `MPI_Win_start` waited for its post until the deadline. Hence the frame `Freeing`.
+- The first test of a computing target let the service thread take over before it timed anything, and passed. Gets made right after a barrier all took over 1 ms.
+  The test now times both. It needs free cores: at a load of ten threads to a core it fails.
+- OpenCoarrays reads the buffer of one get before it unlocks. Making short gets block would hide that, at a round trip for each get, so its test is [left out](../tests/upstream/excused.txt).
