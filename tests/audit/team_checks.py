@@ -135,7 +135,9 @@ def error_classes(history):
         allowed = [PROC_FAILED] if group.keys and group.name[0] in ("window", "network") else [PROC_FAILED, REVOKED]
         for call in first_errors(group):
             is_wildcard = call.call == "receive" and call.error == PROC_FAILED + 1
-            if call.error not in allowed and not is_wildcard:
+            # A team that works in a window meets its first error in an agreement, which has no quorum behind a cut.
+            lacks_quorum = call.call == "leg" and call.process in history.hit("cut") and "for a quorum" in call.text
+            if call.error not in allowed and not is_wildcard and not lacks_quorum:
                 yield f"not of the classes {allowed}: {call}"
 
 
