@@ -29,3 +29,5 @@ Seeds from 9000000000000 on cut the network into racks, often in the middle of a
 - At first 166 ranks withdrew in 149 seeds, since the cut came after the draft. In most of those nobody had had the result. Now the next rebuild carries a flag that shows this, and in 150 seeds none withdrew.
 - A shrink of one communicator abandoned the agree of another for good, so repeating that agree gave a mismatch. It can now be claimed again.
 - One seed failed by a fault of the test: among three racks, a death and a spare gave one rack a true majority. Deaths are now drawn only among four racks or more.
+- In 300 more seeds, 36 ranks withdrew, all in programs that do not repeat an agree. Where some members have had a result and others an error, nothing else keeps the survivors alike.
+- With `HEALING` at 0, and prepared results ignored too, 35 of 60 seeds failed.
