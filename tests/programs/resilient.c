@@ -2,6 +2,7 @@
  *
  * The environment has the script, so that every job has the same command line:
  *   VICTIMS  the ranks whose first processes get SIGNAL (SIGKILL unless given) at step AT, as a mask of bits
+ *   OUTPUT   a file in which each rank writes a byte at each step
  *   TWIST    something unusual to do; see `has_twist` below
  */
 #include "check.h"
@@ -88,14 +89,33 @@ static int model(void *context) {
         MPIX_Comm_revoke(grid);
     if (has_twist("gives_up") && rank == 2)
         return 7;
+    if (has_twist("unreceived") && rank == 0)
+        MPI_Send(NULL, 0, MPI_INT, 5, 1, grid);
+    MPI_File file = MPI_FILE_NULL;
+    if (getenv("OUTPUT"))
+        MPI_File_open(WORLD, getenv("OUTPUT"), MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
     while (step < STEPS) {
+        MPI_Request writing;
+        int note = step;
+        if (has_twist("notes"))
+            MPI_Send(&note, 1, MPI_INT, 0, 1, MPI_COMM_SELF);
+        /* Rank 3 comes late, so the others' writes are pending if it is lost. */
+        if (file != MPI_FILE_NULL && rank != 3)
+            MPI_File_iwrite_at_all(file, step * size + rank, &note, 1, MPI_BYTE, &writing);
         take_step(grid, row);
+        if (file != MPI_FILE_NULL && rank == 3)
+            MPI_File_iwrite_at_all(file, note * size + rank, &note, 1, MPI_BYTE, &writing);
+        if (file != MPI_FILE_NULL)
+            MPI_Wait(&writing, MPI_STATUS_IGNORE);
+        if (has_twist("notes"))
+            MPI_Recv(&note, 1, MPI_INT, 0, 1, MPI_COMM_SELF, MPI_STATUS_IGNORE);
+        CHECK(note == step - 1, "the note is of step %d", note);
         if (step % COMMIT_EVERY == 0 && !(has_twist("commits_less") && rank == 2 && step == STEPS))
             MPIX_Checkpoint_commit();
         if (has_twist("waits"))
             MPIX_Checkpoint_wait();
     }
-    return MPI_SUCCESS;
+    return file == MPI_FILE_NULL ? MPI_SUCCESS : MPI_File_close(&file);
 }
 
 static void loop(void) {

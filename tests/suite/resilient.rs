@@ -74,6 +74,18 @@ fn a_program_that_asks_for_codes_and_ignores_them_commits_nothing_wrong() {
 }
 
 #[test]
+fn a_pass_does_not_receive_what_the_last_sent_to_its_own_rank() {
+    finishes_from(losing(&[3], 25).env("TWIST", "notes"), 20);
+}
+
+#[test]
+fn writes_that_a_fault_has_ended_are_made_again() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    finishes_from(losing(&[3], 25).env("OUTPUT", file.path().to_str().unwrap()), 20);
+    assert_eq!(fs::read(file).unwrap(), Vec::from_iter((0..50).flat_map(|step| [step; 8])));
+}
+
+#[test]
 fn a_loss_beyond_the_copies_gives_the_disks_checkpoint_or_an_error() {
     fails_with(losing(&[2, 6], 35), "checkpoint 3 was lost with a rank and its partner");
     let directory = tempfile::tempdir().unwrap();
@@ -88,6 +100,7 @@ fn a_program_that_breaks_a_rule_is_told_which() {
         ("early", "communicated before the resilient loop"),
         ("same_name", "two arrays have the name `step`"),
         ("pending", "a request is active"),
+        ("unreceived", "a message waits for rank 5"),
         ("gives_up", "returned 7 on rank 2"),
         ("revokes", "recoveries in a row have not helped"),
         ("commits_less", "ranks disagree on when to commit"),

@@ -15,7 +15,7 @@ use crate::image::{Header, Image, Label, checksum};
 use crate::memory::Memory;
 use crate::partners::Partners;
 use crate::saver::Saver;
-use crate::{announce, draw_id};
+use crate::{announce, draw_id, first_rank};
 
 /// Part of a rank's state, under its name.
 pub struct Array<'a>(&'a str, &'a [u8]);
@@ -126,6 +126,13 @@ impl<'job> Checkpoints<'job> {
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         self.check_names(regions)?;
         self.confirm(Occasion::Commit)?;
+        // All ranks are in the commit now, and none can leave it before this is done. So the message is from before it.
+        if let Some(rank) = first_rank(&self.comm, self.comm.has_any_unreceived())? {
+            fail!(
+                Misuse,
+                "a message waits for rank {rank}, and a checkpoint cannot save it; receive it first"
+            );
+        }
         self.latest.number += 1;
         let header = Header {
             label: self.latest,

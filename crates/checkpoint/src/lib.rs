@@ -51,3 +51,9 @@ fn announce(text: std::fmt::Arguments) {
 fn draw_id() -> u64 {
     getrandom::u64().expect("start-up has drawn random numbers too").max(1)
 }
+
+/// The lowest rank that `applies` to. All ranks call it.
+fn first_rank(comm: &shoal::Communicator, applies: bool) -> Result<Option<shoal::Rank>> {
+    let first = comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, shoal::Operation::Min)?;
+    Ok((first < comm.size()).then_some(first))
+}

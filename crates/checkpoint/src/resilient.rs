@@ -10,12 +10,12 @@
 //! An error may reach only some ranks, but every path leads to the vote, which gives all the same answer. Restoring is
 //! part of a pass, so a fault during recovery is just another pass that failed.
 
-use shoal::{Communicator, FailureKind, Operation};
+use shoal::{Communicator, FailureKind};
 
-use crate::announce;
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::limits::FUTILE_PASSES;
+use crate::{announce, first_rank};
 
 const HAS_SUCCEEDED: u32 = 1;
 const CAN_GO_ON: u32 = 2;
@@ -79,16 +79,11 @@ fn begin<'job>(
 ) -> Result<Communicator<'job>> {
     let number = checkpoints.begin_pass()?;
     let comm = &checkpoints.comm;
-    if let (true, Some(fault)) = (first_rank(comm, last_fault.is_some())? == comm.rank(), last_fault) {
+    if let (true, Some(fault)) = (first_rank(comm, last_fault.is_some())? == Some(comm.rank()), last_fault) {
         let start = if number == 0 { "the beginning".into() } else { format!("checkpoint {number}") };
         announce(format_args!("going on from {start}, after: {fault}"));
     }
     Ok(comm.duplicate()?)
-}
-
-/// The lowest rank that `applies` to, or else the size.
-fn first_rank(comm: &Communicator, applies: bool) -> Result<usize> {
-    Ok(comm.allreduce_one(if applies { comm.rank() } else { comm.size() }, Operation::Min)?)
 }
 
 /// Gives all survivors the reason of the lowest rank that has one. Whichever of them then ends the job names the cause.
@@ -99,7 +94,7 @@ fn share_reason(comm: &Communicator, own: Option<Error>) -> Result<Error> {
         Some(error) => (ErrorKind::Abandoned, format!("rank {}: {error}", comm.rank())),
         None => (ErrorKind::Abandoned, "a rank could not go on, and was lost before it said why".into()),
     };
-    let root = first_rank(&survivors, own.is_some())? % survivors.size();
+    let root = first_rank(&survivors, own.is_some())?.unwrap_or(0);
     let mut bytes = postcard::to_allocvec(&reason).expect("a reason is plain data");
     let mut length = [bytes.len()];
     survivors.broadcast(&mut length, root)?;

@@ -1,6 +1,7 @@
 //! What a program needs in order to give up all that it was doing, and go back to a checkpoint.
 
 use crate::comm::CommState;
+use crate::p2p::Pattern;
 use crate::{CommId, Engine, Fabric};
 
 impl<F: Fabric> Engine<F> {
@@ -12,6 +13,14 @@ impl<F: Fabric> Engine<F> {
                 self.revoke(id);
             }
         }
+    }
+
+    /// Whether a message of the program's has come to any communicator in use, and no receive has taken it.
+    pub fn has_unreceived(&self) -> bool {
+        let mut open = self.comms.iter().filter(|&(&id, comm)| {
+            id != CommId::JOB && comm.state == CommState::InUse && !comm.peer_table.is_revoked
+        });
+        open.any(|(_, comm)| comm.incoming.has_unexpected(Pattern { source: None, tag: None }))
     }
 
     /// Whether this process has called a collective on `comm`, or sent a message.

@@ -9,6 +9,7 @@ use std::ffi::c_int;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use shoal::raw::Action;
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
@@ -60,6 +61,15 @@ impl Handles {
         rma::WINDOWS.remove_all_but(&self.windows);
         comm::COMMS.remove_all_but(&self.comms);
     }
+
+    /// A communicator of one is not revoked, so the next pass could otherwise receive what the last has sent.
+    fn discard_own_messages(&self) {
+        for comm in self.comms.iter().copied().chain([COMM_SELF]).flat_map(comm::get) {
+            while let Ok(Some(_)) = comm.try_probe(None, None) {
+                let _ = comm.run(Action::Receive { from: None, tag: None, space: Region::default() });
+            }
+        }
+    }
 }
 
 impl From<shoal_checkpoint::Error> for Error {
@@ -99,6 +109,9 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
             });
             OWN_PASS.set(None);
             let pass = lock(&PASS).take().expect("only the loop ends a pass");
+            if pass.fault.is_some() {
+                pass.older.discard_own_messages();
+            }
             older = Some(pass.older);
             match pass.fault {
                 Some(fault) => Err(fault.into()),

@@ -160,6 +160,7 @@ pub fn file_close(handle: Option<&Cell<File>>) -> Result {
 
 /// For a pass of the resilient loop that has failed. The next will write its files again.
 pub fn forget_all_but(older: &[File]) {
+    unchecked::forget_failures();
     for file in FILES.remove_all_but(older) {
         lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
     }

@@ -53,6 +53,13 @@ pub fn watch(moved: Arc<Moved>) {
     requests.push(moved);
 }
 
+/// The resilient loop repeats the requests that a fault has ended, so they have lost nothing.
+pub fn forget_failures() {
+    let has_met_fault =
+        |moved: &Arc<Moved>| matches!(moved.bytes.get(), Some(Err(shoal_io::Error::Failure(_))));
+    lock(&UNCHECKED).requests.retain(|moved| !has_met_fault(moved));
+}
+
 /// The program has looked at an error of this class.
 pub fn acknowledge(class: c_int) {
     lock(&UNCHECKED).errors.retain(|&(known, _)| known != class);

@@ -69,6 +69,11 @@ impl<'job> Communicator<'job> {
         self.raw.has_been_used()
     }
 
+    /// Whether a message waits for a receive, on this or any other communicator of this process.
+    pub fn has_any_unreceived(&self) -> bool {
+        self.job.has_unreceived()
+    }
+
     /// Waits until every rank has entered.
     pub fn barrier(&self) -> Result<()> {
         self.perform(|_| Ok(Action::BARRIER))

@@ -15,6 +15,10 @@ impl Job {
         }
     }
 
+    pub(crate) fn has_unreceived(&self) -> bool {
+        self.runtime.poll(|engine| engine.has_unreceived())
+    }
+
     /// A second handle on the communicator that joining gave. Neither may be dropped.
     pub(crate) fn world_again(&self) -> Comm {
         let world = self.runtime.with(|engine| engine.world()).expect("joining waits for a world");
