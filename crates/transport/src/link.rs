@@ -12,6 +12,9 @@ use shoal_plan::Lane;
 /// stream.
 pub const HELLO_BYTES: usize = 32;
 
+/// The largest datagram. With IPv6's and UDP's headers it fits a packet of 1,450 bytes, as tunnels over Ethernet have.
+pub const DATAGRAM_BYTES: usize = 1400;
+
 /// A range of memory that others may reach too, and to which there can therefore be no slice.
 #[derive(Clone, Copy)]
 pub struct Span<'a> {
@@ -28,6 +31,8 @@ pub struct Span<'a> {
 pub enum Token {
     /// A stream, by the tag with which it is [watched](Link::watch). Tags have at most 60 bits.
     Stream(u64),
+    /// There are datagrams to read.
+    Datagram,
     /// There is a stream to accept.
     Listener,
     /// The [`Clock`]'s alarm has rung.
@@ -146,6 +151,12 @@ pub trait Link {
     fn average_round_trip(&mut self, _stream: &mut Self::Stream) -> Option<Duration> {
         None
     }
+    /// The round trip that its next packet can expect, if that is known.
+    fn usual_round_trip(&mut self, stream: &mut Self::Stream) -> Option<Duration> {
+        /// Linux holds an acknowledgement back for up to this long, so a shorter average shows no queue.
+        const DELAYED_ACK: Duration = Duration::from_millis(45);
+        self.average_round_trip(stream).filter(|&time| time > DELAYED_ACK).or_else(|| self.round_trip(stream))
+    }
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.
@@ -154,6 +165,16 @@ pub trait Link {
     }
     /// Ends a stream.
     fn close(&mut self, stream: Self::Stream, ending: Ending);
+
+    /// Sends a datagram to `peer`, who is at the other end of `beside`. It may be lost, damaged, doubled or late.
+    /// False if it has not left.
+    fn send_datagram(&mut self, _beside: &mut Self::Stream, _peer: Process, _datagram: &[u8]) -> bool {
+        false
+    }
+    /// Reads a datagram that anybody may have sent, and returns its length.
+    fn read_datagram(&mut self, _room: &mut [u8]) -> Option<usize> {
+        None
+    }
 
     /// Has [`poll`](Self::poll) report a stream for as long as it is ready.
     fn watch(&mut self, stream: &mut Self::Stream, tag: u64, interest: Interest) -> io::Result<()>;

@@ -105,6 +105,12 @@ impl Header {
                 == frame.kind_and_length as usize + frame.following_bytes().unwrap_or(0)
     }
 
+    /// Whether the frame is a message of a collective's plan.
+    #[inline]
+    pub fn is_collective(&self) -> bool {
+        matches!(Frame::decode(self), Some(Frame::Coll(CollFrame::Data { .. })))
+    }
+
     pub(crate) fn with_checksum(self) -> Self {
         Self { header_checksum: checksum(&self.as_bytes()[..HEADER_BYTES - size_of::<u32>()]), ..self }
     }

@@ -110,8 +110,9 @@ impl Link for Kernel {
         self.check_writable(id)?;
         let (now, world) = (self.now(), &mut *self.world.borrow_mut());
         let socket = &mut world.sockets[*id];
-        // Bare records may come before the frame's own prefix.
+        // A handshake's end or other records may come before the frame's own prefix.
         let (start, lead) = (socket.flow.written_bytes, prefix.len() - PREFIX_BYTES);
+        socket.wiretap.note_write(start, &prefix[..lead]);
         socket.wiretap.note_write(start + lead as u64, &prefix[lead..]);
         socket.flow.write(prefix, start, now);
         socket.flow.write(&payload.region.to_vec(payload.offset, payload.bytes), start, now);
@@ -182,6 +183,18 @@ impl Link for Kernel {
         world.close(id, ending, now);
     }
 
+    fn send_datagram(&mut self, id: &mut SocketId, _: Process, datagram: &[u8]) -> bool {
+        let (now, world) = (self.now(), &mut *self.world.borrow_mut());
+        world.send_datagram(world.sockets[*id].route, datagram, now);
+        true
+    }
+
+    fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
+        let datagram = self.world.borrow_mut().hosts[self.me].datagrams.pop_front()?;
+        room[..datagram.len()].copy_from_slice(&datagram);
+        Some(datagram.len())
+    }
+
     fn watch(&mut self, id: &mut SocketId, tag: u64, interest: Interest) -> io::Result<()> {
         let world = &mut *self.world.borrow_mut();
         world.sockets[*id].watch = Some((tag, interest));
@@ -193,6 +206,7 @@ impl Link for Kernel {
         let world = &mut *self.world.borrow_mut();
         world.unlist_idle_sockets(self.me);
         let host = &world.hosts[self.me];
+        ready.extend((!host.datagrams.is_empty()).then_some(Token::Datagram));
         ready.extend(host.has_callers().then_some(Token::Listener));
         ready.extend(host.ready.iter().filter_map(|&id| Some(Token::Stream(world.sockets[id].watch?.0))));
         ready.extend(host.alarm.is_some_and(|time| time <= host.clock).then_some(Token::Clock));
@@ -219,7 +233,7 @@ impl World {
         let (now, alarm) = (host.clock, host.alarm);
         if host.has_callers() || host.ready.iter().any(|&id| self.sockets[id].is_urgent()) {
             self.alert(process, now);
-        } else if !host.ready.is_empty() {
+        } else if !host.ready.is_empty() || !host.datagrams.is_empty() {
             self.nudge(process, now);
         }
         self.wake(process, alarm.map_or(latest, |time| time.min(latest)));

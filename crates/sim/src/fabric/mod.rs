@@ -13,6 +13,7 @@
 mod agenda;
 mod agents;
 mod channels;
+mod datagrams;
 mod hardware;
 mod link;
 mod memory;
@@ -108,6 +109,11 @@ impl Port {
     /// Whether the channels have work that no socket or alarm will announce.
     pub(crate) fn has_work_due(&self) -> bool {
         self.channels.next_due().is_some()
+    }
+
+    /// How soon a process that waits must have a turn, since a real one would be polling.
+    pub(crate) fn next_loss_timer(&self) -> Option<Duration> {
+        self.channels.next_loss_timer()
     }
 
     /// One pass of a process that is ending in order. True once its peers' kernels have taken all that they will.
@@ -439,7 +445,7 @@ impl Transport<Memory> for Port {
         self.take_view();
         self.take_frames();
         if sources >= Sources::Network || self.channels.has_backlog() {
-            self.channels.gather();
+            self.channels.gather_from(sources);
         }
     }
 

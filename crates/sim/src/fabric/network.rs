@@ -91,15 +91,33 @@ impl World {
         at: Duration,
         what: impl Fn() -> Happening,
     ) {
+        self.post_within(
+            self.hardware.datagram_delay,
+            Route { from, to, lane: Lane::Small },
+            bytes,
+            at,
+            what,
+        );
+    }
+
+    /// Like [`post`](Self::post), for a packet that is at most `lateness` late.
+    pub fn post_within(
+        &mut self,
+        lateness: Duration,
+        route: Route,
+        bytes: usize,
+        at: Duration,
+        what: impl Fn() -> Happening,
+    ) {
+        let Route { from, to, .. } = route;
         let loss = self.hardware.datagram_loss;
         let copies = usize::from(self.rng.f64() >= loss) + usize::from(self.rng.f64() < loss);
         for _ in 0..copies * usize::from(self.reaches(from, to)) {
             if self.hardware.weather.is_some() && !self.is_local(from, to) {
-                let at =
-                    self.leave(Route { from, to, lane: Lane::Small }, bytes, at) + self.latency(from, to);
+                let at = self.leave(route, bytes, at) + self.latency(from, to);
                 self.send_packet(self.hosts[to].node, bytes, at, what());
             } else {
-                let at = at + self.latency(from, to) + self.hardware.datagram_delay.mul_f64(self.rng.f64());
+                let at = at + self.latency(from, to) + lateness.mul_f64(self.rng.f64());
                 self.agenda.add(at, what());
             }
         }
@@ -174,7 +192,7 @@ impl World {
     }
 
     /// Whether packets get from the node of one process to that of another.
-    fn reaches(&self, from: Process, to: Process) -> bool {
+    pub fn reaches(&self, from: Process, to: Process) -> bool {
         let (from, to) = (self.hosts[from].node, self.hosts[to].node);
         let is_cut = self.cuts.get(&(from, to)).is_some_and(|&cuts| cuts > 0);
         !(is_cut || self.nodes[from].powered_off || self.nodes[to].powered_off)

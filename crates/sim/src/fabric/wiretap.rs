@@ -1,7 +1,7 @@
 //! Finds the frames in the bytes that sockets carry, in order to damage them and to time them for the oracles.
 //! The channels learn nothing from it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -26,13 +26,16 @@ pub struct Wiretap {
 const DAMAGED_PADDING_BYTES: usize = 1000;
 
 impl Wiretap {
-    /// Takes note if `bytes`, which are written at `offset` in the stream, begin a frame.
-    pub fn note_write(&mut self, offset: u64, bytes: &[u8]) {
-        if self.frames.back().is_none_or(|(_, last)| last.end <= offset)
-            && let Some(prefix) = Prefix::parse(bytes).filter(|prefix| prefix.flags & BARE == 0)
+    /// Takes note of the frames that `bytes` begin, which are written at `offset` in the stream.
+    pub fn note_write(&mut self, mut offset: u64, mut bytes: &[u8]) {
+        while self.frames.back().is_none_or(|(_, last)| last.end <= offset)
+            && let Some(prefix) = Prefix::parse(bytes)
         {
-            self.frames
-                .push_back((prefix.number, offset..offset + (PREFIX_BYTES + prefix.header.length()) as u64));
+            let length = PREFIX_BYTES + prefix.header.length();
+            if prefix.flags & BARE == 0 {
+                self.frames.push_back((prefix.number, offset..offset + length as u64));
+            }
+            (offset, bytes) = (offset + length as u64, bytes.get(length..).unwrap_or_default());
         }
     }
 }
@@ -45,6 +48,8 @@ pub struct Transit {
     needed: u32,
     /// How many have reached the receiver's kernel intact.
     arrived: u32,
+    /// The numbers of later ones that have come as datagrams.
+    early: BTreeSet<u32>,
     /// Since when they have waited for the network, by the sender's running time.
     since: Duration,
 }
@@ -92,7 +97,7 @@ impl World {
         let (carried, socket) = (self.carried_route(sender), &mut self.sockets[sender]);
         let (route, end, frames) = (socket.route, socket.flow.received_bytes, &mut socket.wiretap.frames);
         let (to_node, damage) = (self.hosts[route.to].node, &mut self.hosts[route.from].damage);
-        let is_futile = [Some(Damage::EveryFrame), Some(Damage::EveryFrameTo(to_node))].contains(damage);
+        let is_futile = damages_all(*damage, to_node);
         if data.is_empty() || frames.front().is_none_or(|(_, first)| first.start >= end) {
             if is_futile && data.len() >= DAMAGED_PADDING_BYTES {
                 data[data.len() - 1] ^= 1;
@@ -101,7 +106,7 @@ impl World {
         }
         let (mut arrived, mut is_intact) = (0, true);
         for (number, place) in frames.drain(..frames.partition_point(|(_, place)| place.end <= end)) {
-            if is_futile || damage.take_if(|damage| *damage == Damage::OneFrame).is_some() {
+            if damages_next(damage, to_node) {
                 data[data.len() - 1 - (end - place.end) as usize] ^= 1 << self.rng.u8(..8);
                 is_intact = false;
             } else if is_intact {
@@ -113,6 +118,26 @@ impl World {
         }
     }
 
+    /// The number of the frame that a channel was given last.
+    pub fn latest_frame(&self, route: Route) -> u32 {
+        self.transits[&route].sent - 1
+    }
+
+    /// Like [`tap`](Self::tap), for the datagram that holds frame `number`.
+    pub fn tap_datagram(&mut self, route: Route, number: u32, data: &mut [u8]) {
+        let to_node = self.hosts[route.to].node;
+        if damages_next(&mut self.hosts[route.from].damage, to_node) {
+            data[data.len() - 1] ^= 1 << self.rng.u8(..8);
+        } else if self.hardware.weather.is_some() {
+            let transit = self.transits.entry(route).or_default();
+            if number == transit.arrived {
+                self.note_progress(route, number + 1);
+            } else {
+                transit.early.insert(number);
+            }
+        }
+    }
+
     /// Part of a frame has arrived, so the wait that now ends was the network's doing.
     fn note_progress(&mut self, route: Route, arrived: u32) {
         let (now, running) = (self.agenda.now(), self.running_time(route.from));
@@ -121,6 +146,10 @@ impl World {
             add_span(&mut self.hosts[route.from].transits, now - running.saturating_sub(transit.since)..now);
         }
         (transit.since, transit.arrived) = (running, transit.arrived.max(arrived));
+        while let Some(&number) = transit.early.first().filter(|&&number| number <= transit.arrived) {
+            transit.early.remove(&number);
+            transit.arrived = transit.arrived.max(number + 1);
+        }
     }
 
     /// The receiver has left bytes unread for some `time`, with none on their way. That was not the network's doing.
@@ -137,6 +166,14 @@ impl World {
             add_span(&mut self.hosts[route.from].timeouts, span);
         }
     }
+}
+
+fn damages_all(damage: Option<Damage>, to_node: usize) -> bool {
+    [Some(Damage::EveryFrame), Some(Damage::EveryFrameTo(to_node))].contains(&damage)
+}
+
+fn damages_next(damage: &mut Option<Damage>, to_node: usize) -> bool {
+    damages_all(*damage, to_node) || damage.take_if(|damage| *damage == Damage::OneFrame).is_some()
 }
 
 /// Adds to disjoint spans one that ends after them all.

@@ -13,6 +13,7 @@ use shoal_transport::directory::Directory;
 
 use super::agenda::Agenda;
 use super::agents::Agency;
+use super::datagrams::Datagram;
 use super::network::{Link, Packets, Route};
 use super::rings::{Frame, Ring};
 use super::sockets::{Packet, SocketId, Sockets};
@@ -34,6 +35,8 @@ pub enum Happening {
     Queue(usize, usize, Box<Happening>),
     /// A packet of TCP arrives at a socket.
     Packet(SocketId, Packet),
+    /// A channel's datagram arrives.
+    Datagram(Box<Datagram>),
     /// A socket may have timed out.
     Timer(SocketId),
     /// A report reaches the node's shared memory, if its process lived to write it.
@@ -71,6 +74,8 @@ pub struct Host {
     pub sockets: FxHashSet<SocketId>,
     pub accept_queue: VecDeque<SocketId>,
     pub is_listening: bool,
+    /// The datagrams that it has yet to read.
+    pub datagrams: VecDeque<Vec<u8>>,
     /// Every socket that is ready, and some that were.
     pub ready: Vec<SocketId>,
     /// When its channels want to be polled.
@@ -211,6 +216,7 @@ impl World {
                 Happening::Arrival(route) => self.arrive(route),
                 Happening::Queue(node, bytes, what) => self.enqueue(node, bytes, *what),
                 Happening::Packet(id, packet) => self.receive_packet(id, packet),
+                Happening::Datagram(datagram) => self.receive_datagram(*datagram),
                 Happening::Timer(id) => self.check_timer(id),
                 Happening::Report(process, _) if self.ended_before(process, self.agenda.now()) => {}
                 Happening::Report(process, report) => self.store_report(process, report),

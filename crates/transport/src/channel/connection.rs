@@ -6,9 +6,11 @@ use std::time::Duration;
 use zerocopy::IntoBytes;
 
 use super::PostedReceive;
+use super::datagram::Datagrams;
 use super::deframer::{Deframer, End, Pool, Record};
 use super::handshake::{FILLER, Greeting};
 use super::limits::{TURN_BYTES, WRITTEN_FRAMES};
+use super::loss_timer::LossTimer;
 use super::outbox::Outbox;
 use super::path::Path;
 use super::record::{PREFIX_BYTES, Prefix, is_before};
@@ -45,6 +47,8 @@ pub(super) struct Connection<S> {
     next: u32,
     offset: usize,
     pub deframer: Deframer,
+    pub datagrams: Datagrams,
+    pub loss_timer: LossTimer,
 }
 
 impl<S> Connection<S> {
@@ -80,6 +84,8 @@ impl<S> Connection<S> {
             next: outbox.first,
             offset: 0,
             deframer: Deframer::default(),
+            datagrams: Datagrams::beside(hello.mac()),
+            loss_timer: LossTimer::default(),
         }
     }
 
@@ -137,6 +143,21 @@ impl<S> Connection<S> {
 
     pub fn is_between_records(&self) -> bool {
         self.deframer.is_between_records()
+    }
+
+    /// False while a record is arriving, since that may be the datagram's copy, on its way into a posted buffer.
+    pub fn admits_datagram(&self) -> bool {
+        self.is_proved() && self.is_between_records()
+    }
+
+    /// Queues the records that went as datagrams and are not acknowledged. Returns whether there are any.
+    #[inline]
+    pub fn queue_skipped(&mut self, outbox: &Outbox) -> bool {
+        let count = std::mem::take(&mut self.datagrams.skipped).min(self.next.wrapping_sub(outbox.first));
+        for record in outbox.records(self.next.wrapping_sub(count)).take(count as usize) {
+            self.pending.extend(record);
+        }
+        count > 0
     }
 
     /// Queues a record with no frame, unless that would fall inside another record. Before the welcome it is only filler.

@@ -9,6 +9,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
+use shoal_engine::wire;
 use shoal_os::Region;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -99,10 +100,22 @@ impl Pool {
         (self.buffers[index].0.clone(), index)
     }
 
-    fn note_filled(&mut self, window: &Window) {
-        let (_, touched) = &mut self.buffers[window.index];
-        self.touched_bytes += window.end.saturating_sub(*touched);
-        *touched = window.end.max(*touched);
+    /// Makes a record of a datagram's contents, unless the payload fails its checksum.
+    #[inline]
+    pub(super) fn record_of(&mut self, prefix: Prefix, payload: &[u8]) -> Option<Record> {
+        if !payload.is_empty() && wire::checksum(payload) != prefix.header.payload_checksum {
+            return None;
+        }
+        let (buffer, index) = self.take();
+        buffer.write(0, payload);
+        self.note_filled(index, payload.len());
+        Some(Record { prefix, buffer, offset: 0 })
+    }
+
+    fn note_filled(&mut self, index: usize, end: usize) {
+        let (_, touched) = &mut self.buffers[index];
+        self.touched_bytes += end.saturating_sub(*touched);
+        *touched = end.max(*touched);
     }
 }
 
@@ -180,7 +193,7 @@ impl Deframer {
             window.end += bytes;
             total_bytes += bytes;
             if window.posted.is_none() {
-                pool.note_filled(&window);
+                pool.note_filled(window.index, window.end);
             }
             window.split(&mut deliver)?;
             let least_bytes = if wants_prefix { PREFIX_BYTES } else { PREFIX_BYTES + 1 };

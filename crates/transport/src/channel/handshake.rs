@@ -93,6 +93,11 @@ impl Hello {
         self.as_bytes() == [FILLER; 2].as_flattened()
     }
 
+    /// What tells this hello's connection from all others.
+    pub fn mac(&self) -> MacTag {
+        self.mac
+    }
+
     /// The listener's answer.
     pub fn welcome(&self, secret: &Secret) -> MacTag {
         secret.mac(WELCOME, &[self.as_bytes()])

@@ -159,6 +159,53 @@ pub const FIRST_RECONNECT_PAUSE: Duration = ms(1);
 /// See [`FIRST_RECONNECT_PAUSE`].
 pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
 
+/// A frame may be lost if it is unacknowledged after so many round trips.
+pub const LOSS_ROUND_TRIPS: u32 = 4;
+
+/// The least loss timeout. Ranks are often this much apart for no fault of the network.
+pub const LEAST_LOSS_TIMEOUT: Duration = Duration::from_micros(250);
+
+/// The bulk lane's loss timeout is so many times as long, since its frames stand in queues.
+pub const BULK_LOSS_FACTOR: u32 = 8;
+
+/// How often the loss timer runs out for one frame. After that the kernel's own timer has to do.
+pub const LOSS_PROBES: u32 = 3;
+
+/// Each further loss timeout for one frame is so many times as long as the last.
+pub const LOSS_BACKOFF: u64 = 3;
+
+/// Beyond this round trip there is no loss timer, and so no datagram. The kernel's timer comes as soon.
+pub const LONGEST_PROBED_ROUND_TRIP: Duration = ms(50);
+
+/// A process that polls again within this time has not been away.
+pub const POLL_GAP: Duration = Duration::from_micros(100);
+
+/// An absence counts towards a loss timeout for one part in this many.
+pub const ABSENCE_DISCOUNT: u64 = 6;
+
+/// A frame goes as a datagram only within so many loss timeouts of the frame before.
+pub const RECENT_TIMEOUTS: u64 = 4;
+
+/// A sender asks for an acknowledgement once so many of its datagrams have none.
+pub const DATAGRAMS_PER_ACK: u32 = 64;
+
+/// How many datagrams of one channel may wait for an earlier frame.
+pub const EARLY_DATAGRAMS: usize = 8;
+
+/// Datagrams go on while fewer than one in this many are missed, give or take [`TOLERATED_MISSES`].
+pub const DATAGRAMS_PER_MISS: u32 = 4;
+/// See [`DATAGRAMS_PER_MISS`].
+pub const TOLERATED_MISSES: u32 = 4;
+
+/// How long a connection then goes without datagrams.
+pub const DATAGRAM_PAUSE: Duration = ms(10_000);
+
+/// The most datagrams that one `gather` takes in.
+pub const DATAGRAM_BATCH: usize = 256;
+
+/// So many gathers in a row may find a datagram and look no further.
+pub const DATAGRAM_STREAK: u32 = 8;
+
 /// A sender asks for an acknowledgement at once each time that it has sent this much.
 pub const ACK_BYTES: usize = 512 << 10;
 
@@ -261,8 +308,8 @@ const FILES: usize = 4096;
 const FILES_PER_NODE: usize = 3;
 const LEAST_FILES: usize = 1536;
 
-/// The listener, the node's UDP socket, two epolls, a timer, and a pending accept on its way in.
-const FIXED_FILES: usize = 6;
+/// The listener, the UDP sockets of the process and its node, two epolls, a timer, and a pending accept on its way in.
+const FIXED_FILES: usize = 7;
 
 /// How many streams of each kind may be open.
 #[derive(Clone, Copy, Debug)]

@@ -11,12 +11,14 @@
 mod accept;
 mod connect_limit;
 mod connection;
+mod datagram;
 pub mod deframer;
 mod detours;
 mod flood;
 pub mod handshake;
 mod in_place;
 pub mod limits;
+mod loss_timer;
 mod outbox;
 mod path;
 mod reach;
@@ -39,18 +41,21 @@ use std::{io, mem};
 
 use rustc_hash::FxHashMap;
 use shoal_engine::wire::Header;
-use shoal_engine::{At, CommId, Event, PeerMap, Process, Transfer};
+use shoal_engine::{At, CommId, Event, PeerMap, Process, Sources, Transfer};
 use shoal_os::Region;
 use shoal_plan::Lane;
 
 use self::accept::PendingAccept;
 use self::connect_limit::ConnectLimit;
+use self::datagram::Cipher;
+pub(crate) use self::datagram::job_tag;
 use self::deframer::{Pool, Record};
 use self::detours::Detours;
 use self::flood::{Burst, Intake};
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
-use self::limits::Caps;
+use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
+use self::loss_timer::LossClock;
 use self::outbox::Store;
 pub use self::path::Path;
 use self::path::SharedAdvice;
@@ -62,7 +67,7 @@ use self::timers::Pauses;
 use self::traffic::Traffic;
 use self::turns::Turns;
 use crate::directory::{Directory, Secret};
-use crate::link::{Clock, Link, Span, Token};
+use crate::link::{Clock, DATAGRAM_BYTES, Link, Span, Token};
 
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];
 
@@ -143,6 +148,12 @@ struct Context<L, C> {
     lacks_files: bool,
     /// Whether the frame that is being sent is to wait for a [later write](flood).
     is_coalescing: bool,
+    loss_clock: LossClock,
+    cipher: Cipher,
+    /// Where a datagram is made or read.
+    datagram_room: Vec<u8>,
+    /// Whether the small lane's latest frame was a datagram, so that the next is likely to be one.
+    expects_datagram: bool,
 }
 
 impl<L, C> Context<L, C> {
@@ -187,6 +198,10 @@ pub struct Channels<L: Link, C> {
     intake: Intake,
     burst: Burst,
     acks_due: Vec<Route>,
+    /// How many more datagrams may be read before the next `gather`.
+    datagrams_due: usize,
+    /// How many gathers in a row have not polled the link.
+    datagram_streak: u32,
 
     caps: Caps,
     counts: ConnectionCounts,
@@ -241,6 +256,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
             detours: Detours::new(me, link.mtu()),
             tunnels: Tunnels::new(),
             cx: Context {
+                loss_clock: LossClock::default(),
+                cipher: Cipher::new(&secret, me)?,
+                datagram_room: vec![0; DATAGRAM_BYTES],
+                expects_datagram: false,
                 link,
                 clock,
                 me,
@@ -263,6 +282,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             intake: Intake::default(),
             burst: Burst::default(),
             acks_due: Vec::new(),
+            datagrams_due: 0,
+            datagram_streak: 0,
             caps,
             counts: ConnectionCounts::default(),
             connect_queue: VecDeque::new(),
@@ -366,16 +387,37 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Finds out what there is to do, which takes one poll if that is nothing. Follow it with
     /// [`next_arrival`](Self::next_arrival) until there is none.
-    #[inline]
     pub fn gather(&mut self) {
+        self.gather_from(Sources::All);
+    }
+
+    /// Like [`gather`](Self::gather). Short of [`Sources::All`], a process that keeps polling reads a datagram that it
+    /// expects without asking first, and leaves the rest to its next call.
+    #[inline]
+    pub fn gather_from(&mut self, sources: Sources) {
         self.end_burst();
+        self.intake.begin_pass(!self.cx.inbox.is_empty());
         if !self.acks_due.is_empty() {
             self.send_acks();
         }
+        let was_loss_due = self.cx.loss_clock.is_due();
+        let is_polling = self.cx.loss_clock.advance(self.cx.clock.now()) && sources != Sources::All;
+        if is_polling
+            && self.cx.expects_datagram
+            && self.datagram_streak < DATAGRAM_STREAK
+            && self.read_datagram()
+        {
+            self.datagram_streak += 1;
+            return;
+        }
+        self.datagram_streak = 0;
         self.turns.renew_budgets();
-        self.intake.begin_pass(!self.cx.inbox.is_empty());
         let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll(&mut ready);
+        // Acknowledgements that have come are read first.
+        if was_loss_due || ready.is_empty() && self.cx.loss_clock.is_due() {
+            self.check_loss_timers();
+        }
         for token in ready.drain(..) {
             match token {
                 Token::Stream(tag) if tag & 3 == PENDING_ACCEPT_TAG => self.advance_pending_accept(tag >> 2),
@@ -386,6 +428,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 Token::Stream(tag) => {
                     self.turns.join(Route { peer: (tag >> 2) as Process, lane: LANES[tag as usize & 1] });
                 }
+                Token::Datagram => self.datagrams_due = DATAGRAM_BATCH,
                 Token::Listener => self.accept(),
                 Token::Clock => self.ring(),
             }
@@ -415,7 +458,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn next_arrival(&mut self) -> Option<Arrival> {
         // Every pass over shared memory ends here.
-        if self.intake.is_cut_short || !self.has_arrivals() && self.turns.is_empty() {
+        if self.intake.is_cut_short
+            || !self.has_arrivals() && self.turns.is_empty() && self.datagrams_due == 0
+        {
             None
         } else {
             self.serve_until_arrival()
@@ -439,6 +484,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
             }
             if let Some(transfer) = self.cx.store.sent.pop_front() {
                 return Some(Arrival::Sent(transfer));
+            }
+            // Before the connections, which may hold their copies, or may have ended since they were sent.
+            if self.datagrams_due > 0 {
+                self.datagrams_due = if self.read_datagram() { self.datagrams_due - 1 } else { 0 };
+                continue;
             }
             let route = self.turns.next()?;
             let bytes = self.update(route, Channel::serve).unwrap_or(0);

@@ -16,6 +16,10 @@ pub const DAMAGE: u32 = 4;
 pub const INFLOW: u32 = 8;
 /// A flow into its sender's node is stalled, and the others are to make way.
 pub const YIELD: u32 = 16;
+/// The record was first sent as a datagram.
+pub const DATAGRAM: u32 = 32;
+/// Its sender has needed the connection's copy of a datagram.
+pub const MISSED: u32 = 64;
 
 /// The start of a record. Numbers count a channel's frames in one direction, over all its connections, and wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -25,7 +29,7 @@ pub struct Prefix {
     pub number: u32,
     /// How many frames the record's sender has received.
     pub ack: u32,
-    /// Any of [`BARE`], [`ACK_NOW`], [`DAMAGE`], [`INFLOW`] and [`YIELD`].
+    /// [`BARE`], [`ACK_NOW`] and the others above.
     pub flags: u32,
     /// Covers the fields above. The header has a checksum of its own, and holds the payload's.
     checksum: u32,

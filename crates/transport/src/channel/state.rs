@@ -6,6 +6,7 @@ use std::time::Duration;
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Process, Transfer};
 use shoal_os::Region;
+use shoal_plan::Lane;
 use zerocopy::IntoBytes;
 
 use super::connect_limit::Ticket;
@@ -19,7 +20,7 @@ use super::limits::{
 };
 use super::outbox::Outbox;
 use super::path::Path;
-use super::record::{ACK_NOW, BARE, DAMAGE, INFLOW, Prefix, YIELD, is_before};
+use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MISSED, Prefix, YIELD, is_before};
 use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
@@ -67,11 +68,11 @@ pub(super) struct Channel<S> {
     pub idle: Duration,
     /// How long ago the channel last left the queue for the table.
     pub time_in_table: Duration,
-    received: u32,
+    pub received: u32,
     own_generation: u32,
     peer_generation: u32,
     /// How long an acknowledgement has been owed.
-    ack_age: Duration,
+    pub ack_age: Duration,
     /// What the next bare record is to ask for: an acknowledgement, or that the peer's node yield.
     due_flags: u32,
     /// What it has read since the last tick.
@@ -155,11 +156,19 @@ impl<S> Channel<S> {
     ) -> bool {
         let should_ask = self.outbox.should_ask(header, source.is_some(), &cx.store) || self.is_retiring;
         let flags = if should_ask { ACK_NOW } else { 0 };
-        let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
         if self.outbox.is_empty() {
             self.watchdog = Watchdog::default();
         }
         self.mark_used(&mut cx.uses);
+        if self.try_datagram(cx, flags, header, payload) {
+            self.start_loss_timer(cx);
+            return false;
+        }
+        cx.expects_datagram &= self.route.lane == Lane::Bulk;
+        let prefix = Prefix::new(self.outbox.end(), self.received, flags, *header);
+        if let Some(open) = &mut self.connection {
+            open.queue_skipped(&self.outbox);
+        }
         let Some(open) = self
             .connection
             .as_mut()
@@ -182,6 +191,7 @@ impl<S> Channel<S> {
         } else if !open.has_unwritten_frames(&self.outbox) {
             (self.is_ack_due, self.ack_age) = (false, Duration::ZERO);
         }
+        self.start_loss_timer(cx);
         self.watch(cx);
         source.is_some()
     }
@@ -191,11 +201,17 @@ impl<S> Channel<S> {
     pub fn serve(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) -> usize {
         let read_bytes = self.receive(cx);
         self.inflow_bytes += read_bytes;
+        if self.connection.as_ref().is_some_and(|open| open.datagrams.has_early()) {
+            self.take_early_datagrams(cx);
+        }
         if !self.connects.is_empty() {
             self.advance_connects(cx);
         }
         let wants_to_write = self.connection.as_ref().is_some_and(|open| open.wants_to_write(&self.outbox));
         let written_bytes = if wants_to_write && !self.is_ack_deferred() { self.flush(cx) } else { 0 };
+        if written_bytes > 0 {
+            self.start_loss_timer(cx);
+        }
         if read_bytes + written_bytes > 0 {
             self.mark_used(&mut cx.uses);
         }
@@ -203,7 +219,7 @@ impl<S> Channel<S> {
         read_bytes + written_bytes
     }
 
-    fn mark_used(&mut self, uses: &mut u64) {
+    pub fn mark_used(&mut self, uses: &mut u64) {
         *uses += 1;
         (self.last_use, self.idle) = (*uses, Duration::ZERO);
     }
@@ -230,6 +246,9 @@ impl<S> Channel<S> {
                     if is_frame && number == self.received {
                         self.received = self.received.wrapping_add(1);
                         cx.inbox.push_back(Arrival::Frame(self.route, record));
+                        if its_flags & DATAGRAM != 0 {
+                            (self.due_flags, self.is_ack_due) = (self.due_flags | MISSED, true);
+                        }
                     }
                 }
             });
@@ -253,20 +272,10 @@ impl<S> Channel<S> {
             // just answered.
             self.connects.drain(..).for_each(|stream| cx.link.close(stream, Ending::Abort));
         }
-        if ack != self.outbox.first {
-            if open.flow.is_long_silent() {
-                Self::note_late_answer(cx, self.route, open);
-            }
-            open.skip_to(ack, &self.outbox);
-            self.outbox.release(ack, &mut cx.store);
-            // The peer's host may have taken these frames long ago, and none of the next since.
-            let is_old_news = open.flow.is_silent()
-                && !self.outbox.is_empty()
-                && !cx.traffic(self.route.peer).has_queue()
-                && open.is_still_silent(&mut cx.link);
-            self.watchdog.note_ack(is_old_news, is_first_record);
-            self.drop_connects(&mut cx.link);
+        if flags & MISSED != 0 {
+            open.datagrams.note_miss(cx.running);
         }
+        self.take_ack(cx, ack, is_first_record);
         if flags & YIELD != 0 {
             cx.traffic(self.route.peer).yield_until(cx.clock.now() + RELAYED_YIELD_TIME);
         }
@@ -280,6 +289,30 @@ impl<S> Channel<S> {
             Err(end) => self.lose_connection(cx, end),
         }
         0
+    }
+
+    /// Lets go of the frames before number `ack`.
+    #[inline]
+    pub fn take_ack(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        ack: u32,
+        is_first_record: bool,
+    ) {
+        if let Some(open) = self.connection.as_mut().filter(|_| is_before(self.outbox.first, ack)) {
+            if open.flow.is_long_silent() {
+                Self::note_late_answer(cx, self.route, open);
+            }
+            open.skip_to(ack, &self.outbox);
+            self.outbox.release(ack, &mut cx.store);
+            // The peer's host may have taken these frames long ago, and none of the next since.
+            let is_old_news = open.flow.is_silent()
+                && !self.outbox.is_empty()
+                && !cx.traffic(self.route.peer).has_queue()
+                && open.is_still_silent(&mut cx.link);
+            self.watchdog.note_ack(is_old_news, is_first_record);
+            self.drop_connects(&mut cx.link);
+        }
     }
 
     /// A connection has been answered after seconds of silence. Its round trips tell a deep queue from losses.
@@ -335,7 +368,8 @@ impl<S> Channel<S> {
     }
 
     fn ask(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, flag: u32) {
-        if self.connection.is_some() {
+        if let Some(open) = &mut self.connection {
+            open.queue_skipped(&self.outbox);
             self.due_flags |= flag;
             self.flush(cx);
             self.watch(cx);
@@ -658,6 +692,7 @@ impl<S> Channel<S> {
 
     /// Lets `step` of running time pass, and says whether a standby connection should be opened.
     pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
+        self.check_fallback(cx);
         (self.idle, self.time_in_table) = (self.idle + step, self.time_in_table + step);
         if let Some(open) = &self.connection {
             if self.inflow_bytes > 0 && !open.is_between_records() {

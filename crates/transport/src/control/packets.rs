@@ -19,6 +19,7 @@ use super::limits::RECEIVE_QUEUE_BYTES;
 use super::ping::PING_BYTES;
 use crate::directory::{Interface, Secret};
 use crate::tcp::endpoint::{dscp_of, mark_urgent};
+use crate::tcp::udp::UDP_HEADER_BYTES;
 
 const PURPOSE: &str = "shoal 1 control packet";
 
@@ -110,8 +111,6 @@ pub fn narrow(socket: impl AsFd, keys: &Keys, node: usize) {
 
 /// Where the system has no filters, the packets' MACs must do.
 fn filter(socket: impl AsFd, words: &[[u8; 4]]) {
-    /// The filter sees the UDP header before the tag.
-    const UDP_HEADER_BYTES: u32 = 8;
     let _ = shoal_os::socket::require_tag(socket, UDP_HEADER_BYTES, words.as_flattened());
 }
 

@@ -11,6 +11,7 @@
 //! So a sender that goes back to computing delays nothing, and loopback's own few microseconds are part of
 //! the latency, not added to it. The bookings are clocks in the [`EmulatedNetwork`], which a machine shares.
 
+mod datagram;
 mod delay_line;
 pub(crate) mod limits;
 mod network;

@@ -22,6 +22,7 @@ pub struct Port {
     /// Where each of the directory's nodes is on the emulated network.
     indices: Vec<Option<usize>>,
     own: usize,
+    pub(super) me: Process,
     /// The state of the generator that decides which packets are lost.
     dice: AtomicU64,
 }
@@ -32,6 +33,7 @@ impl Port {
         let indices = network.find(directory.nodes().iter().map(|node| node.name.as_str()));
         let dice = AtomicU64::new(getrandom::u64().unwrap_or(me as u64));
         Some(Self {
+            me,
             dice,
             own: indices[directory.node_of(me)]?,
             link: network.link(),
@@ -39,6 +41,11 @@ impl Port {
             directory,
             indices,
         })
+    }
+
+    /// Whether the job has such a process.
+    pub(super) fn knows(&self, process: Process) -> bool {
+        process < self.directory.size()
     }
 
     /// Whether the way to `peer` crosses the switch. Both ends give the same answer.
@@ -128,7 +135,7 @@ impl Port {
     }
 
     /// Draws the fate of one packet, with SplitMix64.
-    fn loses_packet(&self) -> bool {
+    pub(super) fn loses_packet(&self) -> bool {
         self.link.loss_ppm > 0 && {
             let mut bits = self.dice.fetch_add(0x9e37_79b9_7f4a_7c15, Relaxed);
             bits = (bits ^ bits >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -150,6 +157,11 @@ impl Port {
             let wire_ns = self.wire_ns(self.own, bytes).max(self.wire_ns(other, bytes));
             self.link.latency.as_nanos() as u64 + detour_ns(self.own) + detour_ns(other) + wire_ns
         })
+    }
+
+    /// The round trip to `peer` if nothing else is on the way.
+    pub(super) fn round_trip(&self, peer: Process) -> Duration {
+        Duration::from_nanos(2 * self.transit_ns(self.directory.node_of(peer), PACKET_BYTES))
     }
 
     /// Books the egress, and returns the frame's stamp: when its last bit reaches the receiver's port.

@@ -15,13 +15,18 @@ use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
+use zerocopy::FromBytes;
 
+use super::datagram::{self, STAMPED_BYTES, Trailer};
 use super::limits::{CUT_POLL, FIRST_SYN_TIMEOUT_NS, LOSSY_SEGMENT_BYTES, PACKET_BYTES, SCRATCH_BYTES};
 use super::network::Way;
 use super::{DelayLine, Port, now_ns};
 use crate::link::{Connect, Ending, HELLO_BYTES, Interest, Link, Receipt, Span, Token};
 
 const SEGMENT_HEADER_BYTES: usize = 2 * size_of::<u64>();
+
+/// Stands for a flow's number in the delay line, for what came as a datagram.
+const NO_FLOW: u64 = 0;
 
 pub(crate) enum Stream<S> {
     Plain(S),
@@ -39,6 +44,8 @@ pub(crate) struct Emulated<L: Link> {
     connects: BTreeSet<(u64, u64)>,
     /// Flows with something to read.
     readable: BTreeSet<u64>,
+    /// The datagrams that have left the delay line.
+    datagrams: VecDeque<Vec<u8>>,
     scratch: Region,
 }
 
@@ -172,8 +179,8 @@ impl<L: Link> Emulated<L> {
     /// With no port it emulates nothing.
     pub fn new(inner: L, port: Option<Arc<Port>>) -> Self {
         let scratch = Region::zeroed(if port.is_some() { SCRATCH_BYTES } else { 0 });
-        let (flows, next_flow, connects, readable) = Default::default();
-        Self { inner, port, flows, next_flow, line: DelayLine::new(), connects, readable, scratch }
+        let (flows, next_flow, connects, readable, datagrams) = Default::default();
+        Self { inner, port, flows, next_flow, line: DelayLine::new(), connects, readable, datagrams, scratch }
     }
 
     fn emulates(&self, peer: Process) -> bool {
@@ -267,12 +274,31 @@ impl<L: Link> Emulated<L> {
         (flow.interest.write && flow.unsent.is_empty()).then_some(flow.tag)
     }
 
+    /// Moves the datagrams that have crossed loopback into the delay line.
+    fn pump_datagrams(&mut self) {
+        let (mut room, port) = ([0; STAMPED_BYTES], self.port.as_ref().expect("it emulates"));
+        while let Some(bytes) = self.inner.read_datagram(&mut room) {
+            match Trailer::read_from_suffix(&room[..bytes]) {
+                Ok((data, Trailer { from, stamp_ns })) if port.knows(from) && port.leads_to(from) => {
+                    self.line.push(from, stamp_ns, data.len(), false, (NO_FLOW, data.to_vec()))
+                }
+                // It is from another machine, and ends in ciphertext.
+                _ => self.datagrams.push_back(room[..bytes].to_vec()),
+            }
+        }
+    }
+
     #[inline(never)]
     fn poll_flows(&mut self, ready: &mut Vec<Token>, start: usize) {
+        // First, so that the end of a flow does not overtake them.
+        if ready[start..].contains(&Token::Datagram) {
+            self.pump_datagrams();
+        }
         for token in ready.split_off(start) {
             match token {
                 Token::Stream(tag) if tag & 1 == 1 => ready.extend(self.pump(tag >> 1).map(Token::Stream)),
                 Token::Stream(tag) => ready.push(Token::Stream(tag >> 1)),
+                Token::Datagram => {}
                 other => ready.push(other),
             }
         }
@@ -284,13 +310,16 @@ impl<L: Link> Emulated<L> {
             }
             let port = self.port.as_ref().expect("a flow has a port");
             while let Some((number, segment)) = self.line.pop(port, now_ns) {
-                if let Some(flow) = self.flows.get_mut(&number).filter(|flow| !flow.is_dead(port)) {
+                if number == NO_FLOW {
+                    self.datagrams.push_back(segment);
+                } else if let Some(flow) = self.flows.get_mut(&number).filter(|flow| !flow.is_dead(port)) {
                     flow.arrived.push_back((segment, SEGMENT_HEADER_BYTES));
                     self.readable.insert(number);
                 }
             }
             self.line.retain_held(|(number, _)| self.flows.contains_key(number));
         }
+        ready.extend((!self.datagrams.is_empty()).then_some(Token::Datagram));
         ready.extend(self.flows_to_read().map(|flow| Token::Stream(flow.tag)));
     }
 
@@ -500,6 +529,38 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.average_round_trip(stream)
     }
 
+    fn usual_round_trip(&mut self, stream: &mut Self::Stream) -> Option<Duration> {
+        match stream {
+            Stream::Plain(stream) => self.inner.usual_round_trip(stream),
+            Stream::Flow(number) => {
+                let (flow, _, port) = self.flow(*number);
+                Some(port.round_trip(flow.peer))
+            }
+        }
+    }
+
+    #[inline]
+    fn send_datagram(&mut self, beside: &mut Self::Stream, peer: Process, datagram: &[u8]) -> bool {
+        match beside {
+            Stream::Plain(stream) => self.inner.send_datagram(stream, peer, datagram),
+            Stream::Flow(number) => match self.flow(*number) {
+                (Flow { state: State::Open(stream), .. }, link, port) => {
+                    datagram::stamp(port, peer, datagram)
+                        .is_none_or(|it| link.send_datagram(stream, peer, &it))
+                }
+                _ => false,
+            },
+        }
+    }
+
+    #[inline]
+    fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
+        if self.port.is_none() {
+            return self.inner.read_datagram(room);
+        }
+        io::Read::read(&mut &self.datagrams.pop_front()?[..], room).ok()
+    }
+
     fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
         if let Stream::Plain(stream) = stream {
             self.inner.limit_rate(stream, rate);
@@ -546,7 +607,7 @@ impl<L: Link> Link for Emulated<L> {
     }
 
     fn next_due(&self) -> Option<Duration> {
-        if self.flows_to_read().next().is_some() {
+        if self.flows_to_read().next().is_some() || !self.datagrams.is_empty() {
             return Some(Duration::ZERO);
         }
         if self.connects.is_empty() && self.line.is_empty() {

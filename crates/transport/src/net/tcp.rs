@@ -114,10 +114,9 @@ impl Transport<Region> for TcpNetwork {
         self.channels.forget(process);
     }
 
-    /// One system call finds all that there is.
     fn gather(&mut self, sources: Sources) {
         if sources == Sources::All || !self.channels.resume_pass() {
-            self.channels.gather();
+            self.channels.gather_from(sources);
         }
     }
 

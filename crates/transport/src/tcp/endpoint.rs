@@ -9,7 +9,7 @@ use rustix::io::Errno;
 use shoal_plan::Lane;
 use socket2::{Domain, SockRef, Socket, Type};
 
-use super::listeners;
+use super::{listeners, udp};
 use crate::directory::Secret;
 use crate::interface::Interface;
 
@@ -73,6 +73,8 @@ pub struct Endpoint {
     pub(crate) twin: Socket,
     /// Listeners on the same port of the node's other interfaces.
     pub(crate) other_rails: Vec<Socket>,
+    /// For datagrams, on the same port.
+    pub(crate) udp: Option<Socket>,
     pub(crate) options: SocketOptions,
     address: SocketAddr,
 }
@@ -80,7 +82,7 @@ pub struct Endpoint {
 impl Endpoint {
     /// Binds an endpoint to any port, with the default options.
     pub fn bind(ip: IpAddr) -> io::Result<Self> {
-        search_ports(None, |port| Self::bind_at(&ip.into(), port, &SocketOptions::default()))
+        Ok(Self::bind_each(&[ip.into()], None, &SocketOptions::default())?.remove(0))
     }
 
     /// Binds an endpoint on each interface, all to the same port: one of `ports`, or else any. A process has
@@ -94,7 +96,7 @@ impl Endpoint {
             let bind = |interface| {
                 let endpoint = Self::bind_at(interface, port, options)?;
                 port = endpoint.address.port();
-                Ok(endpoint)
+                Ok(Self { udp: udp::bind(interface, port, options.dscp)?, ..endpoint })
             };
             interfaces.iter().map(bind).collect()
         })
@@ -120,6 +122,7 @@ impl Endpoint {
         Ok(Self {
             listener,
             twin,
+            udp: None,
             other_rails: Vec::new(),
             options: options.clone(),
             address: interface.at(port),

@@ -3,6 +3,7 @@
 pub(crate) mod endpoint;
 pub mod listeners;
 pub(crate) mod poller;
+pub(crate) mod udp;
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{Shutdown, SocketAddr};
@@ -18,6 +19,7 @@ use socket2::{Domain, Socket};
 
 use self::endpoint::{Endpoint, SocketOptions};
 use self::poller::{Events, Poller, Watched};
+use self::udp::Udp;
 use crate::directory::{Directory, Secret};
 use crate::link::{Connect, Ending, Interest, Link, Receipt, Span, Token};
 
@@ -32,6 +34,7 @@ pub(crate) struct Tcp {
     /// A socket for trials, for when the program has used up the descriptors. It is used again and again, since the
     /// program could take the number of one that was closed.
     reserve: Option<Watched>,
+    udp: Option<Udp>,
     secret: Secret,
     poller: Poller,
     me: Process,
@@ -50,7 +53,8 @@ impl Tcp {
         secret: Secret,
     ) -> io::Result<Self> {
         let domain = Domain::for_address(endpoint.address());
-        let Endpoint { listener, twin, other_rails, options, .. } = endpoint;
+        let Endpoint { listener, twin, other_rails, udp, options, .. } = endpoint;
+        let udp = udp.map(|socket| Udp::new(socket, &poller, &secret)).transpose()?;
         let mut twins = vec![twin];
         while twins.len() < queues {
             let twin = options.listening_socket(domain)?;
@@ -69,6 +73,7 @@ impl Tcp {
             other_rails,
             next_listener: 0,
             reserve,
+            udp,
             secret,
             poller,
             me,
@@ -210,6 +215,16 @@ impl Link for Tcp {
             let _ = stream.socket().and_then(Socket::take_error);
             self.reserve = Some(stream);
         }
+    }
+
+    #[inline]
+    fn send_datagram(&mut self, _: &mut Watched, peer: Process, datagram: &[u8]) -> bool {
+        self.udp.as_mut().is_some_and(|udp| udp.send(&self.directory, peer, datagram).is_ok())
+    }
+
+    #[inline]
+    fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
+        self.udp.as_mut()?.read(room)
     }
 
     #[inline]

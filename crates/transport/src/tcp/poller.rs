@@ -27,6 +27,7 @@ fn encode(token: Token) -> EventData {
         Token::Stream(tag) => tag << 2,
         Token::Listener => 1,
         Token::Clock => 2,
+        Token::Datagram => 3,
     })
 }
 
@@ -34,6 +35,7 @@ fn decode(data: EventData) -> Token {
     match data.u64() {
         1 => Token::Listener,
         2 => Token::Clock,
+        3 => Token::Datagram,
         word => Token::Stream(word >> 2),
     }
 }
@@ -47,6 +49,7 @@ pub(crate) struct Events {
 
 impl Events {
     pub const NONE: Self = Self { any: EventFlags::empty(), control: EventFlags::empty() };
+    pub const FRAMES: Self = Self { any: EventFlags::IN, control: EventFlags::empty() };
     pub const READ: Self = Self { any: EventFlags::IN, control: EventFlags::IN };
 }
 

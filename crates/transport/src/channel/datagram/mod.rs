@@ -1,0 +1,203 @@
+//! A short cut for the frames of small collectives: a datagram beside the connection.
+//!
+//! The datagram holds the very record that the connection would have carried. The connection passes over that record,
+//! and goes back for it if no acknowledgement has come when the [loss timer](super::loss_timer) runs out, or before it
+//! writes a later frame. The receiver takes each number once, from whichever brings it first.
+//!
+//! ```text
+//! sender                              receiver
+//! datagram 5     -------------------> delivers 5
+//! datagram 6     ---x
+//! (loss timer)
+//! connection: 6  -------------------> delivers 6
+//!                <------------------- connection: MISSED
+//! ```
+//!
+//! No peer is more than one call ahead in a collective, so these datagrams need no congestion control. A connection
+//! whose datagrams are often missed goes without them for a while. docs/design/channels.md has the rules.
+
+mod cipher;
+
+use std::time::Duration;
+
+use shoal_engine::wire::Header;
+use shoal_plan::Lane;
+
+pub(super) use self::cipher::Cipher;
+pub(crate) use self::cipher::job_tag;
+use super::connection::Connection;
+use super::limits::{
+    DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, EARLY_DATAGRAMS, TOLERATED_MISSES,
+};
+use super::path::Path;
+use super::record::{ACK_NOW, DATAGRAM, Prefix, is_before};
+use super::state::Channel;
+use super::{Arrival, Channels, Context, Route};
+use crate::directory::MacTag;
+use crate::link::{Clock, Link, Span};
+
+/// What a connection knows of the datagrams beside it.
+#[derive(Default)]
+pub(super) struct Datagrams {
+    /// The MAC of its hello, which no other connection has.
+    connection: MacTag,
+    /// How many of the latest frames it has passed over. Some may have been acknowledged since.
+    pub skipped: u32,
+    /// Frames that have overtaken earlier ones.
+    early: Vec<(Prefix, Vec<u8>)>,
+    /// Each miss adds [`DATAGRAMS_PER_MISS`], and each datagram takes one off.
+    miss_debt: u32,
+    /// It sends none before this running time.
+    paused_until: Duration,
+    /// Whether it has sent any since the last tick.
+    has_sent: bool,
+    /// How much the connection had written at the last tick, if it had sent datagrams before that.
+    awaited_bytes: Option<u64>,
+}
+
+impl Datagrams {
+    pub fn beside(connection: MacTag) -> Self {
+        Self { connection, ..Self::default() }
+    }
+
+    /// The peer has needed the connection's copy of a datagram.
+    #[cold]
+    pub fn note_miss(&mut self, running: Duration) {
+        self.miss_debt += DATAGRAMS_PER_MISS;
+        if self.miss_debt > TOLERATED_MISSES * DATAGRAMS_PER_MISS {
+            (self.miss_debt, self.paused_until) = (0, running + DATAGRAM_PAUSE);
+        }
+    }
+
+    #[inline]
+    pub fn has_early(&self) -> bool {
+        !self.early.is_empty()
+    }
+}
+
+impl<S> Channel<S> {
+    /// Sends a frame as a datagram if that suits it, and returns whether it did.
+    #[inline]
+    pub(super) fn try_datagram(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        flags: u32,
+        header: &Header,
+        payload: Span,
+    ) -> bool {
+        let suits = self.route.lane == Lane::Small
+            && header.is_collective()
+            && payload.bytes <= cipher::PAYLOAD_BYTES;
+        let is_ready = |open: &&mut Connection<S>| {
+            suits
+                && !self.is_retiring
+                && open.has_heard
+ && open.path == Path::Direct
+ && !cx.advice(self.route.peer).get().is_detour()
+                && !open.wants_to_write(&self.outbox)
+                && open.datagrams.paused_until <= cx.running
+                // After a lone frame no acknowledgement would come in time, and the copy would always follow.
+                && open.loss_timer.is_recent(&cx.loss_clock)
+        };
+        let Some(open) = self.connection.as_mut().filter(is_ready) else { return false };
+        let number = self.outbox.end();
+        let skipped = open.datagrams.skipped.min(number.wrapping_sub(self.outbox.first)) + 1;
+        let flags = flags | DATAGRAM | if skipped.is_multiple_of(DATAGRAMS_PER_ACK) { ACK_NOW } else { 0 };
+        let prefix = Prefix::new(number, self.received, flags, *header);
+        let datagram = cx.cipher.encrypt(&open.datagrams.connection, &prefix, payload, &mut cx.datagram_room);
+        if !cx.link.send_datagram(&mut open.stream, self.route.peer, datagram) {
+            return false;
+        }
+        self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
+        open.skip_to(self.outbox.end(), &self.outbox);
+        (open.datagrams.skipped, open.datagrams.has_sent) = (skipped, true);
+        open.datagrams.miss_debt = open.datagrams.miss_debt.saturating_sub(1);
+        (open.ack, self.is_ack_due, self.ack_age) = (self.received, false, Duration::ZERO);
+        cx.expects_datagram = true;
+        true
+    }
+
+    /// Delivers a datagram's frame if it is the next. Whatever is dropped here comes by the connection.
+    #[inline]
+    fn take_datagram(
+        &mut self,
+        cx: &mut Context<impl Link<Stream = S>, impl Clock>,
+        prefix: Prefix,
+        payload: &[u8],
+    ) {
+        let Some(open) = &mut self.connection else { return };
+        if is_before(prefix.number, self.received) || is_before(self.outbox.end(), prefix.ack) {
+            return;
+        }
+        if prefix.number != self.received || !open.admits_datagram() {
+            if open.datagrams.early.len() < EARLY_DATAGRAMS {
+                open.datagrams.early.push((prefix, payload.to_vec()));
+            }
+            return;
+        }
+        let Some(record) = cx.pool.record_of(prefix, payload) else { return };
+        cx.inbox.push_back(Arrival::Frame(self.route, record));
+        self.received = self.received.wrapping_add(1);
+        self.is_ack_due |= prefix.flags & ACK_NOW != 0;
+        self.mark_used(&mut cx.uses);
+        self.take_ack(cx, prefix.ack, false);
+    }
+
+    /// Delivers the datagrams that were waiting for an earlier frame.
+    #[cold]
+    pub(super) fn take_early_datagrams(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        while let Some(open) = self.connection.as_mut().filter(|open| open.admits_datagram())
+            && let early = &mut open.datagrams.early
+            && let Some(index) = early.iter().position(|(prefix, _)| !is_before(self.received, prefix.number))
+        {
+            let (prefix, payload) = early.swap_remove(index);
+            self.take_datagram(cx, prefix, &payload);
+        }
+    }
+
+    /// At each tick, has a connection that datagrams have left idle carry something. If that has not arrived by the next,
+    /// the frames go back to the connection, where the watchdog sees them stall. So a connection that is stuck is
+    /// repaired or reported before a lost datagram needs it.
+    pub(super) fn check_fallback(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let Some(open) = &mut self.connection else { return };
+        if let Some(bytes) = open.datagrams.awaited_bytes.take()
+            && cx.link.receipt(&mut open.stream).undelivered_bytes as u64 > open.written_bytes - bytes
+        {
+            open.datagrams.paused_until = cx.running + DATAGRAM_PAUSE;
+        }
+        if std::mem::take(&mut open.datagrams.has_sent) {
+            if !open.queue_skipped(&self.outbox) {
+                open.queue_bare(self.received, 0);
+            }
+            open.flush(&mut cx.link, &mut self.outbox, self.received);
+            open.datagrams.awaited_bytes = Some(open.written_bytes);
+            self.watch(cx);
+        }
+    }
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// Takes in one datagram. False if there was none.
+    #[inline]
+    pub(super) fn read_datagram(&mut self) -> bool {
+        let Some(bytes) = self.cx.link.read_datagram(&mut self.cx.datagram_room) else { return false };
+        let mut room = std::mem::take(&mut self.cx.datagram_room);
+        if let Some(peer) = Cipher::sender(&room[..bytes]) {
+            self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
+                let Some(open) = &channel.connection else { return };
+                let has_early = open.datagrams.has_early();
+                if let Some((prefix, payload)) =
+                    cx.cipher.decrypt(&open.datagrams.connection, &mut room[..bytes])
+                {
+                    channel.take_datagram(cx, prefix, payload);
+                    cx.expects_datagram = true;
+                }
+                if has_early {
+                    channel.take_early_datagrams(cx);
+                }
+            });
+        }
+        self.cx.datagram_room = room;
+        true
+    }
+}

@@ -1,0 +1,161 @@
+//! Repairing a lost packet in a few round trips.
+//!
+//! A step's packet is the last on its connection, so no later packet shows that it is missing, and the kernel would wait
+//! 200 ms. So a channel starts a timer with each frame. If that runs out first, the connection writes the frames that
+//! went as [datagrams](super::datagram). If there are none, and the peer's host lacks some bytes, it writes a bare record: a
+//! tail loss probe (RFC 8985), whose acknowledgement shows the kernel the gap.
+//!
+//! The timers wake nobody. They are looked at when the process polls, as it soon does if its peer is stuck.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use shoal_plan::Lane;
+
+use super::limits::{
+    ABSENCE_DISCOUNT, BULK_LOSS_FACTOR, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
+    LOSS_PROBES, LOSS_ROUND_TRIPS, POLL_GAP, RECENT_TIMEOUTS,
+};
+use super::state::Channel;
+use super::{Channels, Context, Route};
+use crate::link::{Clock, Link};
+
+/// The time by which a process's loss timers run, in nanoseconds.
+///
+/// An acknowledgement rides on the peer's next frame, which comes only after the peer has computed. A process that is away
+/// is most likely computing too, so its absence counts for less than the time in which it polls.
+#[derive(Default)]
+pub(super) struct LossClock {
+    now_ns: u64,
+    /// The real time when it was last advanced.
+    read_at_ns: u64,
+    /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
+    agenda: BinaryHeap<Reverse<(u64, Route)>>,
+}
+
+impl LossClock {
+    /// Returns whether the process has been polling since the last call.
+    #[inline]
+    pub fn advance(&mut self, now: Duration) -> bool {
+        let now_ns = now.as_nanos() as u64;
+        let gap_ns = now_ns.saturating_sub(std::mem::replace(&mut self.read_at_ns, now_ns));
+        let is_polling = gap_ns <= POLL_GAP.as_nanos() as u64;
+        self.now_ns += if is_polling { gap_ns } else { gap_ns / ABSENCE_DISCOUNT };
+        is_polling
+    }
+
+    #[inline]
+    fn time_left_ns(&self) -> Option<u64> {
+        self.agenda.peek().map(|Reverse((due_ns, _))| due_ns.saturating_sub(self.now_ns))
+    }
+
+    #[inline]
+    pub fn is_due(&self) -> bool {
+        self.time_left_ns() == Some(0)
+    }
+}
+
+/// One connection's timer.
+#[derive(Default)]
+pub(super) struct LossTimer {
+    /// `None` if the round trip is unknown, or so long that the kernel's own timer will do.
+    timeout_ns: Option<u64>,
+    /// The running time at which the round trip was last asked for.
+    measured_at: Option<Duration>,
+    /// When the last frame left, or the timer last ran out.
+    started_ns: u64,
+    /// How often it has run out since the last frame.
+    expiries: u32,
+    /// Its place on the agenda.
+    listed_ns: Option<u64>,
+}
+
+impl LossTimer {
+    /// Whether the connection's last frame left only a few timeouts ago.
+    #[inline]
+    pub fn is_recent(&self, clock: &LossClock) -> bool {
+        self.expiries <= 1
+            && self
+                .timeout_ns
+                .is_some_and(|timeout_ns| clock.now_ns < self.started_ns + RECENT_TIMEOUTS * timeout_ns)
+    }
+
+    #[inline]
+    fn due_ns(&self) -> Option<u64> {
+        let timeout_ns = self.timeout_ns.filter(|_| self.expiries < LOSS_PROBES)?;
+        Some(self.started_ns + timeout_ns * LOSS_BACKOFF.pow(self.expiries))
+    }
+
+    #[inline]
+    fn list(&mut self, route: Route, clock: &mut LossClock) {
+        if self.listed_ns.is_none() {
+            self.listed_ns = self.due_ns();
+            clock.agenda.extend(self.listed_ns.map(|due_ns| Reverse((due_ns, route))));
+        }
+    }
+}
+
+impl<S> Channel<S> {
+    /// Starts the timer afresh, for a frame that has just left.
+    #[inline]
+    pub(super) fn start_loss_timer(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
+        let Some(open) = &mut self.connection else { return };
+        let timer = &mut open.loss_timer;
+        if timer.measured_at.replace(cx.running) != Some(cx.running) {
+            let factor = if self.route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
+            let round_trip =
+                cx.link.usual_round_trip(&mut open.stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
+            let timeout = round_trip.map(|time| factor * LEAST_LOSS_TIMEOUT.max(LOSS_ROUND_TRIPS * time));
+            timer.timeout_ns = timeout.map(|time| time.as_nanos() as u64);
+        }
+        cx.loss_clock.advance(cx.clock.now());
+        (timer.started_ns, timer.expiries) = (cx.loss_clock.now_ns, 0);
+        timer.list(self.route, &mut cx.loss_clock);
+    }
+
+    /// The channel's place on the agenda has come up.
+    fn check_loss_timer(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, listed_ns: u64) {
+        let Some(open) = &mut self.connection else { return };
+        // The place may be that of an earlier connection.
+        if open.loss_timer.listed_ns.take_if(|place| *place == listed_ns).is_none() || self.outbox.is_empty()
+        {
+            return;
+        }
+        let has_expired = open.loss_timer.due_ns().is_some_and(|due_ns| due_ns <= cx.loss_clock.now_ns);
+        if has_expired {
+            open.loss_timer.expiries += 1;
+            open.loss_timer.started_ns = cx.loss_clock.now_ns;
+        }
+        open.loss_timer.list(self.route, &mut cx.loss_clock);
+        if !has_expired || !open.is_proved() || open.wants_to_write(&self.outbox) {
+            return;
+        }
+        if !open.queue_skipped(&self.outbox) {
+            let receipt = cx.link.receipt(&mut open.stream);
+            if receipt.undelivered_bytes == 0 || receipt.zero_window_age.is_some() {
+                open.loss_timer.expiries = LOSS_PROBES;
+                return;
+            }
+            self.is_ack_due = true;
+        }
+        self.flush(cx);
+        self.watch(cx);
+    }
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    #[cold]
+    pub(super) fn check_loss_timers(&mut self) {
+        while self.cx.loss_clock.is_due()
+            && let Some(Reverse((listed_ns, route))) = self.cx.loss_clock.agenda.pop()
+        {
+            self.update(route, |channel, cx| channel.check_loss_timer(cx, listed_ns));
+        }
+    }
+
+    /// How long a process that waits may go without a [`gather`](Self::gather), and leave no loss unrepaired.
+    pub fn next_loss_timer(&self) -> Option<Duration> {
+        self.cx.loss_clock.time_left_ns().map(|left_ns| Duration::from_nanos(left_ns * ABSENCE_DISCOUNT))
+    }
+}
