@@ -18,7 +18,7 @@ use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem,
 const TAG: u8 = 0;
 
 /// How many ranks reading one cache line take as long as one signal.
-const READERS_PER_SIGNAL: usize = 18;
+const READERS_PER_SIGNAL: usize = 36;
 
 /// Room for the steps of a hierarchical strand on one node, so that writing them allocates once.
 const USUAL_STEPS: usize = 6;
@@ -171,8 +171,7 @@ impl Hierarchical {
             if carries(&call, link) { knowledge_bytes(&layout, &call, nodes.clone()) } else { 0 }
         };
 
-        let (mut payload, mut steps) =
-            (payload::for_call(builder, leaders == 1), Vec::with_capacity(USUAL_STEPS));
+        let (mut payload, mut steps) = (payload::for_call(builder, leaders), Vec::with_capacity(USUAL_STEPS));
         payload.deposit(builder, &mut steps);
         node_barrier.hold(builder.locals, readers(0), &mut steps);
         let mut known = builder.node..builder.node + 1;
@@ -200,6 +199,7 @@ impl Hierarchical {
                 }
             }
             await_posted(&mut steps);
+            payload.close(&mut steps);
             node_barrier.hold(leaders, readers, &mut steps);
             known = round.span();
         }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use crate::builder::{PlanBuilder, copy};
+use crate::limits::{COUNTER_BYTES, LINE_BYTES};
 use crate::order::{Merger, Operand, count_values, values};
 use crate::pattern::{Part, Round};
 use crate::portions::Runs;
@@ -50,6 +51,9 @@ pub(crate) trait Payload {
         steps: &mut Vec<Step>,
     ) -> (BufferOffset, Vec<BufferOffset>);
 
+    /// Ends a round, once this rank's messages have arrived.
+    fn close(&mut self, _: &mut Vec<Step>) {}
+
     /// Where there is one leader, lets it do the last of the work once for all.
     fn conclude(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
 
@@ -68,13 +72,13 @@ pub(crate) enum Role {
     Bystander,
 }
 
-/// The payload for the builder's call, on a node with a single leader or with several.
-pub(crate) fn for_call(builder: &mut PlanBuilder, single_leader: bool) -> Box<dyn Payload> {
+/// The payload for the builder's call, on a node with so many leaders.
+pub(crate) fn for_call(builder: &mut PlanBuilder, leaders: usize) -> Box<dyn Payload> {
     match (builder.call.collective, reduction(&builder.call)) {
         (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
-            Box::new(Scanned::new(builder, reduction, is_exclusive))
+            Box::new(Scanned::new(builder, reduction, is_exclusive, leaders))
         }
-        (_, Some(reduction)) => Box::new(Reduced::new(builder, reduction, single_leader)),
+        (_, Some(reduction)) => Box::new(Reduced::new(builder, reduction, leaders, leaders == 1)),
         (Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv, _) => {
             Box::new(Gathered::new(builder))
         }
@@ -179,6 +183,10 @@ struct Reduced {
     reduction: Reduction,
     merger: Merger,
     notes: Rows,
+    /// How much of each leader's note is taken, where there are several.
+    noted_bytes: Vec<usize>,
+    /// The copy by which the accumulator shares what it has sent.
+    sharing: Option<(BufferOffset, BufferOffset, usize)>,
     /// What the node knows, not yet merged. Empty once a reduce has passed it on for good.
     operands: Vec<Operand<BufferOffset>>,
     nodes: Range<Node>,
@@ -188,11 +196,11 @@ struct Reduced {
 }
 
 impl Reduced {
-    fn new(builder: &mut PlanBuilder, reduction: Reduction, single_leader: bool) -> Self {
+    fn new(builder: &mut PlanBuilder, reduction: Reduction, leaders: usize, is_concluded: bool) -> Self {
         let merger = Merger::new(builder, reduction, builder.call.bytes);
         let notes = builder.notes(builder.call.bytes);
         // The node spins on a single leader's note, so it is best left alone until the result is there.
-        let reads_input = single_leader && builder.local == 0;
+        let reads_input = is_concluded && builder.local == 0;
         let operand = |(local, rank)| {
             let at = if reads_input && local == 0 { builder.input() } else { notes.row(local) };
             Operand { ranks: rank..rank + 1, at }
@@ -202,11 +210,24 @@ impl Reduced {
             reduction,
             merger,
             notes,
+            noted_bytes: vec![builder.call.bytes; if leaders > 1 { leaders } else { 0 }],
+            sharing: None,
             operands,
             nodes: builder.node..builder.node + 1,
             reads_input,
             result: None,
         }
+    }
+
+    /// Room in the cache line of a leader's counter, so that the node reads what the leader puts there along with its
+    /// signal.
+    fn note(&mut self, leader: usize, bytes: usize) -> Option<BufferOffset> {
+        let leader = leader.checked_rem(self.noted_bytes.len())?;
+        let taken_bytes = self.noted_bytes[leader];
+        (COUNTER_BYTES + taken_bytes + bytes <= LINE_BYTES).then(|| {
+            self.noted_bytes[leader] += bytes;
+            self.notes.row(leader) + taken_bytes
+        })
     }
 
     fn merge(&mut self, builder: &PlanBuilder, to: BufferOffset, steps: &mut Vec<Step>) {
@@ -239,18 +260,19 @@ impl Payload for Reduced {
         let rows = builder.shared(parts.iter().map(Vec::len).sum::<usize>() * bytes).every(bytes);
         let (mut operands, mut places, mut outgoing) = (Vec::new(), Vec::new(), rows.first);
         for (part, values) in round.parts.iter().zip(parts) {
-            let first = operands.len();
-            places.push(rows.row(first));
+            let part_bytes = values.len() * bytes;
+            let note = self.note(part.source.map_or(0, |link| link.mine), part_bytes);
+            let place = note.unwrap_or(rows.row(operands.len()));
+            places.push(place);
             if part.source.is_none() && role != Role::Bystander && !self.operands.is_empty() {
-                outgoing = if role == Role::Accumulator {
-                    rows.row(first)
-                } else {
-                    builder.scratch(values.len() * bytes)
-                };
+                let is_accumulator = role == Role::Accumulator;
+                outgoing = if is_accumulator && note.is_none() { place } else { builder.scratch(part_bytes) };
+                // Others are polling the note's line, and taking it from them would delay the sends.
+                self.sharing = note.filter(|_| is_accumulator).map(|note| (outgoing, note, part_bytes));
                 self.merge(builder, outgoing, steps);
             }
             operands.extend(
-                values.into_iter().zip(first..).map(|(ranks, row)| Operand { ranks, at: rows.row(row) }),
+                values.into_iter().enumerate().map(|(row, ranks)| Operand { ranks, at: place + row * bytes }),
             );
         }
         let everyone_needs_all = builder.call.collective.root().is_none();
@@ -260,6 +282,12 @@ impl Payload for Reduced {
         });
         (self.operands, self.nodes) = (if complete { operands } else { Vec::new() }, round.span());
         (outgoing, places)
+    }
+
+    fn close(&mut self, steps: &mut Vec<Step>) {
+        if let Some((from, to, bytes)) = self.sharing.take() {
+            copy(steps, from, to, bytes);
+        }
     }
 
     fn conclude(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
@@ -294,8 +322,8 @@ struct Scanned {
 }
 
 impl Scanned {
-    fn new(builder: &mut PlanBuilder, reduction: Reduction, is_exclusive: bool) -> Self {
-        let reduced = Reduced::new(builder, reduction, false);
+    fn new(builder: &mut PlanBuilder, reduction: Reduction, is_exclusive: bool, leaders: usize) -> Self {
+        let reduced = Reduced::new(builder, reduction, leaders, false);
         Self {
             prefix: 0..builder.rank + usize::from(!is_exclusive),
             operands: reduced.operands.clone(),
@@ -322,6 +350,10 @@ impl Payload for Scanned {
             |operand: &&Operand<BufferOffset>| !known.contains(&builder.layout.node_of(operand.ranks.start));
         self.operands.extend(self.reduced.operands.iter().filter(is_new).cloned());
         places
+    }
+
+    fn close(&mut self, steps: &mut Vec<Step>) {
+        self.reduced.close(steps);
     }
 
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {

@@ -615,6 +615,10 @@ impl<M: Clone> StrandState<M> {
                 0
             }
             Step::Await { ref locals, strand, mark } => {
+                if context.lane == Lane::Small {
+                    self.ready +=
+                        self.count_arrived(context, locals.start + self.ready..locals.end, strand, mark)?;
+                }
                 for local in locals.start + self.ready..locals.end {
                     if !self.has_reached(context, local, strand, mark)? {
                         return Ok(None);
@@ -792,6 +796,23 @@ impl<M: Clone> StrandState<M> {
             }
         }
         Ok(copied_bytes)
+    }
+
+    /// How many of the first of `locals` [have reached](Self::has_reached) `mark`. It is quicker than asking each.
+    #[inline(always)]
+    fn count_arrived<F: Fabric<Region = M>>(
+        &self,
+        Context { worker, peer_table, spaces, .. }: &mut Context<F>,
+        locals: Range<usize>,
+        strand: usize,
+        mark: usize,
+    ) -> Result<usize, Failure> {
+        let first = spaces.at(Space::Shared.at(counter_offset(self.locals, strand, locals.start)));
+        let (wanted, ours) = (spaces.counter_value(mark, peer_table)?, spaces.signature.0);
+        let in_call = wanted..=wanted | u64::from(u32::MAX);
+        Ok(worker
+            .fabric
+            .count_leading(first, locals.len(), |it| in_call.contains(&it.value) && it.signature == ours))
     }
 
     /// Whether a counter has reached `mark` in this very call.

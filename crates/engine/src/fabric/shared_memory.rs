@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use shoal_plan::limits::COUNTER_STRIDE_BYTES;
+
 use super::{At, Memory, Process};
 
 /// A single-writer counter in shared memory, and the signature of the call that raised it.
@@ -51,6 +53,16 @@ pub trait SharedMemory: Memory {
     /// to `most`. A fabric that keeps no such book is never paced.
     fn book_link(&mut self, _time: Duration, _most: Duration) -> Duration {
         Duration::ZERO
+    }
+    /// Reads a row of `count` counters up to the first that is not `wanted`, and returns how many were.
+    fn count_leading(
+        &mut self,
+        first: At<Self::Region>,
+        count: usize,
+        wanted: impl Fn(Counter) -> bool,
+    ) -> usize {
+        let at = |index| At(first.0, first.1 + index * COUNTER_STRIDE_BYTES);
+        (0..count).take_while(|&index| wanted(self.observe(at(index)))).count()
     }
     /// Lets processes of this node read memory directly, from this position on, where the system allows that.
     /// Whether it does never changes.

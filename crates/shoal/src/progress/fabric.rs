@@ -347,6 +347,11 @@ impl SharedMemory for RealFabric {
         self.node.node_memory().book_link(recorder::now(), time, most)
     }
 
+    #[inline(always)]
+    fn count_leading(&mut self, first: At<Region>, count: usize, wanted: impl Fn(Counter) -> bool) -> usize {
+        Node::count_leading(first, count, wanted)
+    }
+
     fn expose(&mut self, from: At<Region>) -> Option<ExposedBuffer> {
         self.node.expose(from)
     }

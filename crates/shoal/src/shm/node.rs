@@ -8,8 +8,9 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, ExposedBuffer, Process};
-use shoal_os::Region;
+use shoal_os::{Intent, Region};
 use shoal_plan::Lane;
+use shoal_plan::limits::COUNTER_STRIDE_BYTES;
 
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
@@ -140,11 +141,25 @@ impl Node {
         self.wake_watchers();
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn observe(At(segment, offset): At<Region>) -> Counter {
+        let [value, first, second] = segment.words(offset);
         // Acquire: pairs with the release in `signal`.
-        let value = segment.word(offset).load(Acquire);
-        Counter { value, signature: [8, 16].map(|field| segment.word(offset + field).load(Relaxed)) }
+        Counter { value: value.load(Acquire), signature: [first.load(Relaxed), second.load(Relaxed)] }
+    }
+
+    /// Asks for all the counters' lines before it reads the first, so that the cache misses overlap.
+    #[inline(always)]
+    pub fn count_leading(
+        At(segment, first): At<Region>,
+        count: usize,
+        wanted: impl Fn(Counter) -> bool,
+    ) -> usize {
+        let offsets = (0..count).map(|index| first + index * COUNTER_STRIDE_BYTES);
+        for offset in offsets.clone().skip(1) {
+            segment.hint(offset, 1, Intent::Read);
+        }
+        offsets.take_while(|&offset| wanted(Self::observe(At(segment, offset)))).count()
     }
 
     pub fn expose(&mut self, At(memory, offset): At<Region>) -> Option<ExposedBuffer> {
