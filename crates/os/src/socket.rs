@@ -21,6 +21,8 @@ pub struct TcpState {
     pub idle: Option<Duration>,
     /// How many packets have been sent again.
     pub resent_packets: u32,
+    /// How many of those the peer had not had. Zero before Linux 4.19, which does not tell.
+    pub lost_packets: u32,
     /// The shortest round trip of the last minutes, if one has been timed.
     pub round_trip: Option<Duration>,
     /// The running average of its round trips, or zero.
@@ -29,14 +31,15 @@ pub struct TcpState {
 
 /// `None` if the socket has failed.
 pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
-    /// The places of `tcpi_unacked`, `tcpi_last_ack_recv`, `tcpi_rtt`, `tcpi_total_retrans` and `tcpi_min_rtt` among the
+    /// The places of `tcpi_unacked`, `tcpi_last_ack_recv`, `tcpi_rtt`, `tcpi_total_retrans`, `tcpi_min_rtt` and `tcpi_dsack_dups` among the
     /// 32-bit words of `struct tcp_info`.
     const IN_FLIGHT: usize = 6;
     const LAST_ACK_MS: usize = 14;
     const AVERAGE_ROUND_TRIP_US: usize = 17;
     const RESENT: usize = 25;
     const ROUND_TRIP_US: usize = 37;
-    let mut info = [0u32; ROUND_TRIP_US + 1];
+    const DUPLICATES: usize = 54;
+    let mut info = [0u32; DUPLICATES + 1];
     let (socket, mut bytes) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel writes at most `bytes` bytes at the pointer.
     let status = unsafe {
@@ -45,6 +48,11 @@ pub fn tcp_state(socket: impl AsFd) -> Option<TcpState> {
     (status == 0).then(|| TcpState {
         idle: (info[IN_FLIGHT] == 0).then(|| Duration::from_millis(info[LAST_ACK_MS].into())),
         resent_packets: info[RESENT],
+        lost_packets: if bytes as usize == size_of_val(&info) {
+            info[RESENT].saturating_sub(info[DUPLICATES])
+        } else {
+            0
+        },
         average_round_trip: Duration::from_micros(info[AVERAGE_ROUND_TRIP_US].into()),
         round_trip: (1..u32::MAX)
             .contains(&info[ROUND_TRIP_US])

@@ -43,7 +43,7 @@ pub use crate::error::{Error, Result};
 
 /// The sockets on which processes listen, for the launcher and its tools.
 pub mod net {
-    pub use shoal_transport::net::{Endpoint, SocketOptions, accept_queues, listeners};
+    pub use shoal_transport::net::{Endpoint, Losses, SocketOptions, accept_queues, listeners};
     pub(crate) use shoal_transport::net::{Network, TcpNetwork};
 }
 

@@ -157,6 +157,10 @@ pub trait Link {
         const DELAYED_ACK: Duration = Duration::from_millis(45);
         self.average_round_trip(stream).filter(|&time| time > DELAYED_ACK).or_else(|| self.round_trip(stream))
     }
+    /// How many of a stream's packets are known to have been lost.
+    fn lost_packets(&mut self, _stream: &mut Self::Stream) -> u32 {
+        0
+    }
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.

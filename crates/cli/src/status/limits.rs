@@ -58,6 +58,12 @@ pub const HABIT_COLLECTIVES: u64 = 8;
 pub const HUB_FACTOR: f64 = 2.0;
 pub const HUB_SHARE_OF_LINK: f64 = 0.25;
 
+/// A link is lossy if so many of its packets are lost during a look.
+pub const TELLING_LOSSES: u64 = 6;
+
+/// If this share of a node's losses is with one other node, either of the two may be at fault.
+pub const PARTNERS_SHARE_OF_LOSSES: f64 = 0.9;
+
 /// The most lines in a section of the screen, and the most ranges in a list of ranks.
 pub const SHOWN_ROWS: usize = 4;
 pub const SHOWN_RANGES: usize = 4;

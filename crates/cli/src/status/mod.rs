@@ -5,6 +5,7 @@ mod ask;
 mod find;
 mod groups;
 mod limits;
+mod losses;
 mod nodes;
 #[cfg(test)]
 mod recorded;
@@ -32,6 +33,7 @@ use self::limits::{
     CONVINCING_COLLECTIVES, MOST_SAMPLES, PING_INTERVAL, PING_TIMEOUT, SAMPLE_INTERVAL, SAMPLES, STALL,
     TELLING_COLLECTIVES,
 };
+use self::losses::LossyLink;
 use self::nodes::Node;
 use self::sample::{Sample, Sampler};
 use self::stragglers::Straggler;
@@ -71,6 +73,7 @@ struct Findings {
     ranks: Vec<Activity>,
     stragglers: Vec<Straggler>,
     nodes: Vec<Node>,
+    lossy_link: Option<LossyLink>,
 }
 
 pub fn status(options: &Options) -> Result<()> {
@@ -124,6 +127,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
         groups: groups::of(last, asker),
         ranks: activity::of(&with_the_failed, 0..directory.size()),
         stragglers: stragglers::of(&samples),
+        lossy_link: losses::of(&samples, directory),
         nodes: nodes::of(directory, [&samples[0], last], &links),
     };
     let verdict = verdict::of(&findings, directory);

@@ -14,7 +14,7 @@ use crate::print::counted;
 
 pub fn draw(status: &Status, directory: &Directory) -> String {
     let Status { verdict, program, size, findings, .. } = status;
-    let Findings { groups, ranks, stragglers, nodes } = findings;
+    let Findings { groups, ranks, stragglers, nodes, .. } = findings;
     let activity =
         |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
     let stragglers = stragglers.iter().map(|it| {
@@ -99,6 +99,7 @@ mod tests {
             groups: (0..64).map(group).collect(),
             ranks: activity::of(&sample, 0..32_768),
             stragglers: (0..9000).map(|rank| Straggler { rank, late_s: 0.005 }).collect(),
+            lossy_link: None,
             nodes: nodes::of(&directory, [&sample; 2], &Links::new(512, &[])),
         };
         let verdict = verdict::of(&findings, &directory);

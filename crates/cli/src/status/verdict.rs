@@ -7,6 +7,7 @@ use shoal::directory::Directory;
 use super::Findings;
 use super::activity::{Activity, State};
 use super::limits::STALL;
+use super::losses::LossyLink;
 use super::nodes::Node;
 use super::words::{Ranks, time};
 
@@ -18,6 +19,7 @@ pub fn of(findings: &Findings, directory: &Directory) -> String {
         .or_else(|| idle(findings, State::Stopped).map(|activity| format!("STOPPED: {}", doing(activity))))
         .or_else(|| slow_link(&findings.nodes))
         .or_else(|| standstill(findings).map(|activity| format!("WAITING: {}", doing(activity))))
+        .or_else(|| findings.lossy_link.as_ref().map(lossy_link))
         .or_else(|| straggler(findings, directory))
         .or_else(|| {
             idle(findings, State::Dead)
@@ -101,6 +103,15 @@ fn slow_link(nodes: &[Node]) -> Option<String> {
     Some(format!("SLOW LINK: {} ({}) {fault}{more}", node.name, node.ranks))
 }
 
+fn lossy_link(LossyLink { node, partner, lost_packets, all_lost_packets, look_s }: &LossyLink) -> String {
+    let (partner, time) = (partner.as_deref().unwrap_or("the other nodes"), time(*look_s));
+    let more = match all_lost_packets - lost_packets {
+        0 => String::new(),
+        others => format!(", and {others} elsewhere"),
+    };
+    format!("LOSSY LINK: {lost_packets} packets were lost between {node} and {partner} in {time}{more}")
+}
+
 /// Which links have not been judged, and why.
 pub fn unjudged(nodes: &[Node]) -> Option<String> {
     let mut unjudged = nodes.iter().filter(|node| !node.is_link_judged);
@@ -154,7 +165,16 @@ mod tests {
             absent: activity::of(&sample, [absent].into_iter()),
         };
         let ranks = activity::of(&sample, 0..6);
-        of(&Findings { groups: vec![group], ranks, stragglers: Vec::new(), nodes: Vec::new() }, &directory)
+        of(
+            &Findings {
+                groups: vec![group],
+                ranks,
+                stragglers: Vec::new(),
+                nodes: Vec::new(),
+                lossy_link: None,
+            },
+            &directory,
+        )
     }
 
     #[test]

@@ -445,6 +445,9 @@ impl Transport<Region> for RealFabric {
         if sources >= Sources::Network || self.network.has_backlog() {
             self.network.gather(sources);
         }
+        if sources == Sources::All {
+            self.recorder.note_losses(self.network.losses());
+        }
         self.node.gather();
         if let Some(view) = self.heartbeat.new_view() {
             self.view = Some(view);

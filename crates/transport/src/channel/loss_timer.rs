@@ -11,6 +11,8 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::limits::{
@@ -20,6 +22,24 @@ use super::limits::{
 use super::state::Channel;
 use super::{Channels, Context, Route};
 use crate::link::{Clock, Link};
+
+/// What a process's small lanes have lost on the way to other nodes. The bulk lane is left out, since it can fill a
+/// queue and cause losses of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Losses {
+    /// How many packets.
+    pub packets: u64,
+    /// The node that the latest was for.
+    pub node: usize,
+}
+
+impl<L, C> Context<L, C> {
+    #[cold]
+    pub(super) fn note_losses(&mut self, peer: Process, packets: u32) {
+        self.losses =
+            Losses { packets: self.losses.packets + u64::from(packets), node: self.directory.node_of(peer) };
+    }
+}
 
 /// The time by which a process's loss timers run, in nanoseconds.
 ///
@@ -63,6 +83,8 @@ pub(super) struct LossTimer {
     timeout_ns: Option<u64>,
     /// The running time at which the round trip was last asked for.
     measured_at: Option<Duration>,
+    /// How many lost packets of the stream were counted by then.
+    lost_packets: u32,
     /// When the last frame left, or the timer last ran out.
     started_ns: u64,
     /// How often it has run out since the last frame.
@@ -79,6 +101,21 @@ impl LossTimer {
             && self
                 .timeout_ns
                 .is_some_and(|timeout_ns| clock.now_ns < self.started_ns + RECENT_TIMEOUTS * timeout_ns)
+    }
+
+    /// Asks the link about the stream, which is done once a tick.
+    #[cold]
+    fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
+        let factor = if route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
+        let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
+        let timeout = round_trip.map(|time| factor * LEAST_LOSS_TIMEOUT.max(LOSS_ROUND_TRIPS * time));
+        (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
+        if route.lane == Lane::Small
+            && let packets @ 1.. = cx.link.lost_packets(stream).saturating_sub(self.lost_packets)
+        {
+            self.lost_packets += packets;
+            cx.note_losses(route.peer, packets);
+        }
     }
 
     #[inline]
@@ -102,12 +139,8 @@ impl<S> Channel<S> {
     pub(super) fn start_loss_timer(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let Some(open) = &mut self.connection else { return };
         let timer = &mut open.loss_timer;
-        if timer.measured_at.replace(cx.running) != Some(cx.running) {
-            let factor = if self.route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
-            let round_trip =
-                cx.link.usual_round_trip(&mut open.stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
-            let timeout = round_trip.map(|time| factor * LEAST_LOSS_TIMEOUT.max(LOSS_ROUND_TRIPS * time));
-            timer.timeout_ns = timeout.map(|time| time.as_nanos() as u64);
+        if timer.measured_at != Some(cx.running) {
+            timer.measure(cx, self.route, &mut open.stream);
         }
         cx.loss_clock.advance(cx.clock.now());
         (timer.started_ns, timer.expiries) = (cx.loss_clock.now_ns, 0);
@@ -152,6 +185,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         {
             self.update(route, |channel, cx| channel.check_loss_timer(cx, listed_ns));
         }
+    }
+
+    /// What has been lost so far.
+    pub fn losses(&self) -> Losses {
+        self.cx.losses
     }
 
     /// How long a process that waits may go without a [`gather`](Self::gather), and leave no loss unrepaired.

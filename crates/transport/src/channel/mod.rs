@@ -56,6 +56,7 @@ pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
 use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
 use self::loss_timer::LossClock;
+pub use self::loss_timer::Losses;
 use self::outbox::Store;
 pub use self::path::Path;
 use self::path::SharedAdvice;
@@ -149,6 +150,7 @@ struct Context<L, C> {
     /// Whether the frame that is being sent is to wait for a [later write](flood).
     is_coalescing: bool,
     loss_clock: LossClock,
+    losses: Losses,
     cipher: Cipher,
     /// Where a datagram is made or read.
     datagram_room: Vec<u8>,
@@ -257,6 +259,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             tunnels: Tunnels::new(),
             cx: Context {
                 loss_clock: LossClock::default(),
+                losses: Losses::default(),
                 cipher: Cipher::new(&secret, me)?,
                 datagram_room: vec![0; DATAGRAM_BYTES],
                 expects_datagram: false,

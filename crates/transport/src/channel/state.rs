@@ -274,6 +274,7 @@ impl<S> Channel<S> {
         }
         if flags & MISSED != 0 {
             open.datagrams.note_miss(cx.running);
+            cx.note_losses(self.route.peer, 1);
         }
         self.take_ack(cx, ack, is_first_record);
         if flags & YIELD != 0 {

@@ -561,6 +561,10 @@ impl<L: Link> Link for Emulated<L> {
         io::Read::read(&mut &self.datagrams.pop_front()?[..], room).ok()
     }
 
+    fn lost_packets(&mut self, stream: &mut Self::Stream) -> u32 {
+        if let Stream::Plain(stream) = stream { self.inner.lost_packets(stream) } else { 0 }
+    }
+
     fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
         if let Stream::Plain(stream) = stream {
             self.inner.limit_rate(stream, rate);

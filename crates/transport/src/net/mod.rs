@@ -11,6 +11,7 @@ use shoal_engine::Transport;
 use shoal_os::Region;
 
 pub use self::tcp::TcpNetwork;
+pub use crate::channel::Losses;
 pub use crate::channel::limits::accept_queues;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};
 pub use crate::tcp::listeners;
@@ -26,6 +27,8 @@ pub trait Network: Transport<Region> + Send {
     /// How soon there will be an event that neither descriptor shows: one already found, or one that an
     /// emulated link is delaying.
     fn next_due(&self) -> Option<Duration>;
+    /// The packets that have had to be sent again.
+    fn losses(&self) -> Losses;
     /// Lets go of the buffers that are kept for reuse.
     fn tidy(&mut self);
     /// Whether the receive buffers that are kept for reuse take more memory than `bytes`.

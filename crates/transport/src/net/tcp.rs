@@ -1,6 +1,7 @@
 //! The network that every machine has: frames over [channels](crate::channel) and TCP.
 //!
-//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. Each may need a
+//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. A datagram that is expected needs no `epoll_wait`.
+//! Each may need a
 //! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
 
 use std::io;
@@ -16,7 +17,7 @@ use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
-use super::{Endpoint, Network, accept_queues};
+use super::{Endpoint, Losses, Network, accept_queues};
 use crate::channel::limits::{Caps, TICK};
 use crate::channel::{Channels, Route};
 use crate::directory::{Directory, Secret};
@@ -157,6 +158,10 @@ impl Network for TcpNetwork {
 
     fn next_due(&self) -> Option<Duration> {
         self.channels.next_due()
+    }
+
+    fn losses(&self) -> Losses {
+        self.channels.losses()
     }
 
     fn tidy(&mut self) {

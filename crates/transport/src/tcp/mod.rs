@@ -195,6 +195,10 @@ impl Link for Tcp {
         Some(shoal_os::socket::tcp_state(stream.socket().ok()?)?.average_round_trip)
     }
 
+    fn lost_packets(&mut self, stream: &mut Watched) -> u32 {
+        stream.socket().ok().and_then(shoal_os::socket::tcp_state).map_or(0, |state| state.lost_packets)
+    }
+
     fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
         let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
     }

@@ -18,6 +18,7 @@ use shoal_os::Region;
 use super::CallKind;
 use super::clock::{Clock, Moment, Scale};
 use super::limits::{RECORDS, SLOT_BYTES};
+use crate::net::Losses;
 
 /// The words that concern the whole process.
 #[derive(Clone, Copy)]
@@ -35,6 +36,8 @@ pub(super) enum Total {
     PolledTicks,
     SentBytes,
     ReceivedBytes,
+    LostPackets,
+    LossyNode,
 }
 
 /// The words of a record, which is one cache line.
@@ -94,6 +97,8 @@ pub struct Totals {
     pub sent_bytes: u64,
     /// Payload received from other nodes.
     pub received_bytes: u64,
+    /// The packets to other nodes that were lost.
+    pub losses: Losses,
 }
 
 /// One call.
@@ -164,6 +169,7 @@ impl Slot {
                 polls: total(Total::Polls),
                 sent_bytes: total(Total::SentBytes),
                 received_bytes: total(Total::ReceivedBytes),
+                losses: Losses { packets: total(Total::LostPackets), node: total(Total::LossyNode) as usize },
             },
             records,
         })

@@ -9,6 +9,7 @@ use super::CallKind;
 use super::clock::{Clock, Watch};
 use super::limits::{RECORDS, SPARED_RECORDS};
 use super::slot::{Field, History, Slot, Total, Words};
+use crate::net::Losses;
 
 /// Off only in the build that bench/recorder.py compares with.
 const RECORDS_CALLS: bool = !cfg!(feature = "unrecorded");
@@ -147,6 +148,11 @@ impl Recorder {
     #[inline]
     pub(crate) fn count_received(&self, bytes: usize) {
         self.add(Total::ReceivedBytes, bytes as u64);
+    }
+
+    pub(crate) fn note_losses(&self, losses: Losses) {
+        self.slot.total(Total::LossyNode).store(losses.node as u64, Relaxed);
+        self.slot.total(Total::LostPackets).store(losses.packets, Relaxed);
     }
 
     /// What has been sent to other nodes, and received from them.

@@ -99,6 +99,7 @@ fn sight(history: History) -> Sighting {
         age_ns: since(started),
         sent_bytes: totals.sent_bytes,
         received_bytes: totals.received_bytes,
+        losses: totals.losses,
         polls: totals.polls,
     }
 }

@@ -20,6 +20,7 @@ use crate::control::{Keys, Kind, OWNER};
 use crate::diagnose::messages::encode;
 use crate::diagnose::recorder::{CallKind, Signature};
 pub use crate::init::{JobOverview, MODEX_NAME};
+pub use crate::net::Losses;
 
 /// A question, and where its answer is to go.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,6 +106,8 @@ pub struct Sighting {
     pub sent_bytes: u64,
     /// Payload received from other nodes.
     pub received_bytes: u64,
+    /// The packets to other nodes that were lost.
+    pub losses: Losses,
     /// How often it has polled.
     pub polls: u64,
 }
