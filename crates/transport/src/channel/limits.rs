@@ -203,8 +203,8 @@ pub const DATAGRAM_PAUSE: Duration = ms(10_000);
 /// The most datagrams that one `gather` takes in.
 pub const DATAGRAM_BATCH: usize = 256;
 
-/// So many gathers in a row may find a datagram and look no further.
-pub const DATAGRAM_STREAK: u32 = 8;
+/// While a datagram is expected, so many gathers in a row may look for nothing else.
+pub const DATAGRAM_STREAK: u32 = 3;
 
 /// A sender asks for an acknowledgement at once each time that it has sent this much.
 pub const ACK_BYTES: usize = 512 << 10;
@@ -308,8 +308,8 @@ const FILES: usize = 4096;
 const FILES_PER_NODE: usize = 3;
 const LEAST_FILES: usize = 1536;
 
-/// The listener, the UDP sockets of the process and its node, two epolls, a timer, and a pending accept on its way in.
-const FIXED_FILES: usize = 7;
+/// The listener, the node's UDP socket, two epolls, a timer, and a pending accept on its way in.
+const FIXED_FILES: usize = 6;
 
 /// How many streams of each kind may be open.
 #[derive(Clone, Copy, Debug)]

@@ -202,7 +202,7 @@ pub struct Channels<L: Link, C> {
     acks_due: Vec<Route>,
     /// How many more datagrams may be read before the next `gather`.
     datagrams_due: usize,
-    /// How many gathers in a row have not polled the link.
+    /// How many gathers in a row have not polled the link. While streams are busy it stays at its limit.
     datagram_streak: u32,
 
     caps: Caps,
@@ -405,18 +405,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         let was_loss_due = self.cx.loss_clock.is_due();
         let is_polling = self.cx.loss_clock.advance(self.cx.clock.now()) && sources != Sources::All;
-        if is_polling
-            && self.cx.expects_datagram
-            && self.datagram_streak < DATAGRAM_STREAK
-            && self.read_datagram()
-        {
+        if is_polling && self.cx.expects_datagram {
+            self.read_datagram();
             self.datagram_streak += 1;
-            return;
+            if self.datagram_streak <= DATAGRAM_STREAK {
+                return;
+            }
         }
-        self.datagram_streak = 0;
         self.turns.renew_budgets();
         let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll(&mut ready);
+        self.datagram_streak =
+            if ready.iter().all(|&token| token == Token::Datagram) { 0 } else { DATAGRAM_STREAK };
         // Acknowledgements that have come are read first.
         if was_loss_due || ready.is_empty() && self.cx.loss_clock.is_due() {
             self.check_loss_timers();

@@ -223,12 +223,16 @@ impl Link for Tcp {
 
     #[inline]
     fn send_datagram(&mut self, _: &mut Watched, peer: Process, datagram: &[u8]) -> bool {
-        self.udp.as_mut().is_some_and(|udp| udp.send(&self.directory, peer, datagram).is_ok())
+        self.udp.as_mut().is_some_and(|udp| udp.send(&self.directory, [self.me, peer], datagram).is_ok())
     }
 
     #[inline]
     fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
-        self.udp.as_mut()?.read(room)
+        let outcome = self.udp.as_mut()?.read(room);
+        if outcome.is_err() {
+            self.udp = None;
+        }
+        outcome.ok()?
     }
 
     #[inline]
