@@ -172,6 +172,7 @@ network-tests: build/network-trials
 	python3 tests/network/test_faults.py --verbose
 	python3 tests/network/test_interfaces.py --verbose
 	python3 tests/network/test_crowds.py --verbose
+	python3 tests/network/test_losses.py --verbose
 
 rails: all
 	bench/rails.py $(STAGE)

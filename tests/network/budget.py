@@ -85,7 +85,7 @@ def watch_stall(nodes, ranks_each, communicators, condition, victim):
 
 def watch_steps(nodes, ranks_each):
     network = start(nodes, ranks_each, "step", "stepping", nodes * ranks_each).network
-    network.count({"everything": "ether type ip", "datagrams": "ip protocol udp"})
+    network.count({"everything": "ether type ip", "datagrams": f"udp length != {rig.STEP_DATAGRAM_BYTES}"})
     samples = [sample(network)]
     time.sleep(WINDOW_S)
     samples.append(sample(network))

@@ -20,6 +20,9 @@ import traceback
 import warnings
 
 RENDEZVOUS_PORT = 7000
+# The datagrams that carry 8 bytes of a collective.
+STEP_DATAGRAM_BYTES = 116
+STEP_DATAGRAMS = f"udp length {STEP_DATAGRAM_BYTES}"
 TOOLS = ("ip", "tc", "ss", "nft", "mount", "unshare", "hostname")
 NEW_MOUNTS, NEW_PIDS, NEW_NETWORK = 0x20000, 0x20000000, 0x40000000
 SET_PARENT_DEATH_SIGNAL = 1

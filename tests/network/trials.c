@@ -13,7 +13,7 @@
 #include <time.h>
 
 enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000, LATE_S = 12, MOST_FILES = 256 };
-enum { BLOCK_WORDS = 1 << 16 };
+enum { BLOCK_WORDS = 1 << 16, HALO_WORDS = 256 };
 
 static MPI_Comm comm;
 static int log_file, process, processes;
@@ -232,6 +232,24 @@ static void receive_without_files(int most_files) {
     if (process == RECEIVER) record("outcome", TIMED(MPI_Recv(NULL, 0, MPI_BYTE, SENDER, 0, comm, MPI_STATUS_IGNORE)), 0);
 }
 
+/* Checked steps, with or without a halo. Records how many took as long as the kernel's timer for a lost packet. */
+static void steps(int count, bool has_halo) {
+    static long sent[HALO_WORDS], received[HALO_WORDS];
+    int next = (process + 1) % processes, previous = (process + processes - 1) % processes, stalls = 0, code = MPI_SUCCESS;
+    for (long step = 0; step < count && !code; step++) {
+        long own = sent[HALO_WORDS - 1] = step + process, sum;
+        entry_s = now_s();
+        if (has_halo)
+            code = MPI_Sendrecv(sent, HALO_WORDS, MPI_LONG, next, 0, received, HALO_WORDS, MPI_LONG, previous, 0, comm,
+                                MPI_STATUS_IGNORE);
+        if (!code) code = MPI_Allreduce(&own, &sum, 1, MPI_LONG, MPI_SUM, comm);
+        if (!code && has_halo && received[HALO_WORDS - 1] != step + previous) record("wrong", code, step);
+        if (!code && sum != step * processes + processes * (processes - 1) / 2) record("wrong", code, step);
+        stalls += now_s() - entry_s > 0.15;
+    }
+    record("outcome", code, stalls);
+}
+
 int main(int argc, char **argv) {
     if (argc < 3 || chdir(argv[1])) return fputs("usage: trials DIRECTORY TRIAL [NUMBER]...\n", stderr), 2;
     const char *trial = argv[2];
@@ -256,6 +274,10 @@ int main(int argc, char **argv) {
         receive_without_files(atoi(argv[3]));
     } else if (!strcmp(trial, "step")) {
         step_for_ever();
+    } else if (!strcmp(trial, "steps") || !strcmp(trial, "steps-with-halos")) {
+        warm_up();
+        await("go");
+        steps(atoi(argv[3]), strcmp(trial, "steps"));
     } else if (!strcmp(trial, "pairs")) {
         pairs();
     } else if (!strcmp(trial, "transposes-until-go")) {

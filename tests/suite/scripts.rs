@@ -49,6 +49,11 @@ fn several_interfaces_share_the_traffic_and_fail_apart() {
 }
 
 #[test]
+fn lost_packets_are_repaired_quickly_and_their_link_is_named() {
+    passes(4, "python3 tests/network/test_losses.py");
+}
+
+#[test]
 fn full_queues_are_no_fault() {
     passes(2, "python3 tests/network/test_crowds.py");
 }

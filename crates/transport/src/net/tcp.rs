@@ -1,8 +1,7 @@
 //! The network that every machine has: frames over [channels](crate::channel) and TCP.
 //!
 //! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. A datagram that is expected needs no `epoll_wait`.
-//! Each may need a
-//! [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
+//! Each may need a [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
 
 use std::io;
 use std::os::fd::BorrowedFd;
