@@ -279,7 +279,8 @@ impl<'a> Simulation<'a> {
     fn schedule(&mut self, process: Process, next: Next) {
         let actor = &self.actors[process];
         let (now, is_away) = (actor.caller.now(), actor.caller.away_until().is_some());
-        let loss_timer = actor.caller.with(|engine| engine.fabric().next_loss_timer()).filter(|_| !is_away);
+        let loss_timer =
+            if is_away { None } else { actor.caller.with(|engine| engine.fabric().begin_sleep()) };
         let next_tick = actor.next_tick(now).min(loss_timer.map_or(Duration::MAX, |time| now + time));
         let mut awaited = Vec::new();
         let (is_busy, has_backlog, has_work_due) = actor.caller.with(|engine| {

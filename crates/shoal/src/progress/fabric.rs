@@ -15,6 +15,7 @@ use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
+use super::limits::LOSS_PASSES;
 use crate::control::{EventFd, HeartbeatThread};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
@@ -33,6 +34,8 @@ pub struct RealFabric {
     view: Option<Vec<u8>>,
     /// Whether any of the program's threads may call at any time.
     is_threaded: bool,
+    /// Passes since the network was last asked.
+    local_passes: u32,
 }
 
 /// What a thread can sleep on without holding the fabric.
@@ -70,6 +73,7 @@ impl RealFabric {
             started: Instant::now(),
             view: None,
             is_threaded: false,
+            local_passes: 0,
         })
     }
 
@@ -115,7 +119,8 @@ impl RealFabric {
     }
 
     /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
-    pub fn await_work(&self, longest: Duration) {
+    pub fn await_work(&mut self, longest: Duration) {
+        let longest = self.network.begin_sleep().map_or(longest, |due| due.min(longest));
         let timeout = self.time_to_delivery().map_or(longest, |due| due.min(longest));
         let doorbell = self.node.doorbell();
         let [has_rung, _] = await_input([doorbell.as_fd(), self.network.any_work()], 2, Some(timeout));
@@ -442,7 +447,11 @@ impl Transport<Region> for RealFabric {
 
     #[inline]
     fn gather(&mut self, sources: Sources) {
-        if sources >= Sources::Network || self.network.has_backlog() {
+        self.local_passes = self.local_passes.wrapping_add(1);
+        // The neighbour that this process waits for may be waiting, by way of others, for a packet that it has lost.
+        let may_have_lost = self.local_passes.is_multiple_of(LOSS_PASSES) && self.network.has_loss_timers();
+        if sources >= Sources::Network || may_have_lost || self.network.has_backlog() {
+            self.local_passes = 0;
             self.network.gather(sources);
         }
         if sources == Sources::All {

@@ -9,6 +9,9 @@ pub const SPIN_PASSES: u32 = 256;
 /// How many of those passes one pass over the sockets counts for.
 pub const NETWORK_PASS_WEIGHT: u32 = 8;
 
+/// A waiter with unacknowledged frames looks at the network after so many passes over shared memory alone.
+pub const LOSS_PASSES: u32 = 128;
+
 /// Yields between two checks of whether the core is shared.
 pub const SAMPLE_YIELDS: u32 = 32;
 

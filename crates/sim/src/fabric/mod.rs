@@ -112,8 +112,8 @@ impl Port {
     }
 
     /// How soon a process that waits must have a turn, since a real one would be polling.
-    pub(crate) fn next_loss_timer(&self) -> Option<Duration> {
-        self.channels.next_loss_timer()
+    pub(crate) fn begin_sleep(&mut self) -> Option<Duration> {
+        self.channels.begin_sleep()
     }
 
     /// One pass of a process that is ending in order. True once its peers' kernels have taken all that they will.

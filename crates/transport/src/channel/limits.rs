@@ -180,8 +180,8 @@ pub const LONGEST_PROBED_ROUND_TRIP: Duration = ms(50);
 /// A process that polls again within this time has not been away.
 pub const POLL_GAP: Duration = Duration::from_micros(100);
 
-/// An absence counts towards a loss timeout for one part in this many.
-pub const ABSENCE_DISCOUNT: u64 = 6;
+/// A shorter absence counts towards a loss timeout only as [`POLL_GAP`]. After a longer one, a needless copy costs little.
+pub const COUNTED_ABSENCE: Duration = ms(10);
 
 /// A frame goes as a datagram only within so many loss timeouts of the frame before.
 pub const RECENT_TIMEOUTS: u64 = 4;

@@ -16,7 +16,7 @@ use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::limits::{
-    ABSENCE_DISCOUNT, BULK_LOSS_FACTOR, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
+    BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
     LOSS_PROBES, LOSS_ROUND_TRIPS, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
@@ -50,6 +50,8 @@ pub(super) struct LossClock {
     now_ns: u64,
     /// The real time when it was last advanced.
     read_at_ns: u64,
+    /// Whether the process has been asleep in a wait since then, which is no absence.
+    is_waiting: bool,
     /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
     agenda: BinaryHeap<Reverse<(u64, Route)>>,
 }
@@ -60,9 +62,10 @@ impl LossClock {
     pub fn advance(&mut self, now: Duration) -> bool {
         let now_ns = now.as_nanos() as u64;
         let gap_ns = now_ns.saturating_sub(std::mem::replace(&mut self.read_at_ns, now_ns));
-        let is_polling = gap_ns <= POLL_GAP.as_nanos() as u64;
-        self.now_ns += if is_polling { gap_ns } else { gap_ns / ABSENCE_DISCOUNT };
-        is_polling
+        let [poll_ns, counted_ns] = [POLL_GAP.as_nanos() as u64, COUNTED_ABSENCE.as_nanos() as u64];
+        let is_counted = std::mem::take(&mut self.is_waiting) || gap_ns >= counted_ns;
+        self.now_ns += if is_counted { gap_ns } else { gap_ns.min(poll_ns) };
+        gap_ns <= poll_ns
     }
 
     #[inline]
@@ -192,8 +195,16 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.cx.losses
     }
 
-    /// How long a process that waits may go without a [`gather`](Self::gather), and leave no loss unrepaired.
-    pub fn next_loss_timer(&self) -> Option<Duration> {
-        self.cx.loss_clock.time_left_ns().map(|left_ns| Duration::from_nanos(left_ns * ABSENCE_DISCOUNT))
+    /// Whether a process that waits should [`gather`](Self::gather) now and then, whatever it waits for.
+    #[inline]
+    pub fn has_loss_timers(&self) -> bool {
+        !self.cx.loss_clock.agenda.is_empty()
+    }
+
+    /// Says that the process is about to sleep in a wait. Returns how soon a loss timer needs a `gather`.
+    pub fn begin_sleep(&mut self) -> Option<Duration> {
+        self.cx.loss_clock.advance(self.cx.clock.now());
+        self.cx.loss_clock.is_waiting = true;
+        self.cx.loss_clock.time_left_ns().map(Duration::from_nanos)
     }
 }

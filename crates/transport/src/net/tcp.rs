@@ -159,6 +159,14 @@ impl Network for TcpNetwork {
         self.channels.next_due()
     }
 
+    fn has_loss_timers(&self) -> bool {
+        self.channels.has_loss_timers()
+    }
+
+    fn begin_sleep(&mut self) -> Option<Duration> {
+        self.channels.begin_sleep()
+    }
+
     fn losses(&self) -> Losses {
         self.channels.losses()
     }
