@@ -69,6 +69,11 @@ const SLAB_SLOWDOWN: usize = 4;
 /// At most this much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
+/// How many messages of one round a node's interface takes side by side. Each further one counts for
+/// [`INTERFACE_PERCENT`], however fast the link. Wider rounds would also keep every rank from its bulk work, and give
+/// each step many times as many packets to lose.
+const PARALLEL_MESSAGES: usize = 8;
+
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
 
@@ -225,7 +230,8 @@ impl Machine {
         // The hop includes one message.
         let sockets_ns =
             self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);
-        self.hop_ns + link_ns.max(sockets_ns) + self.node_barrier_ns(leaders - 1)
+        let queue_ns = peers.saturating_sub(PARALLEL_MESSAGES) * self.message_ns * INTERFACE_PERCENT / 100;
+        self.hop_ns + link_ns.max(sockets_ns).max(queue_ns) + self.node_barrier_ns(leaders - 1)
     }
 }
 
