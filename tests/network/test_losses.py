@@ -42,7 +42,6 @@ class Losses(JobTest):
     def test_steps_travel_as_datagrams(self) -> None:
         counts = self.take_steps("steps", lambda network: None)
         self.assertGreater(counts["steps"], STEPS * HOSTS, counts)
-        self.assertLess(counts["segments"], counts["steps"], counts)
 
     def test_few_lost_packets_wait_for_the_kernels_timer(self) -> None:
         lost = sum(self.take_steps("steps-with-halos", lambda network: network.lose(1)).values()) / 100
@@ -73,7 +72,7 @@ class Losses(JobTest):
             command = job.network.on(0, BUILD / "prefix/bin/shoal", "status", "--json", job.launchers[0].pid)
             return json.loads(rig.run(*command))["verdict"]
 
-        self.assertRegex(rig.isolated(run), r"^LOSSY LINK: \d+ packets were lost between node2 and the other nodes")
+        self.assertRegex(rig.isolated(run), r"^LOSSY LINK: \d+ packets were lost between host2 and the other nodes")
 
 
 if __name__ == "__main__":

@@ -137,6 +137,7 @@ impl RealFabric {
     /// Says how many ranks there are to a core. Where it helps, they then wait in poll groups.
     pub fn set_crowding(&mut self, crowding: usize, directory: &Directory) {
         self.node.set_crowding(crowding, directory);
+        self.network.set_crowding(crowding);
         if crowding > 1 {
             self.recorder.expect_crowding();
         }

@@ -163,7 +163,7 @@ pub const LAST_RECONNECT_PAUSE: Duration = ms(400);
 pub const LOSS_ROUND_TRIPS: u32 = 4;
 
 /// The least loss timeout. Ranks are often this much apart for no fault of the network.
-pub const LEAST_LOSS_TIMEOUT: Duration = Duration::from_micros(250);
+pub const LEAST_LOSS_TIMEOUT: Duration = Duration::from_micros(400);
 
 /// The bulk lane's loss timeout is so many times as long, since its frames stand in queues.
 pub const BULK_LOSS_FACTOR: u32 = 8;
@@ -186,8 +186,8 @@ pub const COUNTED_ABSENCE: Duration = ms(10);
 /// A frame goes as a datagram only within so many loss timeouts of the frame before.
 pub const RECENT_TIMEOUTS: u64 = 4;
 
-/// A sender asks for an acknowledgement once so many of its datagrams have none.
-pub const DATAGRAMS_PER_ACK: u32 = 64;
+/// A sender asks for an acknowledgement once so many of its datagrams have none. Their copies then fit one packet.
+pub const DATAGRAMS_PER_ACK: u32 = 16;
 
 /// How many datagrams of one channel may wait for an earlier frame.
 pub const EARLY_DATAGRAMS: usize = 8;

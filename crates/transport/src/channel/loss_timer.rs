@@ -52,6 +52,8 @@ pub(super) struct LossClock {
     read_at_ns: u64,
     /// Whether the process has been asleep in a wait since then, which is no absence.
     is_waiting: bool,
+    /// How many other ranks share the process's core. Each makes an acknowledgement later.
+    rivals: u32,
     /// When to look at each channel. A timer that is put off keeps its place, and is moved when that comes up.
     agenda: BinaryHeap<Reverse<(u64, Route)>>,
 }
@@ -111,7 +113,8 @@ impl LossTimer {
     fn measure<L: Link>(&mut self, cx: &mut Context<L, impl Clock>, route: Route, stream: &mut L::Stream) {
         let factor = if route.lane == Lane::Bulk { BULK_LOSS_FACTOR } else { 1 };
         let round_trip = cx.link.usual_round_trip(stream).filter(|&time| time < LONGEST_PROBED_ROUND_TRIP);
-        let timeout = round_trip.map(|time| factor * LEAST_LOSS_TIMEOUT.max(LOSS_ROUND_TRIPS * time));
+        let least = LEAST_LOSS_TIMEOUT * (1 + cx.loss_clock.rivals);
+        let timeout = round_trip.map(|time| factor * least.max(LOSS_ROUND_TRIPS * time));
         (self.timeout_ns, self.measured_at) = (timeout.map(|time| time.as_nanos() as u64), Some(cx.running));
         if route.lane == Lane::Small
             && let packets @ 1.. = cx.link.lost_packets(stream).saturating_sub(self.lost_packets)
@@ -188,6 +191,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
         {
             self.update(route, |channel, cx| channel.check_loss_timer(cx, listed_ns));
         }
+    }
+
+    /// Says how many ranks there are to a core.
+    pub fn set_crowding(&mut self, crowding: usize) {
+        self.cx.loss_clock.rivals = crowding.saturating_sub(1) as u32;
     }
 
     /// What has been lost so far.

@@ -418,7 +418,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.datagram_streak =
             if ready.iter().all(|&token| token == Token::Datagram) { 0 } else { DATAGRAM_STREAK };
         // Acknowledgements that have come are read first.
-        if was_loss_due || ready.is_empty() && self.cx.loss_clock.is_due() {
+        if was_loss_due || self.cx.loss_clock.is_due() && ready.iter().all(|&token| token == Token::Clock) {
             self.check_loss_timers();
         }
         for token in ready.drain(..) {

@@ -27,6 +27,8 @@ pub trait Network: Transport<Region> + Send {
     /// How soon there will be an event that neither descriptor shows: one already found, or one that an
     /// emulated link is delaying.
     fn next_due(&self) -> Option<Duration>;
+    /// Says how many ranks there are to a core.
+    fn set_crowding(&mut self, crowding: usize);
     /// Whether frames may need repair, which takes a `gather`.
     fn has_loss_timers(&self) -> bool;
     /// Says that the caller is about to sleep in a wait. Returns how soon it must wake to repair a loss.

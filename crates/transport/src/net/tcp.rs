@@ -159,6 +159,10 @@ impl Network for TcpNetwork {
         self.channels.next_due()
     }
 
+    fn set_crowding(&mut self, crowding: usize) {
+        self.channels.set_crowding(crowding);
+    }
+
     fn has_loss_timers(&self) -> bool {
         self.channels.has_loss_timers()
     }
