@@ -406,9 +406,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let was_loss_due = self.cx.loss_clock.is_due();
         let is_polling = self.cx.loss_clock.advance(self.cx.clock.now()) && sources != Sources::All;
         if is_polling && self.cx.expects_datagram {
-            self.read_datagram();
             self.datagram_streak += 1;
-            if self.datagram_streak <= DATAGRAM_STREAK {
+            // One that has come is handed out at once, unless a flood of them would starve the streams.
+            let longest = DATAGRAM_STREAK * if self.read_datagram() { 2 } else { 1 };
+            if self.datagram_streak <= longest {
                 return;
             }
         }
