@@ -6,7 +6,7 @@
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
-use std::sync::Mutex;
+use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use rustix::event::{
@@ -115,6 +115,24 @@ fn identity(about: Stat) -> Identity {
 impl<T: AsFd> Checked<T> {
     /// Takes charge of the descriptor. Its number may change.
     pub fn new(descriptor: T) -> Self
+    where
+        T: From<OwnedFd>,
+    {
+        if file_limit::is_room_scarce() { Self::at(descriptor, false) } else { Self::above_limit(descriptor) }
+    }
+
+    /// Like [`new`](Self::new), for one of the few that each step uses. If the soft limit leaves no room above it, that is
+    /// lowered a little. See journal/descriptors.md.
+    pub fn making_room(descriptor: T) -> Self
+    where
+        T: From<OwnedFd>,
+    {
+        static TRIED: Once = Once::new();
+        TRIED.call_once(file_limit::make_room);
+        Self::above_limit(descriptor)
+    }
+
+    fn above_limit(descriptor: T) -> Self
     where
         T: From<OwnedFd>,
     {

@@ -10,15 +10,17 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::ptr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once};
 
 use libc::rlimit;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::limits::{DESCRIPTOR_GAP, HIGHEST_DESCRIPTOR, QUICKEST_OPEN_NS};
+use crate::limits::{
+    DESCRIPTOR_GAP, HIGHEST_DESCRIPTOR, LEAST_LOWERED_LIMIT, LOWERED_ONE_IN, QUICKEST_OPEN_NS,
+};
 use crate::process::with_signals_blocked;
 
 /// The numbers that have an owner in the library. One that the program has closed must not get a second.
@@ -26,6 +28,29 @@ static OWNED: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
 /// The highest soft limit that the program was seen to have, and when its limit was last read.
 static HIGHEST_LIMIT: AtomicU64 = AtomicU64::new(0);
 static READ_AT_NS: AtomicU64 = AtomicU64::new(0);
+
+/// Whether the only room above the limit is the little that [`make_room`] has made.
+static IS_ROOM_SCARCE: AtomicBool = AtomicBool::new(false);
+
+/// Lowers a large soft limit a little if it equals the hard one, so that a few descriptors fit above it.
+pub fn make_room() {
+    let is_suitable = |it: &rlimit| {
+        it.rlim_cur == it.rlim_max && (LEAST_LOWERED_LIMIT..=HIGHEST_DESCRIPTOR).contains(&it.rlim_cur)
+    };
+    let Some(usual) = read_limit().filter(|it| is_suitable(it) && !is_nearly_reached(*it)) else { return };
+    let lowered = rlimit { rlim_cur: usual.rlim_cur - usual.rlim_cur / LOWERED_ONE_IN, ..usual };
+    // The program has had its chance to take the numbers of any earlier copies, so those must stay in doubt.
+    if with_signals_blocked(|| OWNED.lock().is_ok_and(|owned| owned.is_empty()))
+        && swap_limit(Some(lowered)).is_some()
+    {
+        IS_ROOM_SCARCE.store(true, SeqCst);
+        HIGHEST_LIMIT.store(lowered.rlim_cur, SeqCst);
+    }
+}
+
+pub fn is_room_scarce() -> bool {
+    IS_ROOM_SCARCE.load(SeqCst)
+}
 
 /// A copy whose number is above the limit, if there is room for one. The number stays taken until it is [released](release).
 pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {

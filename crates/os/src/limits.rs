@@ -169,3 +169,8 @@ pub const SPARE_DESCRIPTORS: usize = 16;
 
 /// How much of a region an accumulate stages on the stack at a time.
 pub const UPDATED_BYTES: usize = 1 << 10;
+
+/// A soft limit on open files that equals the hard one is lowered by one part in [`LOWERED_ONE_IN`], if it is at least this.
+pub const LEAST_LOWERED_LIMIT: u64 = 4096;
+/// See [`LEAST_LOWERED_LIMIT`].
+pub const LOWERED_ONE_IN: u64 = 16;

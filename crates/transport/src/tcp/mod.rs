@@ -54,6 +54,7 @@ impl Tcp {
     ) -> io::Result<Self> {
         let domain = Domain::for_address(endpoint.address());
         let Endpoint { listener, twin, other_rails, udp, options, .. } = endpoint;
+        let udp = udp.filter(|_| directory.nodes().len() > 1);
         let udp = udp.map(|socket| Udp::new(socket, &poller, &secret)).transpose()?;
         let mut twins = vec![twin];
         while twins.len() < queues {

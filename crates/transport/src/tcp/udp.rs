@@ -75,7 +75,7 @@ impl Udp {
     pub fn new(socket: Socket, poller: &Poller, secret: &Secret) -> io::Result<Self> {
         // Where the system has no filters, the MACs must do.
         let _ = shoal_os::socket::require_tag(&socket, UDP_HEADER_BYTES, &job_tag(secret));
-        let mut socket = poller.adopt(socket);
+        let mut socket = poller.adopt_checked(Checked::making_room(socket));
         socket.watch(Token::Datagram, Events::FRAMES)?;
         let most_connected = most_connected(getrlimit(Resource::Nofile).current);
         Ok(Self { socket, connected: Vec::new(), most_connected, sends: 0, plain_sends: 0 })
@@ -118,7 +118,11 @@ impl Udp {
             let socket = open(own, dscp_of(self.socket.socket()?))?;
             own.bind(&socket, 0)?;
             socket.connect(&address.into())?;
-            self.connected.push(Connected { peer, socket: Checked::new(socket), last_send: self.sends });
+            self.connected.push(Connected {
+                peer,
+                socket: Checked::making_room(socket),
+                last_send: self.sends,
+            });
         }
         Ok(())
     }
