@@ -809,10 +809,13 @@ impl<M: Clone> StrandState<M> {
     ) -> Result<usize, Failure> {
         let first = spaces.at(Space::Shared.at(counter_offset(self.locals, strand, locals.start)));
         let (wanted, ours) = (spaces.counter_value(mark, peer_table)?, spaces.signature.0);
+        let is_idle = worker.requests.pending == 1
+            && worker.requests.blocking == Some(spaces.request)
+            && worker.config.machine.crowding == 1;
         let in_call = wanted..=wanted | u64::from(u32::MAX);
-        Ok(worker
-            .fabric
-            .count_leading(first, locals.len(), |it| in_call.contains(&it.value) && it.signature == ours))
+        Ok(worker.fabric.count_leading(first, locals.len(), is_idle, |it| {
+            in_call.contains(&it.value) && it.signature == ours
+        }))
     }
 
     /// Whether a counter has reached `mark` in this very call.

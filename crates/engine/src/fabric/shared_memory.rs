@@ -54,11 +54,13 @@ pub trait SharedMemory: Memory {
     fn book_link(&mut self, _time: Duration, _most: Duration) -> Duration {
         Duration::ZERO
     }
-    /// Reads a row of `count` counters up to the first that is not `wanted`, and returns how many were.
+    /// Reads a row of `count` counters up to the first that is not `wanted`, and returns how many were. If the caller
+    /// `is_idle`, it may wait a fraction of a microsecond for the rest.
     fn count_leading(
         &mut self,
         first: At<Self::Region>,
         count: usize,
+        _is_idle: bool,
         wanted: impl Fn(Counter) -> bool,
     ) -> usize {
         let at = |index| At(first.0, first.1 + index * COUNTER_STRIDE_BYTES);

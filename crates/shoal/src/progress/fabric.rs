@@ -354,8 +354,14 @@ impl SharedMemory for RealFabric {
     }
 
     #[inline(always)]
-    fn count_leading(&mut self, first: At<Region>, count: usize, wanted: impl Fn(Counter) -> bool) -> usize {
-        Node::count_leading(first, count, wanted)
+    fn count_leading(
+        &mut self,
+        first: At<Region>,
+        count: usize,
+        is_idle: bool,
+        wanted: impl Fn(Counter) -> bool,
+    ) -> usize {
+        Node::count_leading(first, count, is_idle, wanted)
     }
 
     fn expose(&mut self, from: At<Region>) -> Option<ExposedBuffer> {

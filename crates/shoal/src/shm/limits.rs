@@ -49,3 +49,7 @@ pub const UNFENCED_ADDRESSEES: usize = 16;
 
 /// With fewer ranks than this to a core, even a yield that does not hand the core on beats a short sleep.
 pub const SMALLEST_POLL_GROUP: usize = 4;
+
+/// How often a rank with nothing else to do reads the counters that it waits for, in one pass. That loop sees a signal
+/// sooner than the next pass would, and leaves more of the core to its other hardware thread.
+pub const COUNTER_POLLS: usize = 12;

@@ -15,7 +15,7 @@ use shoal_plan::limits::COUNTER_STRIDE_BYTES;
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::futex::{self, Futex};
-use super::limits::{PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
+use super::limits::{COUNTER_POLLS, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
 use super::node_memory::{Field, Local, NodeMemory};
 use super::poll_group::{self, PollGroup};
 use super::ring::{self, Reader, Writer};
@@ -153,13 +153,27 @@ impl Node {
     pub fn count_leading(
         At(segment, first): At<Region>,
         count: usize,
+        is_idle: bool,
         wanted: impl Fn(Counter) -> bool,
     ) -> usize {
-        let offsets = (0..count).map(|index| first + index * COUNTER_STRIDE_BYTES);
-        for offset in offsets.clone().skip(1) {
-            segment.hint(offset, 1, Intent::Read);
+        let mut found = 0;
+        for _ in 0..COUNTER_POLLS {
+            let offsets = (found..count).map(|index| first + index * COUNTER_STRIDE_BYTES);
+            for offset in offsets.clone().skip(1) {
+                segment.hint(offset, 1, Intent::Read);
+            }
+            for offset in offsets {
+                if !wanted(Self::observe(At(segment, offset))) {
+                    break;
+                }
+                found += 1;
+            }
+            if found == count || !is_idle {
+                break;
+            }
+            std::hint::spin_loop();
         }
-        offsets.take_while(|&offset| wanted(Self::observe(At(segment, offset)))).count()
+        found
     }
 
     pub fn expose(&mut self, At(memory, offset): At<Region>) -> Option<ExposedBuffer> {
