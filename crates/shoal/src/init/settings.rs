@@ -219,7 +219,7 @@ pub const SETTINGS: &[Setting] = &[
         name: "SHOAL_PORTS",
         takes: "a range such as 10000-10999",
         default: "any free port",
-        about: "The ports on which processes listen. Each process and each node takes one, for both TCP and UDP.",
+        about: "The ports on which processes listen. Each takes one for both TCP and UDP, and each node one for UDP.",
         apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
     },
     Setting {
