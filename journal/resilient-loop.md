@@ -58,3 +58,6 @@ a spare had learnt it, and the job failed. Spares could look on the disk, but co
 
 `srun` reports the worst ending of any task. A wrapper that turns a crash into status 0 would complete a job in which every rank crashed.
 So each task records its own success, `MPI_Finalize` lists the excused, and the script wants every task in one of the two.
+
+A wrong guess: that `--requeue` brings the job back when its batch host is lost. With `--no-kill`, Slurm 22.05 only removes the node. The job then fails, or
+after a loss of power runs on with no script. So a second step watches from three nodes, and calls `scontrol requeue` once Slurm has marked the host down.

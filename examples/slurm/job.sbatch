@@ -8,9 +8,20 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 
-# If the node that runs this script is lost, Slurm starts it again with the same job id, and it resumes from disk.
+# If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
 [ "${SLURM_RESTART_COUNT:-0}" = 0 ] || export SHOAL_RESUME=on
+
+# With --no-kill, Slurm 22.05 only drops that node from the job. So a few others watch for that, and ask.
+# shellcheck disable=SC2016 # Each watcher expands it.
+watcher='trap "is_ending=1" TERM
+until [ "$is_ending" ]; do
+    sleep 10 & wait
+    sinfo --noheader --nodes="$1" --states=down --format=%N | grep -q . && exec scontrol requeue "$SLURM_JOB_ID"
+done'
+watchers=$((SLURM_JOB_NUM_NODES < 3 ? SLURM_JOB_NUM_NODES : 3))
+srun --mpi=none --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=$watchers --ntasks=$watchers --ntasks-per-node=1 \
+    sh -c "$watcher" watcher "$SLURMD_NODENAME" > /dev/null 2>&1 &
 
 # Each task that ends with status 0 leaves a file here, and Shoal lists the tasks that the job has done without.
 mkdir -p "$SHOAL_CHECKPOINT_DIR" && ENDINGS=$(mktemp -d "$SHOAL_CHECKPOINT_DIR/endings-XXXXXX") || exit

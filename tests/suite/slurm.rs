@@ -110,7 +110,13 @@ fn a_job_that_has_no_spares_or_no_survivors_is_not() {
 #[test]
 fn a_job_that_loses_its_batch_host_resumes_from_disk() {
     let job = resilient("0").env("TWIST", "idles");
-    let run = job.run_under_slurm("tests/slurm/lose-batch-host.sh examples/slurm/job.sbatch");
-    assert_eq!(run.value("state"), "COMPLETED", "{run}");
-    assert!(run.stdout.contains("from 10\n") && run.stdout.matches("of 12 passed").count() == 12, "{run}");
+    for manner in ["power", "order"] {
+        let run = job
+            .run_under_slurm(&format!("tests/slurm/lose-batch-host.sh {manner} examples/slurm/job.sbatch"));
+        assert_eq!(run.value("state"), "COMPLETED", "{run}");
+        assert!(
+            run.stdout.contains("from 10\n") && run.stdout.matches("of 12 passed").count() == 12,
+            "{run}"
+        );
+    }
 }
