@@ -10,7 +10,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
-- [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks, and does so in shifts beside a step.
+- [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
+- [quiet-ranks](quiet-ranks.md): the library's threads and timers keep off a stepping rank's core.
+- [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
 - [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
 - [partial-collectives](partial-collectives.md): gathers, scatters and scans reuse the relay and the collation.

@@ -3,7 +3,43 @@
 `make forecast` runs the production plans and engine in 32,768 ranks. The fault simulator could not: it holds real
 bytes, on one thread. It is left as it was, and the forecast has a fabric of its own with no payloads and no faults.
 
-## 512x64, 50 us, 100 Gbit/s (simulated)
+## Whole steps
+
+A step may now compute and exchange halos, cores are interrupted, the switch may have priorities, and ranks [pace](pacing.md) as real ones do.
+A card takes 0.4 us for each message that it receives. It used to take the 3.2 us of the testbed's wire, with which a node's 130 halo messages alone would last 600 us.
+That figure is a guess, as is the noise: 250 interruptions a second of 5 us, and computing that varies by 5%.
+
+    make forecast FORECAST='--algorithms shoal --parts allreduce,both --compute-us 300 --halo-bytes 4096 --first-ms 16 --priorities'
+
+| 512x64, 50 us, 100 Gbit/s; simulated, the first 16 ms | Steps a second | Mean, p99 (us) | Share of the link |
+|---|--:|--:|--:|
+| Bare steps alone | 4,813 | 208, 223 | |
+| Beside a transpose, with priorities | 3,389 | 295, 459 | 97.5% |
+| Whole steps alone | 1,584 | 631, 978 | |
+| Beside a transpose, with priorities | 1,319 | 758, 1,245 | 89.5% |
+| Without priorities | 556 | 1,798, 3,135 | 60.2% |
+
+**The aims of 3,500 bare steps and 1,500 whole ones are missed.** These are 8 to 54 steps, the slow first ones among them. They were run with a slightly wider window than the final one.
+
+**Checked against ten layouts that set none of its figures,** it has a step alone within 13% on nine, and the tenth run was disturbed. A step beside a transpose is within 25% on only
+four, and the simulator is too quick on the other six. Each cell is simulated / emulated, from one run of `forecast` on the testbed, with priorities unless stated.
+
+| Layout | Step alone, us | Beside a transpose, us | Error | That transpose, ms |
+|---|--:|--:|--:|--:|
+| 4x4 | 592 / 1,746 (median 731) | 639 / 1,381 | **-54%** | 215 / 289 |
+| 8x2 | 461 / 506 | 514 / 1,201 | **-57%** | 118 / 174 |
+| 3x6 | 586 / 566 | 625 / 843 | **-26%** | 216 / 210 |
+| 5x3, 200 us | 867 / 870 | 1,145 / 1,448 | -21% | 153 / 222 |
+| 6x2, 1 Gbit/s | 679 / 622 | 737 / 778 | -5% | 166 / 175 |
+| 7,1,5,3 | 494 / 485 | 519 / 870 | **-40%** | 244 / 251 |
+| 12x1 | 562 / 641 | 691 / 1,708 | **-60%** | 164 / 193 |
+| 4x5, 5 Gbit/s | 487 / 535 | 750 / 1,382 | **-46%** | 235 / 289 |
+| 5x4, no priorities | 584 / 576 | 1,031 / 1,242 | -17% | 207 / 210 |
+| 2,4,3,2,5, 100 us, no priorities | 679 / 689 | 1,158 / 1,026 | +13% | 164 / 190 |
+
+The real wire is [often late with a priority packet](pacing.md#what-bounds-it-on-the-testbed), and the simulated one never is. The rest of this entry is from before pacing.
+
+## Bare steps at 512x64, 50 us, 100 Gbit/s (simulated)
 
 | | Shoal | Doubling among nodes | Flat | Bar |
 |---|---|---|---|---|

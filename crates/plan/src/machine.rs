@@ -122,10 +122,10 @@ impl Machine {
     }
 
     /// By how many halves a window must grow if ranks compute for `absence_ns` between their calls. A grant and its
-    /// slab may each wait that long.
+    /// slab may each wait that long, so the window has to last twice as long.
     pub fn widening(&self, absence_ns: usize) -> usize {
         let window_ns = self.link_ns(self.window_bytes()).max(1);
-        (4 * absence_ns + window_ns / 2) / window_ns
+        (4 * absence_ns / window_ns).saturating_sub(2)
     }
 
     /// The size of one message of a long stream.

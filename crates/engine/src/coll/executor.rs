@@ -482,6 +482,9 @@ impl<M: Clone> StrandState<M> {
     /// Whether the pass's allowance has room for a step, or for its next part.
     #[inline(always)]
     fn is_admitted<F: Fabric>(&self, Context { worker, spaces, .. }: &mut Context<F>, step: &Step) -> bool {
+        if step.work_bytes() == 0 {
+            return true;
+        }
         let mut part = step.clone();
         match &mut part {
             Step::Send { bytes, .. } => {
@@ -521,6 +524,7 @@ impl<M: Clone> StrandState<M> {
     ) -> Range<usize> {
         // A short rest is not worth a part of its own.
         let fits = |usual: usize| bytes - self.done_bytes <= usual + usual / 2;
+        let usual = usual.map(|bytes| bytes.min(worker.pacing.allowance.part_bytes));
         if fits(usual[0]) {
             return self.done_bytes..bytes;
         }

@@ -9,6 +9,11 @@ pub const REMEMBERED_WAITS: usize = 32;
 /// A pass in a wait starts no further step once it has done this much.
 pub const PASS_BYTES: usize = 4 << 10;
 
+/// Where a hop is shorter than this, no slice fits into a wait, and every step loses a whole one. Long sends and fetches
+/// are then cut into parts of this size, which with its headers fills a network stack's largest packet.
+pub const SHORT_HOP_NS: usize = 30_000;
+pub const PART_BYTES: usize = 61 << 10;
+
 /// The headers of a frame and of its packet.
 pub const FRAMING_BYTES: usize = 128;
 
@@ -16,13 +21,19 @@ pub const FRAMING_BYTES: usize = 128;
 pub const BOOKED_PER_MILLE: u64 = 975;
 
 /// The link is booked so many writes ahead, beyond the time for which the program will compute.
-pub const LEAD_WRITES: u64 = 3;
+pub const LEAD_WRITES: u64 = 2;
 
-/// A link that is booked for less than so many writes is about to run dry.
-pub const DRY_WRITES: u64 = 3;
+/// More where frames are long, since those are written only early in a wait.
+pub const LONG_LEAD_WRITES: u64 = 8;
 
-/// Credit covers a delay of so many writes, beyond the time for which the program computes.
-pub const CREDIT_WRITES: u64 = 4;
+/// A wait has left the link dry if that is booked for at most this much of the computing which follows.
+pub const DRY_PERCENT: u64 = 80;
+
+/// So many waits after such a one begin with a shift.
+pub const HASTY_WAITS: u64 = 2;
+
+/// Credit covers a delay of so many writes, beyond the lead.
+pub const CREDIT_WRITES: u64 = 2;
 
 /// A frame of up to this size is written or read at any time. Only a slow link has such frames, and there a step loses
 /// more behind frames that have bunched up than it would to the write.
@@ -37,11 +48,8 @@ pub const HARMLESS_NS: u64 = 10_000;
 /// A stage is overdue when it has lasted so many slices longer than it usually does.
 pub const OVERDUE_SLICES: u64 = 4;
 
-/// A rank works in shifts once so many waits in a row have left work undone,
-pub const WAITS_BEFORE_SHIFTS: u64 = 4;
+/// Where frames are short, a rank works in shifts only once so many waits in a row have left work undone.
+pub const WAITS_BEFORE_SHIFTS: u64 = 16;
 
-/// unless one part in this many of its time goes into bulk work anyway.
-pub const FITTED_ONE_IN: u64 = 8;
-
-/// A shift lasts this much of the time since the last one.
-pub const SHIFT_PERCENT: u64 = 50;
+/// A shift lasts at most this much of the usual time from one wait to the next.
+pub const SHIFT_PERCENT: u64 = 33;

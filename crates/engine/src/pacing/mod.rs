@@ -14,8 +14,8 @@ use std::time::Duration;
 use shoal_plan::{Lane, Machine, Step};
 
 use self::limits::{
-    BOOKED_PER_MILLE, CREDIT_WRITES, DRY_WRITES, FRAMING_BYTES, LEAD_WRITES, LONGEST_GAP_NS, PASS_BYTES,
-    URGENT_FRAME_BYTES,
+    BOOKED_PER_MILLE, CREDIT_WRITES, FRAMING_BYTES, LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS,
+    PART_BYTES, PASS_BYTES, SHORT_HOP_NS, URGENT_FRAME_BYTES,
 };
 pub(crate) use self::waits::Stage;
 use self::waits::{Room, Waits};
@@ -73,6 +73,8 @@ impl Speed {
 pub(crate) struct Allowance {
     /// The largest step that would end in time.
     step_bytes: usize,
+    /// The size of the parts into which a long step is cut.
+    pub part_bytes: usize,
     /// No step starts once this much has been spent.
     pass_bytes: usize,
     spent_bytes: usize,
@@ -90,6 +92,7 @@ impl Default for Allowance {
     fn default() -> Self {
         Self {
             step_bytes: usize::MAX,
+            part_bytes: usize::MAX,
             pass_bytes: usize::MAX,
             spent_bytes: 0,
             read_bytes: None,
@@ -153,7 +156,16 @@ impl Pacing {
 
     /// How far ahead the link must be booked to stay busy until this rank can send again.
     fn lead_ns(&self) -> u64 {
-        self.waits.coming_absence_ns() + LEAD_WRITES * self.speed.time_ns(self.frame_bytes)
+        self.waits.coming_absence_ns() + self.margin_ns()
+    }
+
+    fn margin_ns(&self) -> u64 {
+        self.speed.time_ns(self.frame_bytes)
+            * if self.has_short_frames() { LEAD_WRITES } else { LONG_LEAD_WRITES }
+    }
+
+    fn has_short_frames(&self) -> bool {
+        self.frame_bytes <= URGENT_FRAME_BYTES
     }
 }
 
@@ -182,22 +194,25 @@ impl<F: Fabric> Engine<F> {
         let (now_ns, shares_bulk_lane) = (self.now_ns(), self.awaits_long_messages());
         let Worker { pacing, fabric, config, requests, .. } = &mut self.worker;
         let write_ns = pacing.speed.time_ns(pacing.frame_bytes);
-        let mut room = pacing.waits.room(requests.next_serial, stage, write_ns / 2, now_ns);
-        // A link that is about to run dry is worth one slice of each wait, whether or not that fits.
-        if pacing.waits.is_before_first_slice()
-            && pacing.book(fabric, &config.machine, 0) < DRY_WRITES * write_ns
+        let has_short_frames = pacing.has_short_frames();
+        let has_played_part = pacing.waits.note_pass(requests.next_serial, stage, now_ns);
+        if has_played_part
+            && pacing.waits.has_left_link_dry()
+            && (!has_short_frames || pacing.waits.is_far_behind())
         {
-            room = Room::Any;
+            pacing.waits.begin_shift();
         }
-        let step_bytes = match room {
+        pacing.waits.booked_ns = pacing.book(fabric, &config.machine, 0);
+        let step_bytes = match pacing.waits.room(write_ns / 2) {
             Room::Any => usize::MAX,
             Room::Ns(time_ns) => pacing.speed.bytes_in(time_ns),
         };
-        let may_read = pacing.frame_bytes <= URGENT_FRAME_BYTES || pacing.frame_bytes / 2 <= step_bytes;
-        let delay_ns = pacing.waits.longest_absence_ns() + CREDIT_WRITES * write_ns;
+        let may_read = has_short_frames || pacing.frame_bytes / 2 <= step_bytes;
+        let delay_ns = pacing.waits.longest_absence_ns() + pacing.margin_ns() + CREDIT_WRITES * write_ns;
         pacing.widening = config.machine.widening(delay_ns as usize);
         let allowance = Allowance {
             step_bytes,
+            part_bytes: if config.machine.hop_ns < SHORT_HOP_NS { PART_BYTES } else { usize::MAX },
             pass_bytes: PASS_BYTES,
             read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
             lead_ns: if pacing.waits.is_stepping(now_ns) { pacing.lead_ns() } else { u64::MAX },
@@ -209,9 +224,8 @@ impl<F: Fabric> Engine<F> {
         let time_ns = if spent_bytes > 0 { self.now_ns() - now_ns } else { 0 };
         let Pacing { waits, speed, held_until_ns, .. } = &mut self.worker.pacing;
         speed.add(spent_bytes, time_ns);
-        waits.note_work(time_ns);
         if !has_moved && !is_exceeded {
-            waits.note_drained(now_ns);
+            waits.note_drained();
         }
         let link_free_ns = overbooked_ns.map(|excess_ns| now_ns + excess_ns);
         *held_until_ns = is_exceeded.then_some(waits.overdue_ns).into_iter().chain(link_free_ns).min();

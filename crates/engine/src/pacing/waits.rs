@@ -8,11 +8,11 @@
 //! | slices that will end in time    | no bulk work        | any slice
 //! ```
 //!
-//! A rank whose waits are too short for its bulk work begins each with a *shift*, in which any slice may start. All
+//! Where that leaves the link dry, a rank begins its wait with a *shift*, in which any slice may start. All
 //! ranks then lose the same part of the step, and not each another part.
 
 use super::limits::{
-    CAUTION_PERCENT, FITTED_ONE_IN, HARMLESS_NS, LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS,
+    CAUTION_PERCENT, DRY_PERCENT, HARMLESS_NS, HASTY_WAITS, LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS,
     SHIFT_PERCENT, WAITS_BEFORE_SHIFTS,
 };
 
@@ -40,14 +40,21 @@ pub(super) enum Room {
 struct Estimate {
     mean_ns: u64,
     deviation_ns: u64,
+    /// How many samples the mean counts for against a new one.
+    weight: u64,
 }
 
 impl Estimate {
     fn add(&mut self, sample_ns: u64) {
+        let sample_ns = sample_ns.min(LONGEST_GAP_NS);
+        if self.weight == 0 {
+            self.mean_ns = sample_ns;
+        }
         // One stall says little about the next step.
-        let sample_ns = sample_ns.min(2 * self.mean_ns + 50_000).min(LONGEST_GAP_NS);
-        self.deviation_ns = (7 * self.deviation_ns + sample_ns.abs_diff(self.mean_ns)) / 8;
-        self.mean_ns = (7 * self.mean_ns + sample_ns) / 8;
+        let (sample_ns, weight) = (sample_ns.min(2 * self.mean_ns + 50_000), self.weight);
+        self.deviation_ns = (weight * self.deviation_ns + sample_ns.abs_diff(self.mean_ns)) / (weight + 1);
+        self.mean_ns = (weight * self.mean_ns + sample_ns) / (weight + 1);
+        self.weight = (weight + 1).min(7);
     }
 }
 
@@ -95,21 +102,23 @@ pub(super) struct Waits {
     pub overdue_ns: u64,
     /// Whether the last pass could start only slices that fit.
     is_fitting: bool,
-    /// The time that bulk work has had of the present wait.
-    worked_ns: u64,
 
     /// How many waits have begun since one last had time for all the bulk work.
     waits_behind: u64,
-    /// The time that has passed, and how much bulk work has fitted into it. Both fade with each wait.
-    recent_ns: u64,
-    fitted_ns: u64,
-    is_shift_due: bool,
+    /// From the start of one wait to the start of the next.
+    interval: Estimate,
+    /// How far ahead the node's link was booked at the last pass.
+    pub booked_ns: u64,
+    /// How many more waits will remember that the link has run dry.
+    hasty_waits: u64,
+    has_played_part: bool,
     shift_end_ns: u64,
 }
 
 impl Waits {
-    /// Notes a pass of a blocked rank that has made so many `requests`. A usual slice takes `slice_ns`.
-    pub fn room(&mut self, requests: u64, stage: Stage, slice_ns: u64, now_ns: u64) -> Room {
+    /// Notes a pass of a blocked rank that has made so many `requests`. Returns true once in each wait, as soon as
+    /// nobody waits for this rank.
+    pub fn note_pass(&mut self, requests: u64, stage: Stage, now_ns: u64) -> bool {
         if (requests, stage) != (self.requests, self.stage) {
             self.stages.of((self.site, self.stage)).add(self.last_pass_ns - self.stage_began_ns);
             if requests != self.requests {
@@ -119,11 +128,16 @@ impl Waits {
             self.expected = *self.stages.of((self.site, stage));
         }
         self.last_pass_ns = now_ns;
-        if self.is_shift_due && !self.is_gathering() {
-            let since_ns = (now_ns - self.shift_end_ns).min(LONGEST_GAP_NS);
-            (self.is_shift_due, self.shift_end_ns) = (false, now_ns + 1 + since_ns * SHIFT_PERCENT / 100);
-        }
-        let Estimate { mean_ns, deviation_ns } = self.expected;
+        !self.is_gathering() && !std::mem::replace(&mut self.has_played_part, true)
+    }
+
+    pub fn begin_shift(&mut self) {
+        self.shift_end_ns = self.last_pass_ns + 1 + self.interval.mean_ns * SHIFT_PERCENT / 100;
+    }
+
+    /// What the present pass has time for. A usual slice takes `slice_ns`.
+    pub fn room(&mut self, slice_ns: u64) -> Room {
+        let (Estimate { mean_ns, deviation_ns, .. }, now_ns) = (self.expected, self.last_pass_ns);
         let usual_end_ns = self.stage_began_ns + mean_ns;
         self.overdue_ns = usual_end_ns + 2 * deviation_ns + OVERDUE_SLICES * slice_ns;
         self.is_fitting = (self.shift_end_ns..self.overdue_ns).contains(&now_ns);
@@ -133,39 +147,31 @@ impl Waits {
 
     fn begin_wait(&mut self, requests: u64, now_ns: u64) {
         self.absences.of(self.site).add(now_ns - self.last_pass_ns);
+        let is_dry = self.booked_ns <= self.coming_absence_ns * DRY_PERCENT / 100;
+        self.hasty_waits = if is_dry { HASTY_WAITS } else { self.hasty_waits.saturating_sub(1) };
         self.site = [requests - self.requests, self.site[0]];
         self.coming_absence_ns = self.absences.of(self.site).mean_ns;
         self.longest_absence_ns = self.coming_absence_ns.max(faded(self.longest_absence_ns));
-        self.recent_ns = faded(self.recent_ns) + (now_ns - self.began_ns).min(LONGEST_GAP_NS);
-        self.fitted_ns = faded(self.fitted_ns);
-        self.is_shift_due =
-            self.waits_behind >= WAITS_BEFORE_SHIFTS && self.fitted_ns < self.recent_ns / FITTED_ONE_IN;
-        self.shift_end_ns = self.shift_end_ns.clamp(self.began_ns, now_ns);
+        self.interval.add(now_ns - self.began_ns);
         self.waits_behind += 1;
-        (self.requests, self.began_ns, self.worked_ns) = (requests, now_ns, 0);
+        (self.requests, self.began_ns, self.shift_end_ns, self.has_played_part) =
+            (requests, now_ns, 0, false);
     }
 
     fn is_gathering(&self) -> bool {
         matches!(self.stage, Stage::Gathering(_))
     }
 
-    /// Whether the rank has played its part, is in the first half of its wait, and has done no bulk work to speak of.
-    pub fn is_before_first_slice(&self) -> bool {
-        let is_early = self.last_pass_ns - self.stage_began_ns <= self.expected.mean_ns / 2;
-        !self.is_gathering() && is_early && self.worked_ns < 2 * HARMLESS_NS
+    pub fn has_left_link_dry(&self) -> bool {
+        self.hasty_waits > 0
     }
 
-    /// The last pass has spent `time_ns` on bulk work.
-    pub fn note_work(&mut self, time_ns: u64) {
-        self.worked_ns += time_ns;
-        if self.is_fitting {
-            self.fitted_ns += time_ns;
-        }
+    pub fn is_far_behind(&self) -> bool {
+        self.waits_behind > WAITS_BEFORE_SHIFTS
     }
 
     /// The last pass has found no work, and has left none for lack of time.
-    pub fn note_drained(&mut self, now_ns: u64) {
-        self.shift_end_ns = self.shift_end_ns.min(now_ns);
+    pub fn note_drained(&mut self) {
         if self.is_fitting {
             self.waits_behind = 0;
         }
@@ -201,18 +207,22 @@ mod tests {
     fn after_steps(waits: &mut Waits, wait_ns: u64, computing_ns: u64) -> u64 {
         for step in 0..100 {
             let start_ns = step * (wait_ns + computing_ns);
-            waits.room(step + 1, STAGE, SLICE_NS, start_ns);
-            waits.note_work(if wait_ns > SLICE_NS { wait_ns / 2 } else { 0 });
-            waits.room(step + 1, STAGE, SLICE_NS, start_ns + wait_ns);
+            waits.note_pass(step + 1, STAGE, start_ns);
+            waits.note_pass(step + 1, STAGE, start_ns + wait_ns);
         }
         100 * (wait_ns + computing_ns)
+    }
+
+    fn room_at(waits: &mut Waits, now_ns: u64) -> Room {
+        waits.note_pass(101, STAGE, now_ns);
+        waits.room(SLICE_NS)
     }
 
     #[test]
     fn slices_fill_a_wait_stop_before_its_usual_end_and_resume_once_it_is_overdue() {
         let mut waits = Waits::default();
         let start_ns = after_steps(&mut waits, 200_000, 300_000);
-        let mut room_after = |time_ns| waits.room(101, STAGE, SLICE_NS, start_ns + time_ns);
+        let mut room_after = |time_ns| room_at(&mut waits, start_ns + time_ns);
         assert!(matches!(room_after(0), Room::Ns(200_000..=210_000)));
         assert_eq!(room_after(200_000), Room::Ns(HARMLESS_NS));
         assert_eq!(room_after(400_000), Room::Any);
@@ -220,18 +230,22 @@ mod tests {
     }
 
     #[test]
-    fn waits_that_are_too_short_for_a_slice_begin_with_a_shift() {
+    fn a_shift_gives_room_to_a_wait_that_has_none_for_a_third_of_the_step() {
         let mut waits = Waits::default();
         let start_ns = after_steps(&mut waits, 1_000, 300_000);
-        assert_eq!(waits.room(101, STAGE, SLICE_NS, start_ns), Room::Any);
+        assert!(matches!(room_at(&mut waits, start_ns), Room::Ns(..SLICE_NS)) && waits.is_far_behind());
+        waits.begin_shift();
+        assert_eq!(room_at(&mut waits, start_ns + 90_000), Room::Any);
+        assert_eq!(room_at(&mut waits, start_ns + 110_000), Room::Ns(HARMLESS_NS));
     }
 
     #[test]
-    fn a_rank_sends_its_part_before_its_shift() {
+    fn a_leader_has_played_its_part_only_once_it_has_sent() {
         let mut waits = Waits::default();
         let start_ns = after_steps(&mut waits, 1_000, 300_000);
-        assert_eq!(waits.room(101, Stage::Gathering(0), SLICE_NS, start_ns), Room::Ns(HARMLESS_NS));
+        assert!(!waits.note_pass(101, Stage::Gathering(0), start_ns));
         assert_eq!(waits.coming_absence_ns(), 0);
-        assert_eq!(waits.room(101, STAGE, SLICE_NS, start_ns + 5_000), Room::Any);
+        assert!(waits.note_pass(101, STAGE, start_ns + 5_000));
+        assert!(!waits.note_pass(101, Stage::Awaiting(1), start_ns + 6_000));
     }
 }

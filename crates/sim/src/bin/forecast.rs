@@ -166,11 +166,15 @@ fn share(Trial { layout, hardware, transpose, .. }: &Trial, record: &Record) -> 
         |node| (block_bytes * layout.locals(node) * (layout.size() - layout.locals(node))) as f64;
     let links = (0..layout.nodes()).map(link_bytes);
     let least_ms = links.clone().fold(0.0, f64::max) / hardware.link_bytes_per_ms as f64;
-    let (part, time) = match record.transposed_at() {
-        Some(time) => (1.0, time),
-        None => (record.bulk_bytes as f64 / links.sum::<f64>(), record.stopped_at),
+    let (all_bytes, done_bytes) = (links.sum::<f64>(), record.bulk_bytes as f64);
+    let (part, time_ms) = match record.transposed_at() {
+        Some(time) => (1.0, time.as_secs_f64() * 1e3),
+        // The rest is taken to go at the rate of the second half, when the pipeline had filled.
+        None => {
+            let halves = 2.0 + (all_bytes - done_bytes) / record.late_bulk_bytes as f64;
+            (done_bytes / all_bytes, record.stopped_at.as_secs_f64() * 500.0 * halves)
+        }
     };
-    let time_ms = time.as_secs_f64() * 1e3 / part;
     let basis = if part < 1.0 { format!(", from its first {:.2}%", 100.0 * part) } else { String::new() };
     format!("{:.1}% of the link: {time_ms:.1} ms{basis}", 100.0 * least_ms / time_ms)
 }

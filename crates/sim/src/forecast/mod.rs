@@ -90,11 +90,15 @@ impl Trial {
         let mut crews: Vec<_> = numbers.map(|number| Crew::new(self, number, &job, &everybody)).collect();
         let (mut record, mut now) =
             (Record::new(crews.iter().map(|crew| crew.ranks.len()).sum()), Duration::ZERO);
-        let mut is_over = false;
+        let bulk_bytes = |crews: &[Crew]| crews.iter().map(|crew| crew.node.borrow().bulk_bytes).sum();
+        let (mut is_over, mut early_bytes) = (false, 0);
         while now < self.limit && !is_over {
             now = self.limit.min(now + self.hardware.latency);
             let before = record.transposed_ranks;
             crews.iter_mut().for_each(|crew| crew.run(now, &mut record, switch));
+            if now <= self.limit / 2 {
+                early_bytes = bulk_bytes(&crews);
+            }
             // The barriers order this, and the reading below.
             switch.transposed_ranks.fetch_add(record.transposed_ranks - before, Ordering::Relaxed);
             switch.barrier.wait();
@@ -103,7 +107,8 @@ impl Trial {
             switch.barrier.wait();
         }
         record.stopped_at = now;
-        record.bulk_bytes = crews.iter().map(|crew| crew.node.borrow().bulk_bytes).sum();
+        record.bulk_bytes = bulk_bytes(&crews);
+        record.late_bulk_bytes = record.bulk_bytes - early_bytes;
         record
     }
 }

@@ -12,6 +12,8 @@ pub struct Record {
     transposed_at: Duration,
     /// The payload that has crossed the network on the bulk lane.
     pub bulk_bytes: usize,
+    /// The part of it that came in the second half of the time that the trial was allowed.
+    pub late_bulk_bytes: usize,
     /// When the trial was stopped.
     pub stopped_at: Duration,
 }
@@ -51,6 +53,7 @@ impl Record {
         self.transposed_ranks += other.transposed_ranks;
         self.transposed_at = self.transposed_at.max(other.transposed_at);
         self.bulk_bytes += other.bulk_bytes;
+        self.late_bulk_bytes += other.late_bulk_bytes;
         self.stopped_at = self.stopped_at.max(other.stopped_at);
         self
     }

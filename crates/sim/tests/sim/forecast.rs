@@ -67,14 +67,17 @@ fn a_paced_sender_keeps_a_shaper_s_burst_out_of_the_switch_s_queue() {
 
 #[test]
 fn a_step_that_computes_hardly_notices_a_transpose_that_fills_the_link() {
-    let (block_bytes, hardware) = (512 << 10, Hardware { has_priorities: true, ..switched(312_500) });
-    let model = Model { computing: Duration::from_micros(300), spread_percent: 5, halo_bytes: 64 };
-    let beside = Trial { model, ..trial(&[4; 5], hardware, Some(transpose(block_bytes)), Some(MIN)) };
+    let (block_bytes, hardware) =
+        (256 << 10, Hardware { network: Network::Testbed, has_priorities: true, ..switched(312_500) });
+    let model = Model { computing: Duration::from_micros(300), spread_percent: 5, halo_bytes: 4096 };
+    let beside = Trial { model, ..trial(&[4; 6], hardware, Some(transpose(block_bytes)), Some(MIN)) };
     let alone = Trial { transpose: None, limit: Duration::from_millis(20), ..beside.clone() }.run(1);
     let beside = beside.run(1);
     let [alone_step, step] = [&alone, &beside].map(|record| record.mean_step().unwrap());
     assert!(step < alone_step * 115 / 100, "{step:?} against {alone_step:?}");
-    let least = Duration::from_millis(1) * (block_bytes * 4 * 16) as u32 / 312_500;
+    // In each step, ten halos leave each node.
+    let link_bytes = block_bytes * 4 * 20 + beside.steps() * 10 * model.halo_bytes;
+    let least = Duration::from_millis(1) * link_bytes as u32 / 312_500;
     assert!(beside.transposed_at().unwrap() < least * 11 / 10, "{:?} for {least:?}", beside.transposed_at());
 }
 
