@@ -93,7 +93,7 @@ impl ReduceScatterPhase {
         let mean_slab_bytes = slice_bytes * counts.iter().sum::<usize>() / counts.len();
         let (window_slabs, sources) = ((window_bytes / mean_slab_bytes).max(2), layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
-        let stream = Stream::new(builder, schedule, |_, to| division.owns(to));
+        let stream = Stream::new(builder, schedule, |_, to| division.owns(to)).rotating();
 
         let slot_bytes = builder.locals * slice_bytes;
         let outbox = builder.ring((depth * sources).min(Ring::most_slots(slot_bytes)), slot_bytes);

@@ -16,7 +16,7 @@ pub(crate) const GATHERING_STRANDS: usize = STREAM_STRANDS + 1;
 /// A chunk is made, travels and is unpacked, so a ring needs this many to keep all three going.
 pub(crate) const LEAST_DEPTH: usize = 3;
 
-/// On a single node, the chunk that stays in the caches while it is handed on.
+/// The slice that stays in the caches while it is handed on. On a single node, that is the whole chunk.
 pub(crate) const LOCAL_CHUNK_BYTES: usize = 128 << 10;
 
 /// How the buffer is cut.
@@ -40,7 +40,8 @@ impl Slices {
         let Problem { layout, call, machine } = problem;
         let element_bytes = call.collective.element_bytes();
         let (elements, owners) = (call.bytes / element_bytes, layout.nodes() - usize::from(exempt.is_some()));
-        let most_bytes = if layout.nodes() == 1 { LOCAL_CHUNK_BYTES } else { most_bytes };
+        let most_bytes =
+            if layout.nodes() == 1 { LOCAL_CHUNK_BYTES } else { most_bytes.min(LOCAL_CHUNK_BYTES) };
         let most_bytes = most_bytes.min(RING_BYTES / LEAST_DEPTH / copies.max(owners));
         let cut_at = |bytes: usize| {
             let rounds = elements.div_ceil(owners * (bytes / element_bytes).max(1));
@@ -122,7 +123,7 @@ impl Gathering {
         let sources = slices.owners.min(builder.layout.nodes() - 1);
         let window_slabs = (window_bytes / slices.slice_bytes).max(2);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources, first_strand };
-        let stream = Stream::new(builder, schedule, |from, to| slices.owns(from) && wants(to));
+        let stream = Stream::new(builder, schedule, |from, to| slices.owns(from) && wants(to)).rotating();
         let chunks = builder.ring(slices.depth, slices.owners * slices.slice_bytes);
         let unpack_strand = first_strand + STREAM_STRANDS;
         Arc::new(Self {

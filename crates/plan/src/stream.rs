@@ -71,6 +71,8 @@ pub(crate) struct Stream {
     widest_slabs: usize,
     /// How many leaders take turns with one pair of nodes.
     spread: usize,
+    /// Whether each pair of nodes [goes round](Self::rotating) all their ranks instead.
+    rotates: bool,
     spares_first_ranks: bool,
     /// Whether [every rank](Self::carried_by_all) has a slab for every other node.
     is_carried_by_all: bool,
@@ -116,6 +118,7 @@ impl Stream {
             spares_first_ranks: false,
             is_carried_by_all: false,
             posts_ahead: false,
+            rotates: false,
             hold: Hold::default(),
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
             source_shifts: (1..nodes).filter(|shift| flows((node + nodes - shift) % nodes, node)).collect(),
@@ -138,6 +141,12 @@ impl Stream {
     /// Has a node's ranks take turns with each pair of nodes: a slab's leader is its [turn](Self::turn), modulo their number.
     pub fn carried_by_all(self) -> Self {
         Self { is_carried_by_all: true, ..self }
+    }
+
+    /// Among a few small nodes, moves each pair to the next rank in each round. Otherwise one of four ranks would carry two
+    /// of five peers throughout.
+    pub fn rotating(self) -> Self {
+        Self { rotates: self.layout.most_locals().max(self.peers()) <= LEAST_LEADERS, ..self }
     }
 
     /// Posts each receive as soon as its slot is free, and grants credit only then. So a slab that overtakes others still goes
@@ -314,7 +323,8 @@ impl Stream {
         } else {
             0
         };
-        spared + (slab.slab_index % self.peers() * self.spread + slab.round % self.spread) % (locals - spared)
+        let turn = if self.rotates { slab.round } else { slab.round % self.spread };
+        spared + (slab.slab_index % self.peers() * self.spread + turn) % (locals - spared)
     }
 
     fn leads(&self, slab: Slab) -> bool {

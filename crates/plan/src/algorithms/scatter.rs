@@ -86,7 +86,7 @@ impl Scatter {
         // A node's window is shared between its own slices and those of all the other owners.
         let window_slabs = (window_bytes / (slices.owners * slices.slice_bytes)).max(2);
         let schedule = Schedule { rounds: slices.rounds, window_slabs, sources: 1, first_strand: SCATTER };
-        let stream = Stream::new(builder, schedule, |from, _| from == home);
+        let stream = Stream::new(builder, schedule, |from, _| from == home).rotating();
         let (scattered, at_home) = (stream.clone(), builder.node == home);
         let await_own = move |round: usize, steps: &mut Vec<Step>| {
             steps.extend(at_home.then(|| await_one(root_local, PACK, round + 1)));
