@@ -108,6 +108,8 @@ pub(crate) const FRAGMENT_BYTES: usize = 256 << 10;
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
 /// Where the rings take only smaller fragments than this, a single copy is faster.
 pub(crate) const LEAST_NEAR_FRAGMENT_BYTES: usize = 16 << 10;
+/// A single copy is also faster for a longer message than this between two busy ranks, whose buffers leave the caches.
+pub(crate) const LONGEST_RING_BYTES: usize = 512 << 10;
 /// A single copy takes only so much at a time if it is summed, which is cheap while it is in the cache, or if its
 /// sender may come back to send the rest.
 pub(crate) const SUMMED_FETCH_BYTES: usize = 128 << 10;

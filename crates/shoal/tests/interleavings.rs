@@ -48,12 +48,25 @@ impl Region {
         }
     }
 
+    fn is_scattered(&self) -> bool {
+        false
+    }
+
     fn hint(&self, _offset: usize, _bytes: usize, _intent: shoal_os::Intent) {}
 
     fn copy_to(&self, offset: usize, to: &Region, to_offset: usize, bytes: usize) {
         let mut buffer = vec![0; bytes];
         self.read(offset, &mut buffer);
         to.write(to_offset, &buffer);
+    }
+}
+
+#[derive(Default)]
+struct StoreChoice {}
+
+impl StoreChoice {
+    fn copy(&mut self, from: (&Region, usize), to: (&Region, usize), bytes: usize) {
+        from.0.copy_to(from.1, to.0, to.1, bytes);
     }
 }
 

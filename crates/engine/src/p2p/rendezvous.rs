@@ -32,8 +32,8 @@ use super::buffer_guard::Sums;
 use super::{Buffer, BufferGuard, Envelope, FIRST_OWN_TAG};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
-    FAR_EAGER_BYTES, FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, NEAR_FRAGMENT_BYTES,
-    POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES,
+    FAR_EAGER_BYTES, FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
+    NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
@@ -46,7 +46,7 @@ pub(super) fn fragment_bytes<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTab
 }
 
 /// Whether fragments from or to a rank of this node beat a single copy, provided that both ranks are in calls.
-pub(super) fn is_ring_faster<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> bool {
+fn is_ring_faster<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, peer: Rank) -> bool {
     worker.config.machine.crowding == 1 && peer_table.frame_bytes(worker, peer) >= LEAST_NEAR_FRAGMENT_BYTES
 }
 
@@ -244,6 +244,8 @@ impl<M: Clone> Transfers<M> {
         peer_table: &mut PeerTable,
         from: Rank,
     ) -> bool {
+        // A message that overtook one in fragments could not complete, and each completion would look at all such.
+        let is_behind_fragments = self.list.front().is_some_and(|transfer| transfer.exposed_buffer.is_none());
         let first = self.place_of(self.first_exposed);
         let Some((exposed_buffer, transfer)) =
             self.list.range_mut(first..).find_map(|transfer| Some((transfer.exposed_buffer?, transfer)))
@@ -252,14 +254,16 @@ impl<M: Clone> Transfers<M> {
         };
         let (offset, number) = (transfer.stored_bytes, transfer.number);
         self.first_exposed = number;
-        let (sender, is_ring_faster) =
-            (peer_table.group.process(from), is_ring_faster(worker, peer_table, from));
+        let (sender, is_ring_faster) = (
+            peer_table.group.process(from),
+            transfer.buffer.bytes <= LONGEST_RING_BYTES && is_ring_faster(worker, peer_table, from),
+        );
         let slice_bytes =
             if is_ring_faster || transfer.guard.is_some() { SUMMED_FETCH_BYTES } else { FETCH_BYTES };
         let (to, bytes) =
             (At(&transfer.buffer.memory, offset), slice_bytes.min(transfer.buffer.bytes - offset));
-        let read = !(is_ring_faster && worker.fabric.is_waiting(sender))
-            && worker.fabric.fetch(sender, exposed_buffer, offset, to, bytes);
+        let wants_fragments = is_ring_faster && (is_behind_fragments || worker.fabric.is_waiting(sender));
+        let read = !wants_fragments && worker.fabric.fetch(sender, exposed_buffer, offset, to, bytes);
         if read {
             transfer.stored_bytes += bytes;
             if transfer.guard.is_some() {

@@ -35,6 +35,15 @@ pub const SHARED_RECORD_BYTES: usize = 512;
 /// The most that a writer takes into its cache for the next record. It fits the overhang of the smallest ring.
 pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
 
+/// A payload of this size may be written round the cache.
+pub const LONG_PAYLOAD_BYTES: usize = 8 << 10;
+
+/// Of so many long payloads, one is timed with cached stores and one with uncached ones.
+pub const STORE_TRIAL_PERIOD: u32 = 64;
+
+/// How much faster uncached stores must be, since their reader has to fetch the data from memory.
+pub const UNCACHED_GAIN_PERCENT: u64 = 30;
+
 /// How much of a payload is fetched all at once, before it is copied.
 pub const PREFETCHED_BYTES: usize = 1 << 10;
 

@@ -11,6 +11,7 @@ mod ring;
 mod ring_poller;
 mod single_copy;
 mod store;
+mod store_choice;
 #[cfg(test)]
 mod tests;
 mod wake;
@@ -27,6 +28,7 @@ pub(crate) use self::node::Node;
 pub(crate) use self::node_memory::slots_in;
 pub(crate) use self::single_copy::Withdrawal;
 pub(crate) use self::store::file_size_limit;
+use self::store_choice::StoreChoice;
 
 /// In the order of their numbers.
 const LANES: [Lane; 2] = [Lane::Small, Lane::Bulk];

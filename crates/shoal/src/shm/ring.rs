@@ -17,8 +17,10 @@ use shoal_os::Intent;
 use zerocopy::IntoBytes;
 
 // From the parent, so that tests/interleavings.rs can put its model checker's in its place.
-use super::Region;
-use super::limits::{APART_BYTES, CLAIMED_BYTES, LINE_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES};
+use super::limits::{
+    APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES,
+};
+use super::{Region, StoreChoice};
 
 const STAMP_BYTES: usize = size_of::<u64>();
 const HEAD_BYTES: usize = STAMP_BYTES + HEADER_BYTES;
@@ -63,11 +65,17 @@ pub struct Writer {
     written: u64,
     /// What the reader had released when last asked. Asking costs a cache miss.
     released: u64,
+    store_choice: StoreChoice,
 }
 
 impl Writer {
     pub fn new(memory: Region, lap_bytes: usize) -> Self {
-        Self { ring: Ring { memory, lap_bytes: lap_bytes as u64 }, written: 0, released: 0 }
+        Self {
+            ring: Ring { memory, lap_bytes: lap_bytes as u64 },
+            written: 0,
+            released: 0,
+            store_choice: StoreChoice::default(),
+        }
     }
 
     /// Whether a payload of `bytes` can be pushed now.
@@ -91,7 +99,8 @@ impl Writer {
         let (memory, offset) = (&self.ring.memory, self.ring.offset(self.written));
         let next = self.ring.after(self.written, bytes);
 
-        if HEAD_BYTES + bytes > LINE_BYTES {
+        let is_long = bytes >= LONG_PAYLOAD_BYTES && !payload.is_scattered();
+        if !is_long && HEAD_BYTES + bytes > LINE_BYTES {
             // The reader's processor fetches ahead, and may have taken back the lines that were claimed.
             memory.hint(offset + LINE_BYTES, bytes.min(PREFETCHED_BYTES), Intent::Write);
         }
@@ -101,7 +110,11 @@ impl Writer {
             next_stamp.store(0, Relaxed);
         }
         // The line that the reader polls is written last, and all at once.
-        payload.copy_to(start, memory, offset + payload_offset(bytes), bytes);
+        if is_long {
+            self.store_choice.copy((payload, start), (memory, offset + LINE_BYTES), bytes);
+        } else {
+            payload.copy_to(start, memory, offset + payload_offset(bytes), bytes);
+        }
         memory.write(offset + STAMP_BYTES, header.as_bytes());
         // Release: pairs with the acquire in `Reader::pop`.
         memory.word(offset).store(self.written + 1, Release);
@@ -110,7 +123,9 @@ impl Writer {
             memory.hint(offset, record_bytes, Intent::Share);
         }
         self.written = next;
-        self.claim_ahead(record_bytes);
+        if !is_long {
+            self.claim_ahead(record_bytes);
+        }
         true
     }
 
