@@ -249,8 +249,8 @@ pub(crate) const UNCACHED_OUTPUT_BYTES: usize = 8 << 20;
 /// How much of a nonblocking collective's data has one guard. A step checks whole blocks, and a large job's transpose
 /// reads about this much at a time. The guards of its 48 MiB take 96 KiB.
 pub(crate) const GUARDED_BLOCK_BYTES: usize = 2 << 10;
-/// How much data a call makes guards for between two passes of progress. That takes about 0.1 ms.
-pub(crate) const GUARDED_SLICE_BYTES: usize = table(2 << 20, GUARDED_BLOCK_BYTES);
+/// How much data a call makes guards for between two passes of progress. With more passes, the call returns later.
+pub(crate) const GUARDED_SLICE_BYTES: usize = table(8 << 20, GUARDED_BLOCK_BYTES);
 /// A single copy of so much guarded data is checked where it lands. That saves a copy, and may cost two system calls.
 pub(crate) const DIRECTLY_CHECKED_BYTES: usize = table(64 << 10, 64);
 
