@@ -71,6 +71,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.
 - [fortran-buffers](fortran-buffers.md): every binding takes gfortran's descriptors, which show copies and the sizes of numbers.
 - [datatypes](datatypes.md): plans see packed bytes, and data is packed as it streams.
+- [cheap-guards](cheap-guards.md): a checksum fused with each copy, and the one pass that must stay.
+- [long-halos](long-halos.md): the ring against single copy, stores round the cache, and fewer frames between nodes.
+- [floods](floods.md): many senders to one receiver, with fewer copies, asks and writes.
 - [cliffs](cliffs.md): many tags, and columns that are sent or reduced, against plainer ways.
 - [communicators](communicators.md): an intercommunicator is one group with two sides.
 - [attributes-and-handlers](attributes-and-handlers.md): one implementation for three kinds of object.

@@ -11,7 +11,7 @@ took 12 ms for it, which is 64 GB/s, although one core alone reads 20 GB/s. So t
 - **A checksum that is fused with the copy** ([crc.rs](../crates/os/src/crc.rs)). It sums the registers that it stores, so a write by another thread cannot slip between check and use.
 - **Checksums are joined by arithmetic** ([wire/crc.rs](../crates/engine/src/wire/crc.rs)). A step compares one sum with the joined guards of its blocks, and gets its frame's checksum from the same pass.
   The receiver of a long message joins the checksums of its frames, which the channel has verified, and so reads nothing.
-- **The first pass is made in slices of 2 MiB**, with the lock released and a pass of progress between them. What is sent meanwhile needs no check, since the call has not returned.
+- **The first pass is made in slices**, with the lock released and a pass of progress between them. What is sent meanwhile needs no check, since the call has not returned.
 - A single copy is checked where it lands, 64 or 128 KiB at a time.
 
 A transpose of 48 MiB on 16 bound cores of a busy machine, in ms (measured; two runs each, of which the second on 4x4 was twice as slow for both builds):
@@ -22,7 +22,9 @@ A transpose of 48 MiB on 16 bound cores of a busy machine, in ms (measured; two 
 | 1x16 | 28, 29 | 47, 53 | 1.70, 1.81 | 30, 34 | 48, 55 | 1.59, 1.61 |
 
 We had expected more. The passes that went were all in the cache, and the one that stays is 12 ms of the difference.
-`MPI_Ialltoall` itself now takes 15 to 24 ms where it took 12 to 15, since it also moves data.
+On a quiet machine with Zen 3, and with the new routes, 4x4 went from 62 and 84 ms to 53 and 67: from 1.36 to 1.27, where the aim was 1.2.
+
+With slices of 2 MiB, `MPI_Ialltoall` itself took 26 ms there in place of 18, since it also moved data. That work is better done in a step's waits, so the slices are now 8 MiB.
 
 ## What was not built
 - **Sending from the program's buffer with the guards as the frame's checksum.** A changed buffer would then look like a link that damages every try, and stop all communicators

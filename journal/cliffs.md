@@ -14,7 +14,7 @@ filed patterns, and the second stops at the last transfer that has its data. The
 
 The profile is now flat, but each message beyond the credit still costs an ask and a rendezvous. Asking only for the oldest
 receives while credit flows might cure that, and was not tried. Transfers that complete in reverse still read all earlier ones.
-The first test allowed 15 times the cost of one tag, and fails, so it is a known issue. A second holds the growth with the count.
+The first test allowed 15 times the cost of one tag, and failed until the second search below. A second holds the growth with the count.
 
 ## Columns in a node
 A buffer too large for a packed copy was read through the kernel word by word. Now, if its gaps would make a read cost eight times
@@ -24,3 +24,18 @@ A larger packed copy would break the bound on memory, and agreeing on another pl
 ## A user's operation on columns
 Each piece got two fresh arrays, which span the whole matrix. The call now keeps them. For a matrix of 7,812 pages, a rank took
 over 450,000 page faults, and now takes fewer than 47,000. A persistent request keeps the arrays until it is freed.
+
+## A second search
+About 55 patterns of calls in C, Fortran and Python were timed at one size and at ten times that. These grew far more than tenfold, or lost badly to Open MPI. Measured on 1x4, in ms, one run each:
+
+| Case | Before | Now | Open MPI | Cause |
+|---|--:|--:|--:|---|
+| 30,000 posted receives, each with its own tag | 101 | 36 | 1,196 | An ask for each message. Now only [stuck senders](floods.md) are asked, and the test above passes |
+| Cancelling 30,000 receives that a message has passed over | 3,167 | 69 | 21 | Each searched every filed list |
+| 4,000 probes past 4,000 unexpected messages | 176 | 6.7 | 41 | No index by tag. One is now made when a search has passed 64 |
+| 20,000 unexpected messages, received in reverse | 923 | 135 | 1,635 | The same |
+| An indexed type of 2 million blocks | 1,049 | 444 | 255 | Divisions and a call for each block |
+| 1,000 halos of 3,000 indexed values | 197 | 137 | 37 | The same, and a walk for the bounds in each call |
+
+Not mended: an allreduce on Fortran sections of 150 MB takes seven times as long as on whole arrays, mostly in page faults on fresh copies.
+30,000 pending synchronous sends take 50 us each between nodes, twice Open MPI's time. Attributes on one communicator cost their square, as in Open MPI: 0.1 s for 10,000.

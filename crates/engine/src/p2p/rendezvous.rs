@@ -207,7 +207,11 @@ impl<M: Clone> Transfers<M> {
             transfer.guard = guard;
             if transfer.is_stored() {
                 let (source, bytes) = (transfer.envelope.source, transfer.buffer.bytes);
-                if bytes > FAR_EAGER_BYTES && worker.is_remote(peer_table.group.process(source)) {
+                // A rank with nothing else to wait for is in no exchange, and its sender is unlikely to linger.
+                if bytes > FAR_EAGER_BYTES
+                    && worker.requests.pending > 1
+                    && worker.is_remote(peer_table.group.process(source))
+                {
                     let (stored, nothing) =
                         (Frame::Receiver(FromReceiver::Stored { number }), worker.nothing.clone());
                     peer_table.send(worker, source, Lane::Bulk, stored, At(&nothing, 0), 0);

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use shoal_engine::wire::Header;
 
-use super::limits::{BURST_FRAMES, BURST_GAP, COALESCED_FRAME_BYTES, COALESCED_FRAMES};
+use super::limits::{BURST_FRAMES, BURST_GAP, COALESCED_FRAME_BYTES, COALESCED_FRAMES, COALESCED_GAP};
 use super::{Channels, Route};
 use crate::link::{Clock, Link, Span};
 
@@ -80,7 +80,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub(super) fn try_coalesce(&mut self, route: Route, header: &Header, payload: Span) -> bool {
         let is_short = payload.bytes <= COALESCED_FRAME_BYTES && header.is_eager();
-        let has_paused = || self.burst.frames > 1 && self.cx.clock.now() > self.burst.sent_at + BURST_GAP;
+        let gap = if self.burst.is_coalescing() { COALESCED_GAP } else { BURST_GAP };
+        let has_paused = || self.burst.frames > 1 && self.cx.clock.now() > self.burst.sent_at + gap;
         if !is_short || self.burst.route != Some(route) || has_paused() {
             self.end_burst();
         }

@@ -233,8 +233,10 @@ pub const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// After so many short messages in a row to one peer, further ones are coalesced. See journal/floods.md.
 pub const BURST_FRAMES: usize = 32;
-/// The longest pause between two messages of a burst. A write costs several times as much.
-pub const BURST_GAP: Duration = Duration::from_micros(2);
+/// The longest pause between two messages of a burst. A write costs about as much.
+pub const BURST_GAP: Duration = Duration::from_micros(5);
+/// The same once they are being coalesced, so that an interrupt does not end the burst.
+pub const COALESCED_GAP: Duration = Duration::from_micros(20);
 /// The largest message that is coalesced.
 pub const COALESCED_FRAME_BYTES: usize = 2 << 10;
 /// How many coalesced messages leave together.

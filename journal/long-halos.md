@@ -1,0 +1,63 @@
+# Halos of every size
+
+**The problem.** A halo exchange with four neighbours had 0.64 of the best peer's speed inside a node, and 0.66 between nodes. At 32 KiB it had 0.4.
+
+All figures are measured, in us for one exchange that also fills and checks its buffers. The machines are virtual, and runs differ by 20% or more.
+Shoal was built with 16 code generation units where a release has one, except in the rows "before".
+
+## Inside a node: one copy or two
+A bare exchange on 16 cores, with no MPI, shows what each way allows:
+
+| | 4 KiB | 32 KiB | 256 KiB | 1 MiB |
+|---|--:|--:|--:|--:|
+| Zen 5: `process_vm_readv` | 24 | 89 | 613 | 4,004 |
+| a ring of 128 KiB | 7.2 | 48 | 417 | 4,013 |
+| the same, written round the cache | 7.3 | 47 | 370 | 3,882 |
+| Zen 3: `process_vm_readv` | 28 | 121 | 870 | 3,416 |
+| a ring of 128 KiB | 14 | 94 | 774 | 4,823 |
+| the same, written round the cache | 9.8 | 70 | 544 | 4,218 |
+
+So the dip at 32 KiB was our own [trade](halos.md#trades), which had won on a machine where the system call was cheaper. Rings of 32 and 512 KiB did about as well.
+Hand-written copy loops with prefetching took up to twice as long as `memcpy` on Zen 5.
+
+- **A message that fits a frame is always eager.** On Zen 5 that took 32 KiB from 120 to 46 and 53.
+- **Up to 512 KiB goes through the ring while its sender is waiting in a call**, with the guard's checksum [fused into the copy](cheap-guards.md): 773 to 477 and 518 at 256 KiB.
+  The receiver decides, by a flag in shared memory. While the sender computes, the receiver reads by single copy, so overlap is kept. It can change over in the middle.
+- **A writer times cached against uncached stores**, and [uses the faster](../crates/shoal/src/shm/store_choice.rs) from 8 KiB on. Forcing uncached stores took 32 KiB from 102 to 77 on Zen 3.
+  Timing keeps two cores that share a cache from paying for that: their ping-pong of 32 KiB stayed at 2.2.
+
+## Eight bytes
+A fifth of the library's samples were on one instruction, which copied the padding of the lock's guard. Its load overlapped two stores, and so waited for all earlier ones, among them
+that of the frame. The guard is now two whole words. With a prefetch of all rings at the start of a pass, that took 3.6 to 2.7 on Zen 5. It gained nothing on Zen 3.
+
+What is left is 13,800 instructions for four receives, four sends and a wait, spread thinly. Prefetching the next neighbours' rings for writing gained
+under a tenth, which is within the noise, and was dropped.
+
+## Between nodes
+A short write takes 10 us on the test bridge, and a long message cost seven or eight frames.
+- Credit rides on eager messages in the other direction. With 32 ranks, each message of 32 KiB had cost a frame of credit.
+- Fragments of 256 KiB are read straight into the receive buffer. A rank with other work sends no head on a fast link.
+- A send lingers until it is acknowledged while its rank is receiving anyway, and so is not copied.
+
+These were not timed apart. A trace of the system calls shows what remains. Intel MPI writes even 1 MiB inside `MPI_Isend`, while the data is in the cache, and never waits for its receiver.
+With a rendezvous, each of the three phases waits for the slowest neighbour.
+
+**What failed.** [Eager messages up to 256 KiB](eager-to-256-kib.patch) took 1,768 and 1,836 on 4x8, against 1,600 and 1,734: the copy that is kept for resending and the copy out cost what the frames saved.
+A pass of progress inside `MPI_Isend`, to answer neighbours sooner, showed no gain.
+
+**Left out.** [Short messages as datagrams](messages-as-datagrams.patch) took 55, 44 and 40 for 8 bytes on 2x8, against 55, 56 and 63 by TCP and 41 to 45 for Intel MPI. It has not been through the fault tests.
+
+## Result
+On Zen 3, with a kernel bridge. "Before" is one run, and the others are medians of three on 1x16 and of two on 4x8. The peers are Open MPI and Intel MPI.
+
+| | 8 B | 512 B | 4 KiB | 32 KiB | 256 KiB | 1 MiB |
+|---|--:|--:|--:|--:|--:|--:|
+| 1x16: before | 3.9 | 5.5 | 17 | 160 | 1,064 | 4,511 |
+| after | 4.0 | 5.1 | 14 | 57 | 703 | 5,035 |
+| best peer | 2.3 | 5.1 | 9.9 | 52 | 776 | 3,863 |
+| 4x8: before | 55 | 69 | 84 | 299 | 2,055 | 10,679 |
+| after | 92 | 73 | 107 | 252 | 1,768 | 10,380 |
+| best peer | 49 | 50 | 69 | 169 | 1,350 | 8,864 |
+
+That is 0.82 of the best peer on 1x16 and 0.69 on 4x8, where the aims were 1.2 and 1.1. Eight earlier runs on 4x8 took 52 to 65 for 8 bytes and 69 to 95 for 4 KiB, and we do not know why these two were slower.
+At 1 MiB inside a node, Open MPI makes the same single copy, and the guard adds two passes.
