@@ -1,13 +1,13 @@
 /* What a large job adds to a rank's memory and to a node's, and how soon it gets over a paused node.
  * Rank 0 prints the worst figure of any rank, as `LABEL VALUE`. */
+#include "node_memory.h"
 #include "trial.h"
 
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
-enum { STEPS = 20, TRANSPOSES = 2, FIRST_FILES = 64, EARLY_BYTES = 64 };
+enum { STEPS = 20, TRANSPOSES = 2, EARLY_BYTES = 64 };
 
 static MPI_Comm comm = WORLD;
 static long own_kib, most_private_kib;
@@ -25,18 +25,6 @@ static long anonymous_kib(void) {
 static void weigh(void) {
     long kib = anonymous_kib() - own_kib;
     most_private_kib = kib > most_private_kib ? kib : most_private_kib;
-}
-
-/* The pages of the node's file that exist, whoever has touched them. */
-static long shared_kib(void) {
-    for (int file = 0; file < FIRST_FILES; file++) {
-        char path[64], target[64] = "";
-        struct stat status;
-        snprintf(path, sizeof path, "/proc/self/fd/%d", file);
-        if (readlink(path, target, sizeof target - 1) > 0 && strstr(target, "shoal-node") && !fstat(file, &status))
-            return status.st_blocks / 2;
-    }
-    CHECK(false, "the node's file is not open");
 }
 
 static void report(const char *stage, const char *figure, double own) {

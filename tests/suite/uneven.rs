@@ -1,5 +1,7 @@
 //! Alltoallv, alltoallw, gatherv and scatterv, in all their forms.
 
+use shoal_tests::Program;
+
 use crate::{passes_on, passes_on_every_shape};
 
 #[test]
@@ -20,4 +22,25 @@ fn counts_that_differ_between_the_ends_are_an_error_although_their_sums_agree() 
         passes_on(layout, "block", "uneven", "swapped_counts 0");
         passes_on(layout, "block", "uneven", "swapped_counts 2");
     }
+}
+
+/// On a link at which every transpose is staged, through deep rings.
+fn stages(layout: &str, case: &str) {
+    let job = Program::test("staging").job(case).layout(layout).env("SHOAL_ALGORITHM", "streamed");
+    job.env("SHOAL_MACHINE", "hop=200us,link=5gbit").run().assert_passed();
+}
+
+#[test]
+fn communicators_take_turns_with_the_staging_memory_of_their_node() {
+    stages("2x2", "duplicates 1");
+}
+
+#[test]
+fn calls_that_find_the_staging_memory_taken_give_back_what_they_use_instead() {
+    stages("2x2", "duplicates 24");
+}
+
+#[test]
+fn the_columns_of_a_node_share_out_its_staging_memory() {
+    stages("2x16", "columns");
 }

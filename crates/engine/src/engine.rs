@@ -154,7 +154,7 @@ impl<F: Fabric> Engine<F> {
 
     /// Changes the cost model. Every process must do so between the same two collectives.
     pub fn set_machine(&mut self, machine: Machine) {
-        self.worker.config.machine = machine;
+        self.worker.config.machine = Machine { node_ranks: self.worker.config.machine.node_ranks, ..machine };
         self.comms.values_mut().for_each(|comm| comm.collectives.forget_plans());
     }
 

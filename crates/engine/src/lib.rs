@@ -40,7 +40,7 @@ pub use engine::{DeferredGuards, Engine};
 pub use error::{Error, ErrorKind};
 pub use fabric::{
     At, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory, Sources,
-    Transfer, Transport,
+    Staging, StagingClaim, Transfer, Transport,
 };
 pub use fault::{Membership, Samples};
 use in_place::Lifetime;

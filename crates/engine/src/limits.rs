@@ -25,10 +25,17 @@ pub(crate) const CACHED_PLANS: usize = table(512, 2);
 pub(crate) const CACHED_PLAN_BYTES: usize = table(256 << 10, 1 << 10);
 /// The address space that any idle lane may keep. A communicator has two lanes, and so costs under 1 MiB.
 pub(crate) const IDLE_LANE_BYTES: usize = 384 << 10;
+/// By lane: a call that needs more staging than this leases it from the node. That costs each rank a microsecond or two.
+pub(crate) const OWN_STAGING_BYTES: [usize; 2] = [256 << 10, 64 << 10];
 /// How many lanes keep more than that between calls: those that ran last. Mapping it again costs a fault for each page.
 pub(crate) const LARGE_LANES: usize = table(8, 1);
 /// How many lanes keep that much if the program is seen to use them in turn. They are then not idle.
 pub(crate) const ROTATING_LANES: usize = table(64, 2);
+
+/// Beyond the latest few, a communicator keeps plans of vector collectives only while they take no more than this together.
+pub(crate) const VECTOR_PLAN_BYTES: usize = 128 << 10;
+/// Those few: the transposes of a spectral solver, there and back.
+pub(crate) const LEAST_VECTOR_PLANS: usize = 4;
 
 /// Plans kept for a communicator's vector collectives. Each is as large as the communicator, and has a bit in a word.
 pub(crate) fn vector_plans(members: usize) -> usize {

@@ -162,7 +162,8 @@ pub(crate) fn footprint(bytes: usize) -> usize {
 }
 
 impl<F: Fabric> Worker<F> {
-    pub fn new(mut fabric: F, config: JobConfig, everybody: Arc<Group>) -> Self {
+    pub fn new(mut fabric: F, mut config: JobConfig, everybody: Arc<Group>) -> Self {
+        config.machine.node_ranks = everybody.layout().most_locals();
         Self {
             nothing: fabric.allocate(0),
             read_at: fabric.now(),

@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::limits::{
-    COUNTER_BYTES, COUNTER_STRIDE_BYTES, LINE_BYTES, NOTE_BYTES, RING_BYTES, SHARED_BYTES,
-    exposed_buffer_offset,
+    COUNTER_BYTES, COUNTER_STRIDE_BYTES, LINE_BYTES, NOTE_BYTES, RING_BYTES, SHARED_BYTES, staging_offset,
 };
 use crate::{BufferOffset, Call, Collective, Lane, Layout, Node, Plan, Rank, Rows, Space, Step, Strand};
 
@@ -21,14 +20,16 @@ pub(crate) struct PlanBuilder {
     pub locals: usize,
     shared_bytes: usize,
     scratch_bytes: usize,
+    /// Whether data lies beside the counters. One step's rows may then span both that and the staging.
+    has_notes: bool,
 }
 
 impl PlanBuilder {
     pub fn new(layout: Arc<Layout>, call: Call, rank: Rank) -> Self {
         let (node, local) = (layout.node_of(rank), layout.local_of(rank));
         let locals = layout.locals(node);
-        let shared_bytes = exposed_buffer_offset(locals, locals);
-        Self { layout, call, rank, node, local, locals, shared_bytes, scratch_bytes: 0 }
+        let shared_bytes = staging_offset(locals);
+        Self { layout, call, rank, node, local, locals, shared_bytes, scratch_bytes: 0, has_notes: false }
     }
 
     /// Where this rank's contribution lies.
@@ -78,6 +79,7 @@ impl PlanBuilder {
     /// data arrives with the news of it.
     pub fn notes(&mut self, bytes: usize) -> Rows {
         if bytes <= NOTE_BYTES {
+            self.has_notes = true;
             return Space::Shared.at(COUNTER_BYTES).every(COUNTER_STRIDE_BYTES);
         }
         self.ring(self.locals, bytes).slots
@@ -96,7 +98,9 @@ impl PlanBuilder {
 
     /// The plan whose strands have made these claims.
     pub fn plan(&self, lane: Lane, strands: Vec<Strand>) -> Plan {
-        Plan { lane, strands, scratch_bytes: self.scratch_bytes, shared_bytes: self.shared_bytes }
+        let Self { scratch_bytes, shared_bytes, .. } = *self;
+        let staging_bytes = if self.has_notes { 0 } else { shared_bytes - staging_offset(self.locals) };
+        Plan { lane, strands, scratch_bytes, shared_bytes, staging_bytes }
     }
 
     /// Waits for `strand` to reach `mark` on every rank of the node.

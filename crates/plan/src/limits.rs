@@ -34,6 +34,16 @@ pub const fn exposed_buffer_offset(locals: usize, local: usize) -> usize {
     counter_offset(locals, STRANDS, local)
 }
 
+/// Where the fabric notes which [staging](crate::Plan::staging_bytes) a call has: after the last row of counters.
+pub const fn staging_note_offset(locals: usize) -> usize {
+    exposed_buffer_offset(locals, locals)
+}
+
+/// Where a plan's claims on shared space begin.
+pub const fn staging_offset(locals: usize) -> usize {
+    staging_note_offset(locals) + COUNTER_STRIDE_BYTES
+}
+
 /// Calls whose buffers are no larger than this take the small lane.
 pub(crate) const SMALL_CALL_BYTES: usize = 32 << 10;
 

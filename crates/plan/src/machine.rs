@@ -3,7 +3,7 @@
 //! It is all in integers. In floating point, ranks whose programs had set different rounding modes would break
 //! a tie differently, run different algorithms and wait for each other for ever.
 
-use crate::limits::MESSAGE_BYTES;
+use crate::limits::{LINE_BYTES, MESSAGE_BYTES, TRANSPOSE_RING_BYTES};
 
 /// The parameters of links and cores. Every member of a communicator must hold the same ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,8 @@ pub struct Machine {
     pub signal_ns: usize,
     /// Ranks to a core, or 1 if each has its own.
     pub crowding: usize,
+    /// The ranks of the job's fullest node. The engine fills this in.
+    pub node_ranks: usize,
 }
 
 impl Default for Machine {
@@ -40,6 +42,7 @@ impl Default for Machine {
             fetch_bytes_per_ms: 0,
             signal_ns: 250,
             crowding: 1,
+            node_ranks: 1,
         }
     }
 }
@@ -137,6 +140,13 @@ impl Machine {
     /// little longer than a hop.
     pub(crate) fn short_slab_bytes(&self) -> usize {
         (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(1)
+    }
+
+    /// The most slots in a ring of an all-to-all between nodes. A communicator with `locals` of a node's ranks gets that share
+    /// of the memory, since the other ranks are likely to be transposing in communicators of their own.
+    pub(crate) fn transpose_slots(&self, locals: usize, slot_bytes: usize) -> usize {
+        let share_bytes = TRANSPOSE_RING_BYTES * locals / self.node_ranks.max(locals);
+        (share_bytes / slot_bytes.next_multiple_of(LINE_BYTES)).max(PIPELINE_STAGES)
     }
 
     /// Whether the link is so fast that a copy of each byte is worth saving.

@@ -221,4 +221,7 @@ pub struct Plan {
     pub scratch_bytes: usize,
     /// How much of [`Space::Shared`] this rank uses, from its start.
     pub shared_bytes: usize,
+    /// How much of that, from [`staging_offset`](crate::limits::staging_offset) on, may lie apart from the counters: all or none.
+    /// It is the same on every rank of a node.
+    pub staging_bytes: usize,
 }

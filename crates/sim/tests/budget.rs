@@ -74,9 +74,7 @@ fn bytes_after_uneven_calls(sets: usize) -> usize {
     heap.bytes_current as usize / RANKS
 }
 
-/// A known issue: each group keeps up to 64 such plans, whatever their size. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "over the budget")]
 fn uneven_calls_whose_counts_keep_changing_stay_within_it() {
     // What both runs hold includes the simulator's own memory.
     let bytes = bytes_after_uneven_calls(64).saturating_sub(bytes_after_uneven_calls(1));

@@ -21,7 +21,7 @@ use crate::pacing::Stage;
 use crate::wire::signature::Signature;
 use crate::wire::{CollFrame, Frame, Header};
 use crate::worker::Worker;
-use crate::{At, Buffer, Counter, Fabric, Lifetime, Request};
+use crate::{At, Buffer, Counter, Fabric, Lifetime, Request, Staging};
 
 /// A frame that came before its `PostReceive`.
 pub(super) struct Unexpected<M> {
@@ -36,6 +36,8 @@ pub(super) struct Spaces<'a, F: Fabric> {
     /// Where the guarded data starts, and its guards.
     pub guarded: Option<(BufferOffset, &'a BufferGuards<F::Region>)>,
     pub shared_offset: usize,
+    /// The memory that stands for shared space from some offset on.
+    pub staging: Option<&'a (usize, Staging<F::Region>)>,
     /// Which of the call's plans is running. All but vector collectives have only one.
     pub stage: u64,
     pub operator: Option<&'a OperatorOf<F>>,
@@ -148,6 +150,12 @@ impl<'a, F: Fabric> Spaces<'a, F> {
     }
 
     fn at(&self, place: BufferOffset) -> At<'a, F::Region> {
+        if let Some((start, Staging { mapped, .. })) = self.staging
+            && place.space == Space::Shared
+            && place.offset >= *start
+        {
+            return At(&mapped.memory, mapped.offset + place.offset - start);
+        }
         let memory = self.memory[place.space as usize].expect("a call has the buffers that its plan names");
         At(memory, place.offset + if place.space == Space::Shared { self.shared_offset } else { 0 })
     }
@@ -208,6 +216,7 @@ pub(super) struct RunningPlan<M> {
     first_turn: usize,
     pub scratch_bytes: usize,
     pub shared_bytes: usize,
+    pub staging_bytes: usize,
     pub is_output_uncached: bool,
     /// See [`Engine::is_transposing`](crate::Engine::is_transposing).
     pub is_transpose: bool,
@@ -254,7 +263,7 @@ impl<M: Clone> RunningPlan<M> {
                 upcall: None,
             }
         };
-        let Plan { strands, scratch_bytes, shared_bytes, .. } = plan;
+        let Plan { strands, scratch_bytes, shared_bytes, staging_bytes, .. } = plan;
         let strand_states =
             strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(strand_state);
         Self {
@@ -263,6 +272,7 @@ impl<M: Clone> RunningPlan<M> {
             first_turn: 0,
             scratch_bytes,
             shared_bytes,
+            staging_bytes,
             is_output_uncached,
             is_transpose: matches!(
                 call.collective,

@@ -1,4 +1,5 @@
 //! The memory that a lane's plans run in: two halves of the communicator's shared segment, and private scratch.
+//! A call that needs much staging [leases](crate::SharedMemory::lease_staging) it from the node, and only its counters are in the half.
 //!
 //! A segment is vast, and a job may have thousands. So a lane maps only as much of a half as its plans claim, when they
 //! first do. It keeps that for the next call, but of the lanes that hold much, only those that ran last. Unmapping
@@ -8,16 +9,22 @@ use std::collections::VecDeque;
 use std::io;
 
 use shoal_plan::Lane;
-use shoal_plan::limits::SHARED_BYTES;
+use shoal_plan::limits::{SHARED_BYTES, staging_note_offset, staging_offset};
 
 use crate::limits::{IDLE_LANE_BYTES, LARGE_LANES, ROTATING_LANES};
-use crate::{CommId, Engine, Fabric, Mapped};
+use crate::{At, CommId, Engine, Fabric, Mapped, Staging, StagingClaim};
 
 /// Two halves for each lane.
 pub(crate) const SEGMENT_BYTES: usize = 4 * SHARED_BYTES;
 
+fn half_offset(lane: Lane, half: usize) -> usize {
+    (2 * lane as usize + half) * SHARED_BYTES
+}
+
 pub(super) struct LaneMemory<M> {
     halves: [Option<Mapped<M>>; 2],
+    /// What the running plan has leased, and where in its shared space that begins.
+    pub staging: Option<(usize, Staging<M>)>,
     scratch: Option<M>,
     scratch_bytes: usize,
     /// How much of the scratch is in [`LargeLanes::scratch_bytes`].
@@ -30,6 +37,7 @@ impl<M> Default for LaneMemory<M> {
     fn default() -> Self {
         Self {
             halves: [None, None],
+            staging: None,
             scratch: None,
             scratch_bytes: 0,
             counted_bytes: 0,
@@ -81,8 +89,30 @@ impl<M> LaneMemory<M> {
         if bytes > self.mapped_bytes(half) {
             // Doubling bounds how often calls that grow have to fault all their pages in again.
             let bytes = bytes.max(2 * self.mapped_bytes(half)).min(SHARED_BYTES);
-            let offset = (2 * lane as usize + half) * SHARED_BYTES;
-            self.halves[half] = Some(fabric.map_segment((segment, *key), offset, bytes)?);
+            self.halves[half] = Some(fabric.map_segment((segment, *key), half_offset(lane, half), bytes)?);
+        }
+        Ok(())
+    }
+
+    /// Makes sure of a half's counters, and of `bytes` of staging.
+    #[inline(never)]
+    pub fn lease<F: Fabric<Region = M>>(
+        &mut self,
+        fabric: &mut F,
+        segment: &(M, u64),
+        (lane, half): (Lane, usize),
+        locals: usize,
+        bytes: usize,
+    ) -> io::Result<()> {
+        let start = staging_offset(locals);
+        self.map_half(fabric, segment, lane, half, start)?;
+        let counters = self.half(half).expect("it has just been mapped");
+        let note = At(&counters.memory, counters.offset + staging_note_offset(locals));
+        let claim =
+            StagingClaim { key: segment.1, offset: half_offset(lane, half) + start, bytes, sharers: locals };
+        self.staging = fabric.lease_staging(note, claim)?.map(|staging| (start, staging));
+        if self.staging.is_none() {
+            self.map_half(fabric, segment, lane, half, start + bytes)?;
         }
         Ok(())
     }

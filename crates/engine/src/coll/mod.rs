@@ -29,7 +29,7 @@ pub use self::upcall::{Operator, Upcall, UserFunction};
 use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
-use crate::limits::{GUARDED_SLICE_BYTES, REMEMBERED_EXCHANGE_RUNS};
+use crate::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_RUNS};
 use crate::pacing::Stage;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
@@ -174,6 +174,7 @@ impl<F: Fabric> LaneQueue<F> {
     /// Goes on from a plan that has finished. False if its call has no other.
     fn proceed(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> Result<bool, Failure> {
         self.finished = self.finished.wrapping_add(1);
+        self.memory.staging = None;
         match (self.current, &mut self.vector_coll) {
             (Some(Current::VectorColl), Some(vector_coll)) => {
                 vector_coll.proceed(worker, peer_table, &self.queue[0].invocation.call)
@@ -191,13 +192,18 @@ impl<F: Fabric> LaneQueue<F> {
         segment: &(F::Region, u64),
         lane: Lane,
     ) -> Result<(), Failure> {
-        let &RunningPlan { scratch_bytes, shared_bytes, .. } =
+        let &RunningPlan { scratch_bytes, shared_bytes, staging_bytes, .. } =
             self.running_plan().expect("it has just been started");
         // A vector collective's preludes have their own scratch.
         if let Some(Current::Cached(_)) = self.current {
             self.memory.reserve_scratch(&mut worker.fabric, scratch_bytes);
         }
-        let mapped = self.memory.map_half(&mut worker.fabric, segment, lane, self.finished % 2, shared_bytes);
+        let (fabric, half) = (&mut worker.fabric, self.finished % 2);
+        let mapped = if staging_bytes > OWN_STAGING_BYTES[lane as usize] {
+            self.memory.lease(fabric, segment, (lane, half), peer_table.neighbours().len(), staging_bytes)
+        } else {
+            self.memory.map_half(fabric, segment, lane, half, shared_bytes)
+        };
         mapped.map_err(|_| peer_table.blame(peer_table.rank, Cause::Exhausted))
     }
 
@@ -226,6 +232,7 @@ impl<F: Fabric> LaneQueue<F> {
             guarded,
             stage,
             shared_offset: shared.offset,
+            staging: self.memory.staging.as_ref(),
             operator: operator.as_ref().map(|operator| &operator.0),
             signature: pending.signature,
             request: pending.request,

@@ -10,9 +10,12 @@ use zerocopy::IntoBytes;
 use super::executor::RunningPlan;
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
-use crate::limits::vector_plans;
+use crate::limits::{LEAST_VECTOR_PLANS, VECTOR_PLAN_BYTES, vector_plans};
 use crate::worker::Worker;
 use crate::{At, Fabric, Invocation};
+
+/// What a kept plan holds for each count, about: the count itself, and where its block lies.
+const WORDS_PER_COUNT: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Stage {
@@ -140,10 +143,26 @@ impl<F: Fabric> VectorColl<F> {
                 self.calls[self.oldest] = Some((call.clone(), self.may_expose));
                 self.exchange(self.oldest);
                 self.oldest = (self.oldest + 1) % self.kept.len();
+                self.trim();
             }
             Stage::Exchange => return Ok(false),
         }
         Ok(true)
+    }
+
+    /// Drops the oldest plans, if there are too many bytes of them. Ranks need not agree on that, since they poll.
+    fn trim(&mut self) {
+        let (count, mut bytes) = (self.kept.len(), 0);
+        for age in 0..count {
+            let position = (self.oldest + count - 1 - age) % count;
+            let Some(running_plan) = &self.kept[position] else { return };
+            let counts_bytes =
+                self.calls[position].as_ref().map_or(0, |(call, _)| size_of_val(call.counts.offsets()));
+            bytes += running_plan.heap_bytes() + WORDS_PER_COUNT * counts_bytes;
+            if age >= LEAST_VECTOR_PLANS && bytes > VECTOR_PLAN_BYTES {
+                (self.kept[position], self.calls[position]) = (None, None);
+            }
+        }
     }
 
     fn exchange(&mut self, position: usize) {

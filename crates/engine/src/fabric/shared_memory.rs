@@ -25,6 +25,27 @@ pub struct Mapped<M> {
     pub bytes: usize,
 }
 
+/// The part of a segment that a call would stage its data in, if the node lent it no other memory.
+#[derive(Clone, Copy, Debug)]
+pub struct StagingClaim {
+    /// The segment's key.
+    pub key: u64,
+    /// Where the part starts in the segment.
+    pub offset: usize,
+    /// Its size.
+    pub bytes: usize,
+    /// How many processes make the same claim.
+    pub sharers: usize,
+}
+
+/// Staging memory for one call.
+pub struct Staging<M> {
+    /// Where it is. Its contents are arbitrary.
+    pub mapped: Mapped<M>,
+    /// Dropping this says that the process will not touch the memory again.
+    pub lease: M,
+}
+
 /// What another process on the node needs in order to read some memory of this one.
 pub type ExposedBuffer = [u64; 2];
 
@@ -44,6 +65,15 @@ pub trait SharedMemory: Memory {
         bytes: usize,
     ) -> std::io::Result<Mapped<Self::Region>> {
         Ok(Mapped { memory: segment.clone(), offset, bytes })
+    }
+    /// Gives all who make a claim the same memory, until each has dropped its lease. They agree by the word at `note`, which is in
+    /// the segment. None may make that claim again before then. `None` from a fabric in which the segment always serves.
+    fn lease_staging(
+        &mut self,
+        _note: At<Self::Region>,
+        _claim: StagingClaim,
+    ) -> std::io::Result<Option<Staging<Self::Region>>> {
+        Ok(None)
     }
     /// Writes a counter with release order, and wakes whoever sleeps on this process.
     fn signal(&mut self, at: At<Self::Region>, counter: Counter);

@@ -21,9 +21,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::builder::{PlanBuilder, Ring, copy, cut};
-use crate::limits::{
-    DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_RING_BYTES, TRANSPOSE_WINDOW_BYTES,
-};
+use crate::limits::{DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
 use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
@@ -83,6 +81,8 @@ pub(super) struct Shape {
     is_packed: bool,
     slab_bytes: usize,
     window_slabs: usize,
+    /// The deepest that a ring may be.
+    most_slots: usize,
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
     /// The fewest ranks of a node that share its slabs.
@@ -119,6 +119,7 @@ impl Shape {
             is_packed,
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
+            most_slots: machine.transpose_slots(locals, slab_bytes),
             writers: machine.writers(),
             carriers: machine.carriers(),
         })
@@ -281,8 +282,7 @@ impl Remote {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, builder.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
-        let most_slots = TRANSPOSE_RING_BYTES / shape.slab_bytes.next_multiple_of(LINE_BYTES);
-        let depth = (RING_WINDOWS * window_slabs).min(most_slots).min(stream.slab_count());
+        let depth = (RING_WINDOWS * window_slabs).min(shape.most_slots).min(stream.slab_count());
         let stream = match shape.is_packed {
             true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(depth),
             false => stream.carried_by_all(),

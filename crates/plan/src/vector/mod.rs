@@ -97,6 +97,8 @@ struct Shape {
     head_bytes: usize,
     slab_bytes: usize,
     window_bytes: usize,
+    /// The most that the ring of each way may take.
+    ring_bytes: usize,
     /// How many leaders take turns with one run.
     spread: usize,
     /// How many slabs a node writes to its sockets at once.
@@ -127,6 +129,7 @@ impl Shape {
             is_sparse: flow == Flow::AllToAll && layout.nodes() > balance::RADIX.max(locals),
             slab_bytes,
             window_bytes,
+            ring_bytes: machine.transpose_slots(locals, slab_bytes) * slab_bytes,
             // One run may be all that a link carries.
             spread: crate::stream::leaders(locals, peers).div_ceil(peers).max(writers).min(locals),
             writers,

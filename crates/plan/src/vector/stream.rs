@@ -11,7 +11,7 @@ use super::count_table::Run;
 use super::{STREAM, Shape};
 use crate::builder::{AWAIT_RECEIVE, PlanBuilder, Ring, await_one, cut, stride};
 use crate::hold::Hold;
-use crate::limits::{LINE_BYTES, TRANSPOSE_RING_BYTES};
+use crate::limits::LINE_BYTES;
 use crate::stream::{RING_WINDOWS, WIDENINGS, WIDEST_WINDOWS, widened};
 use crate::{Rank, Space, Step, Strand};
 
@@ -70,7 +70,7 @@ impl Way {
     fn new(builder: &mut PlanBuilder, shape: Shape, runs: Vec<Run>) -> Self {
         let slabs = slabs_in_order(shape, &runs);
         let slot_bytes = slabs.iter().map(|slab| slab.part.len()).max().unwrap_or(1);
-        let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(TRANSPOSE_RING_BYTES);
+        let ring_bytes = (RING_WINDOWS * shape.window_bytes).min(shape.ring_bytes);
         let depth = (ring_bytes / slot_bytes.max(LINE_BYTES)).max(2).min(slabs.len());
         let (ring, hold) = (builder.ring(depth, slot_bytes), Hold::new(depth, slabs.len()));
         let mut way = Self {

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use shoal_engine::wire::Header;
 use shoal_engine::{
-    At, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources, Transfer,
-    Transport,
+    At, Control, Counter, Event, ExposedBuffer, Mapped, Memory, Process, SharedMemory, Sources, Staging,
+    StagingClaim, Transfer, Transport,
 };
 use shoal_os::descriptor::{Checked, await_input};
 use shoal_os::{Operator, Region};
@@ -21,11 +21,12 @@ use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
-use crate::shm::{Doorbell, Futex, Node, Withdrawal};
+use crate::shm::{Doorbell, Futex, Node, StagingPool, Withdrawal};
 
 /// The world as the engine of a real process sees it.
 pub struct RealFabric {
     node: Node,
+    staging_pool: StagingPool,
     network: Box<dyn Network>,
     heartbeat: HeartbeatThread,
     recorder: Recorder,
@@ -67,6 +68,7 @@ impl RealFabric {
         let slot = node.node_memory().slot(local);
         Ok(Self {
             recorder: Recorder::new(slot, me),
+            staging_pool: node.node_memory().staging_pool(),
             node,
             network,
             heartbeat,
@@ -337,6 +339,14 @@ impl SharedMemory for RealFabric {
     ) -> io::Result<Mapped<Region>> {
         let memory = self.node.node_memory().map_segment(key, offset, bytes)?.guarded(segment.clone());
         Ok(Mapped { bytes: memory.len(), memory, offset: 0 })
+    }
+
+    fn lease_staging(
+        &mut self,
+        At(counters, offset): At<Region>,
+        claim: StagingClaim,
+    ) -> io::Result<Option<Staging<Region>>> {
+        self.staging_pool.lease(counters.slice(offset, size_of::<u64>()), claim).map(Some)
     }
 
     #[inline]

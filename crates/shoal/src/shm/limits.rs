@@ -23,6 +23,12 @@ pub const APART_BYTES: usize = 2 * LINE_BYTES;
 /// as small as they get, and may take more.
 pub const ALL_RINGS_BYTES: usize = 100 << 20;
 
+/// The [staging memory](super::staging) that a node keeps for all its communicators.
+pub const STAGING_BYTES: usize = 128 << 20;
+
+/// Staging is leased in multiples of this.
+pub const STAGING_CHUNK_BYTES: usize = 512 << 10;
+
 /// The smallest ring.
 pub const SMALLEST_RING_BYTES: usize = 8 << 10;
 

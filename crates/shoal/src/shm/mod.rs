@@ -10,6 +10,7 @@ mod poll_group;
 mod ring;
 mod ring_poller;
 mod single_copy;
+mod staging;
 mod store;
 mod store_choice;
 #[cfg(test)]
@@ -27,6 +28,7 @@ pub use self::futex::Futex;
 pub(crate) use self::node::Node;
 pub(crate) use self::node_memory::slots_in;
 pub(crate) use self::single_copy::Withdrawal;
+pub(crate) use self::staging::StagingPool;
 pub(crate) use self::store::file_size_limit;
 use self::store_choice::StoreChoice;
 

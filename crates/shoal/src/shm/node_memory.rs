@@ -1,7 +1,7 @@
 //! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | segment | ...
+//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | staging | segment | ...
 //! |                 head                  |                           body                           |
 //! ```
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
@@ -17,6 +17,7 @@ use rustix::fs::fstat;
 use shoal_os::Region;
 
 use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SMALLEST_RING_BYTES};
+use super::staging::StagingPool;
 use super::store::{Lives, Store};
 use super::{LANES, ring};
 use crate::diagnose::crash_report::Leases;
@@ -126,6 +127,10 @@ impl NodeMemory {
             ring.populate();
         }
         ring
+    }
+
+    pub fn staging_pool(&self) -> StagingPool {
+        StagingPool::new(self.store.clone())
     }
 
     pub fn reserve_segment(&self, bytes: usize) -> u64 {

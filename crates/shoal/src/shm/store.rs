@@ -16,7 +16,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use shoal_os::Region;
 use shoal_os::descriptor::Checked;
 
-use super::limits::{FILE_BYTES, PAGE_BYTES, SYSTEM_V_BYTES};
+use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
+use super::staging::Chunks;
 
 // The words of the allocator's state, which ends the head.
 
@@ -52,6 +53,7 @@ pub struct Store {
     pub head: Region,
     pub body: Region,
     pub lives: OnceLock<Lives>,
+    pub chunks: Chunks,
     allocations: Region,
     backing: Backing,
     file: Checked,
@@ -66,8 +68,8 @@ enum Backing {
 impl Store {
     /// A process joins only one job, so the memory is kept until it ends. Its handles are then cheap to clone.
     pub fn open(file: OwnedFd, head_bytes: usize, body_bytes: usize) -> io::Result<Self> {
-        let [head_bytes, body_bytes] =
-            [head_bytes + ALLOCATIONS_BYTES, body_bytes].map(|bytes| bytes.next_multiple_of(PAGE_BYTES));
+        let [head_bytes, body_bytes] = [head_bytes + Chunks::BYTES + ALLOCATIONS_BYTES, body_bytes]
+            .map(|bytes| bytes.next_multiple_of(PAGE_BYTES));
         let file_bytes = grow(&file)?;
         if file_bytes < head_bytes as u64 {
             return Err(file_size_limit());
@@ -77,14 +79,16 @@ impl Store {
         let backing = Backing::choose(entry(&allocations, CHOICE), file_bytes)?;
         let file = Checked::new(file);
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
-        Ok(Self { head, body, lives: OnceLock::new(), allocations, backing, file })
+        let chunks = Chunks(head.slice(head_bytes - ALLOCATIONS_BYTES - Chunks::BYTES, Chunks::BYTES));
+        Ok(Self { head, body, lives: OnceLock::new(), chunks, allocations, backing, file })
     }
 
     /// Sets a segment aside. Its key is its offset.
     pub fn reserve_segment(&self, bytes: usize) -> u64 {
         let bytes = self.footprint_bytes(bytes);
         let fresh = || entry(&self.allocations, RESERVED).fetch_add(bytes as u64, Relaxed);
-        self.take_vacancy(bytes).unwrap_or_else(|| (self.head.len() + self.body.len()) as u64 + fresh())
+        self.take_vacancy(bytes)
+            .unwrap_or_else(|| (self.head.len() + self.body.len() + STAGING_BYTES) as u64 + fresh())
     }
 
     /// Attaches this process to a segment. Returns an empty region, whose last handle detaches it. It takes
@@ -100,6 +104,11 @@ impl Store {
     /// Whole pages of a segment that is attached. `offset` is a multiple of [`PAGE_BYTES`].
     pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
         self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
+    }
+
+    /// The start of the node's staging memory, which lies between the body and the segments.
+    pub fn map_staging(&self, bytes: usize) -> io::Result<Region> {
+        self.backing.map(&self.file, (self.head.len() + self.body.len()) as u64, bytes)
     }
 
     fn footprint_bytes(&self, room_bytes: usize) -> usize {
@@ -121,8 +130,12 @@ impl Store {
     }
 
     /// Nobody has the segment any more, or ever will, so no stale write can reach its next users. But a process that has
-    /// ended may have a thread that still runs, so a segment that it shared is not used again.
+    /// ended may have a thread that still runs, so a segment that it shared is not used again, nor is the staging of
+    /// a call that it was in.
     fn vacate(&self, key: u64, footprint_bytes: usize, is_reusable: bool) -> io::Result<()> {
+        if is_reusable {
+            self.chunks.free(key..key + footprint_bytes as u64);
+        }
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
             return Ok(fallocate(self.file.get()?, punch, key, footprint_bytes as u64)?);

@@ -6,7 +6,7 @@ use std::thread;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, fstat, memfd_create};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Counter, Event};
+use shoal_engine::{At, Counter, Event, Staging, StagingClaim};
 
 use super::*;
 use crate::directory::{self, Listing};
@@ -184,4 +184,53 @@ fn a_recalled_loan_cannot_be_read() {
     exposer.withdraw_exposed();
     assert!(!borrower.fetch(0, exposed_buffer, 4, At(&copy, 0), 4));
     assert!(borrower.fetch(0, exposer.expose(At(&buffer, 0)).unwrap(), 4, At(&copy, 0), 4));
+}
+
+/// One of two ranks' lease for a call in `segment`.
+fn lease(node: &Node, key: u64, segment: &Region, bytes: usize) -> Staging<Region> {
+    let claim = StagingClaim { key, offset: 128, bytes, sharers: 2 };
+    node.node_memory().staging_pool().lease(segment.slice(0, 8), claim).unwrap()
+}
+
+fn last_word(Staging { mapped, .. }: &Staging<Region>) -> &std::sync::atomic::AtomicU64 {
+    mapped.memory.word(mapped.offset + mapped.bytes - 8)
+}
+
+#[test]
+fn the_ranks_of_a_call_share_their_staging_with_each_other_and_no_other_call() {
+    use std::sync::atomic::Ordering::Relaxed;
+    // Together they want more than the node has.
+    const PAIRS: usize = 4;
+    let (nodes, _file) = node::<{ 2 * PAIRS }>(2 * PAIRS);
+    let pairs = [(); PAIRS]
+        .map(|()| (nodes[0].node_memory().reserve_segment(SEGMENT_BYTES), std::sync::Barrier::new(2)));
+    let play = |(local, node): (usize, Node)| {
+        let (key, meeting) = &pairs[local / 2];
+        let (segment, mut wrong) = (enter(&node, *key), 0);
+        for call in 0..100 {
+            let staging = lease(&node, *key, &segment, 48 << 20);
+            if local % 2 == 0 {
+                last_word(&staging).store(key + call, Relaxed);
+            }
+            meeting.wait();
+            wrong += usize::from(last_word(&staging).load(Relaxed) != key + call);
+            drop(staging);
+            meeting.wait();
+        }
+        assert_eq!(wrong, 0);
+    };
+    thread::scope(|scope| nodes.into_iter().enumerate().for_each(|rank| _ = scope.spawn(move || play(rank))));
+}
+
+#[test]
+fn staging_stays_taken_while_a_rank_may_yet_enter_its_call() {
+    let ([early, late], _file) = node(2);
+    let [failed, other] = [(); 2].map(|()| early.node_memory().reserve_segment(SEGMENT_BYTES));
+    let (segments, other_segment) = ([enter(&early, failed), enter(&late, failed)], enter(&early, other));
+    let offset_of_other =
+        || [&early, &late].map(|node| lease(node, other, &other_segment, 1 << 20))[0].mapped.offset;
+    drop(lease(&early, failed, &segments[0], 1 << 20));
+    assert_eq!(offset_of_other(), 1 << 20);
+    drop(segments);
+    assert_eq!(offset_of_other(), 0);
 }

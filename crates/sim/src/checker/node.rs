@@ -75,6 +75,7 @@ struct RankState<'a> {
     input_bytes: usize,
     /// What the rank's plan claims of shared space. The engine maps no more.
     shared_bytes: usize,
+    staging_bytes: usize,
     output: Output<'a>,
     scratch: Memory,
     exposed_buffer: ExposedBuffer,
@@ -118,6 +119,7 @@ impl<'a> NodeRun<'a> {
                 rank,
                 input_bytes: calls[rank].input_bytes(rank, layout.size()),
                 shared_bytes: plans[rank].shared_bytes,
+                staging_bytes: plans[rank].staging_bytes,
                 output: Output::new(meaning, rank, &calls[rank]),
                 scratch: Memory::undefined(plans[rank].scratch_bytes),
                 exposed_buffer: ExposedBuffer::default(),
@@ -460,6 +462,11 @@ impl<'a> NodeRun<'a> {
 
     fn check_outcome(&mut self, local: usize) -> Result<(), Breach> {
         let RankState { rank, ref output, ref exposed_buffer, .. } = self.ranks[local];
+        require!(
+            self.ranks[local].staging_bytes == self.ranks[0].staging_bytes,
+            Malformed,
+            "its node's ranks differ in their staging"
+        );
         output.check_coverage().map_err(|refusal| self.explain(refusal, Space::Output))?;
         for (offset, value) in output.unverified() {
             self.meaning.verify(rank, offset, value, &mut self.algebra)?;

@@ -146,6 +146,7 @@ fn a_race_is_caught_although_the_checkers_own_schedule_gets_the_right_answer() {
             strands: vec![Strand::once(steps)],
             scratch_bytes: 0,
             shared_bytes: SHARED_BYTES,
+            staging_bytes: 0,
         });
         Case::new(Layout::block(&[2]), Collective::Broadcast { root: 0 }, 8).check(&plans)
     };
@@ -307,6 +308,7 @@ fn verdict(case: &Case, ranks: Vec<Vec<Vec<Step>>>) -> Result<(), Rule> {
         strands: strands.into_iter().map(Strand::once).collect(),
         scratch_bytes: 64,
         shared_bytes: SHARED_BYTES,
+        staging_bytes: 0,
     };
     case.check(&ranks.into_iter().map(plan).collect::<Vec<_>>()).map(drop).map_err(|flaw| flaw.rule)
 }
