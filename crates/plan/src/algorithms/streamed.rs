@@ -316,10 +316,10 @@ impl Remote {
         let (locals, rounds, turn) = (layout.locals(slab.from), self.shape.rounds, self.stream.turn(slab));
         let groups = locals.min(rounds);
         let (group, run_bytes) = (turn % groups, self.shape.blocks(layout.locals(slab.to)) * call.bytes);
-        Contents {
-            senders: cut(locals, groups, group),
-            part: cut(run_bytes, (rounds - group).div_ceil(groups), turn / groups),
-        }
+        // Each sender starts at another part. Otherwise one rank would unpack slab after slab while the others idle.
+        let parts = (rounds - group).div_ceil(groups);
+        let part = (turn / groups + group * parts / groups) % parts;
+        Contents { senders: cut(locals, groups, group), part: cut(run_bytes, parts, part) }
     }
 
     /// Where `part` of a run meets one of its blocks: the offsets into the part and the block, and the length.
