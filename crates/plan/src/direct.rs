@@ -42,6 +42,8 @@ pub(crate) struct Direct {
     pub ungranted_bytes: usize,
     /// The node's window while other calls go on.
     window_bytes: usize,
+    /// The strand and mark of the rank's own that its sends wait for, in place of grants.
+    start: Option<(usize, usize)>,
 }
 
 impl Direct {
@@ -53,7 +55,14 @@ impl Direct {
             piece_bytes: machine.slab_bytes().min(units * PIECE_UNIT_BYTES),
             ungranted_bytes: (window_bytes / locals).min(RANK_UNCREDITED_BYTES) / layout.size(),
             window_bytes,
+            start: None,
         }
+    }
+
+    /// Lets blocks of one piece go without grants, once `strand` of the sender has reached `mark`. That must show that
+    /// everybody has entered the call, and so has posted its receives.
+    pub fn granted_by(self, strand: usize, mark: usize) -> Self {
+        Self { ungranted_bytes: self.piece_bytes, start: Some((strand, mark)), ..self }
     }
 
     /// This rank's strands. `sent` and `received` say where the block for or from a rank of another node lies. Both ends
@@ -154,6 +163,9 @@ impl Way {
     fn send(&self, piece: usize, steps: &mut Vec<Step>) {
         let (block, range) = self.locate(piece);
         let from = Space::Input.at(range.start);
+        steps.extend(
+            self.shape.start.filter(|_| piece == 0).map(|(strand, mark)| await_one(self.local, strand, mark)),
+        );
         if block.range.len() > self.shape.ungranted_bytes {
             steps.extend([
                 Step::PostReceive { from: block.peer, tag: self.tag(GRANT), to: from, bytes: 0 },
@@ -178,7 +190,11 @@ impl Way {
         steps.push(Step::PostReceive { from: block.peer, tag: self.tag(RECEIVE), to, bytes: range.len() });
         steps.push(Step::Signal { mark: piece + 1 });
         if block.range.len() > self.shape.ungranted_bytes {
-            let widest_bytes = (WIDEST_WINDOWS * self.window_bytes).min(WIDEST_BYTES).max(self.window_bytes);
+            // A sender waits for its grants in turn. If a rank with much to receive held back first pieces too, it would keep
+            // its senders from all their later receivers.
+            let most_bytes =
+                if piece == block.first_piece { usize::MAX } else { WIDEST_BYTES.max(self.window_bytes) };
+            let widest_bytes = most_bytes.min(WIDEST_WINDOWS * self.window_bytes);
             steps.extend(self.before(piece, widest_bytes).map(|old| await_one(local, strand, old + 1)));
             for widening in WIDENINGS {
                 let old = self.before(piece, widened(self.window_bytes, widening));

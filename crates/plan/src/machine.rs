@@ -80,6 +80,9 @@ const PARALLEL_MESSAGES: usize = 8;
 /// The stages of a pipeline: packing, combining or sending, unpacking, and the news that the slot is free.
 const PIPELINE_STAGES: usize = 4;
 
+/// The most of an all-to-all's ring that one rank can keep busy. A deeper ring only falls out of the caches.
+const RANK_RING_BYTES: usize = 1 << 20;
+
 /// How many cache lines a core fetches at once.
 const OVERLAPPED_MISSES: usize = 5;
 
@@ -145,7 +148,7 @@ impl Machine {
     /// The most slots in a ring of an all-to-all between nodes. A communicator with `locals` of a node's ranks gets that share
     /// of the memory, since the other ranks are likely to be transposing in communicators of their own.
     pub(crate) fn transpose_slots(&self, locals: usize, slot_bytes: usize) -> usize {
-        let share_bytes = TRANSPOSE_RING_BYTES * locals / self.node_ranks.max(locals);
+        let share_bytes = locals * RANK_RING_BYTES.min(TRANSPOSE_RING_BYTES / self.node_ranks.max(locals));
         (share_bytes / slot_bytes.next_multiple_of(LINE_BYTES)).max(PIPELINE_STAGES)
     }
 

@@ -32,6 +32,9 @@ pub(crate) fn widened(window: usize, widening: usize) -> usize {
     window + window * widening / 2
 }
 
+/// What a wider window may make one rank keep of slabs that come before their turn.
+const SET_ASIDE_BYTES: usize = 2 << 20;
+
 /// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
 pub(crate) const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
 
@@ -288,7 +291,9 @@ impl Stream {
                 continue;
             }
             let before = |slabs| self.incoming_up_to(slab.slab_index.checked_sub(slabs)?);
-            steps.extend(before(self.widest_slabs).map(|slab| self.await_received(slab)));
+            steps.extend(
+                before(self.widest_slabs(slab_source.bytes(slab))).map(|slab| self.await_received(slab)),
+            );
             for widening in WIDENINGS {
                 let oldest = before(widened(self.window_slabs, widening));
                 steps.extend(oldest.map(|slab| self.pace(slab, self.first_strand + 1, widening)));
@@ -296,6 +301,17 @@ impl Stream {
             let to = self.rank_on(slab.from, slab);
             steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
         }
+    }
+
+    /// The widest window for slabs of `bytes`. Unless they are posted ahead, all but one for each leader may have to be copied aside.
+    fn widest_slabs(&self, bytes: usize) -> usize {
+        if self.posts_ahead {
+            return self.widest_slabs;
+        }
+        let sources = self.source_shifts.len();
+        let leaders = self.layout.locals(self.node).min(self.spread * sources);
+        (leaders * SET_ASIDE_BYTES / bytes * self.peers() / sources)
+            .clamp(self.window_slabs, self.widest_slabs)
     }
 
     /// The last incoming slab whose index is at most `slab_index`.

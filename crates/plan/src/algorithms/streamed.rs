@@ -42,6 +42,9 @@ const LOCAL_DEPTH: usize = 3;
 /// A shorter run is not worth a message of its own.
 const LEAST_UNPACKED_BYTES: usize = 16 << 10;
 
+/// The largest slab that its sender carries. The engine cuts it into frames while small calls may be waiting.
+const UNPACKED_SLAB_BYTES: usize = 488 << 10;
+
 /// A rank unpacks several slabs at a time, until it has about this much to copy.
 const UNPACK_BATCH_BYTES: usize = 24 << 10;
 
@@ -106,6 +109,11 @@ impl Shape {
                 && run_bytes >= LEAST_UNPACKED_BYTES
                 && machine.has_fast_link()
                 && layout.nodes() <= DIRECT_PEERS);
+        let most_bytes = if is_packed || !addressed || !machine.has_fast_link() {
+            most_bytes
+        } else {
+            machine.slab_bytes().min(UNPACKED_SLAB_BYTES)
+        };
         let most_senders = if is_packed { (most_bytes / run_bytes).max(1) } else { 1 };
         let (groups, parts) = (locals.div_ceil(most_senders), run_bytes.div_ceil(most_bytes));
         let (rounds, slab_bytes) = (groups * parts, locals.div_ceil(groups) * run_bytes.div_ceil(parts));
@@ -363,10 +371,22 @@ impl Remote {
             let rows = (self.inbox.slot(slab.slab_index) + in_part).every(part.len());
             for (row, local) in senders.enumerate() {
                 let block = builder.layout.rank_at(slab.from, local) * builder.call.bytes;
-                copy(steps, rows.row(row), Space::Output.at(block + in_block), bytes);
+                copy_in_slices(steps, rows.row(row), Space::Output.at(block + in_block), bytes);
             }
         }
         steps.push(Step::Signal { mark: end });
+    }
+}
+
+/// Like [`copy`], but a long one takes several steps, between which small calls get their turn.
+fn copy_in_slices(steps: &mut Vec<Step>, from: BufferOffset, to: BufferOffset, bytes: usize) {
+    let slices = bytes.div_ceil(PACKED_SLAB_BYTES);
+    if slices == 1 {
+        return copy(steps, from, to, bytes);
+    }
+    for slice in (0..slices).map(|index| cut(bytes, slices, index)) {
+        let [from, to] = [from, to].map(|first| (first + slice.start).every(0));
+        steps.push(Step::Copy { from, to, count: 1, bytes: slice.len() });
     }
 }
 

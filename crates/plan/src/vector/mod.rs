@@ -138,7 +138,13 @@ impl Shape {
 
     /// The rank of `node` that carries message `index` of a run to or from `peer`. The head is message 0.
     fn leader(&self, layout: &Layout, node: Node, peer: Node, index: usize) -> usize {
-        ((peer + layout.nodes() - node - 1) % layout.nodes() + index % self.spread) % layout.locals(node)
+        // The nearest nodes on either side tend to have the most data, so they get different ranks.
+        let (ahead, behind) = (
+            (peer + layout.nodes() - node) % layout.nodes(),
+            (node + layout.nodes() - peer) % layout.nodes(),
+        );
+        let nearness = if ahead <= behind { 2 * ahead - 2 } else { 2 * behind - 1 };
+        (nearness + index % self.spread) % layout.locals(node)
     }
 
     /// The rank at the other end of message `index` of a run.

@@ -31,7 +31,11 @@ fn plans_for_a_fast_link_are_exact() {
         let layout = Placement::ALL[seed as usize % 4].layout(rng.usize(2..20), rng);
         let block_bytes = rng.usize(1 << 10..2 << 10) << rng.usize(..10);
         for collective in [Collective::Alltoall, Collective::Allgather] {
-            let case = Case::new(layout.clone(), collective, block_bytes).on(fast_machine());
+            let case = Case::new(layout.clone(), collective, block_bytes).on(Machine {
+                crowding: rng.usize(1..3),
+                node_ranks: rng.usize(..100),
+                ..fast_machine()
+            });
             for (name, plans) in case.candidates() {
                 case.check(&plans).unwrap_or_else(|flaw| panic!("{name} fails for {case}\n{flaw}"));
             }
@@ -97,6 +101,11 @@ fn slabs_that_their_senders_carry_are_repaired() {
 #[test]
 fn direct_pieces_of_several_frames_are_repaired() {
     assert_alltoall_repaired(Machine { link_bytes_per_ms: 12_500_000, ..fast_machine() }, "flat", 1_100_001);
+}
+
+#[test]
+fn direct_blocks_that_a_barrier_has_granted_are_repaired() {
+    assert_alltoall_repaired(Machine { crowding: 8, ..fast_machine() }, "flat", 300_001);
 }
 
 #[test]

@@ -6,10 +6,16 @@
 
 use crate::algorithms::streamed::{LOCAL_STRANDS, Shape};
 use crate::builder::PlanBuilder;
-use crate::direct::Direct;
+use crate::direct::{DIRECT_STRANDS, Direct};
+use crate::hierarchical::Hierarchical;
 use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS};
 use crate::machine::side_by_side_ns;
-use crate::{Candidate, Cost, Problem};
+use crate::{Candidate, Cost, Problem, Step, Strand};
+
+const BARRIER: usize = LOCAL_STRANDS + DIRECT_STRANDS;
+
+/// Beyond any mark of the barrier's own.
+const ALL_ENTERED: usize = 1 << 10;
 
 /// The headers of a frame and of its packet. Only this algorithm sends so many that they count.
 const FRAMING_BYTES: usize = 100;
@@ -22,11 +28,23 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
     let is_served = problem.layout.nodes() > 1 && problem.layout.size() <= PAIRWISE_RANKS;
     let Some(shape) = Shape::new(problem).filter(|_| is_served) else { return Vec::new() };
     let direct = Direct::new(&problem.layout, &problem.machine);
+    // Shared cores cannot fill a fast link, so no queue needs a bound, and one barrier can stand for all the grants.
+    let has_barrier = problem.machine.crowding > 1
+        && problem.machine.has_fast_link()
+        && (direct.ungranted_bytes + 1..=direct.piece_bytes).contains(&problem.call.bytes);
+    let direct = if has_barrier { direct.granted_by(BARRIER, ALL_ENTERED) } else { direct };
     let variant = |(copies, local_ns)| {
+        let barrier = has_barrier.then(|| Hierarchical::barrier(problem));
         let build = move |builder: &mut PlanBuilder| {
             let mut strands = Vec::from(shape.local_strands(builder, copies));
             let block = |peer| builder.call.block(peer, builder.layout.size());
             strands.extend(direct.strands(builder, LOCAL_STRANDS, block, block));
+            if let Some(barrier) = &barrier {
+                let mut steps = Vec::new();
+                barrier(builder, BARRIER).write_round(0, &mut steps);
+                steps.push(Step::Signal { mark: ALL_ENTERED });
+                strands.push(Strand::once(steps));
+            }
             strands
         };
         let mut cost = cost(problem, direct, local_ns);
