@@ -100,7 +100,8 @@ impl Stage<'_> {
     }
 
     /// Returns the hop that the step has waited for, or `None` if it must wait on.
-    fn take(&mut self, &Cursor { rank, number, clock, .. }: &Cursor, step: &Step) -> Option<usize> {
+    fn take(&mut self, cursor: &Cursor, step: &Step) -> Option<usize> {
+        let &Cursor { rank, number, clock, .. } = cursor;
         match *step {
             Step::Signal { mark } => self.counters.entry((rank, number)).or_default().push((mark, clock)),
             Step::Await { ref locals, strand, mark: mark @ 1.. } => {
@@ -117,7 +118,8 @@ impl Stage<'_> {
                 *load = Load { messages: load.messages + 1, bytes: load.bytes + bytes };
             }
             Step::PostReceive { from, tag, bytes, .. } => {
-                self.posted.entry((rank, number)).or_default().push_back((from, rank, tag, bytes == 0));
+                let awaiter = cursor.strand.awaiter.unwrap_or(number);
+                self.posted.entry((rank, awaiter)).or_default().push_back((from, rank, tag, bytes == 0));
             }
             Step::AwaitReceive { count } => {
                 let posted = self.posted.get_mut(&(rank, number))?;
