@@ -1,17 +1,104 @@
-# Transposes: one pass over each byte
+# Transposes: three routes, and staging that belongs to the node
 
 ## The problem
 
 Where the cores set the pace, transposes had 0.4 to 0.9 of a tuned peer's speed, and pencil transposes 0.2 to 0.5. The staged route made up to five copies of a
 byte besides the kernel's two: pack, keep for repair, set aside if the slab overtook another, move to its slot, and unpack. An alltoallv had no other route.
+And each communicator kept its own rings, so 64 columns held 1,153 MiB on a node.
+
+All times are emulated with `testbed --tuned --direct`, on 32 AMD cores that ran nothing else. They are single runs unless stated, and those vary by a fifth.
+
+## The roofline
+
+TCP takes about 0.32 processor seconds to send a GB and 0.22 to receive it, and a copy 0.05, while memory keeps up. With 32 cores it does not: Open MPI's transpose of
+48 MiB a rank on 8x4 takes 90 ms, which is 1.8 processor seconds for each GB. So passes over cold memory count, and passes over warm data hardly do.
+
+| Route | Copies besides the kernel's | Checksums | Processor seconds a GB on 8x4, waiting included |
+|---|--:|--:|--:|
+| Open MPI | 0 | 0 | 1.8 |
+| Direct | 1, from a warm buffer | 2 | 1.8 to 1.9 |
+| Staged, each rank sending its own run | 1, from another core's cache | 2 | 2.6 |
+| Staged and packed | 2 | 2 | not measured |
+
+## The staged route
+
+A slab now holds whole runs of a few senders. Where it has one sender, that rank carries it straight from its input.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How does a slab that overtakes reach its slot? | The granting strand posts the receive, and another strand awaits it | A strand for each open receive: only seven were free. One strand that posts ahead: it waits for a free slot while an arrival goes unannounced |
+| When is a sent slot free? | After half a turn of the ring. A slab that is still unacknowledged is then copied | Waiting for the acknowledgement: a rank would have one slab in flight, and wait for a peer that has left the call |
+| Who cuts a message into frames? | The sender's engine, by whether small calls may be waiting | The plan: it cannot know that |
+
+| ms | Before | Packed | Senders carry their own | Open MPI |
+|---|--:|--:|--:|--:|
+| 4x64, 1,536 B a pair | 20.1 | 19.1 | 13.1, 14.9 | 44.2, with Bruck's algorithm |
+
+**A wrong guess:** all senders first went through their runs in the same order. With large blocks one rank then unpacks while the others idle, as it
+[once did](fast-links.md). Each now starts at another receiver.
+
+**Not built:** checksums fused with packing and unpacking. Each end sums a slab while it is in that core's cache, and a bare prototype was no quicker without
+any checksums (41.8 ms against 37.7 on a busy 4x4). Nor are acknowledgement and credit one message: among many nodes they go to different peers.
+
+**Not measured by themselves:** holding slots, and [one fence](idle-buffers.md) for each run of uncached copies.
+
+## The direct route
+
+Credit was the node's, so a rank waited for its neighbours' arrivals, and every 128 KiB cost a grant. It is now each rank's own, for pieces of up to 976 KiB. The two ends of a block
+then need to agree only on its size, so an alltoallv uses the same code for its blocks of 32 KiB or more.
+
+| 48 MiB a rank, ms; each row changes only the second | 2x16 | 8x4 |
+|---|--:|--:|
+| Open MPI | 80.9 | 93.2 |
+| Received in place, in frames of 244 KiB | 89.2 | 93.0 |
+| Frames of 488 KiB | 78.8 | 92.6 |
+| Two pieces on their way to a rank | 73.9 | 94.5 |
+| Single copies go by a warm buffer, and are stored round the cache | 70.7 | 95.3 |
+| Sockets are read so | 67.6 | 90.6 |
+| **Both** | 68.1 | 89.5 |
+
+So receiving in place was a wrong guess for outputs of 8 MiB and more. On 1x24 the warm buffer gave 26.0 ms, where Open MPI took 34.0.
+
+**Sending by `vmsplice` was tried and not taken.** It gave 70.6 and 53.2 ms on 2x16 against 65.7 and 64.1, and 116 and 72 on 8x4 against 97 and 89. A call would have
+to wait for its acknowledgements, and `splice` raises SIGPIPE.
+
+## Alltoallv
+
+| `uneven` on 6x4, ms | Pencil rows | Pencil columns | Hot ranks | Few neighbours |
+|---|--:|--:|--:|--:|
+| All staged | 39.3 | 33.2 | 4.9 | 0.36 |
+| **Direct from 32 KiB** | 24.5 | 27.4 | 4.5 | 0.34 |
+| All direct | 27.2 | 28.8 | 4.0 | 0.26 |
+| Open MPI | 26.0 | 27.1 | 3.3 | 0.15 |
+
+With 8 KiB for every pair on 8x4, the direct route takes 0.94 ms and the staged one 0.69, so small blocks stay staged.
+
+Every pair of nodes used to trade a head, which checks their counts. Among many nodes, empty runs now have none, and the barrier carries a
+[balance](../crates/plan/src/vector/balance.rs). A sum of all digests would have been as safe, but could not name the nodes at fault.
+A call with no data at all takes 30 us on a busy 4x4, and 0.3 under Open MPI, whose ranks wait for their neighbours only.
 
 ## Dense nodes
 
-Emulated with `testbed --tuned --direct` on 4x64, with 8 ranks to each of 32 cores. One run each, in ms.
+On 4x64, 8 ranks share each core, and under Hydra [a yield hands it to nobody](crowded-cores.md).
 
-| A rank that finds no work | Staged, 1,536 B a pair | Staged, 48 KiB | Direct, 48 KiB |
+| A rank that finds no work; ms | Staged, 1,536 B a pair | Staged, 48 KiB | Direct, 48 KiB |
 |---|--:|--:|--:|
 | Yields | 13.9 | 612 | 503 |
 | Sleeps until it is woken | 28.8 | 1,073 | 388 |
 | Naps for 100 us | 14.4 | 334 | 357 |
 | **Naps for 500 us** | 13.1 | 308 | 317 |
+
+Intel MPI took 302. Without grants the direct route went from 322 to 258, so on shared cores one barrier now stands for them. Naps of 2 ms gained 2 to 5%, and cost steps much more.
+
+## Staging memory
+
+| Option | Verdict |
+|---|---|
+| Anybody gives back the pages of idle communicators | A rank that is paused while it does so would later erase live data, or block a communicator that it is not in |
+| The last rank of each call gives its pages back | Every call would fault them all in again. It remains for when the pool is full |
+| Calls wait for room in a pool | Two nodes could admit two calls in opposite orders, and deadlock |
+| **Each large call leases from a pool** | All communicators reuse the same warm pages |
+
+A ring also shrinks with its communicator's share of the node's ranks. Measured by [the tests](../tests/programs/staging.c): 24 duplicates on 2x2 held 300 MiB and now
+stay under 144, and 8 columns on 2x16 held 209 MiB and now stay under 64. Calls that are in flight at once beyond the pool are not bounded. They could be
+planned again with rings of four slots, but those would leave most of a large node idle.
