@@ -29,3 +29,22 @@ Polls are left out, since their number depends on the wait. The time was not mea
 - Numbers just below the hard limit: at the usual 524,288 the kernel's table would take 4 MiB a rank.
 - Reading the limit before each use: it would replace one system call by another.
 - Moving them in a helper made by `clone`, which shares the descriptors and has its own limit. No thread could see the raised limit, but each connection would wait for the scheduler, and sandboxes may forbid it.
+
+## Where the two limits are equal
+
+Then there was no room, and each poll for a datagram cost an `fstat`. An 8-byte allreduce, as the median of its steps in us, in alternating runs on a noisy machine (measured, over a kernel bridge):
+
+| | 2x1 | 2x16 | 4x4 | 8x4 |
+|---|---|---|---|---|
+| Checked | 14.7, 11.3 | 21.6, 20.0 | 25.1, 26.9, 19.6 | 44.6, 50.8 |
+| Above a soft limit of 1,024 | 10.4, 9.5 | 16.6, 15.1 | 17.1, 20.1, 18.6 | 41.1, 41.9 |
+
+Three pairs on 2x8 differed by only 0.1 to 1.8 us, and on bare sockets each `fstat` added 0.35 us.
+
+**Choice.** A soft limit of 4,096 or more that equals the hard one is lowered by a sixteenth. Only the datagram sockets use that room, since connections could fill it. The program could count on only half of its limit before.
+
+| Not chosen | Why |
+|---|---|
+| A mark that `fcntl` reads | It added 0.25 us on bare sockets. The cost is that of any system call |
+| One check for each call of the library | It still leaves one for each socket and step, and gives another thread the whole call in which to replace a descriptor |
+| High numbers below the limit | `dup2` can reach those |

@@ -127,9 +127,25 @@ static void *keep_forking(void *unused) {
 
 static void forks(void) { connect_beside(keep_forking); }
 
+/* This one is run with both limits at 8,192. */
+static void steps_with_equal_limits(void) {
+    CHECK(limit().rlim_cur == 7680, "the soft limit is %d", (int)limit().rlim_cur);
+    for (int step = 0; step < 500; step++)
+        MPI_Barrier(WORLD);
+    open_pair(), set_limit(limit().rlim_max), usleep(1000);
+    int taken = 0;
+    for (int number = 7680; number < 8192; number++)
+        taken += fcntl(number, F_GETFD) >= 0 && dup2(pair[0], number) == number;
+    CHECK(taken > 0 && write(pair[1], "x", 1) == 1, "no socket was above the limit");
+    for (int step = 0; step < 500; step++)
+        MPI_Barrier(WORLD);
+    check_pair();
+    CHECK(read(pair[0], &(char){0}, 1) == 1, "the library read from the program's socket");
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(reopens_just_before_a_send), CASE(closes_its_connections),
                           CASE(raises_its_limit_and_reopens), CASE(uses_up_its_descriptors),
-                          CASE(opens_at_its_limit), CASE(forks)};
+                          CASE(opens_at_its_limit), CASE(forks), CASE(steps_with_equal_limits)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

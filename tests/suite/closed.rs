@@ -77,6 +77,12 @@ fn above_the_limit_a_number_cannot_be_taken_over_even_just_before_a_send() {
 }
 
 #[test]
+fn equal_limits_make_room_for_the_datagram_sockets_and_a_program_may_still_take_their_numbers() {
+    let job = Program::test("file_limit").job("steps_with_equal_limits").layout("2x1");
+    job.limits("--nofile=8192:8192").run().assert_passed();
+}
+
+#[test]
 fn a_new_connection_does_not_get_the_number_of_one_that_the_program_has_closed() {
     passes_with_room_above_the_limit("6x1", "closes_its_connections");
 }
