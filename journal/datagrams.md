@@ -1,0 +1,54 @@
+# Datagrams for small calls, and quick repair
+
+**Problem.** An 8-byte allreduce over a kernel bridge was no faster than the best other library's on 2 and 8 nodes. And one lost packet stopped the whole job for TCP's 200 ms.
+
+All times are measured on the testbed, with ranks bound. The machines were shared, and runs minutes apart differed by up to a third, so compare only within a row.
+
+## The roofline
+
+Two processes that trade one datagram of 108 bytes over the bridge, on bare sockets. Medians of five batches, in us:
+
+| One socket, polled by `recv` | Connected | A second socket to send | No UDP checksum | Also in an epoll set | `epoll_wait` before `recv` | An `fstat` before each `recv` |
+|---|---|---|---|---|---|---|
+| 9.3 to 9.5 | 8.9 | 9.4 | 9.25 | 9.65 | 10.65 | 9.7 |
+
+The sender's system call does nearly all of the work, so a second peer costs a leader a whole hop. A bare allreduce took 9.8 us on 2x8 and 10.5 on 4x4 by UDP, and 12.1 and 21.3 by TCP.
+Inside a node, a bare barrier of 16 takes 1.1 us if each rank asks for all lines at once, and 1.8 if it reads them in turn.
+
+## The design
+
+The datagram carries the channel's own numbered record, and the connection is the repair. So there is no second protocol: no acknowledgements, window or resending of datagrams.
+
+| Question | Chosen | Not chosen, by reasoning unless a figure is given |
+|---|---|---|
+| Which frames | Those of small collectives, which no peer can run ahead of | Messages too: a flood would need congestion control, and one that gets no answer would always be sent twice |
+| Strangers | AES-GCM, at 176 ns for a step's record | A cookie in clear: whoever took a dead rank's port could read its messages. `ring` takes 108 ns, and needs C and assembly to build |
+| Who finds a loss | The sender, while it polls | A timer that wakes the service thread, or a receiver that asks: either would take a computing rank's core at every step |
+| A loss on a connection | A bare record as a probe, which any kernel with SACK answers | `TCP_RTO_MIN_US`, which needs Linux 6.15, and is counted in ticks |
+| The timer's clock | Time spent polling | The wall clock: the acknowledgement comes with the next step, so every step that computes would send its copy |
+
+## What each change gained
+
+Medians of batches of 20 steps, in us, two or three alternating runs each.
+
+| Change | Layout | Before | After |
+|---|---|---|---|
+| Datagrams, read without `epoll_wait` | 2x8 | 18.7, 20.8 | 16.7, 16.7 |
+| | 4x4 | 23.3, 24.3 | 20.5, 18.5 |
+| | 8x2 | 65.9, 69.6 | 41.1, 47.2 |
+| | 8x1 at 50 us (one run) | 131.5 | 115.0 |
+| Everybody reads everybody, in place of one leader | 1x16 | 1.95, 1.88 | 1.43, 1.51 |
+| Together: connected sockets, all counters asked for at once, and received values beside the leader's counter | 2x8 | 21.1, 22.5 | 18.6, 18.4 |
+| | 4x4 | 26.5, 24.9 | 23.6, 21.4 |
+| [No check of descriptors](descriptors.md#where-the-two-limits-are-equal) | 4x4 | 25.1, 26.9, 19.6 | 17.1, 20.1, 18.6 |
+| Never yielding, which was not kept | 4x4 | 25.1, 26.9, 19.6 | 24.0, 22.0, 20.2 |
+
+In the bare barrier these gained nothing or lost: taking the next call's line early, several ranks to a line, and two levels of four.
+
+## What went wrong
+
+- An absence first counted for a sixth of its length. A step of 2 ms would then have sent its copies at every call, so it now counts as 100 us.
+- With eight ranks to a core every step outlasts the least timeout, and a build with a fixed one was slower than TCP: 488 to 611 us against 411 to 485 on 4x32. The timeout now grows with the crowding.
+- Grants go one way, so dozens were unacknowledged at each tick, and their copies filled packets that had the small lane's priority. A sender now asks for an acknowledgement after 16.
+- **The step has more instructions than before, not fewer.** Callgrind counted 9,300 on 2x1, in a build with little inlining, of which about 2,000 are the cipher's. On one node it counted 3,000 before this work, and no function had over 700.
+  Only a second executor for repeated calls would remove most of them, and that was not built.
