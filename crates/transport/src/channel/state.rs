@@ -208,7 +208,9 @@ impl<S> Channel<S> {
             self.advance_connects(cx);
         }
         let wants_to_write = self.connection.as_ref().is_some_and(|open| open.wants_to_write(&self.outbox));
-        let written_bytes = if wants_to_write && !self.is_ack_deferred() { self.flush(cx) } else { 0 };
+        // No frame carries the news of a missed datagram, so that cannot wait for one.
+        let is_due = wants_to_write && !self.is_ack_deferred() || self.due_flags & MISSED != 0;
+        let written_bytes = if is_due { self.flush(cx) } else { 0 };
         if written_bytes > 0 {
             self.start_loss_timer(cx);
         }
@@ -247,7 +249,7 @@ impl<S> Channel<S> {
                         self.received = self.received.wrapping_add(1);
                         cx.inbox.push_back(Arrival::Frame(self.route, record));
                         if its_flags & DATAGRAM != 0 {
-                            (self.due_flags, self.is_ack_due) = (self.due_flags | MISSED, true);
+                            self.due_flags |= MISSED;
                         }
                     }
                 }
