@@ -17,7 +17,7 @@ There were four causes.
 | Three quarters of each message were charged to the node's one interface, so several leaders gained nothing. That had been fitted to the emulated wire | The interface takes no longer than for a packet of 1,500 bytes at the link's rate: 4.8 us on that wire, and 0.12 us at 100 Gbit/s |
 | Where the link set the pace, two variants of a transpose tied, and the one with more copies was listed first | The cores' time counts for a 64th even when it is hidden |
 
-With the third mend alone, 512x64 chose one round of 511 peers. So each message of a round beyond the eighth still pays the old charge. That bound is reasoned, not measured.
+With the third mend alone, 512x64 chose one round of 511 peers, for the allreduce and the allgather alike. So each message of a round beyond the eighth still pays the old charge. That bound is reasoned, not measured.
 
 **Timing the candidates at start-up** was considered and not built. It would choose by one more noisy measurement, so results would again differ between starts. It would also cover only the world communicator and
 one size, and a trial of the transpose takes seconds.

@@ -55,6 +55,9 @@ const WINDOW_ROUND_TRIPS: usize = 6;
 /// The least that a hop takes between ranks that are moving bulk data: each first finishes the slab that it is busy with.
 const BUSY_HOP_NS: usize = 50_000;
 
+/// The most that a network stack hands to an interface at once.
+const LARGEST_PACKET_BYTES: usize = 64 << 10;
+
 /// A packet of ordinary Ethernet. Interfaces are built to carry these at the link's rate.
 const PACKET_BYTES: usize = 1500;
 
@@ -72,8 +75,8 @@ const SLAB_SLOWDOWN: usize = 4;
 /// At most this much of each message's cost falls on the node's one interface, however many ranks share the sending.
 const INTERFACE_PERCENT: usize = 75;
 
-/// How many messages of one round a node's interface takes side by side. Each further one counts for
-/// [`INTERFACE_PERCENT`], however fast the link. Wider rounds would also keep every rank from its bulk work, and give
+/// How many messages of one round a node's interface takes side by side. Each further one counts for up to
+/// [`INTERFACE_PERCENT`]. Wider rounds would also keep every rank from its bulk work, and give
 /// each step many times as many packets to lose.
 const PARALLEL_MESSAGES: usize = 8;
 
@@ -113,6 +116,12 @@ impl Machine {
     pub fn interface_ns(&self) -> usize {
         // The interface takes no longer over a short packet than over a full one.
         (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(PACKET_BYTES))
+    }
+
+    /// The time for an interface to take more messages than it does [side by side](PARALLEL_MESSAGES).
+    fn queue_ns(&self, messages: usize) -> usize {
+        let each_ns = (self.message_ns * INTERFACE_PERCENT / 100).min(self.link_ns(LARGEST_PACKET_BYTES));
+        messages.saturating_sub(PARALLEL_MESSAGES) * each_ns
     }
 
     /// The bulk data that may be on its way to one node. Whatever exceeds one bandwidth-delay product
@@ -222,7 +231,7 @@ impl Machine {
         let leaders = leaders.clamp(1, messages.max(1));
         let each_ns = messages.div_ceil(leaders) * self.message_ns
             + transfer_ns(bytes / leaders, self.socket_bytes_per_ms);
-        self.together_ns(leaders, each_ns).max(messages * self.interface_ns())
+        self.together_ns(leaders, each_ns).max(messages * self.interface_ns()).max(self.queue_ns(messages))
     }
 
     /// The time for one round of a small call, in which `leaders` ranks trade messages with `peers` nodes, `bytes` each
@@ -243,8 +252,7 @@ impl Machine {
         // The hop includes one message.
         let sockets_ns =
             self.socket_ns(peers, sent_bytes.max(received_bytes), leaders).saturating_sub(self.message_ns);
-        let queue_ns = peers.saturating_sub(PARALLEL_MESSAGES) * self.message_ns * INTERFACE_PERCENT / 100;
-        self.hop_ns + link_ns.max(sockets_ns).max(queue_ns) + self.node_barrier_ns(leaders - 1)
+        self.hop_ns + link_ns.max(sockets_ns) + self.node_barrier_ns(leaders - 1)
     }
 }
 
