@@ -136,11 +136,12 @@ impl State {
     }
 
     /// Whether another process will poll for this one. If its poll group has no poller, this one becomes it.
+    /// A leader polls in any case, so it takes the post too, and spares its core a second poller.
     #[inline]
     fn has_poller(&mut self) -> bool {
         self.engine.fabric().has_poll_group()
-            && !self.engine.expects_network()
             && !self.engine.fabric().stand_guard(false)
+            && !self.engine.expects_network()
     }
 
     /// Sleeps for a moment, holding the lock.
