@@ -45,10 +45,29 @@ Medians of batches of 20 steps, in us, two or three alternating runs each.
 
 In the bare barrier these gained nothing or lost: taking the next call's line early, several ranks to a line, and two levels of four.
 
+## Where it stands
+
+`tidal`'s step on 32 cores, in alternating runs: the median step of each run, in us. The machine's host was busy, so the means were 1 to 9 times these, and say little.
+Two runs of 4x8 with datagrams gave no result within their 12 and 20 s, in spells when other runs took ten times as long as usual. Their cause was not recorded.
+
+| | Before (0fea710) | Now | Intel MPI | MPICH |
+|---|---|---|---|---|
+| 1x24 | 2.50, 2.64, 2.24 | 2.07, 1.99, 1.99 | 2.93, 3.11, 4.27 | 3.13, 2.59, 3.15 |
+| 2x16 | 26.0, 26.9, 24.7 | 18.5, 17.8, 20.1 | 23.6, 18.4, 24.1 | 26.9, 22.5, 25.5 |
+| 4x8 | 34.9, 32.0, 33.5 | 26.5, 26.5 | 56.5, 56.9, 60.7 | 55.4, 58.1, 46.8 |
+| 8x4 | 81.7, 81.6, 83.5 | 50.0, 52.4, 51.7 | 126, 131, 128 | 88.0, 94.4, 85.0 |
+| 8x3 at 50 us | 143, 140 | 122, 122 | 141, 141 | |
+| 4x64 (one run) | 752 | 963 | 441 | |
+
+- On 4x64 it took 1,544 before the leader became its group's poller. **It is still slower than before,** and the cause is not known.
+- Polling the network eight times as long before yielding made no difference in these runs, and was not kept. The tight loop over counters was not timed by itself.
+- A bare prototype took 1.1 to 1.5 us on 1x24, 12 to 14 on 4x8 and 24 to 26 on 8x4, in an earlier series on that machine. So the library still takes nearly twice the roofline.
+
 ## What went wrong
 
 - An absence first counted for a sixth of its length. A step of 2 ms would then have sent its copies at every call, so it now counts as 100 us.
 - With eight ranks to a core every step outlasts the least timeout, and a build with a fixed one was slower than TCP: 488 to 611 us against 411 to 485 on 4x32. The timeout now grows with the crowding.
+- The news of a missed datagram waited for a record with no frame, which a busy peer never wrote. Behind a firewall, 5,149 of 18,000 frames were still tried as datagrams.
 - Grants go one way, so dozens were unacknowledged at each tick, and their copies filled packets that had the small lane's priority. A sender now asks for an acknowledgement after 16.
 - **The step has more instructions than before, not fewer.** Callgrind counted 9,300 on 2x1, in a build with little inlining, of which about 2,000 are the cipher's. On one node it counted 3,000 before this work, and no function had over 700.
   Only a second executor for repeated calls would remove most of them, and that was not built.
