@@ -28,6 +28,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [connections](connections.md): direct and capped, since a relay fails for a third party.
 - [datagrams](datagrams.md): small collectives go by UDP beside the connection, and a lost packet is repaired in a few round trips.
 - [channels](channels.md): a frame is kept until it is acknowledged, so a connection is disposable, and cheap.
+- [detours](detours.md): a stuck channel goes round its link, so nothing judges links; the tests that this replaced.
 - [interfaces](interfaces.md): ranks take a node's interfaces in turn; DSCP 46; what the site's congestion control costs.
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.

@@ -313,7 +313,7 @@ It is expected to fail, so it ended at its first late seed, and would have passe
 `they_are_then_at_most_half_a_second_late` now holds all 32 seeds to 10.5 s, and to blaming nobody else. The cases of one and two channels are unchanged.
 
 ### Two gaps of the last repeat
-- **A cut link of processes with no descriptor left** is now [a known issue with a test](../tests/known/cut_link_without_descriptors). Its error took 24.7 s, against 7.4 s with descriptors to spare.
+- **A cut link of processes with no descriptor left** is now a known issue with a test. Its error took 24.7 s, against 7.4 s with descriptors to spare.
 - **The simulator's oracle excuses a late receive from any rank only after a split.** 6,000 seeds with exchanges pass, and so do the tests that use the oracle. That proves little, since the workload makes no such receive in a duplicate.
   With one added after each duplication 3,000 seeds passed, but they also did without f69ac2c's notice. So only the staged tests in `miscarriages.rs` hold that mend.
 
@@ -391,7 +391,7 @@ lost one peer of a call while another computed. Those found the first two bugs h
 | P38, P53 | A short program | [A blocking `MPI_Sendrecv` hangs](bugs/sendrecv-kept-its-error.md) if its source is lost and its send is over 128 KiB. The earlier mend had reached only `MPI_Isendrecv` |
 | P19 to P21, P25, P38, P53 | A short program | [`MPI_Waitall` and `MPI_Testall` keep an error](bugs/wait-for-all-kept-an-error.md) while another request waits for a live rank |
 | P29, P30, P34 | The history's `taking_turns` | Two nodes were paused in turn for under 2 s each, and a healthy rank was taken for paused. That came back in 2 of 93 more runs |
-| P22, P25 | Seed 29031 | [A link that drops large packets was not found](../tests/known/bad_link_to_an_exit_handler) while the receiver was in an exit handler |
+| P22, P25 | Seed 29031 | A link that drops large packets was not found while the receiver was in an exit handler |
 | P19, P26 | The history's `bridge_with_late_leader` | The error took 10.6 s. That is the known issue of a leader that computes |
 
 **`taking_turns` is not starvation.** It shows in 15 of 1,000 simulated runs on six nodes, once a waking agent may take a turn before it has read its queue, or before its other process beats.

@@ -24,7 +24,7 @@ One addition for each frame received, not measured.
 **Attacked.** A second reader found a false alarm, with real processes. A rank that had no descriptor left, and no connection to give up, could neither sound nor be sounded.
 If it waited for a message or was waited for, the link was called broken after 8 s, though it was healthy and no data was due. That job succeeded before there were soundings.
 Now a channel that holds only a sounding reports nothing until its handshake has worked, and data behind the sounding gets the full time.
-The test is `a_sounding_that_finds_no_file_is_no_broken_link`, which failed before. The cost: as before soundings, a cut between two such ranks is found only when data is sent ([a known issue](../../tests/known/cut_link_without_descriptors)).
+The test is `a_sounding_that_finds_no_file_is_no_broken_link`, which failed before. The cost: as before soundings, a cut between two such ranks is found only when data is sent (a known issue).
 And the first message after such a spell may wait 2.4 s for the next dial.
 A rank that spent 16 s in a user's operator raised no alarm.
 

@@ -23,7 +23,7 @@ Until 7.5 s after, nobody sounds to or from it, and a stuck sounding there close
 which had one after 10.2 s (each measured once).
 
 **Still open:** the 8 nodes with one slow link had an error after 10 to 13 s, in four runs of four. In the one that was looked into, all 64 ranks of a node had it at once, as they do when probes are lost. The slow node had made 944 dials,
-and in others its queues dropped over 1,000 packets a second. So the next thing to try is that a channel which holds only soundings does not hurry its repairs on a swamped link. [Its test](../../tests/known/soundings_swamp_one_slow_node) is expected to fail.
+and in others its queues dropped over 1,000 packets a second. So the next thing to try is that a channel which holds only soundings does not hurry its repairs on a swamped link. Its test is expected to fail.
 
 That costs a bit in each heartbeat, and a field in the view. Behind so deep a queue, a link that loses only large packets is no longer found before data crosses it, even by a node's first rank.
 Asking for lost pings as well as a queue would have spared that. It was tried, and left a false alarm in four simulated runs of six. Probes are not excused, since a cut link behind a queue would then be late.

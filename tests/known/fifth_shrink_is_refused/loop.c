@@ -1,9 +1,9 @@
-/* Six rounds of recovery, while the link between ranks 1 and 2 stays broken. */
+/* Six rounds of recovery, while no TCP passes between the two halves of the job. */
 #include <mpi.h>
 #include <stdio.h>
 
 int main(int argc, char **argv) {
-    int rank, sent[3] = {0}, received[3], round;
+    int rank, sent[4] = {0}, received[4], round;
     MPI_Comm comm = MPI_COMM_WORLD;
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(comm, &rank);

@@ -24,7 +24,7 @@ pub struct Hardware {
     pub node_frame_bytes: usize,
     /// The size of a ring, and of a socket's send buffer and receive window. Each always takes one frame.
     pub connection_bytes: usize,
-    /// The chance that a datagram or a probe is lost. The chance of an extra copy is the same.
+    /// The chance that a datagram is lost. The chance of an extra copy is the same.
     pub datagram_loss: f64,
     /// The most that a datagram is held up at random.
     pub datagram_delay: Duration,

@@ -16,10 +16,6 @@ pub const BUDGET_PACKETS_PER_SECOND: u32 = 200;
 
 /// Beyond so many nodes, each adds 2/3 of a packet a second while a call is stalled. That makes 370 at 512.
 const UNHURRIED_NODES: usize = 256;
-/// The same while a collective is. That makes 434 at 512, where its probes and their answers are 342.
-const UNHURRIED_NODES_OF_A_COLLECTIVE: usize = 160;
-/// The same in a job of up to [`UNHURRIED_NODES`], which relays fewer inquiries.
-const UNHURRIED_NODES_OF_A_SMALLER_JOB: usize = 200;
 const STALL: Duration = Duration::from_millis(300);
 
 /// "A few": the three exchanges of an agreement with each node, and as many again for those that are repeated.
@@ -31,10 +27,8 @@ const AFTERMATH: Duration = Duration::from_secs(2);
 /// Returns the highest rate.
 pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 2]]) -> u32 {
     let (events, mut most) = (events(history), 0);
-    let (all_stalls, collective_stalls) = (stalls(history, |_| true), stalls(history, is_collective));
-    let beyond = |nodes| (control.len().saturating_sub(nodes) * BUDGET_SECONDS * 2 / 3) as u32;
-    let is_large = control.len() > UNHURRIED_NODES;
-    let unhurried = if is_large { UNHURRIED_NODES_OF_A_COLLECTIVE } else { UNHURRIED_NODES_OF_A_SMALLER_JOB };
+    let stalls = stalls(history);
+    let hurried_packets = (control.len().saturating_sub(UNHURRIED_NODES) * BUDGET_SECONDS * 2 / 3) as u32;
     for (node, counts) in control.iter().enumerate() {
         for (verb, counts) in ["sent", "was sent"].into_iter().zip(counts) {
             for (second, packets) in counts.windows().enumerate() {
@@ -42,13 +36,7 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
                 let events = events.iter().filter(|event| event.start < end && event.end >= start).count();
                 let extra = PACKETS_PER_NODE_AND_EVENT * (events * control.len()) as u32;
                 let overlaps = |stall: &Range<Duration>| stall.start < end && stall.end >= start;
-                let for_a_stall = if collective_stalls.iter().any(overlaps) {
-                    beyond(unhurried)
-                } else if all_stalls.iter().any(overlaps) {
-                    beyond(UNHURRIED_NODES)
-                } else {
-                    0
-                };
+                let for_a_stall = if stalls.iter().any(overlaps) { hurried_packets } else { 0 };
                 assert!(
                     packets <= BUDGET_PACKETS_PER_SECOND * BUDGET_SECONDS as u32 + extra + for_a_stall,
                     "node {node} of {} {verb} {packets} control packets from {start:?} to {end:?}, with {events} errors and agreements",
@@ -61,16 +49,8 @@ pub fn control_stays_within_budget(history: &History, control: &[[PacketCounts; 
     most.div_ceil(BUDGET_SECONDS as u32)
 }
 
-fn is_collective(activity: Activity) -> bool {
-    match activity {
-        Activity::Message(_) | Activity::Wildcard(_) => false,
-        Activity::Swap { is_collective, .. } => is_collective,
-        Activity::Collective | Activity::CreateFromGroup | Activity::Vote | Activity::Finalize => true,
-    }
-}
-
-/// When some wait that `counts` had lasted long enough to be reported. The spans do not overlap.
-fn stalls(history: &History, counts: fn(Activity) -> bool) -> Vec<Range<Duration>> {
+/// When some wait had lasted long enough to be reported. The spans do not overlap.
+fn stalls(history: &History) -> Vec<Range<Duration>> {
     // A wait has no end on record if its process died in it.
     let death = |process| {
         let kills = |it: &&Incident| {
@@ -79,7 +59,7 @@ fn stalls(history: &History, counts: fn(Activity) -> bool) -> Vec<Range<Duration
         history.incidents.iter().filter(kills).map(|it| it.span.start).min().unwrap_or(Duration::MAX)
     };
     let end = |wait: &Wait| wait.end.as_ref().map_or_else(|| death(wait.process), |end| end.0);
-    let spans = history.waits.iter().filter(|it| counts(it.activity)).map(|it| it.since + STALL..end(it));
+    let spans = history.waits.iter().map(|it| it.since + STALL..end(it));
     let mut spans: Vec<_> = spans.filter(|span| !span.is_empty()).collect();
     spans.sort_unstable_by_key(|span| span.start);
     spans.dedup_by(|next, kept| {

@@ -88,7 +88,7 @@ fn packets_of_200_waiting_nodes() -> u32 {
     most.div_ceil(PROMISED.as_secs()) as u32
 }
 
-/// It is MEASURED, and those relays would add about 17.
+/// Those relays would add about 17.
 #[test]
 fn no_relay_brings_200_nodes_that_wait_a_question_that_they_ask_themselves() {
     let each_second = packets_of_200_waiting_nodes();

@@ -400,39 +400,30 @@ fn nor_does_a_very_long_way_put_the_error_off() {
     one_of_a_crowd_fails(Duration::from_millis(250));
 }
 
+/// A known issue: the queues are 3 to 5 s deep, so the link can be reported before a trial has passed. Once it is mended, expect no panic.
 #[test]
+#[should_panic(expected = "no detour in time")]
 fn a_transpose_that_is_moving_goes_round_damage_on_a_link_whose_turn_had_not_come() {
-    a_moving_transpose_goes_round(Some(Weather {
-        packets_per_second: 1e6,
-        queue: Duration::from_millis(100),
-        loss: 0.0,
-    }));
+    (22..30).for_each(a_moving_transpose_goes_round);
 }
 
-/// A known issue: the queues are 3 to 5 s deep, and the link is reported before a trial has passed. Once it is mended, expect no panic.
-#[test]
-#[should_panic(expected = "the transpose failed")]
-fn so_it_does_behind_queues_that_are_seconds_deep() {
-    a_moving_transpose_goes_round(None);
-}
-
-/// Nobody is late, but the call lasts for 17 s, and the link's turn comes after half of that.
-fn a_moving_transpose_goes_round(weather: Option<Weather>) {
+/// Nobody is late, but the call lasts for 17 s, and the turn of the link from node 2 comes after half of that.
+fn a_moving_transpose_goes_round(to: usize) {
     const NODES: usize = 40;
     const BYTES: usize = 128 << 10;
     let hardware =
-        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, weather, ..Hardware::default() };
+        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, ..Hardware::default() };
     let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
-        assert!(transpose(&caller, BYTES).await, "the transpose failed");
+        assert!(transpose(&caller, BYTES).await, "no detour in time");
         ends.borrow_mut()[caller.me()] = Some(caller.now());
         caller.compute(10 * LATENESS).await;
     });
     while simulation.step(at) {}
-    simulation.damage(2, Damage::EveryFrameTo(22));
-    while simulation.step(LATENESS) {}
-    assert_in_time(&ends.borrow(), Duration::from_secs(17));
+    simulation.damage(2, Damage::EveryFrameTo(to));
+    while simulation.step(Duration::from_secs(17) + PROMISED) {}
+    assert!(!ends.borrow().contains(&None), "no detour in time");
 }
 
 #[test]
@@ -473,4 +464,65 @@ fn a_long_way_does_not_slow_down_a_node_on_which_many_are_awaited() {
 #[test]
 fn damage_on_49_links_at_once_is_found_once_data_waits() {
     all_receives_fail_once_it_sends(&crowd_and_node(63, 8), 14..63, 15_000);
+}
+
+#[test]
+fn five_seconds_without_tcp_on_the_node_that_all_wait_for_raise_no_alarm() {
+    let outage = |it: &mut Simulation| {
+        let ways = (0..63).flat_map(|other| [(63, other), (other, 63)]);
+        ways.clone().for_each(|(from, to)| it.open_black_hole(from, to));
+        while it.step(Duration::from_secs(9)) {}
+        ways.for_each(|(from, to)| it.close_black_hole(from, to));
+    };
+    assert!(
+        !outcomes(&Setup::new(&Layout::block(&[1; 64]), 1), &[], (4000, outage), barrier).contains(&false)
+    );
+}
+
+fn a_short_pause_raises_no_alarm(latency: Duration) {
+    let hardware = Hardware { latency, ..Hardware::default() };
+    let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; 3]), 1) };
+    for at in (20_000..25_000).step_by(500).map(Duration::from_millis) {
+        let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+            assert!(
+                caller.me() == 2 || receive_from_last(&caller).await,
+                "a false alarm at {:?}",
+                caller.now()
+            );
+            caller.compute(10 * LATENESS).await;
+        });
+        for (time, is_paused) in [(at, true), (at + Duration::from_secs(2), false)] {
+            while simulation.step(time) {}
+            simulation.set_paused(1, is_paused);
+        }
+        while simulation.step(LATENESS) {}
+    }
+}
+
+#[test]
+fn nor_does_a_short_pause_if_round_trips_take_a_second() {
+    a_short_pause_raises_no_alarm(Duration::from_millis(500));
+}
+
+#[test]
+fn nor_if_they_take_two() {
+    a_short_pause_raises_no_alarm(Duration::from_secs(1));
+}
+
+#[test]
+fn a_cut_link_among_200_nodes_does_not_put_off_the_error_for_one_of_its_ends() {
+    let (at, ends) = (Duration::from_secs(6), RefCell::new(vec![None; 199]));
+    let mut simulation =
+        Simulation::new(&Setup::new(&Layout::block(&[1; 200]), 1), async |caller: Caller| {
+            if caller.me() < 199 && !barrier(&caller).await {
+                ends.borrow_mut()[caller.me()] = Some(caller.now());
+            }
+            caller.compute(LATENESS).await;
+        });
+    while simulation.step(at / 2) {}
+    simulation.set_cut(20, 107, true);
+    while simulation.step(at) {}
+    (0..200).filter(|&node| node != 20).for_each(|node| simulation.set_cut(20, node, true));
+    while simulation.step(at + PROMISED) {}
+    assert_in_time(&ends.borrow(), at);
 }

@@ -179,10 +179,9 @@ fn seeds_with_many_nodes_that_once_broke_the_budget() {
         .for_each(|seed| all_pass(faults::FIRST_WITH_MANY_NODES + seed, 1));
 }
 
-/// A known issue: see journal/bugs/news-took-six-hops.md. Once it is mended, expect no panic.
+/// See journal/bugs/news-took-six-hops.md.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "control packets from")]
 fn a_stall_among_407_nodes_keeps_within_its_allowance() {
     all_pass(faults::FIRST_WITH_MANY_NODES + 7_100_035, 1);
 }
@@ -199,10 +198,9 @@ fn and_one_among_397() {
     all_pass(3_000_880_000_004, 1);
 }
 
-/// A known issue: see journal/long-runs.md. Once it is mended, expect no panic.
+/// See journal/long-runs.md.
 #[test]
 #[ignore = "large"]
-#[should_panic(expected = "after it was due")]
 fn a_long_transpose_in_bad_weather_ends_in_time() {
     all_pass(2_000_880_000_458, 1);
 }

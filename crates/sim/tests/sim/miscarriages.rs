@@ -11,6 +11,8 @@ use shoal_sim::fabric::{Damage, Port};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SIZE: usize = 13;
+/// It has a node to itself, which damage to its data cuts off.
+const LONE_RANK: usize = 1;
 const SEEDS: u64 = 400;
 const PROMISED: Duration = Duration::from_secs(10);
 
@@ -49,7 +51,8 @@ fn with_damage(make: impl AsyncFn(&Caller, [CommId; 2]) -> Made + Sync) {
         let mut simulation = Simulation::new(&Setup::new(&Layout::cyclic(&[5, 1, 4, 3]), seed), program);
         let moment = ENTRY_AT + SPAN.mul_f64(rng.f64());
         while simulation.step(moment) {}
-        simulation.damage(rng.usize(..SIZE), damage);
+        let victim = rng.usize(..SIZE);
+        simulation.damage(victim, damage);
         while simulation.step(ENTRY_AT + PROMISED) {}
         let mut errors = 0;
         for (rank, end) in ends.take().into_iter().enumerate() {
@@ -58,7 +61,9 @@ fn with_damage(make: impl AsyncFn(&Caller, [CommId; 2]) -> Made + Sync) {
             };
             assert_eq!(damage, Damage::EveryFrame, "seed {seed}: {error}");
             let (text, truths) = (error.to_string(), ["damaged", "failed there on account of"]);
-            assert!(truths.iter().any(|truth| text.contains(truth)), "seed {seed}: {text}");
+            let is_cut_off =
+                victim == LONE_RANK && text.contains("cut off") && text.contains("on node node1");
+            assert!(is_cut_off || truths.iter().any(|truth| text.contains(truth)), "seed {seed}: {text}");
             errors += 1;
         }
         errors > 0 && made.get() < SIZE

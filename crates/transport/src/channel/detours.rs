@@ -15,8 +15,8 @@ use shoal_engine::Process;
 use shoal_plan::Lane;
 
 use super::limits::{
-    CROWDED_TIMEOUT, HELLO_TIMEOUT, HURRY_AFTER, LONGEST_EXCUSE, LONGEST_SKIP, STANDBY_DELAY, TICK,
-    TRIAL_BYTES,
+    CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
+    LONGEST_SKIP, STANDBY_DELAY, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, scattered};
 use super::state::{Channel, Wait};
@@ -123,11 +123,16 @@ impl<S> Channel<S> {
             open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
         let delay = match () {
             // No detour cures a full port, and flows need time to make way.
-            () if self.is_on_full_link(cx) => CROWDED_TIMEOUT,
+            () if self.is_crowded(cx) => CROWDED_TIMEOUT,
             () if advice.is_detour() => STANDBY_DELAY,
             () => HURRY_AFTER,
         };
         (!is_new && watchdog.should_search(delay, cx.running)).then_some(Want::Search)
+    }
+
+    /// Whether a full link may explain the stall.
+    fn is_crowded<L, C>(&self, cx: &Context<L, C>) -> bool {
+        self.is_on_full_link(cx) && !self.watchdog.is_damaged()
     }
 
     /// Whether frames wait, and are not seen to move.
@@ -289,7 +294,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 );
             }
             Err(error) if super::table::is_lack_of_files(&error) => {
-                // A check that is under way may have the last socket.
+                // A check that is getting nowhere may have the last socket.
+                let streams = self.detours.streams();
+                self.end_attempts(|it| {
+                    it.route.is_none() && (!it.trial.is_open() || started_at >= it.heard_at + STANDBY_DELAY)
+                });
+                if self.detours.streams() < streams {
+                    return self.attempt(listener, route, path);
+                }
                 if self.detours.attempts.values().all(|attempt| attempt.route.is_some()) {
                     self.excuse_check();
                 }
@@ -328,6 +340,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
             Some(open) if path == Path::Direct => open.path != path,
             // A detour's handshake and first frame take as many round trips as a trial.
             Some(open) if open.path != Path::Direct && open.flow.silence < trial_time + TICK => false,
+            // The detour shares the full port, so it is only a last resort.
+            _ if trial_time >= DEAR_STANDBY_DELAY && channel.is_crowded(&self.cx) => {
+                channel.watchdog.stall + HURRY_AFTER >= LINK_TIMEOUT
+            }
             _ => channel.is_stuck(),
         };
         let has_room = self.has_room();
@@ -418,7 +434,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn review_attempts(&mut self) {
         let (running, cx) = (self.cx.running, &mut self.cx);
         for Attempt { stream, trial, route, heard_at, .. } in self.detours.attempts.values_mut() {
-            if route.is_none() && trial.hold(&mut cx.link, stream) {
+            // The connect takes one round trip, and the answer another.
+            let is_overdue = running >= *heard_at + 3 * cx.link.round_trip(stream).unwrap_or_default();
+            if route.is_none() && is_overdue && trial.hold(&mut cx.link, stream) {
                 *heard_at = running;
                 cx.reach().note_pass(cx.clock.now());
             } else if std::mem::take(&mut trial.is_held_by_relay)

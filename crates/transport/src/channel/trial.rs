@@ -23,7 +23,7 @@ use zerocopy::IntoBytes;
 
 use super::Context;
 use super::handshake::{Claim, FILLER, Hello};
-use super::limits::TRIAL_BYTES;
+use super::limits::{DEAR_STANDBY_DELAY, TRIAL_BYTES};
 use super::path::Path;
 use crate::directory::Secret;
 use crate::link::{Clock, Connect, Ends, Interest, Link, Span};
@@ -141,6 +141,10 @@ impl Trial {
         ))
     }
 
+    pub fn is_open(&self) -> bool {
+        self.exchange.is_some()
+    }
+
     /// Whether the connect has opened, and the listener's process has said nothing.
     pub fn is_unanswered(&self) -> bool {
         self.exchange
@@ -166,6 +170,10 @@ impl Trial {
         tag: u64,
     ) -> io::Result<bool> {
         if self.exchange.is_none() && cx.link.is_open(stream)? {
+            if cx.link.round_trip(stream).is_some_and(|time| time >= DEAR_STANDBY_DELAY) {
+                // TCP passes, but the padding would come too late.
+                cx.reach().note_pass(cx.clock.now());
+            }
             let [initiator, listener] = cx.link.addresses(stream)?;
             let hello = Hello::new(&cx.secret, self.claim, Ends { initiator, listener });
             let answer = Exchange::answering(&hello, &self.claim, &cx.secret);

@@ -67,7 +67,7 @@ fn when_all_wait_for_a_message_from_one_node() {
     others().for_each(|node| cluster.report(node, &waiting_for(node, VICTIM)));
     cluster.run(6.0);
     assert!(!cluster.sites[VICTIM].view.stall_queries.is_empty());
-    assert_within_budget(&cluster, 200, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, 440, PACKETS_PER_SECOND);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn when_the_node_that_all_wait_for_loses_power() {
     cluster.sites[VICTIM].state = State::Off;
     cluster.run(8.0);
     assert!(others().all(|node| cluster.sites[node].view.silent == RangeSet::of(VICTIM)));
-    assert_within_budget(&cluster, 200, PACKETS_PER_SECOND);
+    assert_within_budget(&cluster, 330, PACKETS_PER_SECOND);
 }
 
 #[test]

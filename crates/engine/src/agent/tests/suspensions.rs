@@ -39,7 +39,7 @@ fn also_among_512_nodes() {
     assert!(!blames(512, 7.0, |rng| rng.usize(..=20)));
 }
 
-/// Whole machines are suspended during a stalled collective, so no kernel answers a probe. They stop within 2 s of each other,
+/// Whole machines are suspended during a stalled collective. They stop within 2 s of each other,
 /// and the last to do so have by then listed links to the first.
 #[test]
 fn nor_among_256_nodes() {

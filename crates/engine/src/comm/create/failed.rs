@@ -181,11 +181,15 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    /// Shares out the [doubts](Self::doubts): the agents carry the latest few, and the channels the rest.
+    /// Shares out the [doubts](Self::doubts): the agents carry a few, and the channels the rest. The agents get those
+    /// whose channel is stuck first, and then the latest.
     pub(crate) fn share_out_doubts(&self, reported: &mut Vec<StallQuery>, overflow: &mut Vec<StallQuery>) {
         let mut doubts: Vec<_> = self.doubts().collect();
         if doubts.len() > REPORTED_DOUBTS {
-            doubts.sort_by_key(|&(number, _)| Reverse(number));
+            let is_stuck = |peer| self.worker.fabric.is_stuck(peer);
+            doubts.sort_by_cached_key(|(number, it)| {
+                (!self.worker.processes(&it.about).into_iter().any(is_stuck), Reverse(*number))
+            });
         }
         let mut stall_queries = doubts.into_iter().map(|(_, stall_query)| stall_query);
         reported.extend(stall_queries.by_ref().take(REPORTED_DOUBTS));

@@ -1,0 +1,75 @@
+# Detours
+
+**Problem.** One bad link ended a job whose nodes could all reach each other some other way. Finding that link within 10 s, before any data needed it, took probes,
+soundings, a measure of load and lists of failing links. They cost up to 3,700 packets a second, and still missed cases. [The design](../docs/design/detours.md) replaces them.
+
+## Options
+
+| | Outcome |
+|---|---|
+| Relay the bytes of a connection | Kept. The channel's numbers and checksums already make any connection disposable |
+| Pad the agents' pings to the MTU, to find a node that passes no data | They are datagrams, so they miss blocked TCP |
+| Check a node's reach all the time | A stepping job would pay for it. Checks run only while a wait is stalled |
+| Date a pause back by the time for which the rank's data was stuck | A short spell of damage and a short pause would add up to an error |
+
+## What went wrong on the way
+
+- A relay's kernel takes bytes that never reach the peer, and the peer's short frames arrive while the first leg is cut. So progress needs a sign from both, and the older counts.
+- A link that drops large packets opens direct standbys, which kept ending the detour. They now wait longer.
+- The first acknowledgement on each new connection restarted the wait for a search.
+- All stuck channels tried the same first path. Searches now skip at random.
+- On a full link, searches filled it further, and relayed flows made no way for others.
+- Trials took the places of standbys in a small table.
+- A cut-off node that was wholly deaf missed revocations.
+- With no descriptor left, one check towards a cut link held the only socket for 5 s, and the node took itself for cut off.
+- `so_they_are_if_they_are_half_of_that_table` failed when searches merely drew from the dice of the standbys. They have their own now, but that test's margin is 0.4 s.
+
+## Numbers
+
+| | Before | After |
+|---|--:|--:|
+| Lines in `agent`, `fault`, `channel` and `control`, without tests | 15,888 | 16,072 |
+| Durations in their `limits.rs` files | 143 | 123 |
+| Packets a second to a node that 1,000 wait for (agents only, virtual time) | 840 | 440 |
+| The same for any node of a stalled collective | 770 | under 200 |
+
+The aim of fewer lines is missed. The excuses for full links stay, since no detour cures a full port. So does the refusal of a fifth shrink, for a job that is parted by TCP alone.
+
+1,200 seeds passed, 400 of them of the new range from 5,500,000,000,000, before the last changes. On real TCP, the largest job with a detour had 6 hosts. The trial of 128 emulated nodes
+finished no transpose before its fault, at a load of 300 to 500 on 32 cores. So **the bar for 512 nodes is not measured**. Run `tests/scale/ten_seconds.py --nodes 512 transpose-detour transpose-large`.
+
+## What got worse
+
+- `in_a_row::when_the_only_rank_whose_data_is_damaged_stops_before_it_says_so` passed, and is now a known issue. It needed the lists of failing links.
+- Damage to one of a node's several processes is found only once data waits.
+- A node whose data is all damaged, and the only link of a job of two nodes, may be reported as "cut off". The text used to say "damaged" or "broken".
+
+## The tests that were replaced
+
+"Exact" means that the same fault must now give the exact result, with no stall of over 10 s. `refuse_relays` takes the way round away in the simulator.
+
+| Where | It demanded an error for | Now | With no way round |
+|---|---|---|---|
+| sim `links`, `ten_seconds`, `swaps`, `detours` | A link that a call needs | Exact | The same with `refuse_relays`, counted from when data waits |
+| sim `crowds` | A link among 200 waiting nodes; that and then one end cut off | Exact | A node with no TCP; the two faults are in `damage`, counted from the second |
+| sim `soundings`, now `damage` | A damaging link that is idle | Exact | Damage to a whole node, as before. Damage to one process, once data waits |
+| sim `in_a_row` | A bad link and then a second fault, counted from the first | No error before the second | Damage to a whole node, counted from the first |
+| sim `futility`, `finalizing`, `miscarriages`, `reminders` | A link | Unchanged, with `refuse_relays` | `miscarriages` accepts "cut off" for a rank that is alone on its node |
+| The simulator's oracles | Any link that a call needs, from its entry | A link with a way round excuses no error | Due from the entry only if it parts the job, else from when data waits. A node with no TCP, or only damaged data, may be left out |
+| `errors::a_broken_link_fails_a_collective...` | A cut link | Exact | `a_node_without_tcp_fails...` |
+| test_faults.py | Large packets lost before a wildcard receive | Exact | A host that sends none |
+| test_faults.py, two tests | An idle link without TCP, with no descriptors | No error | Then the host loses all TCP |
+| test_interfaces.py `Cuts`, seven tests | One rail | Exact | Both rails |
+| The audit's `errors_in_time` and `links_evict_nobody` | One link among three nodes or more | `no_false_alarm`, `links_cost_only_time` | Two nodes; `node_without_tcp`; `node_without_large_packets` |
+| Known issue `fifth_shrink_is_refused` | A cut link | | TCP parts the job in two |
+
+These went with the mechanism that they tested:
+
+- In the agent's tests: those of probes and of listed links in `delays`, `reach` and `mod`; four rails, unanswered probes and the two storms in `budget`; two of links behind deep queues in `suspensions`.
+  The simulator's `damage` now has the false alarms of the last two kinds.
+- The unit tests of `load.rs`, `control/probes.rs`, the probed port and the sockets in reserve.
+- The channels' tests of soundings, in `second_looks` and `shortages`.
+- The known issue `soundings_swamp_one_slow_node`, which was not run again. `checks_leave_room_on_a_slow_link` stands for it.
+
+Three more tests of known issues went because they were run and no longer showed the bug: `repair_after_a_smaller_mtu_is_slow`, `cut_link_without_descriptors` (with all of a host's TCP cut),
+and `bad_link_to_an_exit_handler` (whose link has a way round; the entry stays for the case with none).
