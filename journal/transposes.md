@@ -59,8 +59,10 @@ then need to agree only on its size, so an alltoallv uses the same code for its 
 
 So receiving in place was a wrong guess for outputs of 8 MiB and more. On 1x24 the warm buffer gave 26.0 ms, where Open MPI took 34.0.
 
-**Sending by `vmsplice` was tried and not taken.** It gave 70.6 and 53.2 ms on 2x16 against 65.7 and 64.1, and 116 and 72 on 8x4 against 97 and 89. A call would have
-to wait for its acknowledgements, and `splice` raises SIGPIPE.
+**Sending by `vmsplice` is the next step, and is not built.** A first trial was inconclusive: 70.6 and 53.2 ms on 2x16 against 65.7 and 64.1, and 116 and 72 on 8x4 against 97
+and 89. Giving it up for that was a wrong guess. In the second trial, [below](#against-the-peers), it saved 15 to 24% in each of six runs. The trial wrote each frame's prefix to a pipe,
+added the input's pages by `vmsplice`, and spliced the pipe to the socket. To be safe, a call must then wait for its acknowledgements, since the kernel still reads those pages, and
+must hold back the SIGPIPE that `splice` raises.
 
 ## Alltoallv
 
@@ -88,7 +90,8 @@ On 4x64, 8 ranks share each core, and under Hydra [a yield hands it to nobody](c
 | Naps for 100 us | 14.4 | 334 | 357 |
 | **Naps for 500 us** | 13.1 | 308 | 317 |
 
-Intel MPI took 302. Without grants the direct route went from 322 to 258, so on shared cores one barrier now stands for them. Naps of 2 ms gained 2 to 5%, and cost steps much more.
+Intel MPI took 302. Without grants the direct route went from 322 to 258, so on shared cores one barrier now stands for them. Naps of 2 ms then took it from 278 to 243, and from 419 to 348 beside steps. They are not built, since they
+would have to depend on the size of the call.
 
 ## Staging memory
 
@@ -102,3 +105,30 @@ Intel MPI took 302. Without grants the direct route went from 322 to 258, so on 
 A ring also shrinks with its communicator's share of the node's ranks. Measured by [the tests](../tests/programs/staging.c): 24 duplicates on 2x2 held 300 MiB and now
 stay under 144, and 8 columns on 2x16 held 209 MiB and now stay under 64. Calls that are in flight at once beyond the pool are not bounded. They could be
 planned again with rings of four slots, but those would leave most of a large node idle.
+
+## Against the peers
+
+In ms, with each run shown. The peer is Open MPI unless named.
+
+| Run | Before | Now | Peer | With `vmsplice`, not built |
+|---|--:|--:|--:|--:|
+| 48 MiB a rank on 1x24 | | 26.0 | 34.0 | |
+| 2x16 | | 62.8, 62.6 | 69.8, 72.5 | 51.9, 53.2 |
+| 4x8 | | 77.6, 76.5 | 81.9, 79.7 | 64.1, 60.0 |
+| 8x4 | | 86.2, 86.1 | 89.8, 86.7 | 65.6, 67.9 |
+| 4x4; as an alltoallv; nonblocking | | 58.6; 57.4; 72.6 | 49.8 | |
+| 4x4 with the staged route forced | 116 | 76.2, 72.4 | 49.8 | |
+| 4x64 with 1,536 B a pair | 20.1 | 12.1 | 40.6, with Bruck's algorithm | |
+| 4x64 with 48 KiB; beside steps | | 278; 419 | Intel MPI: 220; 278 | |
+| 6x4 with 8 B, 336 B and 11 KiB a pair | 0.072, 0.13, 0.65 | 0.055, 0.082, 0.57 | 0.19, 0.19, 0.69 | |
+| 6x4 with 341 KiB | 15.9 | 14.6 | 12.0 | |
+| The same on the wire, at 2,500 Mbit/s | 91.9 | 98.5 | 100.9 | |
+| Pencil rows on 6x4 | | 22.2, 23.4 | 22.7, 27.9 | |
+| Pencil columns | | 26.0, 24.0 | 24.9, 28.9 | |
+| Hot ranks | | 3.8, 5.6 | 2.5, 2.9 | |
+| Few neighbours | | 0.33, 0.31 | 0.14, 0.15 | |
+| Those four on 7,1,5,3,2,6, placed cyclically | 54.5; 42.8; 4.5; 0.29 | 26.3; 24.4; 5.0; 0.37 | 28.5; 24.8; 3.0; 0.20 | |
+
+Hot ranks and few neighbours have not gained, and may have lost. We guessed that a hot rank held up its senders by granting late, and that one rank carried both nearest nodes.
+Both were so in the plans and are mended, but the times hardly moved. A call with few neighbours also pays for three meetings of its node and a barrier, which the peers lack.
+The loss on the wire is not explained; the shorter slabs of [pacing](pacing.md) came at the same time. A nonblocking call reads its input once more, for its guard.
