@@ -647,3 +647,60 @@ They held, but took 160 s each and prove little about a stale write. One more su
 | 27450bc0 | The testbed's `cut-link` | Yes, but for the way round a cut, which must be exact, with no call over 10 s and 300 calls in the last 3 s. It still accepts an error, so **it does not show that data goes round.** Data does not, and both runs ended in errors after 7 s. Its count of dropped packets also includes those of a full queue |
 
 The testbed's `weather` ran just after the renaming, and not since. It held 6 of 6 on a quiet machine, and 3 of 6 on one with a load of hundreds, where links were taken for broken.
+
+## Datagrams, detours, outages, windows and checkpoints, at b0f84921
+
+Checked by a model that wrote none of the code, on an installed copy. The runs shared 16 and later 32 cores with other work, at a load of 400 to 4,700.
+**They found no wrong answer and no lost data, but the check was cut short** to free the machine. Every figure in this table is a first result.
+
+| Check | Held | Slowest |
+|---|---|---|
+| The new paths on the kernel's TCP: steps beside transposes, halos, floods, votes and one-sided calls, recovering by hand or in the resilient loop. Under kills, pauses, cut nodes, links and rails, lost relays, flips, resets, loss, and outages of up to 70 s | 62 of 63 | 7.7 s |
+| Large collectives and files under faults, as at 816202d | 50 of 52 | 7.7 s at most |
+| The history check: 1.3 million calls, with 24.4 s for the slowest agreement | 69 of 73 | 10.6 s |
+| Cases of wrong results and outages | 19 of 20 | |
+| Cases of earlier wrong answers, hangs, false alarms and late errors | **78 of 98**, and 7 not run | |
+| The testbed's `exact`. The sweep on 13 nodes timed out | 1 of 2, and 6 not run | |
+| The testbed's `faults` | 3 of 3, and 15 not run | |
+
+The first row checks every word, that all ranks get the same verdicts, and that no restore goes back beyond a confirmed checkpoint.
+It does not time a call that jumps out of the loop. On a build without detours, its runs with a cut link fail as they should.
+
+### The runs that did not hold
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `bridge_with_late_leader` | An error after 10.6 s | **Late**, as at 831c106 |
+| `tcp_only` | A node without TCP was left out | Out of date: such a node is now cut off |
+| `fault_beside_late_rank` | A node without a quorum went from an agree to a shrink. The agree failed for all and set no flag, and the shrink kept everybody | Out of date: the judge compares those flags |
+| `late_rank_large_packets` | The exact result came 2.6 s after the late rank entered | Out of date |
+| Five of 13 nodes lose power in the loop, with no disk | The loop failed. A repeat with paused nodes gave the cause: a rank and its partner were lost | As documented. In two such repeats the job had not ended 75 s after the nodes woke, which fits their wait for `SHOAL_OUTAGE_DEADLINE` |
+| Two runs with a paused writer | The program kept reopening a file that was refused | The program's fault, as at 8ffccebf |
+| `size_limited_link_unseen_while_root_computes`, `cut_link_unseen_without_descriptors`, `error_late_after_two_faults` | No error | Out of date: they demand one for a link with a way round |
+| `freed_group_hangs_on_broken_link` | The error comes after 8.3 s, and names the rank and not the link | Out of date |
+| `agree_hangs_once_others_forgot_comm` | A quick vote avoids its path. On a revoked communicator it holds | Out of date |
+| `tidal_deletes_checkpoint_before_result` | It watches for a file name that is gone. One try with the new name was not staged either | **Not settled** |
+| `short_pause_kills_job`, `filtered_output_lost_with_status_0`, `signal_to_all_kills_ranks` | Timed out, and held in a second run | Probably the load |
+| `transpose_on_slowed_link_false_alarm` | **A false alarm** in 2 of 3 jobs, on a link of 2 Mbit/s. 0fea710a had one in 1 of 3 at a like load | **Not settled** |
+| `report_blames_innocent_rank`, `survivors_cannot_shrink_other_comm`, `forgotten_communicator_fails_a_slower_member` | Failed twice. So did 0fea710a beside the second run | **Not settled** |
+| `fortran_recipe_fails_with_status_0`, `recipe_loops_on_broken_link`, `many_shrinks_fail_without_fault` | Timed out twice, while 0fea710a held beside the second run. Timed by itself, the C recipe took 4 to 5 s on both | **Not settled** |
+| `each_death_leaks_shared_memory`, `many_agreements_hang_the_agent` | Timed out. Their programs were as slow on 0fea710a | **Not settled** |
+| `closed_stdout_kills_rank`, `many_agreements_end_process`, `large_ledger_loses_healthy_ranks` | Not staged | **Not settled** |
+
+### The replaced tests, from 0fea710a to 5787518c
+
+These verdicts come from reading. The unit tests of deleted code, and the changes to the oracle of overlapping votes, were only skimmed.
+
+| Test | As strict as before? |
+|---|---|
+| `in_a_row`: the only rank whose data is damaged stops | **No.** It passed, and is now expected to fail: the error takes up to 15 s. That is a regression, listed as a known issue |
+| `damage`: a moving transpose | **No.** A new variant with queues of 0.1 s was dropped after it had failed. Only the one that is expected to fail is left, and its known issue speaks only of deep queues |
+| `forecast`: a step that computes | **No.** This new test got another layout, block, halo and network after it had failed. The old ones gave 616 µs against 470 |
+| `forecast`: a shaper's burst | Reversed, since pacing ends the slowness that it demanded |
+| The agent's halves (748f364a) | **Slightly looser.** It now demands a decision that keeps everybody, but no longer that a late entry waits longer for a quorum |
+| The queues of agreements (cf4f4452) | Yes. They revoke first, to stay on the agents' path, and a new test covers an open group |
+| The audit's classes of errors (f4effbb2) | One excuse more, but narrow: only a vote without a quorum, on a rank that a cut has hit |
+| Tests that demanded an error for a link or rail | Yes. They demand success on the same fault, and most have a twin with no way round. In `links` that twin tries only one kind of fault for each link |
+| The simulator's oracles, and damage to one rank of a node | Looser, as the new promise allows: the 10 s run from when data waits. Stricter in that a link with a way round excuses nothing |
+| False alarms of probes, and two faults among 200 nodes | First deleted, and then replaced in `damage`. **Smaller:** the outage of TCP has 64 nodes for 1,000, and the pause has round trips of 2 s for a queue of 4.3 s |
+| Budgets of packets and memory, `miscarriages`, strided buffers, Slurm's status and mpi4py's excuses | Yes, or stricter |
