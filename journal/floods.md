@@ -16,7 +16,7 @@ Measured on 4x4 with a kernel bridge, on a busy machine, in ms. Each line is one
 | with 1 and 2, and with all three | 11.5, 3.6 | 65, 50 | 5.0 and 74 |
 
 On 6x4 on another machine, 16 KiB had 1.15 times Open MPI's speed, and 1.38 on an uneven layout. But 64 bytes had only 0.60 and 0.44. A profile showed that pauses of over 2 us kept ending the bursts.
-So the limit is now 5 us, and 20 us once a burst is being coalesced.
+So the limit is now 5 us, and 20 us once a burst is being coalesced. That change has not been timed.
 
 **The price.** If a rank sends over 32 short messages to one peer and then computes, the last few wait for the service thread, which takes a few milliseconds. Any call that waits or tests sends them at once.
 `MSG_MORE` would hold them for 200 ms, and Nagle's algorithm for a delayed acknowledgement, so neither was tried.

@@ -252,18 +252,15 @@ fn a_sealed_transpose_has_no_copies_kept_of_what_it_sends() {
     let (layout, block_bytes) = (Layout::block(&[1, 1]), 1 << 20);
     let program = async |caller: Caller| {
         let world = caller.world().await;
-        if caller.me() == 1 {
-            caller.compute(Duration::from_secs(2)).await;
-        }
         let pending = caller.guarding(
             true,
             world,
             Call::new(Collective::Alltoall, block_bytes),
             &vec![7; 2 * block_bytes],
         );
-        if caller.me() == 0 {
-            caller.compute(Duration::from_secs(1)).await;
-            assert!(pending.has_exposed_its_input(&caller));
+        while !pending.has_exposed_its_input(&caller) {
+            assert!(!caller.with(|engine| engine.is_complete(pending.request)), "it has kept only copies");
+            caller.compute(Duration::from_micros(20)).await;
         }
         caller.finish(pending).await.unwrap();
         caller.run(Engine::finalize).await.unwrap();
