@@ -122,7 +122,7 @@ impl RealFabric {
 
     /// Sleeps until the doorbell rings or frames can move, for at most `longest`.
     pub fn await_work(&mut self, longest: Duration) {
-        let longest = self.network.begin_sleep().map_or(longest, |due| due.min(longest));
+        let longest = self.time_to_repair().map_or(longest, |due| due.min(longest));
         let timeout = self.time_to_delivery().map_or(longest, |due| due.min(longest));
         let doorbell = self.node.doorbell();
         let [has_rung, _] = await_input([doorbell.as_fd(), self.network.any_work()], 2, Some(timeout));
@@ -193,6 +193,11 @@ impl RealFabric {
     #[inline]
     pub fn stand_down(&mut self) {
         self.node.stand_down();
+    }
+
+    /// For a thread that is about to sleep in a wait: how soon it must wake to repair a lost packet.
+    pub fn time_to_repair(&mut self) -> Option<Duration> {
+        self.network.begin_sleep()
     }
 
     /// How soon the network has something to do that no descriptor will announce.

@@ -147,7 +147,10 @@ impl Service {
                 .next_tick
                 .filter(|&due| !state.alarm.rings_between(now, due))
                 .map(|due| due.saturating_duration_since(now));
-            let timeout = tick.into_iter().chain(state.engine.fabric().time_to_delivery()).min();
+            // Only for a caller that sleeps. One that computes repairs its losses when it is back.
+            let repair = has_sleepers.then(|| state.engine.fabric().time_to_repair()).flatten();
+            let timeout =
+                tick.into_iter().chain(repair).chain(state.engine.fabric().time_to_delivery()).min();
             if is_stirred {
                 announced = None;
             } else if !has_sleepers && !state.engine.is_busy() {

@@ -5,7 +5,7 @@
 //! went as [datagrams](super::datagram). If there are none, and the peer's host lacks some bytes, it writes a bare record: a
 //! tail loss probe (RFC 8985), whose acknowledgement shows the kernel the gap.
 //!
-//! The timers wake nobody. They are looked at when the process polls, as it soon does if its peer is stuck.
+//! The timers wake nobody while the program computes. They are looked at when the process waits, as it soon does if its peer is stuck.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -172,8 +172,11 @@ impl<S> Channel<S> {
         }
         if !open.queue_skipped(&self.outbox) {
             let receipt = cx.link.receipt(&mut open.stream);
-            if receipt.undelivered_bytes == 0 || receipt.zero_window_age.is_some() {
+            if receipt.undelivered_bytes == 0 {
                 open.loss_timer.expiries = LOSS_PROBES;
+                return;
+            } else if receipt.zero_window_age.is_some() {
+                // Nothing is in flight yet, so nothing can have been lost.
                 return;
             }
             self.is_ack_due = true;
