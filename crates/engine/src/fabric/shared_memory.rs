@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use shoal_plan::limits::COUNTER_STRIDE_BYTES;
-
 use super::{At, Memory, Process};
 
 /// A single-writer counter in shared memory, and the signature of the call that raised it.
@@ -84,17 +82,16 @@ pub trait SharedMemory: Memory {
     fn book_link(&mut self, _time: Duration, _most: Duration) -> Duration {
         Duration::ZERO
     }
-    /// Reads a row of `count` counters up to the first that is not `wanted`, and returns how many were. If the caller
-    /// `is_idle`, it may wait a fraction of a microsecond for the rest.
+    /// How many counters at the start of a row of `count` are `wanted`, if the fabric can tell more quickly than by
+    /// [observing](Self::observe) each. If the caller `is_idle`, it may wait a fraction of a microsecond for the rest.
     fn count_leading(
         &mut self,
-        first: At<Self::Region>,
-        count: usize,
+        _first: At<Self::Region>,
+        _count: usize,
         _is_idle: bool,
-        wanted: impl Fn(Counter) -> bool,
+        _wanted: impl Fn(Counter) -> bool,
     ) -> usize {
-        let at = |index| At(first.0, first.1 + index * COUNTER_STRIDE_BYTES);
-        (0..count).take_while(|&index| wanted(self.observe(at(index)))).count()
+        0
     }
     /// Lets processes of this node read memory directly, from this position on, where the system allows that.
     /// Whether it does never changes.
