@@ -68,6 +68,7 @@ Two runs of 4x8 with datagrams gave no result within their 12 and 20 s, in spell
 - An absence first counted for a sixth of its length. A step of 2 ms would then have sent its copies at every call, so it now counts as 100 us.
 - With eight ranks to a core every step outlasts the least timeout, and a build with a fixed one was slower than TCP: 488 to 611 us against 411 to 485 on 4x32. The timeout now grows with the crowding.
 - The news of a missed datagram waited for a record with no frame, which a busy peer never wrote. Behind a firewall, 5,149 of 18,000 frames were still tried as datagrams.
+- Connected sockets, one for each frequent peer, saved 0.5 us a hop on bare sockets, and **all figures after the first rows above include them.** They were taken out again: each was opened at some later moment, so a steady job gained descriptors.
 - Grants go one way, so dozens were unacknowledged at each tick, and their copies filled packets that had the small lane's priority. A sender now asks for an acknowledgement after 16.
 - **The step has more instructions than before, not fewer.** Callgrind counted 9,300 on 2x1, in a build with little inlining, of which about 2,000 are the cipher's. On one node it counted 3,000 before this work, and no function had over 700.
   Only a second executor for repeated calls would remove most of them, and that was not built.

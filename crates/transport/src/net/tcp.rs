@@ -22,8 +22,8 @@ use crate::channel::{Channels, Route};
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, EmulatedNetwork, Port};
 use crate::link::Span;
+use crate::tcp::Tcp;
 use crate::tcp::poller::{Poller, Timer};
-use crate::tcp::{Tcp, udp};
 
 /// How many callers the kernel lets wait at one listener. If it does not say, Linux's smallest default is assumed.
 fn accept_queue_length() -> usize {
@@ -61,9 +61,9 @@ impl TcpNetwork {
         Ok(Self { poller, channels })
     }
 
-    /// The caps on streams. The listeners and the UDP sockets also come out of the network's half of the files.
+    /// The caps on streams. The listeners and the UDP socket also come out of the network's half of the files.
     pub(super) fn caps(file_limit: Option<u64>, listeners: usize, directory: &Directory) -> Caps {
-        let taken = (listeners + directory.rails() + udp::most_connected(file_limit)) as u64;
+        let taken = (listeners + directory.rails()) as u64;
         let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
         Caps::within(rest, directory.size(), directory.nodes().len())
     }
