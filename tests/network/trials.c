@@ -13,7 +13,7 @@
 #include <time.h>
 
 enum { LEG_WORDS = 2000, LEGS_AFTER_GO = 20, MOST_SHRINKS = 2, NAP_US = 20000, LATE_S = 12, MOST_FILES = 256 };
-enum { BLOCK_WORDS = 1 << 16, HALO_WORDS = 256 };
+enum { BLOCK_WORDS = 1 << 16, HALO_WORDS = 256, TIMED_STEPS = 3000 };
 
 static MPI_Comm comm;
 static int log_file, process, processes;
@@ -232,8 +232,21 @@ static void receive_without_files(int most_files) {
     if (process == RECEIVER) record("outcome", TIMED(MPI_Recv(NULL, 0, MPI_BYTE, SENDER, 0, comm, MPI_STATUS_IGNORE)), 0);
 }
 
-/* Checked steps, with or without a halo. Records how many took as long as the kernel's timer for a lost packet. */
+/* How long this thread has waited for a core since the last call. */
+static double starved_s(void) {
+    static double total_ns;
+    double before_ns = total_ns;
+    FILE *file = fopen("/proc/thread-self/schedstat", "r");
+    if (!file) return 0;
+    if (fscanf(file, "%*f %lf", &total_ns) != 1) abort();
+    fclose(file);
+    return (total_ns - before_ns) * 1e-9;
+}
+
+/* Checked steps, with or without a halo. Records how many took as long as the kernel's timer for a lost packet, beyond
+ * the time for which any rank waited for a core in that step or the one before. */
 static void steps(int count, bool has_halo) {
+    static double took_s[TIMED_STEPS + 1], waited_s[TIMED_STEPS + 1];
     static long sent[HALO_WORDS], received[HALO_WORDS];
     int next = (process + 1) % processes, previous = (process + processes - 1) % processes, stalls = 0, code = MPI_SUCCESS;
     for (long step = 0; step < count && !code; step++) {
@@ -245,8 +258,10 @@ static void steps(int count, bool has_halo) {
         if (!code) code = MPI_Allreduce(&own, &sum, 1, MPI_LONG, MPI_SUM, comm);
         if (!code && has_halo && received[HALO_WORDS - 1] != step + previous) record("wrong", code, step);
         if (!code && sum != step * processes + processes * (processes - 1) / 2) record("wrong", code, step);
-        stalls += now_s() - entry_s > 0.15;
+        if (step < TIMED_STEPS) took_s[step + 1] = now_s() - entry_s, waited_s[step + 1] = starved_s();
     }
+    if (!code) code = MPI_Allreduce(MPI_IN_PLACE, waited_s, TIMED_STEPS + 1, MPI_DOUBLE, MPI_SUM, comm);
+    for (int step = 1; step <= TIMED_STEPS; step++) stalls += took_s[step] - waited_s[step] - waited_s[step - 1] > 0.15;
     record("outcome", code, stalls);
 }
 

@@ -35,13 +35,17 @@ static inline Victim find_own_sockets(void) {
             /* The last is the one for plain calls. */
             victim.listener = file;
             getsockname(file, (struct sockaddr *)&victim.address, &(socklen_t){sizeof victim.address});
-        } else if (domain == AF_INET && type == SOCK_DGRAM) {
-            victim.datagrams = file;
-            getsockname(file, (struct sockaddr *)&victim.agent, &(socklen_t){sizeof victim.agent});
         } else if (domain == AF_UNIX && type == SOCK_DGRAM && !victim.doorbell_bytes) {
             victim.doorbell_bytes = sizeof victim.doorbell;
             getsockname(file, (struct sockaddr *)&victim.doorbell, &victim.doorbell_bytes);
         }
+    }
+    /* The agent's socket is the one that does not share the listener's port. */
+    for (int file = 0; file < FILES; file++) {
+        struct sockaddr_in own;
+        if (socket_option(file, SO_DOMAIN) == AF_INET && socket_option(file, SO_TYPE) == SOCK_DGRAM &&
+            !getsockname(file, (struct sockaddr *)&own, &(socklen_t){sizeof own}) && own.sin_port != victim.address.sin_port)
+            victim.datagrams = file, victim.agent = own;
     }
     CHECK(victim.listener && victim.datagrams && victim.doorbell_bytes > sizeof(sa_family_t), "a socket is missing");
     CHECK(victim.address.sin_addr.s_addr == htonl(INADDR_LOOPBACK), "this is for loopback alone");
