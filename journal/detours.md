@@ -73,3 +73,10 @@ These went with the mechanism that they tested:
 
 Three more tests of known issues went because they were run and no longer showed the bug: `repair_after_a_smaller_mtu_is_slow`, `cut_link_without_descriptors` (with all of a host's TCP cut),
 and `bad_link_to_an_exit_handler` (whose link has a way round; the entry stays for the case with none).
+
+## Damage in bad weather is timed from the first frame that meets it
+
+Seed 2000000000395 seemed to give an error 13.7 s after it was due. The oracle took it that data waits for every link once all have entered a call.
+With a tenth of the packets lost, that scan ran for 11.8 s before the damaged process had a frame to send, and the error came 2.3 s later (simulated).
+Probes used to find such a link before any data did, and the promise now counts from when data begins to wait. So in weather the oracle times damage from the first frame
+that the culprit's channels hold under it, and holds the call to its pace until then. Without weather it is unchanged.
