@@ -128,6 +128,12 @@ class DoctoredRecords(Doctored):
             self.assertEqual(not list(checks.damage_is_repaired(self.history)), is_excused)
         self.objects(checks.damage_is_repaired)
 
+    def test_an_error_for_a_link_with_a_way_round(self):
+        self.history.output = self.history.output.replace(f"kill:rank={VICTIM}", "cut:link=1-2")
+        self.history.sort_faults()
+        self.assertEqual([hardship.kind for hardship in self.history.hardships], ["detour"])
+        self.objects(checks.no_false_alarm)
+
     def test_an_error_for_a_reset(self):
         self.history.output = self.history.output.replace(f"kill:rank={VICTIM}", "reset:node=1")
         self.history.sort_faults()
@@ -472,11 +478,6 @@ class DoctoredTeamRecords(Doctored):
         other.calls.append(Call(call="shrink", process=0, error=0, entry_s=self.history.ending["at_s"]))
         self.history.groups["survivors", 0, 0, other.name] = other
         self.objects(team_checks.left_out_everywhere)
-
-    def test_an_error_for_a_link_with_a_way_round(self):
-        self.history.output = "fault cut:link=1-3@1s applied at 0"
-        self.history.sort_faults()
-        self.objects(checks.no_false_alarm)
 
     def test_an_eviction_for_a_broken_link(self):
         self.history.faults, self.history.hardships = [], [Fault("detour", set(), 0)]
