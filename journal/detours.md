@@ -38,8 +38,12 @@ The aim of fewer lines is missed. The excuses for full links stay, since no deto
 1,200 seeds passed, 400 of them of the new range from 5,500,000,000,000, before the last changes. On real TCP, the largest job with a detour had 6 hosts. The trial of 128 emulated nodes
 finished no transpose before its fault, at a load of 300 to 500 on 32 cores. So **the bar for 512 nodes is not measured**. Run `tests/scale/ten_seconds.py --nodes 512 transpose-detour transpose-large`.
 
+The loss of a whole interface held a transpose among 3 hosts for up to 5.1 s at a load of about 150, and 5.8 to 11.3 s at 500 to 850, where one with no fault took 3 s.
+Those tests first allowed 5 s, and now allow the promised 10.
+
 ## What got worse
 
+- `transpose_on_slowed_link_false_alarm` (32 hosts, one port of 2 Mbit/s) failed in 3 jobs of 6, at a load of over 500. It used to hold. The transposes changed at the same time, and the cause is not known.
 - `in_a_row::when_the_only_rank_whose_data_is_damaged_stops_before_it_says_so` passed, and is now a known issue. It needed the lists of failing links.
 - Damage to one of a node's several processes is found only once data waits.
 - A node whose data is all damaged, and the only link of a job of two nodes, may be reported as "cut off". The text used to say "damaged" or "broken".

@@ -156,7 +156,9 @@ class Cuts(JobTest):
             time.sleep(ERROR_S)
 
         self.run_job(3, 4, "transposes-until-go", fault, two_rails(shares_subnet))
-        self.assert_transposes_hardly_stall(range(12))
+        # An interface is an end of several links, and a call can meet those in turn.
+        self.assert_all_succeed_in_time(range(12))
+        self.assertLessEqual(max(event.value for event in self.events("outcome")), 1000 * ERROR_S)
 
     def test_transposes_go_on_when_the_cable_is_pulled(self):
         self.assert_transposes_go_on(True, lambda _: rig.run("ip", "link", "set", rig.port(1, 1), "down"))
