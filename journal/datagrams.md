@@ -63,6 +63,11 @@ Two runs of 4x8 with datagrams gave no result within their 12 and 20 s, in spell
 - Polling the network eight times as long before yielding made no difference in these runs, and was not kept. The tight loop over counters was not timed by itself.
 - A bare prototype took 1.1 to 1.5 us on 1x24, 12 to 14 on 4x8 and 24 to 26 on 8x4, in an earlier series on that machine. So the library still takes nearly twice the roofline.
 
+## Under loss
+
+`forecast` on 4x3 with one host's link losing packets both ways: a step alone took 592 us with no loss, 694 at 0.1% and 1,307 at 1% (one run each, on a busy machine). That is 85% and 45% of the steps, against aims of 90% and half.
+On 6x4, in a very noisy spell, 0.1% took it from 623 us to 1,777. Both are from before ranks that wait for their own node, or sleep, ran their loss timers. **It has not been timed since.**
+
 ## What went wrong
 
 - An absence first counted for a sixth of its length. A step of 2 ms would then have sent its copies at every call, so it now counts as 100 us.

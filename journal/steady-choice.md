@@ -23,3 +23,4 @@ With the third mend alone, 512x64 chose one round of 511 peers, for the allreduc
 one size, and a trial of the transpose takes seconds.
 
 The link's rate is still measured, and varied by 1.6 times on one layout. `crates/plan/tests/choosing.rs` holds the main job's plans over a range of three times.
+Twenty starts on each layout have not been timed against forced plans.
