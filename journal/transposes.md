@@ -132,3 +132,8 @@ In ms, with each run shown. The peer is Open MPI unless named.
 Hot ranks and few neighbours have not gained, and may have lost. We guessed that a hot rank held up its senders by granting late, and that one rank carried both nearest nodes.
 Both were so in the plans and are mended, but the times hardly moved. A call with few neighbours also pays for three meetings of its node and a barrier, which the peers lack.
 The loss on the wire is not explained; the shorter slabs of [pacing](pacing.md) came at the same time. A nonblocking call reads its input once more, for its guard.
+
+## Short slabs on a lossy link
+
+On a simulated link of 200 Mbit/s that loses a tenth of its packets, those shorter slabs were 2 KB, each with a grant. Seeds 57, 92 and 11,748 with weather then took 70 to 77 s
+for one transpose, where a minute is allowed. Slabs are no longer shortened below 12 KiB, and all three pass.

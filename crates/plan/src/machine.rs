@@ -68,6 +68,10 @@ const FAST_LINK_BYTES_PER_MS: usize = 1_000_000;
 const SLABS_PER_WINDOW: usize = 5;
 const SHORT_SLABS_PER_WINDOW: usize = 9;
 
+/// Slabs are not shortened below this. Each needs a grant, and on a lossy link the loss of a slab of a few packets, or of its
+/// grant, is found only by a timer.
+const LEAST_SHORT_SLAB_BYTES: usize = 12 << 10;
+
 /// How much more slowly a rank writes slabs than the calibration's short message in its own cache. The write itself
 /// takes three times as long, and the rank has packing to do besides. See journal/forecast.md.
 const SLAB_SLOWDOWN: usize = 4;
@@ -151,7 +155,7 @@ impl Machine {
     /// The same for a stream that steps often run beside. A small message may wait for a whole slab, so each takes
     /// little longer than a hop.
     pub(crate) fn short_slab_bytes(&self) -> usize {
-        (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(1)
+        (self.window_bytes() / SHORT_SLABS_PER_WINDOW).max(self.slab_bytes().min(LEAST_SHORT_SLAB_BYTES))
     }
 
     /// The most slots in a ring of an all-to-all between nodes. A communicator with `locals` of a node's ranks gets that share
