@@ -36,14 +36,16 @@ under a tenth, which is within the noise, and was dropped.
 ## Between nodes
 A short write takes 10 us on the test bridge, and a long message cost seven or eight frames.
 - Credit rides on eager messages in the other direction. With 32 ranks, each message of 32 KiB had cost a frame of credit.
-- Fragments of 256 KiB are read straight into the receive buffer. A rank with other work sends no head on a fast link.
-- A send lingers until it is acknowledged while its rank is receiving anyway, and so is not copied.
+- Fragments are read straight into the receive buffer. A rank with other work sends no head on a fast link.
 
 These were not timed apart. A trace of the system calls shows what remains. Intel MPI writes even 1 MiB inside `MPI_Isend`, while the data is in the cache, and never waits for its receiver.
 With a rendezvous, each of the three phases waits for the slowest neighbour.
 
 **What failed.** [Eager messages up to 256 KiB](eager-to-256-kib.patch) took 1,768 and 1,836 on 4x8, against 1,600 and 1,734: the copy that is kept for resending and the copy out cost what the frames saved.
 A pass of progress inside `MPI_Isend`, to answer neighbours sooner, showed no gain.
+
+**Taken out after the timings below.** Fragments were 256 KiB, and a send lingered until it was acknowledged while its rank was receiving anyway, which saved a copy.
+A strided send then raised a rank's peak memory by up to 3 MiB over a plain one, where it had been 1.1, and neither had shown a gain of its own.
 
 **Left out.** [Short messages as datagrams](messages-as-datagrams.patch) took 55, 44 and 40 for 8 bytes on 2x8, against 55, 56 and 63 by TCP and 41 to 45 for Intel MPI. It has not been through the fault tests.
 

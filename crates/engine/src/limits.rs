@@ -109,7 +109,7 @@ pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// On a link slower than this, which is 8 Gbit/s, heads are sent even by a rank that has other work.
 pub(crate) const SLOW_LINK_BYTES_PER_MS: usize = 1_000_000;
 /// A long message crosses in fragments of this size.
-pub(crate) const FRAGMENT_BYTES: usize = 256 << 10;
+pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
 /// The size of a fragment inside a node, where the receiver copies one fragment out while the sender copies the next
 /// in.
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
@@ -122,8 +122,6 @@ pub(crate) const LONGEST_RING_BYTES: usize = 512 << 10;
 pub(crate) const SUMMED_FETCH_BYTES: usize = 128 << 10;
 /// How many of one sender's messages have their first fragments posted in the transport.
 pub(crate) const POSTED_TRANSFERS: usize = table(8, 2);
-/// How many sends to one receiver may linger for their acknowledgements.
-pub(crate) const LINGERING_SENDS: usize = table(8, 1);
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.
 pub(crate) const FETCH_BYTES: usize = 2 << 20;
 /// A wildcard receive favours one sender this many times, which keeps its connection warm, and moves on.

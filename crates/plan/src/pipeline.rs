@@ -11,6 +11,7 @@ use std::sync::Arc;
 use crate::builder::{PlanBuilder, Ring, await_one, copy, cut_bytes};
 use crate::limits::{MARK_BITS, MESSAGE_BYTES, RING_BYTES, SHARE_BYTES};
 use crate::order::{Merger, Operand, Subtree};
+use crate::slices::LOCAL_CHUNK_BYTES;
 use crate::stream::{self, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{BufferOffset, Collective, Node, Problem, Rows, Space, Step, Strand};
 
@@ -65,7 +66,9 @@ pub(crate) struct PipelineParams {
 pub(crate) fn most_part_bytes(Problem { layout, call, machine }: &Problem, rows: usize) -> usize {
     let staged_bytes = RING_BYTES / DEPTH / slot_rows(call.collective, rows, layout.most_locals());
     let element_bytes = call.collective.element_bytes();
-    let bytes = staged_bytes.min(machine.slab_bytes().min(MESSAGE_BYTES) / rows);
+    // A reduction's slabs are copied to be kept for resending, and again if they come early. Small ones bound those copies.
+    let most_bytes = if call.collective.reduction().is_some() { LOCAL_CHUNK_BYTES } else { MESSAGE_BYTES };
+    let bytes = staged_bytes.min(machine.slab_bytes().min(most_bytes) / rows);
     (bytes / element_bytes).max(1) * element_bytes
 }
 

@@ -191,7 +191,7 @@ impl<F: Fabric> Comm<F> {
                 true
             });
         if lane == Lane::Bulk {
-            moved |= self.outgoing.advance(worker, &mut self.peer_table, self.incoming.has_transfers())
+            moved |= self.outgoing.advance(worker, &mut self.peer_table)
                 | self.incoming.advance(worker, &mut self.peer_table);
         }
         if self.window_has_work() {

@@ -10,8 +10,6 @@
 //! - Between nodes the CTS takes a round trip. So if credit allows, the sender begins with `RtsWithHead`, and the
 //!   message's first [`HEAD_BYTES`], its *head*, follow at once. The fragments leave the head out.
 //!   The receiver posts each fragment's place, so that the transport reads it straight there.
-//! - A send that ends before its fragments are acknowledged has them copied, in case they must be sent again. So while its
-//!   rank is receiving long messages anyway, a long send *lingers* until the receiver says `Stored`.
 //! - Within a node, an `ExposedBuffer` frame may precede the RTS. While the sender is away computing, the receiver then
 //!   reads the data by single copy (CMA). Two copies through the ring are faster, so if the sender is waiting in a call,
 //!   or a read fails, the CTS asks for the rest in fragments. If nothing is left, the CTS just ends the send.
@@ -32,7 +30,7 @@ use super::buffer_guard::Sums;
 use super::{Buffer, BufferGuard, Envelope, FIRST_OWN_TAG};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
-    FAR_EAGER_BYTES, FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
+    FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
     NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
@@ -184,7 +182,7 @@ impl<M: Clone> Transfers<M> {
     pub fn store<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
-        peer_table: &mut PeerTable,
+        peer_table: &PeerTable,
         (number, offset, guard): (u64, usize, Option<BufferGuard>),
         fragment: Payload<M>,
     ) {
@@ -206,16 +204,6 @@ impl<M: Clone> Transfers<M> {
             transfer.stored_bytes += bytes;
             transfer.guard = guard;
             if transfer.is_stored() {
-                let (source, bytes) = (transfer.envelope.source, transfer.buffer.bytes);
-                // A rank with nothing else to wait for is in no exchange, and its sender is unlikely to linger.
-                if bytes > FAR_EAGER_BYTES
-                    && worker.requests.pending > 1
-                    && worker.is_remote(peer_table.group.process(source))
-                {
-                    let (stored, nothing) =
-                        (Frame::Receiver(FromReceiver::Stored { number }), worker.nothing.clone());
-                    peer_table.send(worker, source, Lane::Bulk, stored, At(&nothing, 0), 0);
-                }
                 self.complete_stored(worker, peer_table);
             } else {
                 transfer.post_fragment(worker, peer_table);

@@ -41,8 +41,6 @@ pub(crate) enum FromReceiver {
     Retracted { number: u64 },
     /// A probe has matched a retracted RTS, which will get its CTS when the program receives it.
     Claimed { number: u64 },
-    /// All of a long message has come. It takes the bulk lane, and so acknowledges the fragments.
-    Stored { number: u64 },
 }
 
 impl FromSender {
@@ -96,7 +94,6 @@ impl FromReceiver {
             Self::Cts { number, offset, bytes } => (2, [number, bytes as u64, offset as u64]),
             Self::Retracted { number } => (3, [number, 0, 0]),
             Self::Claimed { number } => (4, [number, 0, 0]),
-            Self::Stored { number } => (5, [number, 0, 0]),
         }
     }
 
@@ -108,7 +105,6 @@ impl FromReceiver {
             2 => Self::Cts { number: a, offset: c as usize, bytes: b as usize },
             3 => Self::Retracted { number: a },
             4 => Self::Claimed { number: a },
-            5 => Self::Stored { number: a },
             _ => return None,
         })
     }

@@ -15,8 +15,8 @@ use super::{
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::Failure;
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LINGERING_SENDS,
-    NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
+    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, NEAR_FRAGMENT_BYTES,
+    SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
 };
 use crate::request::Requests;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -123,7 +123,7 @@ struct Outbox<M> {
     announced: BTreeMap<u64, Message<M>>,
     /// The number of the last message that was [traded](trade).
     last_traded: Option<u64>,
-    /// Messages that have had their CTS, with what remains to be sent of each. Those that linger come first, with nothing.
+    /// Messages that have had their CTS, with what remains to be sent of each.
     cleared: VecDeque<(Message<M>, std::ops::Range<usize>)>,
 }
 
@@ -407,9 +407,7 @@ impl<M: Clone> Outbox<M> {
 
     /// Sends one fragment of the first message that has had its CTS, if the link has room.
     fn stream<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable) -> bool {
-        let Some((message, rest)) = self.cleared.iter_mut().find(|(_, rest)| rest.start < rest.end) else {
-            return false;
-        };
+        let Some((message, rest)) = self.cleared.front_mut() else { return false };
         if peer_table.is_congested(worker, self.to, Lane::Bulk) {
             return false;
         }
@@ -428,21 +426,12 @@ impl<M: Clone> Outbox<M> {
             Payload { at: fragment, bytes, checksum: None },
         );
         rest.start += bytes;
-        true
-    }
-
-    /// Ends the sends whose fragments have all left, except for the latest long ones if those `may_linger`.
-    fn end_streamed<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, may_linger: bool) -> bool {
-        let before = self.cleared.len();
-        while let Some((message, rest)) = self.cleared.front().filter(|(_, rest)| rest.is_empty()) {
-            let is_among_latest = self.cleared.get(LINGERING_SENDS).is_none_or(|(_, rest)| !rest.is_empty());
-            if may_linger && message.is_remote && rest.end > FAR_EAGER_BYTES && is_among_latest {
-                break;
-            }
-            let (message, _) = self.cleared.pop_front().expect("it is there");
+        if rest.start == rest.end
+            && let Some((message, _)) = self.cleared.pop_front()
+        {
             message.end(worker, Ok(Outcome::Done));
         }
-        self.cleared.len() < before
+        true
     }
 }
 
@@ -548,17 +537,6 @@ impl<M: Clone> Outgoing<M> {
                 message.complete_with_copy(worker);
                 worker.single_copy.recall(&mut worker.fabric);
             }
-            FromReceiver::Stored { number } => {
-                if outbox
-                    .cleared
-                    .front()
-                    .is_some_and(|(message, rest)| message.number == number && rest.is_empty())
-                    && let Some((message, _)) = outbox.cleared.pop_front()
-                {
-                    message.end(worker, Ok(Outcome::Done));
-                    self.streaming.retain(|&to| to != from || !outbox.cleared.is_empty());
-                }
-            }
             FromReceiver::Cts { number, offset, bytes } => {
                 let Some(mut message) = outbox.announced.remove(&number) else { return };
                 message.is_retracted = false;
@@ -612,12 +590,11 @@ impl<M: Clone> Outgoing<M> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
-        may_linger: bool,
     ) -> bool {
         let mut moved = false;
         self.streaming.retain(|to| {
             self.outboxes.get_mut(to).is_some_and(|outbox| {
-                moved |= outbox.stream(worker, peer_table) | outbox.end_streamed(worker, may_linger);
+                moved |= outbox.stream(worker, peer_table);
                 !outbox.cleared.is_empty()
             })
         });
