@@ -47,6 +47,25 @@ then fills 60% of its link, not 88%. So parts are that short only where hops are
 With a plain FIFO in place of `pfifo_fast`, a bare step on 8x3 took 227 us beside a transpose, against 356 before. The computing step on 6x4 took 941, against 917 before.
 Neither is worse than with `pfifo_fast`. The kernel had no `fq_codel` to try. With 0.1% loss a transpose beside steps took 353 ms, against 382.
 
+## Against the release
+
+Three alternating runs of 831c106 and of the whole library with pacing, which also has the new routes and datagrams. The machine's host was busy.
+
+| | 831c106 | Now |
+|---|---|---|
+| 8x3 with priorities: a bare step beside a transpose, us | 398, 459, 1,513 | 229, 366, 268 |
+| That transpose, ms | 625, 691, 1,405 | 507, 668, 559 |
+| Without priorities: the step, us | 706, 825, 695 | 453, 498, 468 |
+| That transpose, ms | 656, 634, 667 | 522, 558, 525 |
+| 6x4 with priorities: a computing step alone, us | 641, 785, 709 | 776, 719, 665 |
+| Beside a transpose, us | 1,215, 1,115, 1,212 | 1,138, 1,075, 1,130 |
+| A leg, ms | 584, 574, 615 | 613, 580, 580 |
+| 7,1,5,3,2,6, cyclic: a leg, ms | 562, 597, 594 | **615, 632, 698** |
+| `--direct` 4x8: a leg, ms | 545, 895, 1,449 | 1,697, 2,135, 371 |
+
+**Bare steps gain. Computing steps hardly do, and the uneven leg is 6% slower,** so the narrower window did not cure that.
+The last row cannot be judged, since steps alone took 2 to 14 times their usual time. On quieter machines its leg took 298 to 331 ms, against 307 and 355 before.
+
 ## What failed
 
 - **Booking the link until the next wait begins.** The queue lengthens the step, which lengthens the booking. Without priorities, steps stayed at
@@ -68,6 +87,7 @@ Over some 40 settings, the step followed the link's load more than any policy. W
 23% of the priority packets more than 32 us late, and 12% more than 64. A step waits for the last of 30 or more. In a profile, 3% of that thread's time was the kernel
 freeing packets in batches (`net.core.skb_defer_max`), which is our guess at the long delays.
 [The forecast](forecast.md) has no such delays, and there the step on 6x4 takes 1.08 times its time alone, with the link 93% full.
+With halos of 64 bytes on 5x4 it takes 1.3 times, with a shaper or without.
 
 The longest step is the first. `MPI_Ialltoall` reads all of its input for the guard, which takes 10 to 40 ms while every rank does so.
 
