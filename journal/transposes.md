@@ -137,3 +137,15 @@ The loss on the wire is not explained; the shorter slabs of [pacing](pacing.md) 
 
 On a simulated link of 200 Mbit/s that loses a tenth of its packets, those shorter slabs were 2 KB, each with a grant. Seeds 57, 92 and 11,748 with weather then took 70 to 77 s
 for one transpose, where a minute is allowed. Slabs are no longer shortened below 12 KiB, and all three pass.
+
+## Held slots and a mismatched neighbour
+
+Seed 1000000968 failed with "a payload has changed before its release". One rank was in an all-to-all, and had sent a slab that it had packed alone. Its neighbour
+had called a reduce by mistake, and wrote its own data over that slot before it saw the mismatch. Both calls fail, so no result is wrong. But the transport held the slot as
+its copy. Sent again, the frame would never pass its checksum, on a channel that other communicators share.
+
+| Option | Verdict |
+|---|---|
+| Wait for all the node's ranks before the first send | The link would idle until the last rank has come |
+| Always copy | Gives up the gain of held slots |
+| **Copy until all the node's ranks have been seen in the call** | Nobody waits. It reads each rank's counter about once a call. Not timed |

@@ -148,7 +148,8 @@ pub struct Strand {
     source: Source,
     /// The strand that awaits the receives which this one posts, if that is another.
     pub awaiter: Option<usize>,
-    /// Whether the source of a send is in use until it is [released](Step::Release), or the call ends.
+    /// Whether the source of a send is in use until it is [released](Step::Release), or the call ends. In a call's first
+    /// stage, sources are copied all the same until strand 0 of each of the node's ranks has signalled.
     pub sends_in_place: bool,
 }
 

@@ -258,6 +258,7 @@ impl<M: Clone> RunningPlan<M> {
                 done_bytes: 0,
                 awaiter,
                 held_sends: sends_in_place.then(VecDeque::new),
+                entered: 0,
                 receives: Receives::default(),
                 reader: SingleCopyReader::default(),
                 upcall: None,
@@ -300,6 +301,7 @@ impl<M: Clone> RunningPlan<M> {
             strand_state.enter(0);
             if let Some(held_sends) = &mut strand_state.held_sends {
                 held_sends.clear();
+                strand_state.entered = 0;
             }
         }
         self.unfinished = self.strand_states.len();
@@ -429,6 +431,8 @@ struct StrandState<M> {
     awaiter: Option<usize>,
     /// If the strand sends in place: the last transfer of each send that it has not released.
     held_sends: Option<VecDeque<u64>>,
+    /// If the strand sends in place: how many of the node's ranks have been seen in this call.
+    entered: usize,
     receives: Receives,
     reader: SingleCopyReader,
     /// Set while a step waits for a user's operation.
@@ -694,7 +698,8 @@ impl<M: Clone> StrandState<M> {
                 let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes });
                 // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
                 let is_steady =
-                    lane == Lane::Bulk && (from.space == Space::Input || self.held_sends.is_some());
+                    lane == Lane::Bulk && (from.space == Space::Input || self.may_hold_slots(context)?);
+                let Context { worker, peer_table, spaces, .. } = context;
                 let lifetime = if is_steady {
                     Lifetime::Request(spaces.request, spaces.at(from))
                 } else {
@@ -810,6 +815,19 @@ impl<M: Clone> StrandState<M> {
             }
         }
         Ok(copied_bytes)
+    }
+
+    /// Whether the transport may keep a slot of shared space in place of a copy. Not before all the node's ranks are in this
+    /// call: one that makes another call by mistake lays that space out otherwise, and writes over the slot.
+    fn may_hold_slots<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) -> Result<bool, Failure> {
+        if self.held_sends.is_some() && self.entered < self.locals {
+            self.entered = match context.spaces.stage {
+                0 => self.entered + self.count_arrived(context, self.entered..self.locals, 0, 1)?,
+                // All have taken part in the earlier stages.
+                _ => self.locals,
+            };
+        }
+        Ok(self.entered == self.locals)
     }
 
     /// How many of the first of `locals` [have reached](Self::has_reached) `mark`. It is quicker than asking each.
