@@ -136,6 +136,13 @@ At 0acc458 it is another run, and passes.
 
 At 6c52c33 the tests of `make large-simulations` passed, but for [one](bugs/swamped-node.md).
 
+## Finalizing is judged by order
+
+Seed 2455 failed with "finalizing succeeded, though process 0 had neither finished nor been left out". In one turn, process 0 spent 10 µs on its last calls, began to finalize and
+signalled the last barrier. Process 1 had the next turn, at the time at which that one had begun, and saw the counter. So by the two clocks it had ended 10 µs before
+process 0 entered. The oracle now compares the order in which the two really ran. That also catches a late entry whose clock is behind, which it used to miss.
+Hiding a counter until its writer's time would be truer, but would change the course of the seeds that are cited.
+
 ## Planted bugs
 
 At 6c52c33 all ten patches were caught, once two had been made to apply again. Of seeds 0 to 199, no-epoch-check failed 89, no-signature-check 9 and silence-is-death 13.

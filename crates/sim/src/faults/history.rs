@@ -123,6 +123,9 @@ pub struct History {
     pub waits: Vec<Wait>,
     /// When each process came back from finalizing.
     pub finalized_at: FxHashMap<Process, Duration>,
+    /// How many waits had begun by then. Clocks cannot tell: a process's runs ahead during its turn, while what it writes to
+    /// shared memory is seen in the very next turn.
+    pub waits_when_finalized: FxHashMap<Process, usize>,
     lists: FxHashSet<Processes>,
     pub wrong_calls: FxHashSet<(Meeting, Call)>,
     /// The flags that each process brought to each agreement.

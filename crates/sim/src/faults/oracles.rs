@@ -38,8 +38,8 @@ struct Judge<'a> {
     went_on_at: FxHashMap<Process, Duration>,
     /// When any process stopped working, and any fault began or ended, in order.
     ends_of_work_and_faults: Vec<Duration>,
-    /// By process: when it began to finalize, or `Duration::MAX`.
-    finalizing_since: Vec<Duration>,
+    /// By process: the index of the wait in which it finalized, or `usize::MAX`.
+    finalizing_waits: Vec<usize>,
     /// When anybody first waited in each generation.
     first_waits: BTreeMap<usize, Duration>,
 }
@@ -91,7 +91,7 @@ pub fn judge(
             }
             Activity::Finalize => {
                 if result.is_ok() {
-                    judge.everybody_has_finished(wait, *ended_at);
+                    judge.everybody_has_finished(wait);
                 }
                 let time = judge.time_in_finalize(wait, *ended_at, pace_in_weather.as_ref());
                 assert!(
@@ -164,12 +164,12 @@ impl<'a> Judge<'a> {
             times
         };
         let mut went_on_at = FxHashMap::<_, Duration>::default();
-        let (mut finalizing_since, mut first_waits) =
-            (vec![Duration::MAX; history.nodes.len()], BTreeMap::new());
-        for wait in &history.waits {
+        let (mut finalizing_waits, mut first_waits) =
+            (vec![usize::MAX; history.nodes.len()], BTreeMap::new());
+        for (index, wait) in history.waits.iter().enumerate() {
             first_waits.entry(wait.meeting.0.generation).or_insert(wait.since);
             if wait.activity == Activity::Finalize {
-                finalizing_since[wait.process] = wait.since;
+                finalizing_waits[wait.process] = index;
             }
             if matches!(wait.activity, Activity::Collective | Activity::Vote)
                 && matches!(wait.end, Some((_, Ok(()))))
@@ -184,7 +184,7 @@ impl<'a> Judge<'a> {
             troubles: history.teams.iter().map(|(&id, team)| (id, Troubles::of(history, team))).collect(),
             entries: history.entries.iter().map(|(&meeting, entries)| (meeting, in_order(entries))).collect(),
             went_on_at,
-            finalizing_since,
+            finalizing_waits,
             first_waits,
             ends_of_work_and_faults: ends_of_work_and_faults(history),
         }
@@ -221,13 +221,13 @@ impl<'a> Judge<'a> {
     }
 
     /// "Success from `MPI_Finalize` means that every rank finished, or was replaced or left out by the program's own recovery."
-    fn everybody_has_finished(&self, wait: &Wait, at: Duration) {
+    fn everybody_has_finished(&self, wait: &Wait) {
         let last = self.history.generations().last().expect("there is a world");
         // Only those who gave a spare its rank can know of one that never took it up.
         let is_member = last.members.contains(&wait.process);
         for &member in last.members.iter().filter(|&&member| is_member || self.history.has_worked[member]) {
             assert!(
-                self.finalizing_since[member] <= at,
+                self.finalizing_waits[member] < self.history.waits_when_finalized[&wait.process],
                 "finalizing succeeded, though process {member} had neither finished nor been left out: {wait:?}"
             );
         }

@@ -514,7 +514,9 @@ impl<'a> Application<'a> {
         // The oracles judge an error. There is nothing else to do about it.
         drop(outcome);
         self.caller.set_abrupt_end(false);
-        self.history().finalized_at.insert(self.caller.me(), self.caller.now());
+        let history = &mut *self.history();
+        history.finalized_at.insert(self.caller.me(), self.caller.now());
+        history.waits_when_finalized.insert(self.caller.me(), history.waits.len());
     }
 
     pub fn revoke(&self, seat: &Seat) {
