@@ -59,18 +59,6 @@ class JobTest(unittest.TestCase):
 
 
 class Faults(JobTest):
-    def test_hosts_that_lose_power_hold_up_no_shrink_and_evict_nobody(self):
-        """What is sent to them waits for ARP, in socket buffers that the healthy need too."""
-
-        def fault(network):
-            network.power_off(range(6, 11))
-            network.flush_arp()
-
-        self.run_job(11, 32, "late-legs", fault)
-        self.assert_all_fail_in_time("error", range(192))
-        self.assert_one_shrink_each(range(192), ERROR_S)
-        self.assert_finishers(range(192))
-
     def test_messages_inside_a_node_do_not_put_off_the_error_of_a_link_that_loses_tcp(self):
         self.run_job(2, 2, "chatter", lambda network: network.drop("ip protocol tcp"), limit_s=ERROR_S + 5)
         self.assert_all_fail_in_time("outcome", range(4))
@@ -123,15 +111,6 @@ class Faults(JobTest):
         self.run_job(4, 2, "transposes-until-go 4", fault)
         self.assert_transposes_hardly_stall(range(4))
         self.assertIn("by way of node host2", self.outcome.output)
-
-    def test_transposes_hardly_stall_when_a_hosts_mtu_shrinks(self) -> None:
-        def fault(network: rig.Network) -> None:
-            time.sleep(2)
-            network.ip(1, "link set eth0 mtu 1000")
-            time.sleep(ERROR_S)
-
-        self.run_job(6, 2, "transposes-until-go", fault)
-        self.assert_transposes_hardly_stall(range(12))
 
     def test_stuck_flows_are_replaced_without_an_error(self):
         def fault(network):
@@ -192,11 +171,6 @@ class Faults(JobTest):
         self.run_job(2, 1, "stall 1", fault, before_launch=lambda network: network.set_mtu(9000), limit_s=ERROR_S + 1)
         self.assert_all_fail_in_time("error", [0])
 
-    def test_a_thousand_shrinks_that_wait_for_a_late_rank_on_a_lossy_network_evict_nobody(self):
-        self.run_job(16, 1, "shrink 1000 25", lambda network: network.lose(10), limit_s=25 + PATIENCE_S)
-        self.assertEqual([(event.value, event.text) for event in self.events("shrink")], [(16, "")] * 16)
-        self.assert_one_shrink_each(range(16), SHRINK_S)
-
     def test_without_udp_a_job_either_works_or_is_told_so_at_its_start(self):
         self.run_job(3, 2, "legs", before_launch=lambda network: network.drop("ip protocol udp"))
         if self.events("joined"):
@@ -205,6 +179,40 @@ class Faults(JobTest):
         else:
             self.assertRegex(self.outcome.output, "MPI_Init.*UDP")
             self.assertTrue(all(self.outcome.statuses), f"not every machine failed: {self.outcome.statuses}")
+
+
+class BusyJobs(JobTest):
+    """These keep up to 16 cores busy."""
+
+    def test_transposes_hardly_stall_when_a_hosts_mtu_shrinks(self) -> None:
+        def fault(network: rig.Network) -> None:
+            time.sleep(2)
+            network.ip(1, "link set eth0 mtu 1000")
+            time.sleep(ERROR_S)
+
+        self.run_job(6, 2, "transposes-until-go", fault)
+        self.assert_transposes_hardly_stall(range(12))
+
+    def test_a_thousand_shrinks_that_wait_for_a_late_rank_on_a_lossy_network_evict_nobody(self):
+        self.run_job(16, 1, "shrink 1000 25", lambda network: network.lose(10), limit_s=25 + PATIENCE_S)
+        self.assertEqual([(event.value, event.text) for event in self.events("shrink")], [(16, "")] * 16)
+        self.assert_one_shrink_each(range(16), SHRINK_S)
+
+
+class CrowdedJobs(JobTest):
+    """These have 352 ranks, and need the machine to themselves."""
+
+    def test_hosts_that_lose_power_hold_up_no_shrink_and_evict_nobody(self):
+        """What is sent to them waits for ARP, in socket buffers that the healthy need too."""
+
+        def fault(network):
+            network.power_off(range(6, 11))
+            network.flush_arp()
+
+        self.run_job(11, 32, "late-legs", fault)
+        self.assert_all_fail_in_time("error", range(192))
+        self.assert_one_shrink_each(range(192), ERROR_S)
+        self.assert_finishers(range(192))
 
 
 @unittest.skipIf(rig.obstacle(), rig.obstacle())

@@ -40,7 +40,17 @@ fn the_promises_hold_in_a_sample_of_the_audit() {
 
 #[test]
 fn faults_of_the_kernels_network_are_reported_in_time() {
-    passes(2, "python3 tests/network/test_faults.py");
+    passes(2, "python3 tests/network/test_faults.py Faults Rig");
+}
+
+#[test]
+fn busy_jobs_get_through_faults_of_the_kernels_network() {
+    passes(16, "python3 tests/network/test_faults.py BusyJobs");
+}
+
+#[test]
+fn crowded_jobs_get_through_faults_of_the_kernels_network() {
+    passes(352, "python3 tests/network/test_faults.py CrowdedJobs");
 }
 
 #[test]
