@@ -90,7 +90,7 @@ On 4x64, 8 ranks share each core, and under Hydra [a yield hands it to nobody](c
 | Naps for 100 us | 14.4 | 334 | 357 |
 | **Naps for 500 us** | 13.1 | 308 | 317 |
 
-Intel MPI took 302. Without grants the direct route went from 322 to 258, so on shared cores one barrier now stands for them. Naps of 2 ms then took it from 278 to 243, and from 419 to 348 beside steps. They are not built, since they
+Intel MPI took 302. Without grants the direct route went from 322 to 258, so on shared cores one barrier now stands for them. [Naps of 2 ms](long-naps.patch) then took it from 278 to 243, and from 419 to 348 beside steps. They are not built, since they
 would have to depend on the size of the call.
 
 ## Staging memory

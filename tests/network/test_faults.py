@@ -95,7 +95,8 @@ class Faults(JobTest):
 
         self.run_job(3, 2, "transposes-until-go", fault, before_launch=lambda network: network.set_mtu(9000))
         self.assert_transposes_hardly_stall(range(6))
-        self.assertEqual(re.findall("by way of node host2|carries data again", self.outcome.output), ["by way of node host2", "carries data again"])
+        news = re.findall("by way of node host2|carries data again", self.outcome.output)
+        self.assertEqual(news, ["by way of node host2", "carries data again"])
 
     def test_transposes_outlive_the_hosts_that_relay_them(self) -> None:
         """Only hosts 0 and 1 transpose, while the others sleep. At first only host 2 reaches both."""
