@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use libfuzzer_sys::fuzz_target;
-use shoal_engine::{Agent, AgentConfig, Probe, Vitals, describe_packet};
+use shoal_engine::{Agent, AgentConfig, Vitals, describe_packet};
 
 /// The node of each process. The last is a spare.
 const NODE_OF: [u32; 6] = [0, 1, 1, 2, 3, 1];
@@ -17,7 +17,6 @@ const LOCALS: usize = 3;
 enum Move<'a> {
     Packet { from: u8, bytes: &'a [u8] },
     Report { local: u8, bytes: &'a [u8] },
-    ProbeAnswer(u8),
     Beat(u8),
     End(u8),
     Wait { ms: u16 },
@@ -28,7 +27,6 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
     let config = AgentConfig {
         node: OWN_NODE,
         nodes: NODE_OF.into_iter().collect(),
-        rails: 2,
         spares: 1,
         timeouts: true,
         outage_deadline: Duration::from_secs(30),
@@ -42,9 +40,6 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
                 agent.receive(from.into(), bytes);
             }
             Move::Report { local, bytes } => agent.read_report(usize::from(local) % LOCALS, bytes),
-            Move::ProbeAnswer(node) => {
-                agent.probe_answered(Probe { node: (node / 2).into(), rail: (node % 2).into() })
-            }
             Move::Beat(local) => vitals[usize::from(local) % LOCALS] = Vitals::BeatAt(now),
             Move::End(local) => vitals[usize::from(local) % LOCALS] = Vitals::Ended,
             Move::Wait { ms } => now += Duration::from_millis(ms.into()),
@@ -52,13 +47,6 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
         }
         let actions = agent.tick(now, &vitals);
         assert!(actions.next_tick > now);
-        assert!(
-            actions
-                .packets
-                .iter()
-                .map(|(to, _)| to)
-                .chain(actions.probes.iter().map(|it| &it.node))
-                .all(|&to| to < NODES)
-        );
+        assert!(actions.packets.iter().all(|&(to, _)| to < NODES));
     }
 });

@@ -123,7 +123,6 @@ impl Cluster {
                 me,
                 nodes: NODES.into_iter().collect(),
                 node_names: vec![String::new(); NODES.len()],
-                rails: 1,
                 spares: 1,
                 machine: Machine::default(),
                 algorithm: None,
@@ -139,7 +138,6 @@ impl Cluster {
             Agent::new(&AgentConfig {
                 node,
                 nodes: NODES.into_iter().collect(),
-                rails: 1,
                 spares: 1,
                 timeouts: true,
                 outage_deadline: Duration::from_secs(30),
@@ -199,9 +197,6 @@ impl Cluster {
             let packet =
                 Packet { from: processes[0], to: processes_on(to)[0], content: Content::Control(bytes) };
             self.world.borrow_mut().wire.push_back(packet);
-        }
-        for probe in actions.probes {
-            self.agents[node].probe_answered(probe);
         }
         let Some(view) = actions.view else { return };
         for process in processes {
