@@ -84,6 +84,13 @@ static int intercept(const Victim *victim) {
     }
 }
 
+/* A node whose ranks wait checks itself by a trial with any process. Such a hello has a path above the low five bits of its third word. */
+static bool is_trial(const char *hello) {
+    uint32_t words[3];
+    memcpy(words, hello, sizeof words);
+    return words[2] >> 5;
+}
+
 /* The port whose callers this process records, or 0, and how many bytes it has read from them. */
 static volatile in_port_t tapped_port;
 static size_t tapped_bytes;
@@ -108,7 +115,7 @@ ssize_t recv(int file, void *buffer, size_t room_bytes, int flags) {
     calls[file].source = source.sin_port;
     calls[file].bytes = earlier + kept;
     tapped_bytes += bytes;
-    if (calls[file].bytes == RECORDED_BYTES) {
+    if (calls[file].bytes == RECORDED_BYTES && !is_trial(calls[file].said)) {
         memcpy((char *)tally->recording, calls[file].said, RECORDED_BYTES);
         atomic_thread_fence(memory_order_release);
         tally->is_recorded = true;
@@ -116,11 +123,13 @@ ssize_t recv(int file, void *buffer, size_t room_bytes, int flags) {
     return bytes;
 }
 
-/* Takes the next call, and keeps the caller's port from others. If some other program shares that port, it waits for the next call. */
+/* Takes a channel's next call, and keeps the caller's port from others. If some other program shares that port, it waits for the next call. */
 static int intercept_with_port(const Victim *victim, struct sockaddr_in *source) {
     for (;;) {
         int caller = intercept(victim);
-        if (!getpeername(caller, (struct sockaddr *)source, &(socklen_t){sizeof *source}) && socket_at(source) >= 0)
+        char hello[HELLO_BYTES];
+        if (recv(caller, hello, HELLO_BYTES, MSG_PEEK | MSG_WAITALL) == HELLO_BYTES && !is_trial(hello) &&
+            !getpeername(caller, (struct sockaddr *)source, &(socklen_t){sizeof *source}) && socket_at(source) >= 0)
             return caller;
         slam(caller);
     }
@@ -157,7 +166,7 @@ static bool has_last_rank_had_enough(void) {
 }
 
 /* The last rank stops, so that its stranger can take the first call of the rank before it. They are on different
- * nodes, neither is first on its own, and the link's rate is given, so start-up has not connected them. Nobody else calls
+ * nodes, neither is first on its own, and the link's rate is given, so start-up has not connected them. No other channel calls
  * meanwhile, since the wrong call would be taken. Every step's ring crosses the true connection. */
 static void replay(void) {
     int callee = size - 1, caller = size - 2;

@@ -150,6 +150,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
             return self.cx.link.close(stream, Ending::Abort);
         };
         if claim.trial.is_some() {
+            if !self.answered_trials.entry(claim.from).or_default().admit(claim.serial()) {
+                return self.cx.link.close(stream, Ending::Abort);
+            }
             let trial = Some(Box::new((*hello, claim, Exchange::answering(hello, &claim, &self.cx.secret))));
             let stream = self.cx.link.identify(stream, claim.from, claim.lane);
             return self.read_hello(number, PendingAccept { trial, ..PendingAccept::new(stream) });

@@ -50,7 +50,7 @@ pub struct Claim {
     /// The lane that the initiator wants.
     pub lane: Lane,
     /// Greater than that of any connection of this channel that the initiator knows of. Zero asks for no
-    /// connection, and only carries `wants_room`. In a trial it is the length of the padding.
+    /// connection, and only carries `wants_room`. In a trial it holds a serial number and the length of the padding.
     pub generation: u32,
     /// Whether the initiator is stalled behind a queue, and asks all flows into the listener's node to make
     /// way.

@@ -24,6 +24,7 @@ mod path;
 mod reach;
 pub mod record;
 mod relay;
+mod replay_window;
 mod state;
 mod table;
 #[cfg(test)]
@@ -62,6 +63,7 @@ pub use self::path::Path;
 use self::path::SharedAdvice;
 pub use self::reach::Reach;
 use self::relay::Tunnels;
+use self::replay_window::ReplayWindow;
 use self::state::{Channel, Summary};
 use self::table::ConnectionCounts;
 use self::timers::Pauses;
@@ -156,6 +158,8 @@ struct Context<L, C> {
     datagram_room: Vec<u8>,
     /// Whether the small lane's latest frame was a datagram, so that the next is likely to be one.
     expects_datagram: bool,
+    /// The serial number of the last trial to each listener.
+    trial_serials: FxHashMap<Process, u32>,
 }
 
 impl<L, C> Context<L, C> {
@@ -218,6 +222,8 @@ pub struct Channels<L: Link, C> {
     /// In order of arrival.
     pending_accepts: BTreeMap<u64, PendingAccept<L::Stream>>,
     accepts: u64,
+    /// By initiator.
+    answered_trials: FxHashMap<Process, ReplayWindow>,
     detours: Detours<L::Stream>,
     tunnels: Tunnels<L::Stream>,
 
@@ -263,6 +269,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 cipher: Cipher::new(&secret, me)?,
                 datagram_room: vec![0; DATAGRAM_BYTES],
                 expects_datagram: false,
+                trial_serials: FxHashMap::default(),
                 link,
                 clock,
                 me,
@@ -297,6 +304,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             has_warned_of_files: false,
             pending_accepts: BTreeMap::new(),
             accepts: 0,
+            answered_trials: FxHashMap::default(),
             last_tick: Duration::ZERO,
             next_tick: None,
             is_ticking_often: false,

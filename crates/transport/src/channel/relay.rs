@@ -153,8 +153,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if is_full(self) || self.spare_files() < 2 {
             return self.cx.link.close(stream, Ending::Abort);
         }
-        let Claim { from, to, lane, generation: bytes, .. } = claim;
-        let Ok((trial, onward)) = Trial::start(&mut self.cx, to, (to, lane), path, bytes as usize) else {
+        let Claim { from, to, lane, .. } = claim;
+        let Ok((trial, onward)) = Trial::start(&mut self.cx, to, (to, lane), path, claim.padding_bytes())
+        else {
             return self.cx.link.close(stream, Ending::Abort);
         };
         let proof = hello.proof(&self.cx.secret).to_vec();

@@ -25,12 +25,29 @@ use super::Context;
 use super::handshake::{Claim, FILLER, Hello};
 use super::limits::{DEAR_STANDBY_DELAY, TRIAL_BYTES};
 use super::path::Path;
+use super::replay_window::SERIAL_BITS;
 use crate::directory::Secret;
 use crate::link::{Clock, Connect, Ends, Interest, Link, Span};
 
+/// A hello gives the length of its padding in these units.
+const PADDING_UNIT_BYTES: usize = 100;
+
+const _: () = assert!(TRIAL_BYTES.end().div_ceil(PADDING_UNIT_BYTES) < 1 << (u32::BITS - SERIAL_BITS));
+
+/// In a trial, the low bits of the generation are a [serial number](super::replay_window), and the rest the padding's length.
+impl Claim {
+    pub(super) fn serial(&self) -> u32 {
+        self.generation % (1 << SERIAL_BITS)
+    }
+
+    pub(super) fn padding_bytes(&self) -> usize {
+        ((self.generation >> SERIAL_BITS) as usize * PADDING_UNIT_BYTES).min(*TRIAL_BYTES.end())
+    }
+}
+
 /// Every value of a byte occurs, so that damage to any shows.
 fn padding(claim: &Claim) -> Vec<u8> {
-    (0..claim.generation.min(*TRIAL_BYTES.end() as u32)).map(|index| index as u8).collect()
+    (0..claim.padding_bytes()).map(|index| index as u8).collect()
 }
 
 /// One end's part in a trial: bytes to write, bytes that must come, and bytes to write once they have.
@@ -98,12 +115,13 @@ pub(super) fn write_all<L: Link>(
 
 /// The initiator's part.
 pub(super) struct Trial {
+    /// Without a serial number, which is drawn only when the hello leaves.
     claim: Claim,
     /// `None` until the connect has opened.
     exchange: Option<Exchange>,
     /// The wait for a relay's proof, which follows `exchange`.
     sequel: Option<Exchange>,
-    is_to_relay: bool,
+    listener: Process,
     /// Whether the last tick found everything taken by the listener's host, and unanswered.
     was_unread: bool,
     /// Whether a relay has sent filler since this was last cleared.
@@ -125,7 +143,7 @@ impl Trial {
             Path::Rail(rail) => Connect::OnRail(rail.into()),
             Path::Relay { rails, .. } => Connect::OnRail(rails[usize::from(!is_to_relay)].into()),
         };
-        let (generation, trial) = (bytes as u32, Some(path));
+        let (generation, trial) = ((bytes.div_ceil(PADDING_UNIT_BYTES) as u32) << SERIAL_BITS, Some(path));
         let claim = Claim { from: cx.me, to: peer, lane, generation, wants_room: false, trial };
         let stream = cx.link.connect(listener, lane, connect)?;
         Ok((
@@ -133,7 +151,7 @@ impl Trial {
                 claim,
                 exchange: None,
                 sequel: None,
-                is_to_relay,
+                listener,
                 was_unread: false,
                 is_held_by_relay: false,
             },
@@ -175,14 +193,17 @@ impl Trial {
                 cx.reach().note_pass(cx.clock.now());
             }
             let [initiator, listener] = cx.link.addresses(stream)?;
-            let hello = Hello::new(&cx.secret, self.claim, Ends { initiator, listener });
-            let answer = Exchange::answering(&hello, &self.claim, &cx.secret);
+            let serial = cx.trial_serials.entry(self.listener).or_default();
+            *serial = (*serial + 1) % (1 << SERIAL_BITS);
+            let claim = Claim { generation: self.claim.generation | *serial, ..self.claim };
+            let hello = Hello::new(&cx.secret, claim, Ends { initiator, listener });
+            let answer = Exchange::answering(&hello, &claim, &cx.secret);
             // The hello leaves alone, so that it is not lost for the size of the padding.
             write_all(&mut cx.link, stream, &mut hello.as_bytes().to_vec())?;
             self.exchange =
                 Some(Exchange::new(answer.expected, [answer.unsent, answer.reply].concat(), Vec::new()));
             let proof = hello.proof(&cx.secret).to_vec();
-            self.sequel = self.is_to_relay.then(|| Exchange::new(Vec::new(), proof, Vec::new()));
+            self.sequel = (self.listener != claim.to).then(|| Exchange::new(Vec::new(), proof, Vec::new()));
         }
         let Some(exchange) = &mut self.exchange else {
             return cx.link.watch(stream, tag, Interest::urgent(true)).map(|()| false);

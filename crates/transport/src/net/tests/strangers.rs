@@ -133,6 +133,21 @@ fn a_hello_is_answered_once_and_is_no_use_without_the_proof() {
 }
 
 #[test]
+fn a_trial_is_answered_once_even_if_a_later_one_has_overtaken_it() {
+    let mut members = job(2);
+    let answers = [2, 2, 1, 1, 3, 2].map(|generation| {
+        let claim = Claim { generation, trial: Some(Path::Direct), ..CLAIM };
+        let (mut stream, hello) = connect(&members, &members[0].secret, claim);
+        stream.write_all(hello.as_bytes()).unwrap();
+        run_until(&mut members, |_| {
+            !stream.peek(&mut [0]).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        });
+        matches!(stream.peek(&mut [0]), Ok(1))
+    });
+    assert_eq!(answers, [true, false, true, false, true, false]);
+}
+
+#[test]
 fn a_stranger_on_a_dead_peers_port_is_sent_no_frame() {
     let mut members = job(2);
     members.pop();
