@@ -84,3 +84,18 @@ Seed 2000000000395 seemed to give an error 13.7 s after it was due. The oracle t
 With a tenth of the packets lost, that scan ran for 11.8 s before the damaged process had a frame to send, and the error came 2.3 s later (simulated).
 Probes used to find such a link before any data did, and the promise now counts from when data begins to wait. So in weather the oracle times damage from the first frame
 that the culprit's channels hold under it, and holds the call to its pace until then. Without weather it is unchanged.
+
+## Replayed trials
+
+The real test `strangers::a_replayed_handshake...` had 1,836 replays answered. Its stranger had taken the hello of a check, and nothing made a trial's hello go stale.
+
+| | Outcome |
+|---|---|
+| A serial number for each pair of processes, with a window of 64 | Kept. It shares the generation's word with the padding's length, which is now in units of 100 bytes |
+| One serial number for each initiator | Not built. A listener that is seldom called could not tell a wrap from a replay |
+| A challenge from the listener | Not built. It would answer every stranger |
+| A time in the hello | Not built. It needs clocks that agree |
+
+With the window, the unchanged test had exactly one replay answered, in 4 runs of 4. The listener had never seen that hello, and it came from its own address and port, so it looked like a true one that was late.
+A channel's hello is no different until its initiator connects again, which the test waits for. But nobody repeats a check to the same process.
+So the test now passes over trials, and steals the channel's hello that it was written for. `a_trial_is_answered_once_even_if_a_later_one_has_overtaken_it` replays trials.
