@@ -149,3 +149,8 @@ its copy. Sent again, the frame would never pass its checksum, on a channel that
 | Wait for all the node's ranks before the first send | The link would idle until the last rank has come |
 | Always copy | Gives up the gain of held slots |
 | **Copy until all the node's ranks have been seen in the call** | Nobody waits. It reads each rank's counter about once a call. Not timed |
+
+## The test of strided memory still needs its slow cost model
+
+It was run without that model for a while, since it had passed so by hand. Under load it then failed in 5 runs of 8, with 12 to 31 MB more for strided calls than for plain ones, where 6.3 MB are allowed (measured, on 2,1).
+With the model it passed 8 of 8, so the test is as it was before. The likely cause is that a fast link's wide windows fill to different depths, but that was not traced.
