@@ -110,6 +110,14 @@ fn a_program_that_breaks_a_rule_is_told_which() {
     fails_with(model().env("SHOAL_CHECKPOINT_DIR", "/dev/null/tides"), "/dev/null/tides");
 }
 
+#[test]
+fn the_directory_may_be_relative_and_new() {
+    let directory = tempfile::tempdir_in(".").unwrap();
+    std::fs::remove_dir(&directory).unwrap();
+    let name = directory.path().file_name().unwrap().to_str().unwrap();
+    finishes_from(model().env("SHOAL_CHECKPOINT_DIR", name), 0);
+}
+
 fn entries(folder: &Path) -> Vec<PathBuf> {
     folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
 }

@@ -116,7 +116,9 @@ pub const SETTINGS: &[Setting] = &[
         takes: "the name of a directory that all nodes share",
         default: "checkpoints stay in memory",
         about: "Where the resilient loop also saves checkpoints. Give it to every process.",
-        apply: |settings, text| text.parse().ok().map(|path| settings.checkpoint_directory = Some(path)),
+        apply: |settings, text| {
+            std::path::absolute(text).ok().map(|path| settings.checkpoint_directory = Some(path))
+        },
     },
     Setting {
         name: "SHOAL_CHECKPOINT_INTERVAL",
