@@ -95,3 +95,19 @@ The longest step is the first. `MPI_Ialltoall` reads all of its input for the gu
 
 The clock runs at the rate that start-up measured, rounded to a preferred number. If that is too low, so is a transpose beside steps.
 A probe that sends unpaced for a few milliseconds could correct it, and was not built.
+
+## Credit for four writes
+
+Once slabs were granted only when their slot was free, 13 nodes of 64 filled just 69% of a 100 Gbit/s link between steps. Each change alone (simulated; the link allows 16.1 ms):
+
+| Change | Transpose, ms | Step, us |
+|---|--:|--:|
+| None: `CREDIT_WRITES` is 2 | 23.3 | 213 |
+| It is 3 | 21.1 | 240 |
+| **It is 4** | 19.9 | 240 |
+| It is 8 | 19.8 | 335 |
+| A window of 8 MB | 19.6 | 255 |
+| A lead of 16 writes | 18.9 | 387 |
+| Longer shifts; more of them | 23.6; 22.1 | 219; 212 |
+
+The other figures of this page, and those of [the bars](bars.md), were taken with 2.

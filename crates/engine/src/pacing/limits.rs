@@ -33,7 +33,7 @@ pub const DRY_PERCENT: u64 = 80;
 pub const HASTY_WAITS: u64 = 2;
 
 /// Credit covers a delay of so many writes, beyond the lead.
-pub const CREDIT_WRITES: u64 = 2;
+pub const CREDIT_WRITES: u64 = 4;
 
 /// A frame of up to this size is written or read at any time. Only a slow link has such frames, and there a step loses
 /// more behind frames that have bunched up than it would to the write.
