@@ -96,7 +96,12 @@ class Commands(unittest.TestCase):
                 self.assertIn(line, output)
 
     def assert_lost_ranks(self, line, output):
-        self.assertNotEqual(output, self.type_in(re.sub(r"--fault \S+", "", line)), "the fault came too late")
+        undisturbed = self.type_in(re.sub(r"--fault \S+", "", line))
+        if "./waves" in line:  # Its spares leave no trace in the result.
+            self.assertEqual(output, undisturbed)
+            self.assertIn("going on from", self.type_in(f"{line} 2>&1"), "the fault came too late")
+        else:
+            self.assertNotEqual(output, undisturbed, "the fault came too late")
 
     def test_every_command_works(self):
         for page in PAGES:

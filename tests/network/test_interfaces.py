@@ -100,11 +100,15 @@ class Sockets(JobTest):
         self.run_job(2, 2, "chatter", fault, limit_s=ERROR_S + 5)
         self.assertEqual([event.error for event in self.events("outcome")], [0] * 4)
 
-    def observe(self, trial, matches, **settings):
+    def observe(self, trial, matches, mtu=1500, **settings):
         """The packets of three seconds of a job, once its start-up has died away, and then its connections."""
 
+        def prepare(network):
+            network.set_mtu(mtu)
+            os.environ.update(settings)
+
         def look():
-            job = Job(2, 2, trial, with_settings(**settings))
+            job = Job(2, 2, trial, prepare)
             assert job.wait_until((job.directory / "ready").exists, 120), job.output()
             time.sleep(3)
             job.network.count(matches)
@@ -122,8 +126,11 @@ class Sockets(JobTest):
         self.assertEqual({name: count > 0 for name, count in counts.items()}, {**dict.fromkeys(kinds, True), "others": False})
 
     def test_bulk_data_is_unmarked_both_ways_and_has_the_congestion_control_that_is_set(self):
-        matches = {f"plain{host}": f"{FULL} ip dscp 0 ip saddr {rig.address(host)}" for host in range(2)}
-        counts, rows = self.observe("transposes 1000000", {**matches, "marked": f"{FULL} ip dscp != 0"}, SHOAL_CONGESTION="reno")
+        """Only bulk data fills a jumbo frame. The small lane can fill an ordinary one, when it repeats its datagrams."""
+        full = "ip protocol tcp meta length gt 8900"
+        matches = {f"plain{host}": f"{full} ip dscp 0 ip saddr {rig.address(host)}" for host in range(2)}
+        matches["marked"] = f"{full} ip dscp != 0"
+        counts, rows = self.observe("transposes 1000000", matches, mtu=9000, SHOAL_CONGESTION="reno")
         self.assertTrue(counts["plain0"] and counts["plain1"] and not counts["marked"], counts)
         self.assertTrue(rows and all(" reno " in row for row in rows), rows)
 
