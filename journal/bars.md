@@ -1,0 +1,83 @@
+# The speed targets, after the new routes, pacing and datagrams
+
+**7 of the 29 targets of `accept main` hold, and none of the 14 of `accept wide`.** At 0fea710, 1 and none did.
+Two of the seven mean nothing: the step beside a transpose on 8x3 passed only because the step alone had a slow run.
+
+## Method
+
+All figures are **emulated**, on [the testbed](../bench/testbed/README.md), on a virtual machine of 32 cores that ran nothing else but whose host has other tenants.
+"Now" is a release build of a23ef888. Later commits were not timed, among them 49d2acbd and ec759ac3, which change the transpose's slots and credit.
+`main` ran with `REPEATS=2`, so each figure is the mean of two runs, and one slow run moves it. `wide` ran once.
+0fea710 ran once, two hours earlier, and only some of its figures were kept.
+
+## The main job
+
+"Beside" is the step beside a transpose, divided by Shoal's own mean step alone. Its target is an upper limit. Every other figure is a speed-up over the best peer.
+Bold figures hold.
+
+| Run | Figure | Target | 0fea710 | Now | Shoal (worse run) | Best peer |
+|---|---|--:|--:|--:|---|---|
+| 8x3 express | Beside, mean | 1.4 | 3.51 | **0.81** | 262 (264) us | |
+| | Beside, p99 | 4 | 44 | 7.47 | 2,424 (2,651) us | |
+| | Transpose beside steps | 0.97 | 0.63 | 0.88 | 583 (592) ms | 513, MPICH on UCX |
+| | Step | 1.1 | | 0.73 | 325 (508) us | 237, MPICH on UCX |
+| | Transpose | 1.0 | | **1.03** | 496 (504) ms | 512, MPICH on UCX |
+| 8x3 | Beside, mean | 3 | 5.35 | **2.36** | 954 (1,335) us | |
+| | Transpose beside steps | 0.95 | 0.58 | 0.56 | 1,014 (1,367) ms | 572, MPICH on UCX |
+| | Step | 1.1 | | 0.32 | 404 (690) us | 129, Intel |
+| 6x4 express forecast | Beside, mean | 1.15 | 1.78 | 3.04 | 2,049 (3,065) us | |
+| | Beside, p99 | 2 | 9.2 | 17.72 | 11.9 (21.0) ms | |
+| | Beside, longest | 20 | | 35.07 | 23.6 (35.7) ms | |
+| | Leg | 1.7 | 1.06 | 0.72 | 1,033 (1,503) ms | 745, Open MPI |
+| | Step | 1.0 | 0.86 | **1.09** | 673 (711) us | 737, Open MPI |
+| Cyclic forecast | Leg | 1.4 | 1.20 | 1.00 | 743 (882) ms | 740, Open MPI |
+| 4x8 direct forecast | Leg | 1.15 | 0.95 | 0.81 | 367 (429) ms | 297, MPICH on UCX |
+| | Beside, p99 | 3 | 49 | 19.80 | 14.6 (18.7) ms | |
+| | Step | 1.0 | | 0.66 | 738 (975) us | 487, MPICH on UCX |
+| 1x24 direct | Step | 1.7 | | 1.64 | 1.96 (1.97) us | 3.21, Intel |
+| | Transpose | 1.05 | | **1.32** | 30.4 (31.6) ms | 40.2, Intel |
+| 2x16 direct | Step | 1.4 | | 1.09 | 22.4 (23.5) us | 24.4, Intel |
+| | Transpose | 1.05 | | 1.04 | 67.8 (70.0) ms | 70.9, Intel |
+| 4x8 direct | Step | 2.5 | | 1.88 | 28.8 (29.3) us | 54.1, MPICH on UCX |
+| | Transpose | 1.05 | | 1.04 | 85.3 (87.6) ms | 88.6, Open MPI |
+| 8x4 direct | Step | 2.5 | | 1.49 | 50.9 (53.5) us | 76.0, MPICH |
+| | Transpose | 1.05 | | **1.09** | 84.7 (85.4) ms | 92.1, Open MPI |
+| 4x64 direct, 1,536 B | Step | 1.1 | | 0.53 | 590 (610) us | 312, Intel |
+| | Transpose | 2.7 | | **3.53** | 11.8 (12.1) ms | 41.7, Open MPI with Bruck |
+| 4x64 direct, 48 KiB | Transpose | 1.3 | | 1.02 | 272 (282) ms | 277, Intel |
+| | Transpose beside steps | 1.0 | | 0.51 | 570 (650) ms | 292, Intel |
+
+## Other work
+
+The least speed-up in each row should be 0.9 or more.
+
+| Run | Target | Geometric mean | Least | Where |
+|---|--:|--:|--:|---|
+| 6x4 sweep | 1.5 | 1.44 | 0.89 | Reduce, 8 MiB |
+| 6x4 direct sweep | 1.5 | 1.09 | 0.69 | Broadcast, 256 B |
+| 1x24 sweep | 1.5 | 1.18 | 0.60 | Allgather, 8 B |
+| 6x4 direct uneven | 1.2 | 0.67 | 0.41 | Flood, 64 B |
+| Cyclic direct uneven | 1.2 | 0.79 | 0.44 | Few neighbours |
+| 1x16 halos | 1.2 | 0.78 | 0.58 | 8 B |
+| 4x8 direct halos | 1.1 | 0.77 | 0.65 | 256 KiB |
+
+## Against earlier builds
+
+The three builds took turns, three times. These are medians, with the range.
+
+| | Release 0.1.0 | 0fea710 | Now |
+|---|---|---|---|
+| 6x4 express forecast: leg, ms | 527 (506 to 542) | 516 (487 to 559) | 522 (506 to 570) |
+| Step alone, us | 600 (592 to 640) | 629 (604 to 649) | 616 (607 to 636) |
+| Step beside, us | 986 (954 to 1,040) | 971 (904 to 1,088) | 969 (921 to 1,061) |
+| 4x8 direct tidal: step alone, us | 28.3 (27.5 to 30.2) | 30.9 (30.4 to 32.7) | 23.6 (22.3 to 24.2) |
+| Step beside, us | 916 (756 to 1,019) | 926 (761 to 934) | 147 (140 to 172) |
+| Transpose alone, ms | 91 (88 to 91) | 93 (92 to 95) | 80 (78 to 82) |
+| Transpose beside steps, ms | 145 (131 to 147) | 120 (119 to 122) | 141 (132 to 143) |
+
+The forecast on shaped links has gained nothing. On direct links the step beside a transpose is six times as fast, and that transpose takes 18% longer than at 0fea710.
+
+## Two suspected hangs
+
+On a loaded machine, `accept exact` had timed out on 13x1, and two runs of `tidal` on 4x8 direct had given no result. Neither happened here.
+`accept exact` held 8 of 8 in 46 s. Ten such runs of `tidal` each ended in 2 to 4 s, though their mean step ranged from 30 to 61 us.
