@@ -2,6 +2,7 @@
 
 **7 of the 29 targets of `accept main` hold, and none of the 14 of `accept wide`.** At 0fea710, 1 and none did.
 Two of the seven mean nothing: the step beside a transpose on 8x3 passed only because the step alone had a slow run.
+With [a second set](#the-first-five-runs-again) of the five noisy runs in their place, 8 of 29 hold.
 
 ## Method
 
@@ -47,6 +48,32 @@ Bold figures hold.
 | 4x64 direct, 48 KiB | Transpose | 1.3 | | 1.02 | 272 (282) ms | 277, Intel |
 | | Transpose beside steps | 1.0 | | 0.51 | 570 (650) ms | 292, Intel |
 
+## The first five runs again
+
+In the first five runs above, Shoal's two times differ by up to a factor of six, and the best peer's step on 8x3 express took twice as long as later.
+So we ran those five once more, on a fresh machine, with the same build and `REPEATS=2`. The host is the likely cause, but we have not shown that,
+and Shoal lost more than the best peer did.
+
+| Run | Figure | Target | Now | Shoal (worse run) | Best peer |
+|---|---|--:|--:|---|---|
+| 8x3 express | Beside, mean | 1.4 | 1.93 | 200 (202) us | |
+| | Beside, p99 | 4 | 4.90 | 509 (539) us | |
+| | Transpose beside steps | 0.97 | 0.96 | 474 (477) ms | 457, Open MPI |
+| | Step | 1.1 | 1.08 | 104 (104) us | 112, Intel |
+| | Transpose | 1.0 | **1.13** | 439 (440) ms | 495, MPICH on UCX |
+| 8x3 | Beside, mean | 3 | 3.96 | 386 (399) us | |
+| | Transpose beside steps | 0.95 | **0.96** | 475 (477) ms | 455, Open MPI |
+| | Step | 1.1 | **1.18** | 98 (101) us | 115, Intel |
+| 6x4 express forecast | Beside, mean | 1.15 | 1.83 | 1,150 (1,252) us | |
+| | Beside, p99 | 2 | 8.23 | 5.2 (6.9) ms | |
+| | Beside, longest | 20 | **18.98** | 12.0 (12.6) ms | |
+| | Leg | 1.7 | 1.14 | 620 (674) ms | 705, Intel |
+| | Step | 1.0 | **1.04** | 630 (644) us | 656, Intel |
+| Cyclic forecast | Leg | 1.4 | 1.08 | 609 (611) ms | 658, Intel |
+| 4x8 direct forecast | Leg | 1.15 | 1.03 | 285 (292) ms | 293, Intel |
+| | Beside, p99 | 3 | 13.12 | 6.8 (9.0) ms | |
+| | Step | 1.0 | 0.91 | 521 (588) us | 473, MPICH on UCX |
+
 ## Other work
 
 The least speed-up in each row should be 0.9 or more.
@@ -75,7 +102,8 @@ The three builds took turns, three times. These are medians, with the range.
 | Transpose alone, ms | 91 (88 to 91) | 93 (92 to 95) | 80 (78 to 82) |
 | Transpose beside steps, ms | 145 (131 to 147) | 120 (119 to 122) | 141 (132 to 143) |
 
-The forecast on shaped links has gained nothing. On direct links the step beside a transpose is six times as fast, and that transpose takes 18% longer than at 0fea710.
+The forecast on shaped links has gained nothing. Nor has it lost, although the release's leg was published as 1.41 times as fast as the best peer's.
+On direct links the step beside a transpose is six times as fast, and that transpose takes 18% longer than at 0fea710.
 
 ## Two suspected hangs
 
