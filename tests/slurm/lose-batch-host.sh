@@ -12,9 +12,10 @@ field() {
     squeue --noheader --states=all --jobs="$job" --format="$1"
 }
 
+# Children come first. The kernel would wake stopped orphans with SIGHUP, and srun would then end its tasks on other hosts.
 family() {
-    echo "$1"
     for child in $(ps -o pid= --ppid "$1"); do family "$child"; done
+    echo "$1"
 }
 
 until grep -qs ready $output; do sleep 0.1; done
