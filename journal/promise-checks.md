@@ -704,3 +704,64 @@ These verdicts come from reading. The unit tests of deleted code, and the change
 | The simulator's oracles, and damage to one rank of a node | Looser, as the new promise allows: the 10 s run from when data waits. Stricter in that a link with a way round excuses nothing |
 | False alarms of probes, and two faults among 200 nodes | First deleted, and then replaced in `damage`. **Smaller:** the outage of TCP has 64 nodes for 1,000, and the pause has round trips of 2 s for a queue of 4.3 s |
 | Budgets of packets and memory, `miscarriages`, strided buffers, Slurm's status and mpi4py's excuses | Yes, or stricter |
+
+## The same check completed, at a23ef888
+
+Checked by another model that wrote none of the code, on an installed copy, at low priority beside the project's tests. The load was 50 to 400 on 32 cores.
+**It found no wrong answer, lost data or hang. It found one regression, one bug that is now mended, and one needless error.** Every figure in this table is a first result.
+
+| Check | Held | Slowest |
+|---|---|---|
+| Cases of wrong results and outages, on a build of a few commits earlier | 20 of 20 | |
+| The three cases that had timed out beside a run of 0fea710a that held, on that build | 3 of 3 | |
+| Eight more cases that had failed or were not staged, and three of sudden costs | 11 of 11 | |
+| `transpose_on_slowed_link_false_alarm` | **0 of 1** | |
+| The new paths on the kernel's TCP: 54 GB checked | 61 of 63 | 7.6 s |
+| Large collectives and files under faults | 48 of 51, and 1 not run | |
+| The history check: 2.1 million calls, with 25.1 s for the slowest agreement | 69 of 73 | 10.6 s |
+| The testbed's `faults` | 17 of 18 | |
+| The staging pool: 63 GiB checked. The first 19 jobs ran on the earlier build | 26 of 26 | |
+
+In the last row, up to 200 collectives of 14 kinds ran at once on overlapping communicators, with each algorithm. They met revocations, kills, resets, and ranks that woke after being left out.
+Reading the pool and the sends in place found no way to wrong data either. A paused rank keeps its lease, and the transport gives back its slots before a lease ends.
+The simulator never leases, so only tests on real shared memory cover the pool. Only the checker of plans sees to it that a node's ranks claim equal staging. If they did not, they would read different memory with no error.
+
+**At 8309ae97,** which has the last changes to the library, only a little was repeated. The pool's 7 jobs with faults held, and so did both recipes and the case of tidal's checkpoint.
+The slowed link gave its false alarm in 3 of 3 jobs.
+
+**Not run:** the testbed's `weather`, and every case that needs the machine to itself. Those include both cases of slow steps, the pencil columns and the large ledger.
+Nor was `many_agreements_hang_the_agent`, nor the other cases that held at b0f84921.
+
+### The runs that did not hold
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `transpose_on_slowed_link_false_alarm` | A link of 2 Mbit/s was called broken in 4 of 9 jobs in all, once with no other job of the case on its cores. At like or higher loads, 831c106 had no error in 9 jobs, and 0fea710a none in 3 | **A regression.** That lone job had reported 31 detours, and two that held had 1 and 12. The cause was not traced |
+| `tidal_deletes_checkpoint_before_result` | The resilient loop failed at once if its directory was relative and new. That also made half of `recipe_loops_on_broken_link` prove nothing | **A bug,** mended in ce44a239. With a directory that exists, the case holds |
+| An outage that no checked call met but a repeated agree | The program did not shrink, and `MPI_Finalize` failed. In a small repeat it blamed sends that had been received a second before the cut | **A needless error,** on the safe side |
+| The testbed's `cut-link` on 5,1,7,3,4 | No error and no wrong answer, but it did not finish briskly, nor in two repeats. Even with no fault, the job fell far short of the 300 calls in 3 s, and so did 831c106 | **Not settled:** it needs a quiet machine |
+| `bridge_with_late_leader` | An error after 10.6 s | **Late**, as at 831c106 |
+| `even_partition`, `fault_beside_late_rank` | An agree failed on every rank for want of a quorum, and left each flag as it was | Out of date: the judge compares those flags |
+| `late_rank_large_packets` | The exact result came 2.4 s after the late rank entered | Out of date |
+| Five of 13 nodes are cut off in the loop, with no disk | The others failed within 8 s, for the loss of a rank and its partner. The five had not ended 80 s after the cut healed | As documented, if they end at `SHOAL_OUTAGE_DEADLINE`. That was not awaited |
+| Three runs with a paused writer | The program kept reopening a file that was refused | The program's fault, as at 8ffccebf |
+
+### The replaced tests, from 5787518c to 8309ae97
+
+These verdicts come from reading.
+
+| Commit | Test | As strict as before? |
+|---|---|---|
+| ea9b7733 | The loss of an interface | **No.** Its limit went from 5 to 10 s after it had failed. That is still the promise for an error, but no test holds this stall to 5 s |
+| f2849dfd | Steps under loss | **Only on a quiet machine.** It now subtracts the sum of three ranks' waits for a core over two steps, so under load it can miss real stalls. Its change to the stranger's target is right |
+| 1c959c97 | The oracle of damage in weather | Looser, but narrowly, and as the promise allows. It applies only to a process that shares its node, and the call must keep its pace meanwhile |
+| 04cf625a | An agreement whose only caller died | The demand of all or none stays, and covers ten more moments. The moment at which it must succeed is 1 s later. The doctored record is stricter |
+| 176126bf | `miscarriages` | One text more is accepted, only for the rank that is alone on its node. That error now says "cut off" for damage, so it is less exact |
+| 0ee81dfc | Strided memory | As at 831c106. With the default cost model it failed in 5 of 8 runs under load, so **the bound is not shown for default settings** |
+| 8fe384c4 | A guarded transpose keeps no copies | Yes. Both ranks must now be seen to send in place, though at any moment |
+| 6bd4be35 | The oracle of finalizing | Yes. The order of events is the true order |
+| 8bcde820 | Replayed handshakes | Yes. It passes over trials, and a new test replays those |
+| c2cff0b8 | Bulk data is unmarked | Nearly. Marked bulk data would now be missed only in packets of under 8,900 bytes. The check of the resilient example is stricter |
+| 95d2166c | `forecast`: a step that computes | The original is back, as a known issue |
+| 6d17fa6f | The loss of Slurm's batch host | Yes. Only the order of its kills changed, which is now more like a loss of power |
+| d594be78, 9852bdd4, 2a885a42 | Network tests and fuzzers | Yes. They were only moved, or lost the deleted probes |
