@@ -765,3 +765,6 @@ These verdicts come from reading.
 | 95d2166c | `forecast`: a step that computes | The original is back, as a known issue |
 | 6d17fa6f | The loss of Slurm's batch host | Yes. Only the order of its kills changed, which is now more like a loss of power |
 | d594be78, 9852bdd4, 2a885a42 | Network tests and fuzzers | Yes. They were only moved, or lost the deleted probes |
+
+One test changed after this reading, and has had no second reader. The `chatter` trial demands an error when all TCP is dropped, but its sum of 4 bytes sometimes arrived by datagram, and rightly succeeded.
+It now sums 8 KiB, which needs a connection. The fault and the limit are the same.

@@ -97,11 +97,14 @@ static void warm_up(void) {
     announce_ready();
 }
 
-/* Waits for a collective while it exchanges messages with its neighbour, on the same node. */
+/* Waits for a collective while it exchanges messages with its neighbour, on the same node. It is too long for
+ * datagrams, so it needs a connection. */
 static void chatter(void) {
+    enum { WORDS = 2048 };
+    static int terms[WORDS], sums[WORDS];
     MPI_Request request;
-    int one = 1, sum, done = 0, word = 0, is_waiting;
-    int code = TIMED(MPI_Iallreduce(&one, &sum, 1, MPI_INT, MPI_SUM, comm, &request));
+    int done = 0, word = 0, is_waiting;
+    int code = TIMED(MPI_Iallreduce(terms, sums, WORDS, MPI_INT, MPI_SUM, comm, &request));
     while (!code && !done) {
         MPI_Send(&word, 1, MPI_INT, process ^ 1, 0, comm);
         while (!MPI_Iprobe(process ^ 1, 0, comm, &is_waiting, MPI_STATUS_IGNORE) && is_waiting)
