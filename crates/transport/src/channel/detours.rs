@@ -122,7 +122,9 @@ impl<S> Channel<S> {
         let is_new =
             open.is_some_and(|it| it.path != Path::Direct && cx.running < it.opened_at + STANDBY_DELAY);
         let delay = match () {
-            // No detour cures a full port, and flows need time to make way.
+            // A detour would share the full port, and a relay's flows make no way for others. So it is a last resort.
+            () if watchdog.is_starved() => LINK_TIMEOUT - HURRY_AFTER,
+            // Flows need time to make way.
             () if self.is_crowded(cx) => CROWDED_TIMEOUT,
             () if advice.is_detour() => STANDBY_DELAY,
             () => HURRY_AFTER,

@@ -259,10 +259,9 @@ impl Watchdog {
         (self.excused, self.held_back, self.earlier_wait) = Default::default();
     }
 
-    /// Whether to try one more path. A search begins after `delay`, or once a full link has excused as much as a whole timeout.
-    /// It slows down when it is too late.
+    /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
-        (self.stall + self.held_back.max(self.earlier_wait) >= delay || self.waited() >= LINK_TIMEOUT)
+        self.stall + self.held_back.max(self.earlier_wait) >= delay
             && (!self.is_broken() || running >= self.searched_at + STANDBY_DELAY)
     }
 
@@ -377,6 +376,11 @@ impl Watchdog {
     /// Whether a full link has explained some of this stall.
     pub fn is_excused(&self) -> bool {
         !(self.excused + self.excused_by_depth).is_zero()
+    }
+
+    /// Whether the link is known to be there, and full: standbys open, but behind a long queue or beside flows that struggle.
+    pub fn is_starved(&self) -> bool {
+        (self.is_crowded_out || self.is_excused()) && !self.is_damaged()
     }
 
     /// Whether just one connection has failed since the last acknowledgement. That calls for no pause.

@@ -61,6 +61,31 @@ fn nor_are_those_that_other_nodes_starve_behind_a_queue_of_a_few_packets() {
 }
 
 #[test]
+fn starved_flows_take_no_detour() {
+    for seed in seeds(4) {
+        let mut job = crowd(false, 200_000, seed);
+        for _ in 0..200 {
+            job.run_for(ms(200));
+            let channels = job.members.iter().flat_map(|member| member.channels.channels.values());
+            let relayed =
+                channels.filter(|it| it.connection.as_ref().is_some_and(|open| open.path.is_relayed()));
+            assert_eq!(relayed.count(), 0, "seed {seed}");
+        }
+        job.deliver_within(2 * MINUTE);
+    }
+}
+
+#[test]
+fn a_bad_link_into_a_full_port_still_has_a_way_round() {
+    for (seed, fault) in seeds(4).zip([None, Some(1400)].into_iter().cycle()) {
+        let mut job = crowd(false, 100_000, seed);
+        job.world().weather.has_pacing = true;
+        job.world().bad_links.extend([([1, 0], fault)]);
+        job.deliver_within(2 * MINUTE);
+    }
+}
+
+#[test]
 fn stuck_flows_on_a_full_link_are_replaced() {
     let mut job = crowd(true, 100_000, 0);
     job.run_for(ms(1000));
