@@ -23,7 +23,8 @@ The library revokes *every* communicator of the process, and does not trace desc
 | `integer :: step = 0`, or arrays set before the loop, and a fault before the first commit | First values are kept until a checkpoint is confirmed |
 | A collective before the loop, which a spare would repeat alone | Refused, in runs without faults too |
 | A name pasted twice | Refused. Moving an array takes a count of 0 first |
-| A message across a commit | Refused if a request is active, or the message has arrived. One still on the wire after an allreduce is missed; counting sends would have cost every message |
+| A message across a commit | Refused. At first each rank only looked in its queues, which missed a message on the wire, one that a probe had matched, and a freed receive. Now the ranks sum their counts of sends and receives, for one addition a message |
+| A one-sided access across a commit | The commit flushes every window. Refusing would have depended on timing. Images were also captured after the last collective, so a quick rank's next put could get into a slow rank's image. They are now captured before it |
 | Yesterday's checkpoint, with the same command line and new input files | Resuming must be asked for. Automatic restart, as SCR's, would give a wrong forecast with status 0 |
 
 Tests found three more in the first version. The errors of a failed pass's requests came back from `MPI_Finalize`, and so did those of its nonblocking writes.

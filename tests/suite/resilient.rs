@@ -111,6 +111,23 @@ fn a_program_that_breaks_a_rule_is_told_which() {
 }
 
 #[test]
+fn a_commit_refuses_an_unfinished_message_wherever_that_is() {
+    let job = |case| Program::test("commits").job(case).layout("2x4");
+    // No collective needs the link at first, and the message waits for a detour.
+    let delayed = Program::test("commits").job("on_the_wire").layout("12x1").env("SHOAL_ALGORITHM", "tree");
+    fails_with(delayed.options("--fault cut:link=5-11@launch+0s"), "cannot save it; receive it first");
+    fails_with(job("probed"), "a message has been sent and not received");
+    fails_with(job("freed_receive"), "rank 1 has a receive under way");
+    job("finished").run().assert_passed();
+}
+
+#[test]
+fn a_checkpoint_has_every_one_sided_access_from_before_its_commit_and_none_from_after() {
+    let run = Program::test("commits").job("one_sided").layout("4x1").options("--spares 1").run();
+    assert!(run.status.success() && run.stderr.contains("going on from checkpoint"), "{run}");
+}
+
+#[test]
 fn the_directory_may_be_relative_and_new() {
     let directory = tempfile::tempdir_in(".").unwrap();
     std::fs::remove_dir(&directory).unwrap();

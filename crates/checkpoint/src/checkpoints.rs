@@ -5,7 +5,7 @@ use std::env;
 use std::path::Path;
 
 use shoal::init::settings::Settings;
-use shoal::{Communicator, Data, InPlace, Operation};
+use shoal::{Backlog, Communicator, Data, InPlace, Operation};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
@@ -51,6 +51,8 @@ pub struct Checkpoints<'job> {
     /// What each array held when it was first named, until a confirmed checkpoint has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, Vec<u8>>,
+    /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
+    first_balance: i64,
     rack: Option<String>,
     may_resume: bool,
     command: Vec<String>,
@@ -75,6 +77,7 @@ impl<'job> Checkpoints<'job> {
                 .map(|path| Saver::new(Disk(path), settings.checkpoint_interval)),
             restored: BTreeSet::new(),
             first_values: BTreeMap::new(),
+            first_balance: 0,
             rack: settings.rack.or_else(slurm_switches),
             may_resume: settings.resume,
             command,
@@ -125,22 +128,19 @@ impl<'job> Checkpoints<'job> {
     /// Like [`commit`](Self::commit), for memory that is no slice.
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
         self.check_names(regions)?;
+        self.comm.flush_all_windows()?;
+        // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
-        // All ranks are in the commit now, and none can leave it before this is done. So the message is from before it.
-        if let Some(rank) = first_rank(&self.comm, self.comm.has_any_unreceived())? {
-            fail!(
-                Misuse,
-                "a message waits for rank {rank}, and a checkpoint cannot save it; receive it first"
-            );
-        }
-        self.latest.number += 1;
+        let backlog = self.comm.backlog();
         let header = Header {
-            label: self.latest,
+            label: Label { number: self.latest.number + 1, ..self.latest },
             rank: self.comm.rank(),
             command: self.command.clone(),
             arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
         };
         let image = Image::capture(header, regions.values(), self.memory.buffer());
+        self.check_no_messages(backlog)?;
+        self.latest.number += 1;
         if let Some(saver) = &mut self.saver {
             saver.save_if_due(&image);
         }
@@ -157,6 +157,26 @@ impl<'job> Checkpoints<'job> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Fails on all ranks if any message is unfinished, wherever it is. A recovery would lose it.
+    fn check_no_messages(&self, own: Backlog) -> Result {
+        let mut sums = [own.balance - self.first_balance, own.has_unreceived.into(), own.is_receiving.into()];
+        self.comm.allreduce(InPlace, &mut sums, Operation::Sum)?;
+        if sums == [0; 3] {
+            return Ok(());
+        }
+        if let Some(rank) = first_rank(&self.comm, own.is_receiving)? {
+            fail!(
+                Misuse,
+                "rank {rank} has a receive under way, and a checkpoint cannot save it; complete it first"
+            );
+        }
+        let message = match first_rank(&self.comm, self.comm.backlog().has_unreceived)? {
+            Some(rank) => format!("a message waits for rank {rank}"),
+            None => "a message has been sent and not received".into(),
+        };
+        fail!(Misuse, "{message}, and a checkpoint cannot save it; receive it first")
     }
 
     /// An array that is saved and not restored, or the other way round, would change the result after a fault.
@@ -237,6 +257,7 @@ impl<'job> Checkpoints<'job> {
     /// The caller must finish another collective before it commits. That shows that no rank still has an image with a later number.
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         self.restored.clear();
+        self.first_balance = self.comm.backlog().balance;
         self.meet()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);
         self.latest.number = inventory.as_ref().map_or(0, |it| it.number());

@@ -42,7 +42,7 @@ pub use fabric::{
     At, Control, Counter, Event, ExposedBuffer, Fabric, Mapped, Memory, Process, SharedMemory, Sources,
     Staging, StagingClaim, Transfer, Transport,
 };
-pub use fault::{Membership, Samples};
+pub use fault::{Backlog, Membership, Samples};
 use in_place::Lifetime;
 pub use missed::Missed;
 pub use p2p::{Buffer, Claim, Envelope, SendMode, Tag};

@@ -31,7 +31,7 @@ pub mod progress;
 pub mod raw;
 mod shm;
 
-pub use shoal_engine::{Envelope, Error as Failure, ErrorKind as FailureKind};
+pub use shoal_engine::{Backlog, Envelope, Error as Failure, ErrorKind as FailureKind};
 pub use shoal_os::Operation;
 pub use shoal_plan::{Machine, Rank};
 pub use shoal_transport::{control, directory, emulation};

@@ -50,5 +50,6 @@ pub(crate) use self::no_quorum::Unclaimed;
 pub(crate) use self::overflow::Overflow;
 pub(crate) use self::recovery::Agreements;
 pub(crate) use self::revocations::Revocations;
+pub use self::rollback::Backlog;
 pub(crate) use self::spares::Spares;
 pub use self::view::Membership;

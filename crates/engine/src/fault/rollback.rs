@@ -1,8 +1,20 @@
 //! What a program needs in order to give up all that it was doing, and go back to a checkpoint.
 
-use crate::comm::CommState;
+use crate::comm::{Comm, CommState};
 use crate::p2p::Pattern;
-use crate::{CommId, Engine, Fabric};
+use crate::{CommId, Engine, Fabric, Request};
+
+/// One process's unfinished messages.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// The messages that it has sent to others, less those that it has received. While no process sends, the sum over all
+    /// processes is the number that are on their way, wait for a receive or were lost.
+    pub balance: i64,
+    /// A message has come, and no receive has taken it.
+    pub has_unreceived: bool,
+    /// A receive is unfinished. Its request may have been freed.
+    pub is_receiving: bool,
+}
 
 impl<F: Fabric> Engine<F> {
     /// Revokes every communicator that this process shares with another, so that nobody goes on waiting for it.
@@ -15,12 +27,29 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
-    /// Whether a message of the program's has come to any communicator in use, and no receive has taken it.
-    pub fn has_unreceived(&self) -> bool {
-        let mut open = self.comms.iter().filter(|&(&id, comm)| {
-            id != CommId::JOB && comm.state == CommState::InUse && !comm.peer_table.is_revoked
-        });
-        open.any(|(_, comm)| comm.incoming.has_unexpected(Pattern { source: None, tag: None }))
+    fn comms_in_use(&self) -> impl Iterator<Item = &Comm<F>> {
+        self.comms.values().map(Box::as_ref).filter(|comm| {
+            comm.peer_table.id != CommId::JOB && comm.state == CommState::InUse && !comm.peer_table.is_revoked
+        })
+    }
+
+    /// What this process knows of the program's unfinished messages.
+    pub fn backlog(&self) -> Backlog {
+        let any = Pattern { source: None, tag: None };
+        let is_receiving =
+            |comm: &Comm<F>| comm.window.is_none() && comm.incoming.programs_receives().next().is_some();
+        Backlog {
+            balance: self.worker.message_balance,
+            has_unreceived: self.comms_in_use().any(|comm| comm.incoming.has_unexpected(any)),
+            is_receiving: self.comms.iter().any(|(&id, comm)| id != CommId::JOB && is_receiving(comm)),
+        }
+    }
+
+    /// Starts requests that end when all of this process's one-sided accesses have been carried out.
+    pub fn flush_windows(&mut self) -> Vec<Request> {
+        let windows = self.comms_in_use().filter(|comm| comm.window.is_some());
+        let windows: Vec<_> = windows.map(|comm| (comm.peer_table.id, comm.peer_table.size())).collect();
+        windows.into_iter().filter_map(|(id, size)| self.flush_window(id, 0..size)).collect()
     }
 
     /// Whether this process has called a collective on `comm`, or sent a message.

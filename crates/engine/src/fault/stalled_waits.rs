@@ -405,7 +405,7 @@ impl<F: Fabric> Comm<F> {
     pub(crate) fn see_off(&mut self, worker: &mut Worker<F>, peer: Rank) {
         self.expect_no_more(worker, peer);
         self.peer_table.channel_mut(peer).departed = true;
-        self.outgoing.end_retractions(worker, peer);
+        self.outgoing.end_retractions(worker, &self.peer_table, peer);
         self.drop_unwanted_sends(worker);
     }
 

@@ -73,6 +73,13 @@ pub(crate) fn channel_tag(number: u64) -> Tag {
     FIRST_OWN_TAG + 3 * RANGE + number
 }
 
+/// What a message adds to [`Worker::message_balance`](crate::worker::Worker::message_balance). Those that make
+/// communicators and channels may stay unreceived in a correct program, and a rank sees its own without counting.
+#[inline(always)]
+fn weight(tag: Tag, [from, to]: [Rank; 2]) -> i64 {
+    i64::from(from != to && !(create_tag(0)..channel_tag(0)).contains(&tag))
+}
+
 /// The first `bytes` of some memory.
 #[derive(Clone, Debug)]
 pub struct Buffer<M> {

@@ -69,9 +69,14 @@ impl<'job> Communicator<'job> {
         self.raw.has_been_used()
     }
 
-    /// Whether a message waits for a receive, on this or any other communicator of this process.
-    pub fn has_any_unreceived(&self) -> bool {
-        self.job.has_unreceived()
+    /// This process's unfinished messages, on this and every other communicator.
+    pub fn backlog(&self) -> shoal_engine::Backlog {
+        self.job.backlog()
+    }
+
+    /// Waits until this process's one-sided accesses have been carried out, in all of its windows.
+    pub fn flush_all_windows(&self) -> Result<()> {
+        Ok(self.job.flush_windows()?)
     }
 
     /// Waits until every rank has entered.

@@ -1,6 +1,8 @@
 //! What the resilient loop needs beyond the calls of MPI.
 
-use super::{Act, Action, Comm, Job, Request};
+use shoal_engine::Backlog;
+
+use super::{Act, Action, Comm, Job, Request, Result};
 
 impl Job {
     /// Revokes every communicator that this process shares with another.
@@ -15,8 +17,16 @@ impl Job {
         }
     }
 
-    pub(crate) fn has_unreceived(&self) -> bool {
-        self.runtime.poll(|engine| engine.has_unreceived())
+    pub(crate) fn backlog(&self) -> Backlog {
+        self.runtime.poll(|engine| engine.backlog())
+    }
+
+    pub(crate) fn flush_windows(&self) -> Result<()> {
+        let mut result = Ok(());
+        for flush in self.runtime.with(|engine| engine.flush_windows()) {
+            result = result.and(self.wait_any(std::iter::once(((), Request(Some(flush))))).1.map(drop));
+        }
+        result
     }
 
     /// A second handle on the communicator that joining gave. Neither may be dropped.

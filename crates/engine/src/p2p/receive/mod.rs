@@ -28,6 +28,7 @@ use super::buffer_guard::Sums;
 use super::rendezvous::{Transfer, Transfers};
 use super::{
     Buffer, BufferGuard, Envelope, FIRST_OWN_TAG, Tag, eager_cost_bytes, first_allowance_bytes, matched_part,
+    weight,
 };
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
@@ -214,6 +215,7 @@ impl<M: Clone> Incoming<M> {
                     && bytes <= buffer.bytes
                 {
                     (inbox.turn, inbox.seen) = (number + 1, number + 1);
+                    worker.message_balance -= weight(tag, [source, peer_table.rank]);
                     worker.copy(payload, At(&buffer.memory, 0), bytes);
                     worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
                     self.posted.remove(place);
@@ -333,6 +335,7 @@ impl<M: Clone> Incoming<M> {
     ) {
         let Arrival { number, envelope, data, cost_bytes } = arrival;
         let (source, bytes) = (envelope.source, envelope.bytes.min(posted.buffer.bytes));
+        worker.message_balance -= weight(envelope.tag, [source, peer_table.rank]);
         let (request, any_tag, buffer) =
             (posted.request, posted.pattern.tag.is_none(), Buffer { bytes, ..posted.buffer });
         let mut transfer = Transfer {

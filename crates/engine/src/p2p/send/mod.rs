@@ -11,6 +11,7 @@ use shoal_plan::{Lane, Rank};
 use super::rendezvous::fragment_bytes;
 use super::{
     Buffer, BufferGuard, SendMode, Tag, eager_cost_bytes, first_allowance_bytes, guard_of, matched_part,
+    weight,
 };
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::Failure;
@@ -376,21 +377,36 @@ impl<M: Clone> Outbox<M> {
     ) {
         if let Some(message) = self.announced.get_mut(&number) {
             if peer_table.is_spent(self.to) {
-                self.end_retracted(worker, number);
+                self.end_retracted(worker, peer_table, number);
             } else if !std::mem::replace(&mut message.is_retracted, true) {
                 peer_table.tell(worker, self.to, Frame::Sender(FromSender::Retract { number }));
             }
         } else if let Some(message) = self.held.remove(&number) {
             self.held_by_tag.remove(&(matched_part(message.tag), message.number));
-            message.end(worker, Ok(Outcome::Cancelled));
+            self.cancel(worker, peer_table, message);
             self.report_backlog(worker, peer_table);
             self.release(worker, peer_table);
         }
     }
 
-    fn end_retracted<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, number: u64) {
+    fn cancel<F: Fabric<Region = M>>(
+        &self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        message: Message<M>,
+    ) {
+        worker.message_balance -= weight(message.tag, [peer_table.rank, self.to]);
+        message.end(worker, Ok(Outcome::Cancelled));
+    }
+
+    fn end_retracted<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        number: u64,
+    ) {
         if let Some(message) = self.announced.remove(&number) {
-            message.end(worker, Ok(Outcome::Cancelled));
+            self.cancel(worker, peer_table, message);
         }
     }
 
@@ -465,7 +481,10 @@ impl<M: Clone> Outgoing<M> {
         let has_left = outbox.held.is_empty()
             && outbox.travels_whole(worker, peer_table, SendMode::Standard, data.bytes)
             && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data, owed_credit);
-        outbox.next_number += u64::from(has_left);
+        if has_left {
+            outbox.next_number += 1;
+            worker.message_balance += weight(tag, [peer_table.rank, to]);
+        }
         has_left
     }
 
@@ -485,6 +504,7 @@ impl<M: Clone> Outgoing<M> {
             .or_insert_with(|| Outbox::new(to, first_allowance_bytes(peer_table.size())));
         let number = outbox.next_number;
         outbox.next_number += 1;
+        worker.message_balance += weight(tag, [peer_table.rank, to]);
         worker.requests.note_message(request, to, number);
         let is_remote = worker.is_remote(peer_table.group.process(to));
         let message = Message { is_remote, ..Message::new(number, tag, mode, data, guard, request) };
@@ -528,7 +548,7 @@ impl<M: Clone> Outgoing<M> {
             // A send that has failed meanwhile was not told that it is cancelled.
             FromReceiver::Retracted { number } if !outbox.announced.contains_key(&number) => {}
             FromReceiver::Retracted { number } => {
-                outbox.end_retracted(worker, number);
+                outbox.end_retracted(worker, peer_table, number);
                 peer_table.tell(worker, from, Frame::Sender(FromSender::Cancelled { number }));
             }
             FromReceiver::Claimed { number } => {
@@ -574,11 +594,16 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// The receiver has left, and all its frames have come. So a message that has had no CTS was not matched.
-    pub fn end_retractions<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, to: Rank) {
+    pub fn end_retractions<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &PeerTable,
+        to: Rank,
+    ) {
         let Some(outbox) = self.outboxes.get_mut(&to) else { return };
         let retracted = outbox.announced.values().filter(|message| message.is_retracted);
         for number in retracted.map(|message| message.number).collect::<Vec<_>>() {
-            outbox.end_retracted(worker, number);
+            outbox.end_retracted(worker, peer_table, number);
         }
     }
 
