@@ -17,13 +17,17 @@ need() {
 [ $# -gt 0 ] || set -- test long-tests lint
 for target; do
     case $target in
-        test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl ;;
+        test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin ;;
         long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
+        rdma-tests)
+            need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 fi_info:libfabric-bin
+            [ -e /usr/share/doc/busybox-static ] || missing="$missing busybox-static"
+            [ -e /etc/libibverbs.d/rxe.driver ] || missing="$missing ibverbs-providers" ;;
         lint) need shellcheck:shellcheck ;;
         io-tests)
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests, lint and io-tests" >&2; exit 2 ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint, io-tests and rdma-tests" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

@@ -23,6 +23,7 @@ mod interface;
 mod kept_errors;
 mod launcher;
 mod left_out;
+mod libfabric;
 mod messages;
 mod mismatches;
 mod model;

@@ -13,6 +13,7 @@ mod file_limit;
 mod hints;
 pub mod jump;
 pub mod launch;
+pub mod libfabric;
 pub mod life;
 mod limits;
 mod loan;

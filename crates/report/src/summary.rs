@@ -60,6 +60,8 @@ pub struct Occasion {
     pub program: String,
     /// The name of each node.
     pub nodes: Vec<String>,
+    /// What carried data between them, and why.
+    pub transport: String,
     /// What a node's link carries each way, by the cost model.
     pub link_bytes_per_ms: usize,
     /// How many ranks share a core.

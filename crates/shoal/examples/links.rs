@@ -16,7 +16,7 @@ use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Process, Sources, Transport};
 use shoal_os::Region;
 use shoal_plan::Lane;
-use shoal_transport::net::{Endpoint, Network, TcpNetwork};
+use shoal_transport::net::{Endpoint, Network, NetworkSetup};
 
 const ROUND_TRIPS: usize = 20_000;
 const STREAM_BYTES: usize = 64 << 20;
@@ -50,7 +50,7 @@ fn main() -> io::Result<()> {
     Ok(())
 }
 
-fn ping_pong(network: &mut TcpNetwork, me: Process) -> Vec<Duration> {
+fn ping_pong(network: &mut dyn Network, me: Process) -> Vec<Duration> {
     let (header, payload) = (Header::bare_for(&[0; 8], 0, 0), Region::zeroed(8));
     let round_trip = |_| {
         let start = Instant::now();
@@ -66,7 +66,7 @@ fn ping_pong(network: &mut TcpNetwork, me: Process) -> Vec<Duration> {
 }
 
 /// The receiver acknowledges each frame, and the sender keeps to a window, as the engine does.
-fn stream(network: &mut TcpNetwork, me: Process, frame_bytes: usize) {
+fn stream(network: &mut dyn Network, me: Process, frame_bytes: usize) {
     let (frames, window) = (STREAM_BYTES / frame_bytes, WINDOW_BYTES / frame_bytes);
     let (peer, payload) = (me ^ 1, Region::zeroed(frame_bytes));
     let header = Header::bare_for(&vec![0; frame_bytes], 0, 0);
@@ -87,7 +87,7 @@ fn stream(network: &mut TcpNetwork, me: Process, frame_bytes: usize) {
     }
 }
 
-fn receive(network: &mut TcpNetwork) {
+fn receive(network: &mut dyn Network) {
     loop {
         match network.next_event() {
             Some(Event::Frame { .. }) => return,
@@ -98,11 +98,11 @@ fn receive(network: &mut TcpNetwork) {
 }
 
 fn on_threads<T: Send>(
-    networks: Vec<TcpNetwork>,
-    work: impl Fn(&mut TcpNetwork, Process) -> T + Sync,
+    networks: Vec<Box<dyn Network>>,
+    work: impl Fn(&mut dyn Network, Process) -> T + Sync,
 ) -> Vec<T> {
-    let run = &|me, mut network: TcpNetwork| {
-        let outcome = work(&mut network, me);
+    let run = &|me, mut network: Box<dyn Network>| {
+        let outcome = work(&mut *network, me);
         network.close(Instant::now() + Duration::from_secs(1), None);
         outcome
     };
@@ -114,7 +114,7 @@ fn on_threads<T: Send>(
 }
 
 /// A network for a process on each of `nodes`.
-fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<TcpNetwork>> {
+fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<Box<dyn Network>>> {
     let (ip, secret) = (Ipv4Addr::LOCALHOST.into(), Secret::random()?);
     let names: Vec<_> = (0..nodes.len()).map(|node| node.to_string()).collect();
     let board = link.map(|link| EmulatedNetwork::create(&names, link)).transpose()?;
@@ -127,7 +127,9 @@ fn connect(nodes: &[u16], link: Option<Conditions>) -> io::Result<Vec<TcpNetwork
     ));
     let network = |(me, endpoint)| {
         let board = board.as_ref().map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned()?));
-        TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), board.transpose()?)
+        let (directory, secret) = (directory.clone(), secret.clone());
+        NetworkSetup { endpoint, me, directory, secret, emulated_network: board.transpose()?, warn: drop }
+            .open(None)
     };
     endpoints.into_iter().enumerate().map(network).collect()
 }

@@ -44,7 +44,8 @@ pub use crate::error::{Error, Result};
 /// The sockets on which processes listen, for the launcher and its tools.
 pub mod net {
     pub use shoal_transport::net::{Endpoint, Losses, SocketOptions, accept_queues, listeners};
-    pub(crate) use shoal_transport::net::{Network, TcpNetwork};
+    pub(crate) use shoal_transport::net::{Network, NetworkSetup};
+    pub use shoal_transport::ofi::{Device, Unavailable};
 }
 
 /// A message's tag, below 2³¹.

@@ -1,7 +1,7 @@
 //! Frames between the processes of a job, and packets between its nodes' agents. It does not know what they mean.
 //!
 //! ```text
-//! net -> channel -> link <- tcp, emulation
+//! net -> channel -> link <- tcp, ofi, emulation
 //! control -> the engine's agent
 //! ```
 
@@ -12,4 +12,5 @@ pub mod emulation;
 mod interface;
 pub mod link;
 pub mod net;
+pub mod ofi;
 mod tcp;

@@ -167,8 +167,14 @@ pub trait Link {
     fn mtu(&self) -> Option<usize> {
         None
     }
+    /// Whether streams go by RDMA, except those made by [`Connect::OnRail`]. Even a node's only rail is then a detour.
+    fn has_rdma(&self) -> bool {
+        false
+    }
     /// Ends a stream.
     fn close(&mut self, stream: Self::Stream, ending: Ending);
+    /// Says that the process is ending, and has closed its streams. Only this method may block, and only briefly.
+    fn finish(&mut self) {}
 
     /// Sends a datagram to `peer`, who is at the other end of `beside`. It may be lost, damaged, doubled or late.
     /// False if it has not left.

@@ -6,9 +6,11 @@ use std::{fs, io};
 
 use shoal::control::RECEIVE_QUEUE_BYTES;
 use shoal::directory::Interface;
-use shoal::init::settings::Settings;
-use shoal::init::{StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces};
-use shoal::net::{Endpoint, SocketOptions, accept_queues};
+use shoal::init::settings::{Settings, Transport};
+use shoal::init::{
+    Attempt, StartupError, check_congestion, choose_interfaces, list_addresses, usable_interfaces,
+};
+use shoal::net::{Endpoint, SocketOptions, Unavailable, accept_queues};
 
 use super::limits::{ECHO_TIMEOUT, QUEUED_BYTES_PER_NODE};
 use super::{Finding, qdisc};
@@ -48,6 +50,7 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         );
     let mut findings = vec![
         interface,
+        transport(&settings.transport, &chosen[0]),
         ports(settings, &chosen, ranks + if is_one_node { 1 } else { nodes }),
         streams(&settings.sockets),
         datagrams(&sockets[0]),
@@ -137,4 +140,32 @@ fn buffers(ranks: usize, nodes: usize) -> Finding {
         needed_backlog.is_some(),
         format!("sysctl -w net.core.somaxconn={}", needed_backlog.unwrap_or(0)),
     )
+}
+
+/// Opens and checks libfabric's provider as a rank would.
+fn transport(setting: &Transport, interface: &Interface) -> Finding {
+    let attempt = Attempt::new(setting, interface.ip);
+    if attempt.fingerprint().is_some() {
+        return Finding::new(
+            "transport",
+            format!("libfabric's {}, which has passed its check", attempt.text()),
+        );
+    }
+    let is_demanded = matches!(setting, Transport::Ofi(_));
+    let found = if is_demanded { attempt.text() } else { format!("TCP, because {}", attempt.text()) };
+    let remedy = match attempt.obstacle() {
+        None => return Finding::new("transport", found),
+        Some(Unavailable::NoAdapter) => {
+            return Finding::new("transport", found).problem_if(is_demanded, "unset SHOAL_TRANSPORT");
+        }
+        Some(Unavailable::NoLibrary(_)) => "install libfabric, or add its folder to LD_LIBRARY_PATH",
+        Some(Unavailable::NoProvider(_)) => {
+            "see what `fi_info -t FI_EP_RDM` lists, and whether the adapter's port is up"
+        }
+        Some(Unavailable::LockedMemory(_)) => {
+            "ulimit -l unlimited, or LimitMEMLOCK=infinity for the service that starts the ranks"
+        }
+        Some(Unavailable::Failed(..)) => "run this again with FI_LOG_LEVEL=warn, for libfabric's own account",
+    };
+    Finding::new("transport", found).problem_if(is_demanded, remedy).warning_if(true, remedy)
 }

@@ -63,6 +63,7 @@ struct Status {
     verdict: String,
     program: String,
     size: usize,
+    transport: String,
     #[serde(flatten)]
     findings: Findings,
 }
@@ -131,7 +132,13 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
         nodes: nodes::of(directory, [&samples[0], last], &links),
     };
     let verdict = verdict::of(&findings, directory);
-    Status { verdict, program: job.program.clone(), size: directory.size(), findings }
+    Status {
+        verdict,
+        program: job.program.clone(),
+        size: directory.size(),
+        transport: job.overview.transport.description.clone(),
+        findings,
+    }
 }
 
 /// Takes a look's samples, and has the nodes ping each other in between.

@@ -13,7 +13,7 @@ use super::{Findings, Status};
 use crate::print::counted;
 
 pub fn draw(status: &Status, directory: &Directory) -> String {
-    let Status { verdict, program, size, findings, .. } = status;
+    let Status { verdict, program, size, transport, findings } = status;
     let Findings { groups, ranks, stragglers, nodes, .. } = findings;
     let activity =
         |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
@@ -26,7 +26,9 @@ pub fn draw(status: &Status, directory: &Directory) -> String {
     });
     let mut lines = vec![verdict.clone(), String::new()];
     let on = counted(nodes.len(), "node");
-    lines.extend(section("Job", [format!("{program}, {} on {on}", counted(*size, "rank"))].into_iter()));
+    let over = if nodes.len() > 1 { format!(", over {transport}") } else { String::new() };
+    lines
+        .extend(section("Job", [format!("{program}, {} on {on}{over}", counted(*size, "rank"))].into_iter()));
     lines.extend(section("Groups", groups.iter().map(group)));
     lines.extend(section("Ranks", ranks.iter().map(activity)));
     lines.extend(section("Late", stragglers));
@@ -103,7 +105,9 @@ mod tests {
             nodes: nodes::of(&directory, [&sample; 2], &Links::new(512, &[])),
         };
         let verdict = verdict::of(&findings, &directory);
-        let screen = draw(&Status { verdict, program: "tide".into(), size: 32_768, findings }, &directory);
+        let transport = "libfabric's `verbs;ofi_rxm` on mlx5_0, because every node has RDMA".into();
+        let screen =
+            draw(&Status { verdict, program: "tide".into(), size: 32_768, transport, findings }, &directory);
         assert!(screen.lines().count() <= 24 && screen.lines().all(|line| line.len() <= 160), "{screen}");
     }
 }

@@ -51,6 +51,7 @@ fn opening(figures: &Figures) -> Markup {
                 ", for " (time(figures.elapsed_ns))
             }
             code { (figures.occasion.program) }
+            p.note { "Transport: " (figures.occasion.transport) "." }
         }
         ul.findings { @for finding in findings::findings(figures) { li { (finding) } } }
         div.whole { (bar(&parts.map(|(class, time_ns, _)| (class, time_ns)), figures.total_ns())) }

@@ -56,6 +56,8 @@ pub enum StartupError {
         .waited.as_secs()
     )]
     UdpBlocked { node: String, unheard: String, waited: Duration, ports: String },
+    #[error("SHOAL_TRANSPORT asks for libfabric, but {0}")]
+    Transport(String),
     #[error("the process that hosts this node's start-up has gone")]
     LeaderGone,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]

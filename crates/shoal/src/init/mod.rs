@@ -32,6 +32,7 @@ mod records;
 mod sample;
 pub mod settings;
 mod terms;
+mod transport;
 mod udp_check;
 
 use std::fs::File;
@@ -56,12 +57,13 @@ pub use self::modex::{JobOverview, MODEX_NAME};
 use self::node_leader::{Follower, NodeLeader, Role};
 use self::records::{Record, Resident};
 use self::sample::Sample;
-use self::settings::Settings;
+use self::settings::{Settings, Transport};
+pub use self::transport::{Attempt, TransportChoice};
 pub(crate) use self::udp_check::check_udp;
 use crate::control::{AgentSocket, ControlFiles};
 use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::EmulatedNetwork;
-use crate::net::Endpoint;
+use crate::net::{Device, Endpoint};
 
 /// All that start-up gives a process.
 pub struct Joined {
@@ -73,6 +75,10 @@ pub struct Joined {
     pub secret: Secret,
     /// Where this process listens.
     pub endpoint: Endpoint,
+    /// Its libfabric provider, if the job uses one.
+    pub device: Option<Device>,
+    /// What carries the job's data between nodes.
+    pub transport: TransportChoice,
     /// An empty memfd, the same for all processes of the node.
     pub segment: OwnedFd,
     /// What the node's processes share with their agent.
@@ -120,12 +126,15 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         Some(pmi) if spares > 0 => Some(program::fingerprint(pmi)?),
         _ => None,
     };
+    let attempt =
+        Attempt::new(if size > 1 { &settings.transport } else { &Transport::Tcp }, interfaces[0].ip);
     let myself = Resident {
         process: me,
         port: endpoints[0].address().port(),
         pid: std::process::id(),
         sample,
         program,
+        provider: attempt.fingerprint(),
     };
     let mut record = Record {
         name: label.clone().unwrap_or_else(host_name),
@@ -133,6 +142,7 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         agent_port: 0,
         cores: Cores::default(),
         may_fetch: false,
+        transport: attempt.text(),
         residents: vec![myself],
     };
 
@@ -149,19 +159,23 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         None => {
             let secret = Secret::random()?;
             let control = create_control(&mut record, settings, &secret)?;
-            let modex = modex::write(vec![record], size, spares, me, &secret)?;
+            let modex = modex::write(vec![record], size, settings, me, &secret)?;
             (secret, (modex, new_segment()?, control))
         }
     };
-    let Modex { directory, crowding, may_fetch, other_programs } = modex::read(modex, size)?;
+    let Modex { directory, crowding, may_fetch, other_programs, transport } = modex::read(modex, size)?;
     let directory = Arc::new(directory);
     check_interfaces(&directory, me, &interfaces)?;
     let endpoint = Endpoint::on_rail(endpoints, directory.rail(me));
+    let node_name = &directory.nodes()[directory.node_of(me)].name;
+    let device = attempt.conclude(&transport, &settings.transport, me, node_name)?;
     Ok(Joined {
         me,
         directory,
         secret,
         endpoint,
+        device,
+        transport,
         segment,
         control,
         spares,
@@ -194,7 +208,7 @@ fn start_as_leader(
     let control = create_control(&mut own, settings, secret)?;
     records::publish(pmi, &own)?;
     pmi.fence()?;
-    let modex = modex::write(records::collect(pmi)?, pmi.size(), settings.spares, pmi.rank(), secret)?;
+    let modex = modex::write(records::collect(pmi)?, pmi.size(), settings, pmi.rank(), secret)?;
     let segment = new_segment()?;
     if let Some(socket) = settings.handover {
         let _ = handover::send(socket, settings, secret, modex.as_fd(), &control);

@@ -21,7 +21,8 @@ use zerocopy::{FromZeros, IntoBytes};
 
 use super::StartupError::{self, Damaged};
 use super::records::{Record, Resident, encode};
-use super::{cores, program};
+use super::settings::Settings;
+use super::{TransportChoice, cores, program};
 use crate::directory::{Directory, Listing, Node, SECRET_BYTES, Secret};
 use crate::shm::file_size_limit;
 
@@ -34,6 +35,7 @@ pub struct Modex {
     pub crowding: usize,
     pub may_fetch: bool,
     pub other_programs: Vec<Range<Process>>,
+    pub transport: TransportChoice,
 }
 
 /// The job, as its owner sees it.
@@ -44,6 +46,8 @@ pub struct JobOverview {
     pub node: usize,
     /// The [owner's key](Secret::owners_key).
     pub key: Secret,
+    /// What carries its data between nodes.
+    pub transport: TransportChoice,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,15 +56,16 @@ struct Summary {
     crowding: usize,
     may_fetch: bool,
     other_programs: Vec<Range<Process>>,
+    transport: TransportChoice,
     leader: Process,
     owners_key: [u8; SECRET_BYTES],
 }
 
-/// Writes the file of `leader`'s node, for a job of `size` processes, of which the last are `spares`.
+/// Writes the file of `leader`'s node, for a job of `size` processes.
 pub fn write(
     records: Vec<Record>,
     size: usize,
-    spares: usize,
+    settings: &Settings,
     leader: Process,
     secret: &Secret,
 ) -> Result<File, StartupError> {
@@ -72,11 +77,13 @@ pub fn write(
     };
     let nodes: Vec<_> = records.iter().map(node).collect();
     let mut bytes = Directory::image(&nodes, &listings);
-    let workers = |record: &Record| record.residents.iter().filter(|it| it.process < size - spares).count();
+    let workers =
+        |record: &Record| record.residents.iter().filter(|it| it.process < size - settings.spares).count();
     bytes.extend(encode(&Summary {
         crowding: cores::crowding(records.iter().map(|record| (record.cores, workers(record)))),
         may_fetch: records.iter().all(|record| record.may_fetch),
         other_programs: program::unlike_last(&records),
+        transport: TransportChoice::new(&records, &settings.transport),
         nodes,
         leader,
         owners_key: *secret.owners_key().expose(),
@@ -93,9 +100,9 @@ pub fn write(
 
 /// Reads the file of a job of `size` processes. It stays open as long as the directory lasts.
 pub fn read(file: File, size: usize) -> Result<Modex, StartupError> {
-    let Summary { nodes, crowding, may_fetch, other_programs, .. } = summary(&file, size)?;
+    let Summary { nodes, crowding, may_fetch, other_programs, transport, .. } = summary(&file, size)?;
     let memory = Region::map(&file, 0, size * Directory::PROCESS_BYTES)?.guarded(Checked::new(file));
-    Ok(Modex { directory: Directory::over(nodes, memory), crowding, may_fetch, other_programs })
+    Ok(Modex { directory: Directory::over(nodes, memory), crowding, may_fetch, other_programs, transport })
 }
 
 impl JobOverview {
@@ -104,7 +111,7 @@ impl JobOverview {
         let mut size = 0u64;
         file.read_exact_at(size.as_mut_bytes(), file.metadata().ok()?.len().checked_sub(8)?).ok()?;
         let size = u32::try_from(size).ok()? as usize;
-        let Summary { nodes, leader, owners_key, .. } = summary(&file, size).ok()?;
+        let Summary { nodes, leader, owners_key, transport, .. } = summary(&file, size).ok()?;
         let mut listings = vec![Listing::new_zeroed(); size];
         file.read_exact_at(listings.as_mut_bytes(), 0).ok()?;
         let node = listings.get(leader)?.node.into();
@@ -113,6 +120,7 @@ impl JobOverview {
             directory: Directory::new(nodes, listings),
             node,
             key: Secret::from_bytes(owners_key),
+            transport,
         })
     }
 }

@@ -180,7 +180,8 @@ mod tests {
 
     use super::*;
 
-    const ME: Resident = Resident { process: 3, port: 4, pid: 5, sample: None, program: None };
+    const ME: Resident =
+        Resident { process: 3, port: 4, pid: 5, sample: None, program: None, provider: None };
 
     fn new_leader(secret: &Secret, label: &str) -> NodeLeader {
         match attend(secret, label, ME, Instant::now() + Duration::from_secs(60)).unwrap() {

@@ -32,6 +32,8 @@ pub struct Resident {
     /// Its [fingerprint](super::program::fingerprint), in a job with spares. To stay short, a record leaves out one that is
     /// the same as the previous resident's.
     pub program: Option<u64>,
+    /// The [fingerprint](super::Attempt::fingerprint) of its libfabric provider, if it has one that works.
+    pub provider: Option<u16>,
 }
 
 /// A node, as its node leader describes it.
@@ -43,6 +45,8 @@ pub struct Record {
     pub cores: Cores,
     /// Whether the node leader could read the memory of all residents.
     pub may_fetch: bool,
+    /// The node leader's libfabric provider, or why it has none.
+    pub transport: String,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
 }

@@ -1,6 +1,7 @@
 //! The settings: a few environment variables, all named `SHOAL_*`, in one table.
 
 use std::ffi::OsString;
+use std::fmt;
 use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::ops::RangeInclusive;
@@ -61,6 +62,8 @@ pub struct Settings {
     pub timeouts: bool,
     /// `SHOAL_TRACE`
     pub trace: Option<PathBuf>,
+    /// `SHOAL_TRANSPORT`
+    pub transport: Transport,
     /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
     pub warnings: Vec<String>,
 }
@@ -72,6 +75,28 @@ pub enum Address {
     Ip(IpAddr),
     /// The address of the network interface with this name.
     Interface(String),
+}
+
+/// What is to carry data between nodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// RDMA if every node has it, and otherwise TCP.
+    Auto,
+    /// TCP.
+    Tcp,
+    /// libfabric, with the provider of this name or else that of the RDMA adapter. Start-up fails without it.
+    Ofi(Option<String>),
+}
+
+impl fmt::Display for Transport {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Auto => write!(formatter, "auto"),
+            Self::Tcp => write!(formatter, "tcp"),
+            Self::Ofi(None) => write!(formatter, "ofi"),
+            Self::Ofi(Some(provider)) => write!(formatter, "ofi:{provider}"),
+        }
+    }
 }
 
 /// A row of [`SETTINGS`].
@@ -280,6 +305,13 @@ pub const SETTINGS: &[Setting] = &[
         about: "Where rank 0 writes a timeline of all calls, which Perfetto opens. Give it to every process.",
         apply: |settings, text| path(text).map(|path| settings.trace = Some(path)),
     },
+    Setting {
+        name: "SHOAL_TRANSPORT",
+        takes: "auto, tcp, ofi, or ofi with a provider such as ofi:verbs",
+        default: "auto",
+        about: "What carries data between nodes. `auto` takes RDMA if every node has it, and otherwise TCP. `ofi` insists on libfabric. Start-up fails unless every process has the same.",
+        apply: |settings, text| transport(text).map(|transport| settings.transport = transport),
+    },
 ];
 
 /// A setting with a value that it does not take.
@@ -316,6 +348,7 @@ impl Default for Settings {
             startup_deadline: Duration::from_secs(10 * 60),
             timeouts: true,
             trace: None,
+            transport: Transport::Auto,
             warnings: Vec::new(),
         }
     }
@@ -422,6 +455,19 @@ pub fn bits_per_second(text: &str) -> Option<NonZeroU64> {
     let in_unit = |(unit, bits): (&str, f64)| Some(lowercase.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
     let rate = units.into_iter().find_map(in_unit).filter(|rate| rate.is_finite());
     rate.and_then(|rate| NonZeroU64::new(rate as u64))
+}
+
+fn transport(text: &str) -> Option<Transport> {
+    let is_name = |name: &&str| {
+        (1..=64).contains(&name.len())
+            && name.chars().all(|it| it.is_ascii_alphanumeric() || "_;".contains(it))
+    };
+    match text {
+        "auto" => Some(Transport::Auto),
+        "tcp" => Some(Transport::Tcp),
+        "ofi" => Some(Transport::Ofi(None)),
+        _ => Some(Transport::Ofi(Some(text.strip_prefix("ofi:").filter(is_name)?.into()))),
+    }
 }
 
 fn switch(text: &str) -> Option<bool> {

@@ -26,6 +26,7 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
         ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
         ("SHOAL_SPARES", settings.spares.to_string()),
         ("SHOAL_TIMEOUTS", if settings.timeouts { "on" } else { "off" }.into()),
+        ("SHOAL_TRANSPORT", settings.transport.to_string()),
     ]
 }
 
@@ -57,8 +58,13 @@ pub fn compare(
         .and_then(|()| pmi.fence())
         .and_then(|()| pmi.get(DISSENT_KEY));
     if reporter.is_ok_and(|reporter| reporter != rank.to_string()) {
-        thread::sleep(REPORTER_TIMEOUT);
-        process::exit(1);
+        leave_to_reporter();
     }
     Err(error)
+}
+
+/// Exits without a word, once another process has had the time to say why start-up has failed.
+pub fn leave_to_reporter() -> ! {
+    thread::sleep(REPORTER_TIMEOUT);
+    process::exit(1)
 }

@@ -50,7 +50,7 @@ use crate::diagnose::recorder::CallKind;
 use crate::directory::Directory;
 use crate::init::Joined;
 use crate::init::settings::Settings;
-use crate::net::TcpNetwork;
+use crate::net::NetworkSetup;
 
 /// The engine on the real fabric.
 pub type RealEngine = Engine<RealFabric>;
@@ -74,6 +74,7 @@ impl Runtime {
             directory,
             secret,
             endpoint,
+            device,
             segment,
             control,
             emulated_network,
@@ -95,10 +96,16 @@ impl Runtime {
         let residents: Vec<_> = directory.residents(node).collect();
         let local = residents.partition_point(|&process| process < me);
         let heartbeat = HeartbeatThread::new(NodeControl::new(control, setup), local)?;
-        let mut network = TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), emulated_network)?;
-        network.warn_by(warnings::warn);
+        let network = NetworkSetup {
+            endpoint,
+            me,
+            directory: directory.clone(),
+            secret: secret.clone(),
+            emulated_network,
+            warn: warnings::warn,
+        };
         let fabric = RealFabric::new(
-            Box::new(network),
+            network.open(device)?,
             heartbeat,
             segment,
             me,

@@ -47,6 +47,8 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
             secret: secret.clone(),
             endpoint: endpoints[me].take().unwrap(),
             segment: segments[usize::from(nodes[me])].try_clone().unwrap(),
+            device: None,
+            transport: Default::default(),
             spares: 0,
             other_programs: Vec::new(),
             crowding: 1,

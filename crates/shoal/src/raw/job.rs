@@ -48,6 +48,7 @@ impl Job {
         let (process, directory, crowding) = (joined.me, joined.directory.clone(), joined.crowding);
         let given = settings.machine.with_modex(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
+        let transport = joined.transport.description.clone();
         let is_replacement = process >= directory.size() - joined.spares;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
@@ -60,7 +61,7 @@ impl Job {
         calibrated.transpose().map_err(Error::startup)?;
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
-        if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings)) {
+        if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
             runtime.profiler.get_or_init(|| profiler);
         }
         let Some(world) = world else {

@@ -24,7 +24,7 @@
 //! use shoal::progress::fabric::RealFabric;
 //! ```
 //! ```compile_fail,E0603
-//! use shoal::net::TcpNetwork;
+//! use shoal::net::NetworkSetup;
 //! ```
 
 mod action;

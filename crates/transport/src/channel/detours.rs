@@ -231,7 +231,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let rails = [(); 2].map(|()| self.roll(directory.rails()) as u8);
         let living = self.living_nodes();
         let is_third = |node: usize| node != own && node != theirs && living[node];
-        let other_rails = (1..=directory.rails()).filter(|_| directory.rails() > 1);
+        let is_rail_a_detour = directory.rails() > 1 || self.cx.link.has_rdma();
+        let other_rails = (1..=directory.rails()).filter(|_| is_rail_a_detour);
         let other_rails = other_rails
             .map(|step| Path::Rail(((directory.rail(route.peer) + step) % directory.rails()) as u8));
         // Where one of the two nodes has few links left, the agents know of one that works.
@@ -378,6 +379,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let link = format!("the link between nodes {} and {}", name(own), name(theirs));
         warn(match path {
             Path::Direct => format!("{link} carries data again"),
+            Path::Rail(_) if self.cx.link.has_rdma() => {
+                format!("RDMA is stuck on {link}, so data now goes by TCP")
+            }
             Path::Rail(rail) => {
                 let ip = directory.interface(own, rail.into()).ip;
                 format!("data is stuck on {link}, so it now goes by the rail of {ip}")

@@ -565,6 +565,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.counts = ConnectionCounts::default();
         self.close_detours();
+        self.cx.link.finish();
         is_complete
     }
 }

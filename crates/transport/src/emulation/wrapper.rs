@@ -575,6 +575,14 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.mtu()
     }
 
+    fn has_rdma(&self) -> bool {
+        self.inner.has_rdma()
+    }
+
+    fn finish(&mut self) {
+        self.inner.finish();
+    }
+
     fn close(&mut self, stream: Self::Stream, ending: Ending) {
         let number = match stream {
             Stream::Plain(stream) => return self.inner.close(stream, ending),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use shoal_engine::Transport;
 use shoal_os::Region;
 
-pub use self::tcp::TcpNetwork;
+pub use self::tcp::NetworkSetup;
 pub use crate::channel::Losses;
 pub use crate::channel::limits::accept_queues;
 pub use crate::tcp::endpoint::{Endpoint, SocketOptions};

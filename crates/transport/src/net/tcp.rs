@@ -1,6 +1,6 @@
-//! The network that every machine has: frames over [channels](crate::channel) and TCP.
+//! Frames over [channels](crate::channel) whose connections are TCP. With RDMA, [libfabric](crate::ofi) carries their bytes.
 //!
-//! A small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. A datagram that is expected needs no `epoll_wait`.
+//! On TCP a small frame costs one system call to send and two to receive: `epoll_wait`, then `recv`. A datagram that is expected needs no `epoll_wait`.
 //! Each may need a [check](shoal_os::descriptor::Checked) that the descriptor is still the library's. Nothing blocks but [`Network::close`].
 
 use std::io;
@@ -21,7 +21,8 @@ use crate::channel::limits::{Caps, TICK};
 use crate::channel::{Channels, Route};
 use crate::directory::{Directory, Secret};
 use crate::emulation::{Emulated, EmulatedNetwork, Port};
-use crate::link::Span;
+use crate::link::{Link, Span};
+use crate::ofi::{Device, Ofi};
 use crate::tcp::Tcp;
 use crate::tcp::poller::{Poller, Timer};
 
@@ -31,21 +32,45 @@ fn accept_queue_length() -> usize {
     text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(128)
 }
 
-/// Channels over the kernel's TCP, on emulated links if the launcher has asked for those.
-pub struct TcpNetwork {
-    poller: Poller,
-    pub(super) channels: Channels<Emulated<Tcp>, Timer>,
+/// All that a process's network is made from.
+pub struct NetworkSetup {
+    /// Where the process listens.
+    pub endpoint: Endpoint,
+    /// The process.
+    pub me: Process,
+    /// Its job.
+    pub directory: Arc<Directory>,
+    /// The job's secret.
+    pub secret: Secret,
+    /// The emulated links, if the launcher has asked for those.
+    pub emulated_network: Option<EmulatedNetwork>,
+    /// Called when a detour begins or ends, and if the program leaves the process no file for a connection.
+    pub warn: fn(String),
 }
 
-impl TcpNetwork {
-    /// A network with no connections yet. It will take at most half of the files that the process may open.
-    pub fn new(
-        endpoint: Endpoint,
-        me: Process,
-        directory: Arc<Directory>,
-        secret: Secret,
-        emulated_network: Option<EmulatedNetwork>,
-    ) -> io::Result<Self> {
+impl NetworkSetup {
+    /// A network with no connections yet, whose data goes by `device`, or else by TCP. Its sockets will take at most half
+    /// of the files that the process may open.
+    pub fn open(self, device: Option<Device>) -> io::Result<Box<dyn Network>> {
+        let warn = self.warn;
+        Ok(match device {
+            Some(device) => Box::new(ChannelNetwork::new(self, |tcp| Ofi::new(tcp, device, warn))?),
+            None => Box::new(TcpNetwork::new(self, |tcp| tcp)?),
+        })
+    }
+}
+
+/// Channels over a link that is the kernel's TCP, or wraps that.
+pub(super) struct ChannelNetwork<L: Link> {
+    poller: Poller,
+    pub(super) channels: Channels<Emulated<L>, Timer>,
+}
+
+pub(super) type TcpNetwork = ChannelNetwork<Tcp>;
+
+impl<L: Link> ChannelNetwork<L> {
+    pub(super) fn new(setup: NetworkSetup, wrap: impl FnOnce(Tcp) -> L) -> io::Result<Self> {
+        let NetworkSetup { endpoint, me, directory, secret, emulated_network, warn } = setup;
         let poller = Poller::new()?;
         let port =
             emulated_network.and_then(|network| Port::new(network, directory.clone(), me)).map(Arc::new);
@@ -55,9 +80,10 @@ impl TcpNetwork {
             io::Error::other(format!("this machine lets too few callers wait at a port; run `{remedy}`"))
         })?;
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
-        let link = Emulated::new(tcp, port);
+        let link = Emulated::new(wrap(tcp), port);
         let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
-        let channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
+        let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
+        channels.warn = Some(warn);
         Ok(Self { poller, channels })
     }
 
@@ -67,14 +93,9 @@ impl TcpNetwork {
         let rest = file_limit.map(|limit| limit.saturating_sub(2 * taken));
         Caps::within(rest, directory.size(), directory.nodes().len())
     }
-
-    /// Has `warn` called when a detour begins or ends, and if the program leaves the process no file for a connection.
-    pub fn warn_by(&mut self, warn: fn(String)) {
-        self.channels.warn = Some(warn);
-    }
 }
 
-impl Transport<Region> for TcpNetwork {
+impl<L: Link> Transport<Region> for ChannelNetwork<L> {
     fn frame_bytes(&self, _to: Process) -> usize {
         MESSAGE_BYTES
     }
@@ -146,7 +167,7 @@ impl Transport<Region> for TcpNetwork {
     }
 }
 
-impl Network for TcpNetwork {
+impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
     fn any_work(&self) -> BorrowedFd<'_> {
         self.poller.any()
     }

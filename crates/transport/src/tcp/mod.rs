@@ -35,10 +35,10 @@ pub(crate) struct Tcp {
     /// program could take the number of one that was closed.
     reserve: Option<Watched>,
     udp: Option<Udp>,
-    secret: Secret,
-    poller: Poller,
-    me: Process,
-    directory: Arc<Directory>,
+    pub secret: Secret,
+    pub poller: Poller,
+    pub me: Process,
+    pub directory: Arc<Directory>,
     options: SocketOptions,
 }
 

@@ -103,7 +103,7 @@ impl Poller {
         }
     }
 
-    fn change(&self, file: BorrowedFd, token: Token, old: Events, new: Events) -> io::Result<()> {
+    pub fn change(&self, file: BorrowedFd, token: Token, old: Events, new: Events) -> io::Result<()> {
         for (set, old, new) in [(&self.0[0], old.any, new.any), (&self.0[1], old.control, new.control)] {
             match (old.is_empty(), new.is_empty()) {
                 (true, true) => {}

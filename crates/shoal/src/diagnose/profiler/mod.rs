@@ -30,11 +30,12 @@ pub struct Profiler {
     failures: OnceLock<usize>,
     page: Option<PathBuf>,
     trace: Option<PathBuf>,
+    transport: String,
 }
 
 impl Profiler {
-    /// Starts a profiler, if the settings ask for it.
-    pub fn start(engine: &mut RealEngine, settings: &Settings) -> Option<Self> {
+    /// Starts a profiler, if the settings ask for it. `transport` says what carries the job's data, and why.
+    pub fn start(engine: &mut RealEngine, settings: &Settings, transport: String) -> Option<Self> {
         // The program may change its directory.
         let anchored = |path: &PathBuf| std::path::absolute(path).unwrap_or_else(|_| path.clone());
         let [page, trace] = [&settings.report, &settings.trace].map(|path| path.as_ref().map(anchored));
@@ -44,6 +45,7 @@ impl Profiler {
             failures: OnceLock::new(),
             page,
             trace,
+            transport,
         })
     }
 
@@ -87,7 +89,7 @@ impl Profiler {
         let failures = self.failures.get().copied().unwrap_or_default();
         let Some(mut summary) = tree.gather(failures, own) else { return };
         summary.close();
-        let occasion = runtime.with(|engine| occasion(engine, &summary));
+        let occasion = runtime.with(|engine| occasion(engine, &summary, &self.transport));
         if let Some(path) = &self.page {
             write("report", path, |file| file.write_all(shoal_report::page(&summary, &occasion).as_bytes()));
         }
@@ -118,7 +120,7 @@ fn survivors(engine: &RealEngine) -> Option<Vec<Process>> {
         .then(|| all.filter(|each| failed.binary_search(each).is_err()).collect())
 }
 
-fn occasion(engine: &RealEngine, summary: &Summary) -> Occasion {
+fn occasion(engine: &RealEngine, summary: &Summary, transport: &str) -> Occasion {
     let (job, heard) = (engine.config(), summary.ranks().collect::<Vec<_>>());
     let missing =
         in_ranges((0..job.nodes.len() - job.spares).filter(|rank| heard.binary_search(rank).is_err()));
@@ -126,6 +128,7 @@ fn occasion(engine: &RealEngine, summary: &Summary) -> Occasion {
     Occasion {
         program: words.join(" "),
         nodes: job.node_names.clone(),
+        transport: transport.into(),
         link_bytes_per_ms: job.machine.link_bytes_per_ms,
         crowding: job.machine.crowding,
         missing: Some(missing).filter(|ranks| !ranks.is_empty()),

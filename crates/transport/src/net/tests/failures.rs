@@ -70,21 +70,11 @@ fn the_kernel_tells_a_shut_window_from_a_delivery() {
     run_a_while(&mut members);
     let tcp = &mut members[0].network.channels.parts().0.inner;
     let mut stream = tcp.connect(1, Lane::Bulk, Connect::Plain).unwrap();
-    run_until(&mut [], |_| tcp.is_open(&mut stream).unwrap());
+    run_until::<Tcp>(&mut [], |_| tcp.is_open(&mut stream).unwrap());
     tcp.write(&mut stream, &[io::IoSlice::new(&[0; 100])]).unwrap();
-    run_until(&mut [], |_| tcp.receipt(&mut stream) == Default::default());
+    run_until::<Tcp>(&mut [], |_| tcp.receipt(&mut stream) == Default::default());
     while tcp.write(&mut stream, &[io::IoSlice::new(&[0; 1 << 16])]).is_ok() {}
-    run_until(&mut [], |_| tcp.receipt(&mut stream).zero_window_age.is_some_and(|age| age < A_WHILE));
-}
-
-#[test]
-fn forgetting_a_peer_drops_its_backlog() {
-    let mut members = connected_pair();
-    while !members[0].network.has_backlog() {
-        members[0].send(1, Lane::Bulk, 1 << 20);
-    }
-    members[0].network.forget(1);
-    assert!(!members[0].network.has_backlog());
+    run_until::<Tcp>(&mut [], |_| tcp.receipt(&mut stream).zero_window_age.is_some_and(|age| age < A_WHILE));
 }
 
 #[test]

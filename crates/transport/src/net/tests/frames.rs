@@ -1,52 +1,5 @@
-use shoal_plan::limits::MESSAGE_BYTES;
-
 use super::*;
 use crate::emulation::Stream;
-
-#[test]
-fn frames_of_every_size_arrive_whole_and_in_order() {
-    let mut members = job(2);
-    for bytes in [0, 1, 100, 65_488, 65_489, MESSAGE_BYTES, 0, 256 << 10].repeat(10) {
-        members[0].send(1, Lane::Bulk, bytes);
-        members[0].send(1, Lane::Small, bytes % 1000);
-    }
-    assert!(members[0].network.is_congested(1, Lane::Bulk));
-    deliver_all(&mut members);
-    assert!(!members[0].network.has_backlog());
-}
-
-#[test]
-fn crossed_dials_end_in_one_connection() {
-    for first in [0, 1] {
-        let mut members = job(2);
-        members[0].send(1, Lane::Small, 8);
-        members[1].send(0, Lane::Small, 8);
-        members[first].step();
-        deliver_all(&mut members);
-        assert_eq!(members.iter_mut().map(Member::streams).collect::<Vec<_>>(), [1, 1]);
-    }
-}
-
-#[test]
-fn everyone_reaches_everyone_through_the_smallest_table() {
-    const SIZE: usize = 7;
-    let mut members = job(SIZE);
-    members.iter_mut().for_each(|member| member.set_caps(0));
-    for turn in 0..3000usize {
-        let [from, hop, lane, size, stepper, ..] =
-            (turn as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().map(usize::from);
-        let (from, lane) = (from % SIZE, [Lane::Small, Lane::Bulk][lane % 2]);
-        members[from].send((from + 1 + hop % (SIZE - 1)) % SIZE, lane, if size < 8 { 300_000 } else { size });
-        for member in members.iter_mut().skip(stepper % SIZE) {
-            member.step();
-            let (_, caps, streams) = member.network.channels.parts();
-            assert!(streams.len() <= caps.connections + caps.pending_accepts);
-        }
-    }
-    deliver_all(&mut members);
-    let has_churned = |member: &Member| member.network.channels.accepts().0 > 2 * SIZE as u64;
-    assert!(members.iter().all(has_churned), "too few retirements");
-}
 
 #[test]
 fn a_paused_peer_does_not_block_a_full_table() {
@@ -58,18 +11,6 @@ fn a_paused_peer_does_not_block_a_full_table() {
     }
     members[1].send(0, Lane::Small, 8);
     run_until(&mut members[..3], |members| members[0].frames() == 1);
-}
-
-#[test]
-fn closing_loses_nothing_and_breaks_nothing() {
-    let mut members = job(2);
-    (0..20).for_each(|_| members[1].send(0, Lane::Bulk, MESSAGE_BYTES));
-    members[1].send(0, Lane::Small, 8);
-    let mut leaver = members.pop().unwrap();
-    let closing = std::thread::spawn(move || leaver.network.close(Instant::now() + HANG, None));
-    run_until(&mut members, |_| closing.is_finished());
-    assert!(closing.join().unwrap());
-    assert_eq!((members[0].frames(), &members[0].seen[..]), (21, &[][..]));
 }
 
 #[test]
@@ -87,7 +28,7 @@ fn the_service_thread_is_called_for_hang_ups_but_not_frames() {
     assert!(!members[1].rings());
 
     members[0].network.forget(1);
-    run_until(&mut [], |_| members[1].rings());
+    run_until::<Tcp>(&mut [], |_| members[1].rings());
 }
 
 #[test]

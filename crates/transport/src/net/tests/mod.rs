@@ -1,11 +1,13 @@
 //! Several networks in one process, over loopback.
 
+mod conformance;
 mod emulated;
 mod failures;
 mod frames;
 mod ports;
 mod strangers;
 
+use std::cell::RefCell;
 use std::io;
 use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
@@ -17,11 +19,14 @@ use shoal_engine::{At, Event, Process, Sources};
 use shoal_os::descriptor::await_input;
 use shoal_plan::Lane;
 
+use super::tcp::{ChannelNetwork, TcpNetwork};
 use super::*;
 use crate::channel::Route;
 use crate::channel::limits::Caps;
 use crate::directory::{Directory, Listing, Node, Secret};
 use crate::emulation::{Conditions, EmulatedNetwork};
+use crate::link::Link;
+use crate::tcp::Tcp;
 
 /// Far longer than anything should take.
 const HANG: Duration = Duration::from_secs(60);
@@ -29,14 +34,19 @@ const HANG: Duration = Duration::from_secs(60);
 /// Long enough for what must not happen to have its chance.
 const A_WHILE: Duration = Duration::from_millis(300);
 
+thread_local! {
+    /// What the networks that this thread drives have told the user.
+    static WARNINGS: RefCell<Vec<String>> = const { RefCell::new(Vec::new()) };
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Seen {
     Broken(Process),
 }
 
 /// A network that numbers the frames of each route, and checks the numbers and payloads of those that come.
-struct Member {
-    network: TcpNetwork,
+struct Member<L: Link = Tcp> {
+    network: ChannelNetwork<L>,
     directory: Arc<Directory>,
     secret: Secret,
     sent: FxHashMap<Route, u64>,
@@ -48,7 +58,11 @@ fn pattern(number: u64, bytes: usize) -> Vec<u8> {
     (0..bytes).map(|at| (at % 251) as u8 ^ number as u8).collect()
 }
 
-impl Member {
+/// A link that a real network can have.
+trait RealLink: Link<Stream: Send> + Send + 'static {}
+impl<L: Link<Stream: Send> + Send + 'static> RealLink for L {}
+
+impl<L: RealLink> Member<L> {
     fn send(&mut self, to: Process, lane: Lane, bytes: usize) {
         let number = self.sent.entry(Route { peer: to, lane }).or_default();
         let payload = Region::zeroed(bytes + 3);
@@ -104,17 +118,28 @@ impl Member {
 
 /// Members that each have a node to themselves.
 fn job(size: usize) -> Vec<Member> {
-    job_on(size, None)
+    job_on(size, None, Arc::clone, |tcp| tcp)
 }
 
 fn emulated_job(size: usize, link: Conditions) -> (EmulatedNetwork, Vec<Member>) {
     let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
     let board = EmulatedNetwork::create(&names, link).unwrap();
-    let members = job_on(size, Some(&board));
+    let members = job_on(size, Some(&board), Arc::clone, |tcp| tcp);
     (board, members)
 }
 
-fn job_on(size: usize, board: Option<&EmulatedNetwork>) -> Vec<Member> {
+/// A directory with the same listings, and none of the words that a node's processes share.
+fn private_copy(directory: &Arc<Directory>) -> Arc<Directory> {
+    let listing = |process| Listing { pid: 0, node: process as u16, port: directory.address(process).port() };
+    Arc::new(Directory::new(directory.nodes().to_vec(), (0..directory.size()).map(listing).collect()))
+}
+
+fn job_on<L: Link>(
+    size: usize,
+    board: Option<&EmulatedNetwork>,
+    hand_out: fn(&Arc<Directory>) -> Arc<Directory>,
+    wrap: fn(Tcp) -> L,
+) -> Vec<Member<L>> {
     // An address for each job, so that no other test can take the port of a member that has died.
     let [a, b, c, _] = getrandom::u32().unwrap().to_ne_bytes();
     let ip = Ipv4Addr::new(127, 1 + a % 254, b, c).into();
@@ -126,7 +151,15 @@ fn job_on(size: usize, board: Option<&EmulatedNetwork>) -> Vec<Member> {
     let member = |(me, endpoint)| {
         let board =
             board.map(|board| EmulatedNetwork::open(board.as_fd().try_clone_to_owned().unwrap()).unwrap());
-        let network = TcpNetwork::new(endpoint, me, directory.clone(), secret.clone(), board).unwrap();
+        let setup = NetworkSetup {
+            endpoint,
+            me,
+            directory: hand_out(&directory),
+            secret: secret.clone(),
+            emulated_network: board,
+            warn: |text| WARNINGS.with_borrow_mut(|all| all.push(text)),
+        };
+        let network = ChannelNetwork::new(setup, wrap).unwrap();
         Member {
             network,
             directory: directory.clone(),
@@ -140,7 +173,7 @@ fn job_on(size: usize, board: Option<&EmulatedNetwork>) -> Vec<Member> {
 }
 
 #[track_caller]
-fn run_until(members: &mut [Member], mut is_done: impl FnMut(&mut [Member]) -> bool) {
+fn run_until<L: RealLink>(members: &mut [Member<L>], mut is_done: impl FnMut(&mut [Member<L>]) -> bool) {
     let start = Instant::now();
     while !is_done(members) {
         assert!(start.elapsed() < HANG, "stuck");
@@ -149,14 +182,14 @@ fn run_until(members: &mut [Member], mut is_done: impl FnMut(&mut [Member]) -> b
     }
 }
 
-fn run_a_while(members: &mut [Member]) {
+fn run_a_while(members: &mut [Member<impl RealLink>]) {
     let start = Instant::now();
     run_until(members, |_| start.elapsed() > A_WHILE);
 }
 
 /// Runs until every frame has arrived, and checks that nothing else happened.
 #[track_caller]
-fn deliver_all(members: &mut [Member]) {
+fn deliver_all(members: &mut [Member<impl RealLink>]) {
     let sent: u64 = members.iter().flat_map(|member| member.sent.values()).sum();
     run_until(members, |members| {
         members.iter().for_each(|member| assert_eq!(member.seen, []));

@@ -1,0 +1,192 @@
+//! Loading libfabric, and asking it for providers.
+
+use std::ffi::{CStr, CString, c_char, c_void};
+use std::net::IpAddr;
+use std::ptr::{self, NonNull};
+use std::sync::OnceLock;
+use std::{env, mem, slice};
+
+use super::abi::{self, Info};
+use crate::process::with_signals_blocked;
+
+/// The versions of the API that Shoal can use: 1.9 has traffic classes, and later libraries serve 1.17.
+const OLDEST_API: u32 = 1 << 16 | 9;
+const NEWEST_API: u32 = 1 << 16 | 17;
+
+/// The loaded library. It stays until the process ends.
+pub struct Library {
+    version: u32,
+    getinfo: abi::GetInfo,
+    dupinfo: abi::DupInfo,
+    freeinfo: abi::FreeInfo,
+    pub(super) fabric: abi::OpenFabric,
+}
+
+/// Runs `body`, and takes back any signal handlers that it installs, as some providers' libraries do. A thread that it
+/// starts never runs one of the program's.
+pub(super) fn keeping_signals<T>(body: impl FnOnce() -> T) -> T {
+    let action_of = |signal| {
+        // SAFETY: zeroes are a valid action, and the call only fills it in.
+        unsafe {
+            let mut action: libc::sigaction = mem::zeroed();
+            libc::sigaction(signal, ptr::null(), &raw mut action);
+            action
+        }
+    };
+    with_signals_blocked(|| {
+        let before: Vec<_> = (1..=libc::SIGSYS).map(|signal| (signal, action_of(signal))).collect();
+        let outcome = body();
+        for (signal, action) in before {
+            if action_of(signal).sa_sigaction != action.sa_sigaction {
+                // SAFETY: this action was in force a moment ago.
+                unsafe { libc::sigaction(signal, &raw const action, ptr::null_mut()) };
+            }
+        }
+        outcome
+    })
+}
+
+impl Library {
+    /// Loads it, once. Providers can be configured only through the environment, so the first call sets those of the
+    /// `variables` that are unset. The error is the dynamic linker's.
+    pub fn load(variables: &[(&str, String)]) -> Result<&'static Self, String> {
+        static LIBRARY: OnceLock<Result<Library, String>> = OnceLock::new();
+        let load = || {
+            for (name, value) in variables.iter().filter(|(name, _)| env::var_os(name).is_none()) {
+                // SAFETY: Rust's own readers take the same lock. docs/rdma.md says that no other thread of the program may
+                // call `getenv` during start-up, as with other MPI libraries.
+                unsafe { env::set_var(name, value) };
+            }
+            keeping_signals(Self::open)
+        };
+        LIBRARY.get_or_init(load).as_ref().map_err(String::clone)
+    }
+
+    fn open() -> Result<Self, String> {
+        // SAFETY: the names end in a zero, and each symbol has the type that its version gives it.
+        unsafe {
+            let found = |it: *mut c_void| if it.is_null() { Err(text(libc::dlerror())) } else { Ok(it) };
+            let handle = found(libc::dlopen(c"libfabric.so.1".as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL))?;
+            let symbol =
+                |name: &CStr, version: &CStr| found(libc::dlvsym(handle, name.as_ptr(), version.as_ptr()));
+            Ok(Self {
+                getinfo: mem::transmute::<*mut c_void, abi::GetInfo>(symbol(c"fi_getinfo", c"FABRIC_1.3")?),
+                dupinfo: mem::transmute::<*mut c_void, abi::DupInfo>(symbol(c"fi_dupinfo", c"FABRIC_1.3")?),
+                freeinfo: mem::transmute::<*mut c_void, abi::FreeInfo>(symbol(
+                    c"fi_freeinfo",
+                    c"FABRIC_1.3",
+                )?),
+                fabric: mem::transmute::<*mut c_void, abi::OpenFabric>(symbol(c"fi_fabric", c"FABRIC_1.1")?),
+                version: mem::transmute::<*mut c_void, abi::Version>(symbol(c"fi_version", c"FABRIC_1.0")?)(),
+            })
+        }
+    }
+
+    /// Its major and minor version.
+    pub fn version(&self) -> (u32, u32) {
+        (self.version >> 16, self.version & 0xffff)
+    }
+
+    /// Each device on which the provider of this name has reliable unconnected endpoints that match tagged messages in
+    /// the order of their sending. The best comes first.
+    pub fn providers(&'static self, name: &str) -> Vec<Provider> {
+        let (Ok(name), Some(hints)) = (CString::new(name), self.copy(ptr::null())) else { return Vec::new() };
+        let mut list = ptr::null_mut();
+        // SAFETY: a new description has all its parts, and owns its strings. The list is read before it is freed.
+        unsafe {
+            let wanted = hints.info.as_ptr();
+            (*wanted).caps = abi::FI_TAGGED | abi::FI_REMOTE_COMM;
+            (*wanted).mode = abi::FI_CONTEXT | abi::FI_CONTEXT2;
+            (*(*wanted).ep_attr).r#type = abi::FI_EP_RDM;
+            (*(*wanted).tx_attr).msg_order = abi::FI_ORDER_SAS;
+            (*(*wanted).rx_attr).msg_order = abi::FI_ORDER_SAS;
+            (*(*wanted).fabric_attr).prov_name = libc::strdup(name.as_ptr());
+            let domain = (*wanted).domain_attr;
+            (*domain).threading = abi::FI_THREAD_DOMAIN;
+            (*domain).resource_mgmt = abi::FI_RM_ENABLED;
+            (*domain).mr_mode = abi::FI_MR_LOCAL
+                | abi::FI_MR_VIRT_ADDR
+                | abi::FI_MR_ALLOCATED
+                | abi::FI_MR_PROV_KEY
+                | abi::FI_MR_ENDPOINT;
+            let api = self.version.clamp(OLDEST_API, NEWEST_API);
+            if keeping_signals(|| (self.getinfo)(api, ptr::null(), ptr::null(), 0, wanted, &raw mut list))
+                != 0
+            {
+                return Vec::new();
+            }
+            let entries = std::iter::successors(NonNull::new(list), |it| NonNull::new(it.as_ref().next));
+            let providers = entries.filter_map(|entry| self.copy(entry.as_ptr())).collect();
+            (self.freeinfo)(list);
+            providers
+        }
+    }
+
+    /// A copy of one of the library's descriptions, or a blank one for null.
+    fn copy(&'static self, info: *const Info) -> Option<Provider> {
+        // SAFETY: both callers pass what the library has made, or null.
+        NonNull::new(unsafe { (self.dupinfo)(info) }).map(|info| Provider { library: self, info })
+    }
+}
+
+/// A provider on one device.
+pub struct Provider {
+    pub(super) library: &'static Library,
+    pub(super) info: NonNull<Info>,
+}
+
+// SAFETY: the description is plain memory, which this handle alone reaches.
+unsafe impl Send for Provider {}
+
+impl Provider {
+    /// Its name with any layer above it, such as `verbs;ofi_rxm`.
+    pub fn name(&self) -> String {
+        // SAFETY: a description has all its parts.
+        unsafe { text((*self.info.as_ref().fabric_attr).prov_name) }
+    }
+
+    /// The name of the device, such as `mlx5_0`.
+    pub fn device(&self) -> String {
+        // SAFETY: as above.
+        unsafe { text((*self.info.as_ref().domain_attr).name) }
+    }
+
+    /// The IP address of the device, if the provider goes by those.
+    pub fn ip(&self) -> Option<IpAddr> {
+        // SAFETY: the description owns an address of the length that it gives.
+        let (format, address) = unsafe {
+            let info = self.info.as_ref();
+            (
+                info.addr_format,
+                slice::from_raw_parts(NonNull::new(info.src_addr.cast_mut())?.as_ptr(), info.src_addrlen),
+            )
+        };
+        match format {
+            abi::FI_SOCKADDR_IN => Some(
+                (*address.get(mem::offset_of!(libc::sockaddr_in, sin_addr)..)?.first_chunk::<4>()?).into(),
+            ),
+            abi::FI_SOCKADDR_IN6 => Some(
+                (*address.get(mem::offset_of!(libc::sockaddr_in6, sin6_addr)..)?.first_chunk::<16>()?).into(),
+            ),
+            _ => None,
+        }
+    }
+}
+
+impl Drop for Provider {
+    fn drop(&mut self) {
+        // SAFETY: the library made it, and this is its last use.
+        unsafe { (self.library.freeinfo)(self.info.as_ptr()) }
+    }
+}
+
+/// # Safety
+/// `start` is null, or a string that ends in a zero.
+unsafe fn text(start: *const c_char) -> String {
+    // SAFETY: the caller's promise.
+    if start.is_null() {
+        String::new()
+    } else {
+        unsafe { CStr::from_ptr(start) }.to_string_lossy().into_owned()
+    }
+}

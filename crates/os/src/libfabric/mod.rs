@@ -1,0 +1,42 @@
+//! libfabric, loaded at run time, so that a machine without it builds and runs Shoal all the same.
+
+mod abi;
+mod domain;
+mod library;
+
+use std::ffi::c_int;
+use std::{fmt, io};
+
+pub use self::domain::{Address, Completion, Domain, NAME_BYTES, TrafficClass};
+pub use self::library::{Library, Provider};
+
+/// A call to libfabric that has failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Error {
+    /// The name of the function.
+    pub call: &'static str,
+    /// An `errno`, or from 256 on one of libfabric's own codes.
+    pub code: c_int,
+}
+
+impl Error {
+    /// Whether the same call may succeed once the provider has made progress.
+    pub fn is_transient(self) -> bool {
+        self.code == libc::EAGAIN
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{} failed: {}", self.call, io::Error::from_raw_os_error(self.code))
+    }
+}
+
+impl std::error::Error for Error {}
+
+/// libfabric returns a count, or a code with a minus sign.
+#[inline]
+fn check(call: &'static str, result: impl TryInto<c_int>) -> Result<usize, Error> {
+    let result = result.try_into().unwrap_or(-libc::EOVERFLOW);
+    usize::try_from(result).map_err(|_| Error { call, code: -result })
+}

@@ -1,0 +1,115 @@
+//! Choosing between TCP and libfabric.
+//!
+//! Each process opens and checks its provider before it introduces itself, and its node's record says how that went.
+//! The choice is a function of all records, so every process makes the same, and it takes no barrier of its own.
+
+use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
+use shoal_engine::{Process, hash};
+use shoal_transport::ofi::{Device, Unavailable};
+
+use super::records::Record;
+use super::settings::Transport;
+use super::{StartupError, terms};
+
+/// What one process has found. `None` if it has not tried libfabric.
+pub struct Attempt(Option<Result<Device, Unavailable>>);
+
+/// The transport of a job.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TransportChoice {
+    uses_libfabric: bool,
+    /// The first process that has no provider, or has another than process 0.
+    dissenter: Option<Process>,
+    /// Which transport it is and why, for the user.
+    pub description: String,
+}
+
+impl Attempt {
+    /// Tries what the setting asks for, on the interface with the address `ip`.
+    pub fn new(setting: &Transport, ip: IpAddr) -> Self {
+        Self(match setting {
+            Transport::Tcp => None,
+            Transport::Auto => Some(Device::open(None, ip)),
+            Transport::Ofi(provider) => Some(Device::open(provider.as_deref(), ip)),
+        })
+    }
+
+    /// Why the process cannot use libfabric, if it has tried.
+    pub fn obstacle(&self) -> Option<&Unavailable> {
+        self.0.as_ref()?.as_ref().err()
+    }
+
+    /// A hash of the provider's name, if it works.
+    pub fn fingerprint(&self) -> Option<u16> {
+        Some(hash(self.0.as_ref()?.as_ref().ok()?.provider().name()) as u16)
+    }
+
+    /// The provider and its device, or why there is none.
+    pub fn text(&self) -> String {
+        match &self.0 {
+            Some(Ok(device)) => format!("`{}` on {}", device.provider().name(), device.provider().device()),
+            Some(Err(obstacle)) => obstacle.to_string(),
+            None => "SHOAL_TRANSPORT says so".into(),
+        }
+    }
+
+    /// The device that process `me` is to use, if any. Where the user should hear why there is none, the dissenter speaks for all.
+    pub(super) fn conclude(
+        self,
+        choice: &TransportChoice,
+        setting: &Transport,
+        me: Process,
+        node: &str,
+    ) -> Result<Option<Device>, StartupError> {
+        let reason = || {
+            let cause = self
+                .obstacle()
+                .map_or_else(|| format!("its provider {} is not rank 0's", self.text()), |it| it.to_string());
+            format!("rank {me} on node {node} cannot use libfabric: {cause}")
+        };
+        match (setting, choice.dissenter) {
+            (Transport::Ofi(_), Some(process)) if process == me => {
+                return Err(StartupError::Transport(reason()));
+            }
+            (Transport::Ofi(_), Some(_)) => terms::leave_to_reporter(),
+            (_, Some(process)) if process == me && self.obstacle().is_none_or(Unavailable::is_fault) => {
+                eprintln!("shoal: the job uses TCP, because {}", reason());
+            }
+            _ => {}
+        }
+        Ok(self.0.and_then(Result::ok).filter(|_| choice.uses_libfabric))
+    }
+}
+
+impl TransportChoice {
+    /// Takes libfabric if every process has the same provider.
+    pub(super) fn new(records: &[Record], setting: &Transport) -> Self {
+        let wanted = records[0].residents[0].provider;
+        let mut residents =
+            records.iter().flat_map(|record| record.residents.iter().map(move |it| (record, it)));
+        let is_moot = *setting == Transport::Tcp || *setting == Transport::Auto && records.len() == 1;
+        let dissent = residents.find(|(_, it)| !is_moot && (wanted.is_none() || it.provider != wanted));
+        let first = &records[0].transport;
+        let description = match (setting, dissent) {
+            _ if records.len() == 1 => "shared memory, because the job has one node".into(),
+            (Transport::Tcp, _) => format!("TCP, because {first}"),
+            (_, Some((Record { name, transport, residents, .. }, _)))
+                if residents.iter().all(|it| it.provider.is_none()) =>
+            {
+                format!("TCP, because on node {name} {transport}")
+            }
+            (_, Some((_, resident))) => {
+                format!("TCP, because rank {} lacks the provider that others have", resident.process)
+            }
+            (Transport::Auto, None) => format!("libfabric's {first}, because every node has RDMA"),
+            (Transport::Ofi(_), None) => format!("libfabric's {first}, because SHOAL_TRANSPORT says so"),
+        };
+        Self {
+            uses_libfabric: wanted.is_some() && dissent.is_none() && records.len() > 1,
+            dissenter: dissent.map(|(_, resident)| resident.process),
+            description,
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Messages through one provider, from and into a bounded pool of registered memory.
+
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::time::{Duration, Instant};
+
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provider, TrafficClass};
+use shoal_plan::Lane;
+
+use super::arena::Arena;
+use super::limits::{CHECK_TIMEOUT, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS};
+use crate::link::Span;
+
+/// What peers know an endpoint by.
+pub(super) type Name = [u8; NAME_BYTES];
+
+/// A message's tag is its lane. No other bit is compared, so a stranger's message is taken and dropped, and cannot pile up in the provider.
+const TAG_MASK: u64 = 1;
+
+/// An operation, and its range of the pool.
+enum Label {
+    Send { lane: Lane, range: Range<usize>, key: u64, bytes: usize },
+    Receive { lane: Lane, start: usize },
+}
+
+/// A message that has come. Its buffer takes no other until it is [given back](Device::give_back).
+pub(super) struct Message {
+    pub lane: Lane,
+    start: usize,
+    pub bytes: usize,
+}
+
+pub(super) enum Event {
+    Received(Message),
+    /// A send of so many `bytes` for the stream with this `key` needs its memory no longer.
+    Sent {
+        key: u64,
+        bytes: usize,
+        has_failed: bool,
+    },
+}
+
+/// One lane's buffers.
+struct Buffers {
+    endpoint: usize,
+    name: Name,
+    arena: Arena,
+    sends: usize,
+    /// The starts of the receive buffers that are free, and that the provider does not have yet.
+    unposted: Vec<usize>,
+    /// Since when data has waited with no send completing, and with no receive completing.
+    starved_since: [Option<Duration>; 2],
+}
+
+/// Which of a lane's buffers are meant.
+#[derive(Clone, Copy)]
+pub(super) enum Direction {
+    Out,
+    In,
+}
+
+/// A provider's open endpoints, with the registered pool.
+pub struct Device {
+    domain: Domain<Label>,
+    provider: Provider,
+    lanes: Vec<Buffers>,
+    addresses: FxHashMap<Name, Address>,
+    completions: Vec<Completion<Label>>,
+}
+
+impl Device {
+    /// Each lane has an endpoint of its own traffic class. But `ofi_rxm` ignores classes, and its endpoints take megabytes, so
+    /// there the lanes share one.
+    pub(super) fn new(mut provider: Provider) -> Result<Self, Error> {
+        let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum();
+        let mut domain = Domain::open(&provider, operations, PEERS)?;
+        let [small, bulk] = LANES.each_ref().map(|lane| lane.pool_bytes());
+        let places = if provider.name().ends_with("ofi_rxm") {
+            let name = domain.add_endpoint(&mut provider, TrafficClass::Any, POOL_BYTES)?;
+            [(0, name, 0), (0, name, small)]
+        } else {
+            let first = domain.add_endpoint(&mut provider, TrafficClass::LowLatency, small)?;
+            [(0, first, 0), (1, domain.add_endpoint(&mut provider, TrafficClass::BulkData, bulk)?, 0)]
+        };
+        let lanes = LANES.iter().zip(places).map(|(limits, (endpoint, name, start))| {
+            let sends_end = start + limits.send_bytes;
+            let unposted =
+                (0..limits.receives).map(|index| sends_end + index * limits.message_bytes).collect();
+            Buffers {
+                endpoint,
+                name,
+                arena: Arena::new(start..sends_end),
+                sends: 0,
+                unposted,
+                starved_since: [None; 2],
+            }
+        });
+        Ok(Self {
+            domain,
+            provider,
+            lanes: lanes.collect(),
+            addresses: FxHashMap::default(),
+            completions: Vec::new(),
+        })
+    }
+
+    /// Closes the endpoints and opens new ones. Nothing else gets back a buffer that waits for a peer which has failed.
+    pub(super) fn renew(self) -> Result<Self, Error> {
+        drop(self.domain);
+        Self::new(self.provider)
+    }
+
+    /// The provider, and the adapter that it drives.
+    pub fn provider(&self) -> &Provider {
+        &self.provider
+    }
+
+    pub(super) fn name(&self, lane: Lane) -> Name {
+        self.lanes[lane as usize].name
+    }
+
+    /// Whether the address of another peer would be taken.
+    pub(super) fn takes_peers(&self) -> bool {
+        self.addresses.len() < PEERS
+    }
+
+    /// The address for a name, which is inserted when first needed.
+    pub(super) fn address(&mut self, name: Name) -> Result<Address, Error> {
+        if let Some(&address) = self.addresses.get(&name) {
+            return Ok(address);
+        } else if !self.takes_peers() {
+            return Err(Error { call: "fi_av_insert", code: Errno::NOSPC.raw_os_error() });
+        }
+        let address = self.domain.insert(name)?;
+        self.addresses.insert(name, address);
+        Ok(address)
+    }
+
+    /// Whether the pool has room to send a message of so many `bytes`.
+    #[inline]
+    pub(super) fn has_room(&self, lane: Lane, bytes: usize) -> bool {
+        let buffers = &self.lanes[lane as usize];
+        buffers.sends < SENDS && buffers.arena.has_room(bytes)
+    }
+
+    /// Sends a message, which `fill` writes, for the stream with this `key`. There must be [room](Self::has_room).
+    #[inline]
+    pub(super) fn send(
+        &mut self,
+        (lane, to): (Lane, Address),
+        key: u64,
+        bytes: usize,
+        fill: impl FnOnce(Span),
+    ) -> Result<(), Error> {
+        let buffers = &mut self.lanes[lane as usize];
+        let range = buffers.arena.take(bytes).expect("there is room");
+        fill(Span { region: self.domain.pool(buffers.endpoint), offset: range.start, bytes });
+        let label = Label::Send { lane, range: range.clone(), key, bytes };
+        let outcome =
+            self.domain.send(buffers.endpoint, range.start..range.start + bytes, to, lane as u64, label);
+        match outcome {
+            Ok(()) => buffers.sends += 1,
+            Err(_) => buffers.arena.give_back(range),
+        }
+        outcome
+    }
+
+    #[inline]
+    pub(super) fn contents(&self, message: &Message) -> Span<'_> {
+        let region = self.domain.pool(self.lanes[message.lane as usize].endpoint);
+        Span { region, offset: message.start, bytes: message.bytes }
+    }
+
+    /// The buffer is posted again by the next poll, so that this does not delay the message's reader.
+    #[inline]
+    pub(super) fn give_back(&mut self, message: Message) {
+        self.lanes[message.lane as usize].unposted.push(message.start);
+    }
+
+    /// Lets the provider make progress, and appends some of what has happened.
+    #[inline]
+    pub(super) fn poll(&mut self, events: &mut Vec<Event>) {
+        for (lane, buffers) in [Lane::Small, Lane::Bulk].into_iter().zip(&mut self.lanes) {
+            while let Some(&start) = buffers.unposted.last() {
+                let (range, label) =
+                    (start..start + LANES[lane as usize].message_bytes, Label::Receive { lane, start });
+                if self.domain.receive(buffers.endpoint, range, lane as u64, TAG_MASK, label).is_err() {
+                    break;
+                }
+                buffers.unposted.pop();
+            }
+        }
+        self.domain.poll(&mut self.completions);
+        for completion in self.completions.drain(..) {
+            match (completion.label, completion.bytes) {
+                (Label::Send { lane, range, key, bytes }, outcome) => {
+                    let buffers = &mut self.lanes[lane as usize];
+                    buffers.arena.give_back(range);
+                    buffers.sends -= 1;
+                    buffers.starved_since[Direction::Out as usize] = None;
+                    events.push(Event::Sent { key, bytes, has_failed: outcome.is_none() });
+                }
+                (Label::Receive { lane, start }, Some(bytes))
+                    if bytes <= LANES[lane as usize].message_bytes =>
+                {
+                    self.lanes[lane as usize].starved_since[Direction::In as usize] = None;
+                    events.push(Event::Received(Message { lane, start, bytes }));
+                }
+                (Label::Receive { lane, start }, _) => self.lanes[lane as usize].unposted.push(start),
+            }
+        }
+    }
+
+    /// Notes that data waits for a lane's buffers, or has not come. Returns whether the lane is [jammed](JAM_TIME).
+    pub(super) fn note_wait(&mut self, lane: Lane, direction: Direction, now: Duration) -> bool {
+        now >= *self.lanes[lane as usize].starved_since[direction as usize].get_or_insert(now) + JAM_TIME
+    }
+
+    pub(super) fn is_sending(&self) -> bool {
+        self.lanes.iter().any(|buffers| buffers.sends > 0)
+    }
+
+    pub(super) fn wait_fd(&self) -> Option<BorrowedFd<'_>> {
+        self.domain.wait_fd()
+    }
+
+    /// Asks the provider to announce its next work by [`wait_fd`](Self::wait_fd). False if a poll has something to do.
+    pub(super) fn may_sleep(&self) -> bool {
+        self.lanes.iter().all(|buffers| buffers.unposted.is_empty()) && self.domain.may_sleep()
+    }
+
+    /// Sends this process the longest message on each lane, and sees that it comes intact.
+    pub(super) fn check(&mut self) -> Result<(), Error> {
+        let failure =
+            |errno: Errno| Err(Error { call: "a message to the process itself", code: errno.raw_os_error() });
+        let deadline = Instant::now() + CHECK_TIMEOUT;
+        for lane in [Lane::Small, Lane::Bulk] {
+            let pattern: Vec<_> =
+                (0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8).collect();
+            let (to, mut is_sent, mut events) = (self.address(self.name(lane))?, false, Vec::new());
+            // The send and the receive.
+            while events.len() < 2 {
+                if Instant::now() >= deadline {
+                    return failure(Errno::TIMEDOUT);
+                } else if !is_sent {
+                    match self
+                        .send((lane, to), 0, pattern.len(), |room| room.region.write(room.offset, &pattern))
+                    {
+                        Err(error) if !error.is_transient() => return Err(error),
+                        outcome => is_sent = outcome.is_ok(),
+                    }
+                }
+                self.poll(&mut events);
+                std::thread::yield_now();
+            }
+            for event in events {
+                let Event::Received(message) = event else { continue };
+                let Span { region, offset, bytes } = self.contents(&message);
+                if region.to_vec(offset, bytes) != pattern {
+                    return failure(Errno::BADMSG);
+                }
+                self.give_back(message);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! The bounds on what a process holds and waits for on libfabric. journal/libfabric.md has the measurements.
+
+use std::time::Duration;
+
+/// How one lane's part of the registered pool is divided.
+pub struct LaneLimits {
+    /// The longest message, which is the size of a receive buffer.
+    pub message_bytes: usize,
+    /// How many receive buffers there are.
+    pub receives: usize,
+    /// The memory for sends that have not completed. One stream may take half.
+    pub send_bytes: usize,
+}
+
+impl LaneLimits {
+    pub const fn pool_bytes(&self) -> usize {
+        self.receives * self.message_bytes + self.send_bytes
+    }
+}
+
+/// Room for the headers, so that a payload of a round size needs no second message.
+const HEADERS_BYTES: usize = 256;
+
+/// For the small lane, and for the bulk lane.
+pub const LANES: [LaneLimits; 2] = [
+    LaneLimits { message_bytes: (32 << 10) + HEADERS_BYTES, receives: 16, send_bytes: 512 << 10 },
+    LaneLimits { message_bytes: (128 << 10) + HEADERS_BYTES, receives: 8, send_bytes: 1028 << 10 },
+];
+
+/// All the memory that Shoal registers in a process.
+pub const POOL_BYTES: usize = LANES[0].pool_bytes() + LANES[1].pool_bytes();
+
+/// The least limit on locked memory with which an adapter is used. It covers the provider's own buffers too.
+pub const LOCKED_BYTES: u64 = 8 << 20;
+
+/// How many sends of one lane may be incomplete. One stream may have half.
+pub const SENDS: usize = 64;
+
+/// The most peers that a process reaches by libfabric. A provider keeps a connection to each, so further peers get TCP.
+pub const PEERS: usize = 1024;
+
+/// How often a process that keeps polling looks at its sockets too, while no data goes by them.
+pub const SOCKET_INTERVAL: Duration = Duration::from_micros(50);
+
+/// A peer whose host has taken a query is not running if it has not answered after this long.
+pub const ANSWER_TIME: Duration = Duration::from_millis(150);
+
+/// The end of a TCP connection can overtake messages. It is held back until none has come for this long.
+pub const LAST_WORDS_TIME: Duration = Duration::from_millis(5);
+/// The same if the peer has said that more are on their way. A process that ends waits as long for its last sends.
+pub const LINGER_TIME: Duration = Duration::from_millis(400);
+
+/// A lane is jammed if data has waited this long for its buffers, and none has come free. It is less than a search for a
+/// detour takes to begin.
+pub const JAM_TIME: Duration = Duration::from_millis(1200);
+/// The least time between two renewals of a jammed device.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Where no descriptor announces the provider's work, a sleep lasts a quarter of the time since the last work, within these bounds.
+pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+/// See [`SHORTEST_SLEEP`].
+pub const LONGEST_SLEEP: Duration = Duration::from_millis(50);
+
+/// How long a message to the process itself may take in the check at start-up.
+pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);

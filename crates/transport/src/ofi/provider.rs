@@ -1,0 +1,124 @@
+//! Finding a provider that works, and saying why there is none.
+
+use std::fmt;
+use std::net::IpAddr;
+
+use rustix::process::{Resource, getrlimit};
+use rustix::thread::{CapabilitySet, capabilities};
+use shoal_os::libfabric::{self, Library};
+
+use super::Device;
+use super::limits::{LANES, LOCKED_BYTES};
+
+/// The providers for RDMA adapters, in the order in which they are tried. `verbs` can drive some of the others' adapters too,
+/// but more slowly. All other providers are used only when named.
+const HARDWARE_PROVIDERS: [&str; 5] = ["cxi", "efa", "opx", "psm2", "verbs;ofi_rxm"];
+
+/// Where Linux lists the adapters of those providers.
+const ADAPTER_CLASSES: [&str; 2] = ["/sys/class/infiniband", "/sys/class/cxi"];
+
+/// Why a process cannot use libfabric.
+#[derive(Debug)]
+pub enum Unavailable {
+    /// The machine has no RDMA adapter.
+    NoAdapter,
+    /// The dynamic linker's complaint.
+    NoLibrary(String),
+    /// The provider that was wanted, if one was named, is missing or has no device.
+    NoProvider(Option<String>),
+    /// The limit on locked memory, in bytes, is too low.
+    LockedMemory(u64),
+    /// The provider of this name has failed to open, or has failed its check.
+    Failed(String, libfabric::Error),
+}
+
+impl Unavailable {
+    /// Whether the machine is meant to have RDMA, so that its user should be told.
+    pub fn is_fault(&self) -> bool {
+        matches!(self, Self::LockedMemory(_) | Self::Failed(..))
+    }
+}
+
+impl fmt::Display for Unavailable {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::NoAdapter => write!(formatter, "there is no RDMA adapter"),
+            Self::NoLibrary(cause) => write!(formatter, "libfabric cannot be loaded ({cause})"),
+            Self::NoProvider(None) => {
+                write!(formatter, "libfabric has no provider for the RDMA adapter, or its port is down")
+            }
+            Self::NoProvider(Some(name)) => {
+                write!(formatter, "libfabric has no provider `{name}` with reliable unconnected endpoints")
+            }
+            Self::LockedMemory(bytes) => write!(
+                formatter,
+                "a process may lock only {} KiB of memory, and RDMA needs {}; raise `ulimit -l`",
+                bytes >> 10,
+                LOCKED_BYTES >> 10
+            ),
+            Self::Failed(name, error) => write!(formatter, "provider `{name}` does not work ({error})"),
+        }
+    }
+}
+
+impl std::error::Error for Unavailable {}
+
+/// What libfabric is told, unless the user has set the variable. journal/libfabric.md says what each gains.
+fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
+    let fixed = [
+        // Some providers' libraries would install signal handlers, or bind the process to a core.
+        ("IPATH_NO_BACKTRACE", "1"),
+        ("HFI_NO_BACKTRACE", "1"),
+        ("HFI_NO_CPUAFFINITY", "1"),
+        ("RDMAV_FORK_SAFE", "1"),
+        // The pool is registered once, so nothing need intercept the program's `munmap`.
+        ("FI_MR_CACHE_MAX_COUNT", "0"),
+        ("FI_MR_CACHE_MONITOR", "disabled"),
+        // With its defaults `ofi_rxm` pins 33 MiB, and 2 MiB more for each peer.
+        ("FI_OFI_RXM_BUFFER_SIZE", "1024"),
+        ("FI_OFI_RXM_SAR_LIMIT", "1024"),
+        ("FI_OFI_RXM_USE_SRX", "1"),
+        ("FI_OFI_RXM_MSG_RX_SIZE", "256"),
+        ("FI_OFI_RXM_MSG_TX_SIZE", "32"),
+        ("FI_OFI_RXM_RX_SIZE", "64"),
+        ("FI_OFI_RXM_TX_SIZE", "256"),
+        ("FI_UNIVERSE_SIZE", "64"),
+        // In microseconds. Each step of a new connection would wait for up to 10 ms.
+        ("FI_OFI_RXM_CM_PROGRESS_INTERVAL", "500"),
+    ];
+    let eager = is_tcp.then(|| ("FI_OFI_RXM_EAGER_LIMIT", LANES[1].message_bytes.to_string()));
+    fixed.map(|(name, value)| (name, value.to_owned())).into_iter().chain(eager).collect()
+}
+
+fn has_adapter() -> bool {
+    ADAPTER_CLASSES.iter().any(|class| std::fs::read_dir(class).is_ok_and(|mut it| it.next().is_some()))
+}
+
+fn check_locked_memory() -> Result<(), Unavailable> {
+    let is_exempt = capabilities(None).is_ok_and(|it| it.effective.contains(CapabilitySet::IPC_LOCK));
+    match getrlimit(Resource::Memlock).current {
+        Some(bytes) if bytes < LOCKED_BYTES && !is_exempt => Err(Unavailable::LockedMemory(bytes)),
+        _ => Ok(()),
+    }
+}
+
+impl Device {
+    /// Opens and checks the provider of this `name`, or else the best for the machine's adapter. If the machine has none,
+    /// libfabric is not even loaded. A device that has the address `ip` is preferred.
+    pub fn open(name: Option<&str>, ip: IpAddr) -> Result<Self, Unavailable> {
+        if name.is_none() && !has_adapter() {
+            return Err(Unavailable::NoAdapter);
+        }
+        let core = name.and_then(|name| name.split(';').next());
+        let library = Library::load(&environment(core == Some("tcp"))).map_err(Unavailable::NoLibrary)?;
+        let names = if name.is_some() { name.as_slice() } else { &HARDWARE_PROVIDERS };
+        let best = |name: &&str| library.providers(name).into_iter().min_by_key(|it| it.ip() != Some(ip));
+        let provider = names.iter().find_map(best).ok_or(Unavailable::NoProvider(name.map(str::to_owned)))?;
+        let name = provider.name();
+        if HARDWARE_PROVIDERS.contains(&name.as_str()) {
+            check_locked_memory()?;
+        }
+        let checked = Self::new(provider).and_then(|mut device| device.check().map(|()| device));
+        checked.map_err(|error| Unavailable::Failed(name, error))
+    }
+}

@@ -1,0 +1,198 @@
+/* What RDMA could break: the main job through faults, late transfers, signal handlers, children and memory. */
+#include "trial.h"
+
+#include <signal.h>
+#include <sys/wait.h>
+
+enum { BLOCK_BYTES = 400000, HALO_BYTES = 20000, STEPS_PER_LEG = 10, CALM_LEGS = 3, POISON = 0xbad, ERROR_S = 10 };
+
+typedef struct {
+    Trial transpose, step;
+    char *halo_in, *halo_out;
+} Leg;
+
+static uint64_t digest;
+
+static int take_step(MPI_Comm comm, Leg *leg, uint64_t seed) {
+    int me = leg->transpose.rank, ranks = leg->transpose.size, from = (me + ranks - ranks / 2) % ranks;
+    fill(leg->halo_out, HALO_BYTES, mix(seed, me));
+    int code = MPI_Sendrecv(leg->halo_out, HALO_BYTES, MPI_BYTE, (me + ranks / 2) % ranks, 0, leg->halo_in, HALO_BYTES,
+                            MPI_BYTE, from, 0, comm, MPI_STATUS_IGNORE);
+    if (code)
+        return code;
+    CHECK(is_filled(leg->halo_in, HALO_BYTES, mix(seed, from)), "a wrong halo");
+    leg->step = (Trial){.collective = ALLREDUCE, .comm = comm, .bytes = sizeof(double), .seed = seed};
+    prepare(&leg->step);
+    if ((code = call(&leg->step)))
+        return code;
+    digest = mix(digest, *(uint64_t *)leg->step.output);
+    finish(&leg->step);
+    return MPI_SUCCESS;
+}
+
+/* Checked steps beside a checked transpose. Once that has begun, the last rank runs `command`. Returns the first error. */
+static int run_leg(MPI_Comm comm, Leg *leg, uint64_t seed, const char *command) {
+    leg->transpose =
+        (Trial){.collective = ALLTOALL, .comm = comm, .bytes = BLOCK_BYTES, .nonblocking = true, .seed = seed};
+    leg->halo_in = guarded(HALO_BYTES), leg->halo_out = guarded(HALO_BYTES);
+    prepare(&leg->transpose);
+    int code = call(&leg->transpose);
+    if (command && rank == size - 1)
+        CHECK(system(command) == 0, "%s", command);
+    for (int step = 0; step < STEPS_PER_LEG && !code; step++)
+        code = take_step(comm, leg, mix(seed, step));
+    if (code)
+        MPIX_Comm_revoke(comm);
+    int waited = MPI_Wait(&leg->transpose.request, MPI_STATUS_IGNORE);
+    if (code || waited)
+        return code ? code : waited;
+    finish(&leg->transpose);
+    release(leg->halo_in, HALO_BYTES), release(leg->halo_out, HALO_BYTES);
+    return MPI_SUCCESS;
+}
+
+static void run_calm_legs(MPI_Comm comm, const char *command) {
+    for (int number = 0; number < CALM_LEGS; number++) {
+        char text[MPI_MAX_ERROR_STRING];
+        int code = run_leg(comm, &(Leg){0}, number, number == 1 ? command : NULL);
+        MPI_Error_string(code, text, &(int){0});
+        CHECK(!code, "%s", text);
+    }
+}
+
+/* The shell command in FAULT, if there is one, must cost only time. */
+static void main_job(void) {
+    run_calm_legs(WORLD, getenv("FAULT"));
+    if (rank == 0)
+        fprintf(stderr, "digest %016llx\n", (unsigned long long)digest);
+}
+
+static void poison(Leg *leg) {
+    fill(leg->transpose.input, leg->transpose.input_bytes, POISON);
+    fill(leg->transpose.output, leg->transpose.output_bytes, POISON);
+    fill(leg->halo_in, HALO_BYTES, POISON);
+}
+
+static void check_poison(Leg *leg) {
+    CHECK(is_filled(leg->transpose.input, leg->transpose.input_bytes, POISON) &&
+              is_filled(leg->transpose.output, leg->transpose.output_bytes, POISON) &&
+              is_filled(leg->halo_in, HALO_BYTES, POISON),
+          "a buffer was written after its call had failed");
+}
+
+/* The shell command in FAULT must give errors in time, and then `argument` survivors go on. */
+static void recovers(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    run_calm_legs(WORLD, NULL);
+    /* The fault comes after this, since the barrier holds the last rank until all have read their clocks. */
+    double start_s = MPI_Wtime();
+    MPI_Barrier(WORLD);
+    Leg leg;
+    CHECK(run_leg(WORLD, &leg, CALM_LEGS, getenv("FAULT")), "the fault gave no error");
+    double error_s = MPI_Wtime() - start_s;
+    poison(&leg);
+    MPI_Comm survivors;
+    if (MPIX_Comm_shrink(WORLD, &survivors)) {
+        check_poison(&leg);
+        fprintf(stderr, "rank %d had its error after %.1f s, and cannot go on\n", rank, error_s);
+        _exit(EXIT_FAILURE);
+    }
+    fprintf(stderr, "rank %d had its error after %.1f s\n", rank, error_s);
+    CHECK(error_s <= ERROR_S, "the error was late");
+    MPI_Comm_rank(survivors, &rank);
+    MPI_Comm_size(survivors, &size);
+    CHECK(size == argument, "%lld ranks should have survived", argument);
+    run_calm_legs(survivors, NULL);
+    check_poison(&leg);
+}
+
+/* Everybody lives, so all that was in flight at a revocation arrives afterwards. */
+static void poisoned_buffers(void) {
+    int errors = 0;
+    for (int round = 0; round < argument; round++) {
+        MPI_Comm comm;
+        MPI_Comm_dup(WORLD, &comm);
+        MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+        Leg leg = {.halo_in = guarded(HALO_BYTES)};
+        leg.transpose = (Trial){.collective = ALLTOALL, .comm = comm, .bytes = 10 * BLOCK_BYTES, .nonblocking = true};
+        prepare(&leg.transpose);
+        /* Rank 0 revokes once the last rank's block has begun to arrive. */
+        volatile uint64_t *watched = (uint64_t *)(leg.transpose.output + (size - 1) * leg.transpose.bytes);
+        uint64_t unwritten = *watched;
+        MPI_Barrier(WORLD);
+        int code = call(&leg.transpose);
+        while (rank == 0 && *watched == unwritten)
+            MPI_Test(&leg.transpose.request, &(int){0}, MPI_STATUS_IGNORE);
+        if (rank == 0)
+            MPIX_Comm_revoke(comm);
+        errors += MPI_Wait(&leg.transpose.request, MPI_STATUS_IGNORE) || code;
+        poison(&leg);
+        attempt((Trial){.collective = ALLTOALL, .comm = WORLD, .bytes = BLOCK_BYTES, .seed = round});
+        check_poison(&leg);
+        release(leg.transpose.input, leg.transpose.input_bytes);
+        release(leg.transpose.output, leg.transpose.output_bytes);
+        MPI_Comm_free(&comm);
+    }
+    MPI_Allreduce(MPI_IN_PLACE, &errors, 1, MPI_INT, MPI_SUM, WORLD);
+    CHECK(errors > 0, "no transpose was cut short");
+}
+
+static struct sigaction actions_before[SIGSYS + 1];
+
+static void ignore(int number) {
+    (void)number;
+}
+
+/* Prints the signals whose handlers MPI_Init has changed. */
+static void changed_handlers(void) {
+    for (int number = 1; number <= SIGSYS && rank == 0; number++) {
+        struct sigaction action;
+        sigaction(number, NULL, &action);
+        if (action.sa_handler != actions_before[number].sa_handler)
+            fprintf(stderr, "%s\n", strsignal(number));
+    }
+}
+
+static void children(void) {
+    for (int round = 0; round < argument; round++) {
+        Trial transpose = {.collective = ALLTOALL, .comm = WORLD, .bytes = BLOCK_BYTES, .nonblocking = true, .seed = round};
+        begin(&transpose);
+        pid_t child = fork();
+        if (child == 0) {
+            check_input_is_unchanged(&transpose);
+            exit(7);
+        }
+        finish(&transpose);
+        int status;
+        CHECK(waitpid(child, &status, 0) == child && WIFEXITED(status) && WEXITSTATUS(status) == 7, "status %d", status);
+    }
+    run_calm_legs(WORLD, "true");
+}
+
+/* Rank 0 trades short and long messages with all others at once, and prints its memory. */
+static void memory(void) {
+    for (int bytes = 8; bytes <= 1 << 18; bytes *= 8) {
+        char *data = guarded(bytes);
+        MPI_Request sends[size];
+        for (int peer = 1; peer < size && rank == 0; peer++)
+            MPI_Isend(data, bytes, MPI_BYTE, peer, 0, WORLD, &sends[peer - 1]);
+        MPI_Waitall(rank == 0 ? size - 1 : 0, sends, MPI_STATUSES_IGNORE);
+        for (int count = rank == 0 ? size - 1 : 1; count > 0; count--)
+            MPI_Recv(data, bytes, MPI_BYTE, MPI_ANY_SOURCE, 0, WORLD, MPI_STATUS_IGNORE);
+        if (rank > 0)
+            MPI_Send(data, bytes, MPI_BYTE, 0, 0, WORLD);
+        release(data, bytes);
+    }
+    /* Pinned pages are resident, so RssAnon includes them. */
+    if (rank == 0)
+        CHECK(system("grep -E 'RssAnon|VmPin' /proc/$PPID/status >&2") == 0, "no figures");
+}
+
+int main(int argc, char **argv) {
+    signal(SIGSEGV, exit), signal(SIGINT, ignore);
+    for (int number = 1; number <= SIGSYS; number++)
+        sigaction(number, NULL, &actions_before[number]);
+    const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),
+                          CASE(changed_handlers), CASE(children), CASE(memory)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}
