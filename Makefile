@@ -4,6 +4,7 @@
 # make demo-faults          the same model, through the loss of two nodes
 # make audit                hold the promises against 1,565 runs, most with faults, 209 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
+# make rdma-tests           the main job and its faults on verbs, between two emulated machines with soft-RoCE
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
@@ -92,7 +93,7 @@ define install_tree
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
-.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests budget soak planted proofs forecast endurance fuzz lint clean
+.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean
 .PHONY: test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
@@ -173,6 +174,14 @@ network-tests: build/network-trials
 	python3 tests/network/test_interfaces.py --verbose
 	python3 tests/network/test_crowds.py --verbose
 	python3 tests/network/test_losses.py --verbose
+	python3 tests/network/test_libfabric.py --verbose
+
+build/fabric: tests/programs/fabric.c $(wildcard tests/programs/*.h) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $< -lm -o $@
+
+rdma-tests: build/fabric
+	tests/install.sh rdma-tests
+	python3 tests/rdma/test_verbs.py --verbose
 
 rails: all
 	bench/rails.py $(STAGE)

@@ -20,7 +20,7 @@ for target; do
         test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin ;;
         long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
         rdma-tests)
-            need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 fi_info:libfabric-bin
+            need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 nft:nftables fi_info:libfabric-bin
             [ -e /usr/share/doc/busybox-static ] || missing="$missing busybox-static"
             [ -e /etc/libibverbs.d/rxe.driver ] || missing="$missing ibverbs-providers" ;;
         lint) need shellcheck:shellcheck ;;

@@ -64,6 +64,11 @@ fn lost_packets_are_repaired_quickly_and_their_link_is_named() {
 }
 
 #[test]
+fn a_broken_path_under_libfabric_falls_back_to_tcp() {
+    passes(2, "python3 tests/network/test_libfabric.py FallingBack");
+}
+
+#[test]
 fn full_queues_are_no_fault() {
     passes(2, "python3 tests/network/test_crowds.py");
 }

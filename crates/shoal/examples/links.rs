@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use shoal::directory::{Directory, Listing, Node, Secret};
 use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Event, Process, Sources, Transport};
+use shoal_engine::{At, Event, Process, Sources};
 use shoal_os::Region;
 use shoal_plan::Lane;
 use shoal_transport::net::{Endpoint, Network, NetworkSetup};

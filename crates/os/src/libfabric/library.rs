@@ -183,10 +183,10 @@ impl Drop for Provider {
 /// # Safety
 /// `start` is null, or a string that ends in a zero.
 unsafe fn text(start: *const c_char) -> String {
-    // SAFETY: the caller's promise.
     if start.is_null() {
         String::new()
     } else {
+        // SAFETY: the caller's promise.
         unsafe { CStr::from_ptr(start) }.to_string_lossy().into_owned()
     }
 }

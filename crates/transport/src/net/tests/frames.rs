@@ -69,7 +69,7 @@ fn the_listeners_of_other_rails_come_out_of_the_networks_half() {
 /// These members share one directory, and so its connect limits, as the processes of a node do.
 #[test]
 fn a_crowd_dials_one_peer_a_few_at_a_time() {
-    let mut members = job(65);
+    let mut members = job_on(65, None, Arc::clone, |tcp| tcp);
     members[1..].iter_mut().for_each(|member| member.send(0, Lane::Small, 8));
     let connects: usize = members.iter_mut().map(Member::streams).sum();
     assert!((1..members.len() / 2).contains(&connects), "{connects} dials");

@@ -118,13 +118,13 @@ impl<L: RealLink> Member<L> {
 
 /// Members that each have a node to themselves.
 fn job(size: usize) -> Vec<Member> {
-    job_on(size, None, Arc::clone, |tcp| tcp)
+    job_on(size, None, private_copy, |tcp| tcp)
 }
 
 fn emulated_job(size: usize, link: Conditions) -> (EmulatedNetwork, Vec<Member>) {
     let names: Vec<_> = (0..size).map(|node| node.to_string()).collect();
     let board = EmulatedNetwork::create(&names, link).unwrap();
-    let members = job_on(size, Some(&board), Arc::clone, |tcp| tcp);
+    let members = job_on(size, Some(&board), private_copy, |tcp| tcp);
     (board, members)
 }
 

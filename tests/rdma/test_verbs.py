@@ -1,0 +1,91 @@
+#!/usr/bin/env python3
+"""tests/programs/fabric.c on libfabric's verbs provider, between two guests with soft-RoCE. It shows nothing of speed."""
+
+import re
+import shlex
+import unittest
+
+import guests
+
+# `job NAME RANKS_ON_GUEST_0 RANKS_ON_GUEST_1 CASE...` prints a job's output between its name and the adapter's count of packets.
+PRELUDE = """
+umask 077
+echo 'known only to two guests' > /run/secret
+packets() { cat /sys/class/infiniband/rxe0/ports/1/hw_counters/rcvd_pkts; }
+job() {
+    name=$1 ranks=$((GUEST ? $3 : $2)) before=$(packets)
+    shift 3
+    echo "job $name"
+    $WRAPPER build/prefix/bin/shoal run --machines 2 --machine $GUEST --rendezvous 10.77.0.1:7000 \\
+        --secret-file /run/secret --job $name -n $ranks -- build/fabric "$@" 2>&1
+    echo "packets $(($(packets) - before))"
+}
+"""
+# Of 4 KiB each: what one leg's transpose brings to each guest of a job of 3 and 2 ranks.
+LEG_PACKETS = 3 * 2 * 400_000 // 4096
+
+
+def run(script: str) -> dict[str, str]:
+    """What both guests have printed for each job."""
+    outputs: dict[str, str] = {}
+    for console in guests.run(PRELUDE + script):
+        for name, text in re.findall(r"^job (\S+)\n(.*?)(?=^job |\Z)", console, re.MULTILINE | re.DOTALL):
+            outputs[name] = outputs.get(name, "") + text
+    print(*(f"\n== {name}\n{text}" for name, text in outputs.items()))
+    return outputs
+
+
+def numbers(label: str, text: str) -> list[int]:
+    return [int(number) for number in re.findall(rf"{label}\s+(\d+)", text)]
+
+
+class Verbs(unittest.TestCase):
+    def assert_passed(self, output: str, ranks: int) -> None:
+        self.assertEqual(sorted(map(int, re.findall(rf"rank (\d+) of {ranks} passed", output))), list(range(ranks)), output)
+
+    def assert_passed_by_rdma(self, output: str, ranks: int, legs: int) -> None:
+        self.assert_passed(output, ranks)
+        self.assertNotIn("TCP", output)
+        self.assertGreater(numbers("packets", output)[0], legs * LEG_PACKETS)
+
+    def assert_recovers(self, fault: str, survivors: int) -> None:
+        output = run(f"FAULT={shlex.quote(fault)} job fault 3 2 recovers {survivors}")["fault"]
+        self.assert_passed_by_rdma(output, survivors, legs=3)
+
+    def test_the_default_is_rdma_and_gives_the_digest_of_tcp(self) -> None:
+        outputs = run("job rdma 3 2 main_job; SHOAL_TRANSPORT=tcp job tcp 3 2 main_job")
+        self.assert_passed_by_rdma(outputs["rdma"], 5, legs=3)
+        self.assert_passed(outputs["tcp"], 5)
+        self.assertLess(max(numbers("packets", outputs["tcp"])), LEG_PACKETS / 10)
+        self.assertEqual(re.findall(r"digest \w+", outputs["rdma"])[0], re.findall(r"digest \w+", outputs["tcp"])[0])
+
+    def test_a_killed_rank(self) -> None:
+        self.assert_recovers("kill -KILL $PPID", survivors=4)
+
+    def test_a_paused_rank(self) -> None:
+        self.assert_recovers("kill -STOP $PPID; sleep 15; kill -CONT $PPID", survivors=4)
+
+    def test_a_cut(self) -> None:
+        self.assert_recovers("ip link set eth0 down; (sleep 25; ip link set eth0 up) > /dev/null 2>&1 &", survivors=3)
+
+    def test_a_broken_rdma_path_falls_back_to_tcp(self) -> None:
+        fault = "nft 'table ip wall { chain input { type filter hook input priority 0; udp dport 4791 drop; }; }'"
+        output = run(f"FAULT={shlex.quote(fault)} job fault 3 2 main_job")["fault"]
+        self.assert_passed(output, 5)
+        self.assertIn("RDMA is stuck on the link between nodes guest0 and guest1, so data now goes by TCP", output)
+
+    def test_poisoned_buffers_and_children(self) -> None:
+        outputs = run("job poison 3 2 poisoned_buffers 3; job children 3 2 children 3")
+        self.assert_passed_by_rdma(outputs["poison"], 5, legs=3)
+        self.assert_passed_by_rdma(outputs["children"], 5, legs=6)
+
+    def test_too_low_a_limit_on_locked_memory_means_tcp_and_one_line(self) -> None:
+        limited = "WRAPPER='setpriv --bounding-set -ipc_lock prlimit --memlock={}'"
+        outputs = run(f"{limited.format(8 << 20)} job enough 1 1 main_job; [ $GUEST = 0 ] || {limited.format(65536)}; job low 3 2 main_job")
+        self.assert_passed_by_rdma(outputs["enough"], 2, legs=0)
+        self.assert_passed(outputs["low"], 5)
+        self.assertEqual(len(re.findall("uses TCP, because rank 3 on node guest1 .* lock only 64 KiB", outputs["low"])), 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
