@@ -124,6 +124,53 @@ fn a_cut_link_fails_none_of_them_whether_or_not_their_calls_need_it() {
     a_cut_fails_nobody(&[barrier, barrier, (Collective::Alltoall, 4096)], 20);
 }
 
+/// 200 nodes wait for [`SOUGHT`] in a barrier, which a transpose follows. The two ends of a link are late for that.
+/// The link is cut, which must fail nobody, and one of its ends is cut off 3 s later. Unless the others `start_both`
+/// calls at once, the barrier ends as the link is cut.
+fn a_cut_link_and_then_a_lost_end_fail_in_time(start_both: bool) {
+    const NODES: usize = 200;
+    const LINK: [Rank; 2] = [20, 107];
+    const CUT_AT: Duration = Duration::from_secs(3);
+    const LOST_AT: Duration = Duration::from_secs(6);
+    let failed = RefCell::new(0);
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
+        if me == SOUGHT {
+            caller.compute(if start_both { 100 * PROMISED } else { CUT_AT - caller.now() }).await;
+        }
+        let call = Call::new(Collective::Alltoall, 4096);
+        let transpose = || caller.collective(world, call.clone(), &vec![0; 4096 * NODES]);
+        let barrier = caller.collective(world, Call::BARRIER, &[]);
+        let started = (start_both && !LINK.contains(&me)).then(transpose);
+        _ = caller.finish(barrier).await;
+        if !LINK.contains(&me) {
+            caller.finish(started.unwrap_or_else(transpose)).await.unwrap_err();
+            *failed.borrow_mut() += 1;
+        }
+        caller.compute(100 * PROMISED).await;
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[1; NODES]), 1), program);
+    run_until(&mut simulation, CUT_AT);
+    simulation.set_cut(LINK[0], LINK[1], true);
+    run_until(&mut simulation, LOST_AT);
+    assert_eq!(*failed.borrow(), 0, "a link with a way round has failed a call");
+    (0..NODES).filter(|&it| it != LINK[0]).for_each(|node| simulation.set_cut(LINK[0], node, true));
+    while *failed.borrow() < NODES - LINK.len() - usize::from(start_both) {
+        assert!(simulation.step(LOST_AT + PROMISED), "the error is late");
+    }
+}
+
+#[test]
+fn two_faults_are_found_in_time_if_the_next_call_needs_the_link() {
+    a_cut_link_and_then_a_lost_end_fail_in_time(false);
+}
+
+#[test]
+fn also_if_only_other_members_have_started_that_call() {
+    a_cut_link_and_then_a_lost_end_fail_in_time(true);
+}
+
 #[test]
 fn all_learn_of_its_pause_in_time() {
     fails_in_time(|simulation| simulation.set_paused(SOUGHT, true), |_| true);

@@ -404,15 +404,23 @@ fn nor_does_a_very_long_way_put_the_error_off() {
 #[test]
 #[should_panic(expected = "no detour in time")]
 fn a_transpose_that_is_moving_goes_round_damage_on_a_link_whose_turn_had_not_come() {
-    (22..30).for_each(a_moving_transpose_goes_round);
+    (22..30).for_each(|to| a_moving_transpose_goes_round(None, to));
+}
+
+/// A known issue: full queues have a healthy link taken for broken, even with no damage. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "no detour in time")]
+fn a_moving_transpose_goes_round_damage_behind_short_queues() {
+    let weather = Weather { packets_per_second: 1e6, queue: Duration::from_millis(100), loss: 0.0 };
+    a_moving_transpose_goes_round(Some(weather), 22);
 }
 
 /// Nobody is late, but the call lasts for 17 s, and the turn of the link from node 2 comes after half of that.
-fn a_moving_transpose_goes_round(to: usize) {
+fn a_moving_transpose_goes_round(weather: Option<Weather>, to: usize) {
     const NODES: usize = 40;
     const BYTES: usize = 128 << 10;
     let hardware =
-        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, ..Hardware::default() };
+        Hardware { link_bytes_per_second: 3e5, network_frame_bytes: 8 << 10, weather, ..Hardware::default() };
     let (at, ends) = (Duration::from_secs(4), RefCell::new(vec![None; NODES]));
     let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; NODES]), 1) };
     let mut simulation = Simulation::new(&setup, async |caller: Caller| {
@@ -466,17 +474,30 @@ fn damage_on_49_links_at_once_is_found_once_data_waits() {
     all_receives_fail_once_it_sends(&crowd_and_node(63, 8), 14..63, 15_000);
 }
 
-#[test]
-fn five_seconds_without_tcp_on_the_node_that_all_wait_for_raise_no_alarm() {
+/// All wait for the last node, whose TCP is out for 5 s.
+fn five_seconds_without_tcp(nodes: usize, weather: Option<Weather>) {
+    let last = nodes - 1;
     let outage = |it: &mut Simulation| {
-        let ways = (0..63).flat_map(|other| [(63, other), (other, 63)]);
+        let ways = (0..last).flat_map(|other| [(last, other), (other, last)]);
         ways.clone().for_each(|(from, to)| it.open_black_hole(from, to));
         while it.step(Duration::from_secs(9)) {}
         ways.for_each(|(from, to)| it.close_black_hole(from, to));
     };
-    assert!(
-        !outcomes(&Setup::new(&Layout::block(&[1; 64]), 1), &[], (4000, outage), barrier).contains(&false)
-    );
+    let mut setup = Setup::new(&Layout::block(&vec![1; nodes]), 1);
+    setup.hardware.weather = weather;
+    assert!(!outcomes(&setup, &[], (4000, outage), barrier).contains(&false), "a false alarm");
+}
+
+#[test]
+fn five_seconds_without_tcp_on_the_node_that_all_wait_for_raise_no_alarm() {
+    five_seconds_without_tcp(64, None);
+}
+
+#[test]
+#[ignore = "large"]
+fn nor_do_they_among_1000_nodes_that_take_in_1500_packets_a_second() {
+    let weather = Weather { packets_per_second: 1500.0, queue: Duration::from_millis(100), loss: 0.0 };
+    five_seconds_without_tcp(1000, Some(weather));
 }
 
 fn a_short_pause_raises_no_alarm(latency: Duration) {
@@ -507,6 +528,72 @@ fn nor_does_a_short_pause_if_round_trips_take_a_second() {
 #[test]
 fn nor_if_they_take_two() {
     a_short_pause_raises_no_alarm(Duration::from_secs(1));
+}
+
+/// Four streams fill node 1's port of 1 Mbit/s, which drops what would wait longer than `queue`.
+/// Of nodes 0 to 2, `waiter` is alone in a barrier, and `paused` stops for 2 s.
+fn pause_beside_a_queue(
+    hardware: Hardware,
+    queue: Duration,
+    waiter: Rank,
+    (paused, pause_at): (Rank, Duration),
+) {
+    const STREAMS: std::ops::Range<Rank> = 3..7;
+    const BYTES: usize = 1 << 20;
+    const START: Duration = Duration::from_secs(2);
+    let hardware = Hardware {
+        link_bytes_per_second: 125e3,
+        weather: Some(Weather { packets_per_second: 1e6, queue, loss: 0.0 }),
+        ..hardware
+    };
+    let setup = Setup { hardware, ..Setup::new(&Layout::block(&[1; STREAMS.end]), 1) };
+    let mut simulation = Simulation::new(&setup, async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        assert!(barrier(&caller).await);
+        caller.compute(START).await;
+        let mut calls = Vec::new();
+        if me == 1 {
+            calls.extend(STREAMS.map(|from| caller.receive(world, Some(from), None, BYTES)));
+        } else if STREAMS.contains(&me) {
+            calls.push(caller.send(world, 1, 0, vec![0; BYTES], SendMode::Standard));
+        }
+        if me == waiter {
+            calls.push(caller.collective(world, Call::BARRIER, &[]));
+        }
+        for call in calls {
+            caller.finish(call).await.expect("a false alarm");
+        }
+        caller.compute(10 * LATENESS).await;
+    });
+    for (time, is_paused) in [(pause_at, true), (pause_at + Duration::from_secs(2), false)] {
+        while simulation.step(START + time) {}
+        simulation.set_paused(paused, is_paused);
+    }
+    while simulation.step(START + 2 * PROMISED) {}
+}
+
+#[test]
+fn nor_does_a_short_pause_beside_a_deep_queue() {
+    // The four windows take 4.2 s to drain, and the port has room for them.
+    let windows =
+        Hardware { connection_bytes: 128 << 10, network_frame_bytes: 8 << 10, ..Hardware::default() };
+    for (waiter, paused) in (0..3).flat_map(|waiter| (0..3).map(move |paused| (waiter, paused))) {
+        for at in (100..10_000).step_by(300).map(Duration::from_millis) {
+            pause_beside_a_queue(windows.clone(), PROMISED, waiter, (paused, at));
+        }
+    }
+}
+
+/// A known issue. Once it is mended, expect no panic.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn nor_if_that_queue_overflows() {
+    pause_beside_a_queue(
+        Hardware::default(),
+        Duration::from_millis(4300),
+        0,
+        (0, Duration::from_millis(100)),
+    );
 }
 
 #[test]

@@ -49,6 +49,19 @@ fn a_rank_that_keeps_calling_fails_for_good_at_the_deadline() {
 }
 
 #[test]
+fn a_shrink_that_begins_after_the_error_waits_out_a_cut_of_eleven_seconds() {
+    with_a_cut(0, 12 * SECOND, async |caller| {
+        let world = caller.world().await;
+        caller.compute(Duration::from_millis(8300) - caller.now()).await;
+        let Outcome::Created(both) = caller.run(|engine| engine.shrink(world)).await.unwrap() else {
+            panic!()
+        };
+        assert_eq!(caller.place_in(both).1, 2);
+        caller.run(Engine::finalize).await.unwrap();
+    });
+}
+
+#[test]
 fn only_the_same_call_gets_a_shrink_that_was_decided_meanwhile() {
     with_a_cut(0, 12 * SECOND, async |caller| {
         let world = caller.world().await;
