@@ -768,3 +768,76 @@ These verdicts come from reading.
 
 One test changed after this reading, and has had no second reader. The `chatter` trial demands an error when all TCP is dropped, but its sum of 4 bytes sometimes arrived by datagram, and rightly succeeded.
 It now sums 8 KiB, which needs a connection. The fault and the limit are the same.
+
+## Old cases, dropped tests and the staging pool, at 873ffc2e
+
+Checked by a model that wrote none of the code, on an installed copy. The runs shared 16 cores with other work, at a load of 30 to 1,000, and the large ones had a low priority.
+**It found no wrong answer or lost data. Two of the restored tests show false alarms.** Every figure in this table is a first result.
+
+| Check | Held |
+|---|---|
+| Cases of earlier wrong answers, hangs, false alarms and late errors | 94 of 103 |
+| Cases of slow steps and sudden costs | 6 of 6 |
+| `messages_to_rank_0_dial_each_time`, which was open at 831c106 too | 0 of 1 |
+| The testbed's `weather` | **3 of 6** |
+| The staging pool: 305,000 calls, and 37 GiB checked | 34 of 34 |
+
+In the last row, up to 300 transposes were pending on up to 200 overlapping communicators, and each rank started and finished them in its own order.
+They were of all three kinds, nonblocking, persistent and blocking, in place or not, and on intercommunicators too. Each rank chose its own datatypes, and some jobs had three threads.
+A traced job showed that all 12 ranks mapped the whole pool and that pages were given back. Still only the checker of plans ensures that a node's ranks claim equal staging.
+
+**Not run:** `large_ledger_loses_healthy_ranks`, whose 4,096 processes had no room, and `transpose_on_slowed_link_false_alarm`.
+
+### The runs that did not hold
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `weather`: 200x2 with a tenth of the packets lost | A false alarm in 3 of 3 runs, at a load of 90 to 350. 831c106 had one in 2 of 2, at 155 to 860 | **Not settled:** it needs a quiet machine |
+| `weather`: transposes on 128x16 | A false alarm in 2 of 2, at 250 to 780. 831c106 had one in its only run | **Not settled** |
+| `weather`: a rebuild on 128x16 | Healthy nodes were taken for silent, at 350. A second run held, as did 831c106 | Probably the load |
+| One more job of the pool, under `strace` | It was ended after 100 s, at a load of 450 to 870. Calls were still finishing near the end of its trace, which has no times. 26 traced repeats took 7 to 25 s | Probably the load, but **not settled** |
+| `blocked_ports_found_late` | An error after 11.4 s, at 860. At 210 to 290, it and 831c106 both took 8.1 s | Probably the load |
+| `transpose_cut_link_found_late` | Not staged, since it demands an error for a link with a way round. But its control did have an error, 41 s after the cut, at 1,000 | Out of date. **That error is not settled,** and its text was not kept |
+| `halo_cut_link_found_late`, `size_limited_link_unseen_while_root_computes`, `cut_link_unseen_without_descriptors`, `error_late_after_two_faults`, `freed_group_hangs_on_broken_link` | Not staged: the error for a link never came | Out of date, the last four as at b0f84921 |
+| `agree_hangs_once_others_forgot_comm`, `tidal_deletes_checkpoint_before_result` | Not staged. Their adapted forms hold | Out of date |
+
+### Two false alarms
+
+**A transpose behind short queues.** The dropped variant of `damage` fails with no damage at all. It has 40 nodes, ports of 2.4 Mbit/s and queues of 0.1 s.
+A healthy link is called broken after 8.4 s, and at 0fea710a after 7.8 s (simulated). On the kernel's TCP, 2 jobs of 6 failed, and 3 of 3 at 831c106 (emulated, at a load of 180 to 870).
+So the bug is old. The three jobs whose warnings were counted reported 20, 23 and 213 needless detours.
+
+**Streams that overflow a port.** Four nodes each send 1 MiB to a fifth, through 1 Mbit/s. The table counts false alarms within 40 s (simulated).
+The commits differ in their simulators too. On the kernel's TCP, with queues of 0.5 and 3 s and no pause, 6 jobs of 6 held, as they did at 831c106.
+
+| The port's queue | No pause | At 0fea710a | One pause of 2 s, in 63 runs | At 0fea710a |
+|---|---|---|--:|--:|
+| 0.5 s | Fails | Holds | 25 | 4 |
+| 1 s | Holds | Holds | 45 | 16 |
+| 2 s | Holds | Holds | 33 | 8 |
+| 3 s | Fails | Holds | 53 | 43 |
+| 4.3 s | Fails | Fails | 63 | 62 |
+| 4.2 s, set by the senders' windows, with no overflow | Holds | Holds | 0 | 0 |
+
+### The dropped and loosened tests
+
+| Test | Now |
+|---|---|
+| `crowds`: two faults among 200 nodes | **Both are back,** and pass. The cut link must fail nobody, and the 10 s run from the loss of its end |
+| Five seconds without TCP among 1,000 nodes | **Back** in `damage` as a large test, with the old 1,500 packets a second. It passed, in 448 s |
+| A short pause beside a deep queue | **Back** in `damage` with its 297 cases, and passes. Probes are gone, so streams now make the queue. The first staging let the queue overflow, which the old test did not, and failed. It is kept as a known issue. The variant in which packets overtake the queue is not back |
+| `damage`: a moving transpose behind queues of 0.1 s | **Back, as a known issue** |
+| The agent's halves: a late entry waits longer | The old assertion fails on the agent, since that wait has moved to the engine. It is **back** in `outages` with the same times, and passes |
+| The loss of an interface | **Tightened** from 10 to 8 s: the old 5 s, and the documented 3 s for a second link. Nine runs stalled for 2.7 to 4.1 s |
+| Steps under loss | Kept. The old count passes on quiet cores, with 1 to 3 stalls where 15 are allowed. With 600 steps, the new one caught 831c106 in 3 of 3 runs at a load of 400 |
+| `chatter` | As strict. The test of marked packets shares it, and again needs a connection. A test in `test_losses.py` covers short sums without TCP |
+| `rejections.c` | As strict. Windows are now supported, and `MPI_Comm_connect` takes their place |
+
+### The deleted known issues
+
+| Old test, run on 873ffc2e | Result |
+|---|---|
+| `socket_is_taken_over` | **It still shows** if the soft limit on files equals the hard one, and holds if it is lower. It is now listed under [what is not promised](../docs/promises.md#what-is-not-promised) |
+| `starved_writer_loses_its_buffer` | It holds, since the wait grew from 1.5 to 4 s. A longer one is not promised |
+| `old_bottom_passes_for_data` | It holds. The doubtful buffer is refused |
+| `cut_link_without_descriptors` | Gone. The message goes round the cut within 3 s of being sent |
