@@ -68,6 +68,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## The interface
 - [interface](interface.md): the C ABI is generated from one table.
 - [names](names.md): the code has the field's words, and a script that followed definitions put them there.
+- [libfabric](libfabric.md): RDMA carries the bytes of streams that begin as TCP, so the channels stay as they are.
 - [transport-interface](transport-interface.md): the fabric is four traits, and a transport may hold a buffer until an event gives it back.
 - [safe-surface](safe-surface.md): regions lend no slices, and a scope that fails always ends.
 - [fortran](fortran.md): the bindings are a client of the C ABI, in a library of their own.

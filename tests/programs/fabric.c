@@ -51,13 +51,15 @@ static int run_leg(MPI_Comm comm, Leg *leg, uint64_t seed, const char *command) 
     return MPI_SUCCESS;
 }
 
+static void check_success(int code) {
+    char text[MPI_MAX_ERROR_STRING];
+    MPI_Error_string(code, text, &(int){0});
+    CHECK(!code, "%s", text);
+}
+
 static void run_calm_legs(MPI_Comm comm, const char *command) {
-    for (int number = 0; number < CALM_LEGS; number++) {
-        char text[MPI_MAX_ERROR_STRING];
-        int code = run_leg(comm, &(Leg){0}, number, number == 1 ? command : NULL);
-        MPI_Error_string(code, text, &(int){0});
-        CHECK(!code, "%s", text);
-    }
+    for (int number = 0; number < CALM_LEGS; number++)
+        check_success(run_leg(comm, &(Leg){0}, number, number == 1 ? command : NULL));
 }
 
 /* The shell command in FAULT, if there is one, must cost only time. */
@@ -122,7 +124,7 @@ static void poisoned_buffers(void) {
         MPI_Barrier(WORLD);
         int code = call(&leg.transpose);
         while (rank == 0 && *watched == unwritten)
-            MPI_Test(&leg.transpose.request, &(int){0}, MPI_STATUS_IGNORE);
+            check_success(MPI_Test(&leg.transpose.request, &(int){0}, MPI_STATUS_IGNORE));
         if (rank == 0)
             MPIX_Comm_revoke(comm);
         errors += MPI_Wait(&leg.transpose.request, MPI_STATUS_IGNORE) || code;

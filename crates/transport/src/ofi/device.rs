@@ -10,7 +10,7 @@ use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provid
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{CHECK_TIMEOUT, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS};
+use super::limits::{CHECK_TIMEOUT, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
 use crate::link::Span;
 
 /// What peers know an endpoint by.
@@ -231,38 +231,47 @@ impl Device {
         self.lanes.iter().all(|buffers| buffers.unposted.is_empty()) && self.domain.may_sleep()
     }
 
-    /// Sends this process the longest message on each lane, and sees that it comes intact.
-    pub(super) fn check(&mut self) -> Result<(), Error> {
-        let failure =
-            |errno: Errno| Err(Error { call: "a message to the process itself", code: errno.raw_os_error() });
-        let deadline = Instant::now() + CHECK_TIMEOUT;
-        for lane in [Lane::Small, Lane::Bulk] {
-            let pattern: Vec<_> =
-                (0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8).collect();
-            let (to, mut is_sent, mut events) = (self.address(self.name(lane))?, false, Vec::new());
-            // The send and the receive.
-            while events.len() < 2 {
-                if Instant::now() >= deadline {
-                    return failure(Errno::TIMEDOUT);
-                } else if !is_sent {
-                    match self
-                        .send((lane, to), 0, pattern.len(), |room| room.region.write(room.offset, &pattern))
-                    {
-                        Err(error) if !error.is_transient() => return Err(error),
-                        outcome => is_sent = outcome.is_ok(),
+    /// What another device needs in order to [`check`](Self::check) with this one.
+    pub fn names(&self) -> Vec<u8> {
+        self.lanes.iter().flat_map(|buffers| buffers.name).collect()
+    }
+
+    /// Sends the longest message on each lane to each of `partners`, and sees that as many come intact. So they must do the
+    /// same for this device. It can be its own partner.
+    pub fn check(&mut self, partners: &[Vec<u8>]) -> Result<(), Error> {
+        let failure = |errno: Errno| Err(Error { call: "a test message", code: errno.raw_os_error() });
+        let pattern =
+            |lane: Lane| Vec::from_iter((0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8));
+        let lanes =
+            partners.iter().flat_map(|names| [Lane::Small, Lane::Bulk].into_iter().zip(names.as_chunks().0));
+        let mut unsent =
+            lanes.map(|(lane, &name)| Ok((lane, self.address(name)?))).collect::<Result<Vec<_>, _>>()?;
+        let (deadline, mut awaited, mut events) = (Instant::now() + CHECK_TIMEOUT, unsent.len(), Vec::new());
+        while awaited > 0 || !unsent.is_empty() || self.is_sending() {
+            if Instant::now() >= deadline {
+                return failure(Errno::TIMEDOUT);
+            } else if let Some(&(lane, to)) = unsent.last() {
+                let bytes = pattern(lane);
+                match self.send((lane, to), 0, bytes.len(), |room| room.region.write(room.offset, &bytes)) {
+                    Ok(()) => _ = unsent.pop(),
+                    Err(error) if error.is_transient() => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            self.poll(&mut events);
+            for event in events.drain(..) {
+                match event {
+                    Event::Received(message) => {
+                        let Span { region, offset, bytes } = self.contents(&message);
+                        awaited = awaited
+                            .saturating_sub((region.to_vec(offset, bytes) == pattern(message.lane)).into());
+                        self.give_back(message);
                     }
+                    Event::Sent { has_failed: true, .. } => return failure(Errno::IO),
+                    Event::Sent { .. } => {}
                 }
-                self.poll(&mut events);
-                std::thread::yield_now();
             }
-            for event in events {
-                let Event::Received(message) = event else { continue };
-                let Span { region, offset, bytes } = self.contents(&message);
-                if region.to_vec(offset, bytes) != pattern {
-                    return failure(Errno::BADMSG);
-                }
-                self.give_back(message);
-            }
+            std::thread::sleep(SHORTEST_SLEEP);
         }
         Ok(())
     }

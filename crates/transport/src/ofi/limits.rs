@@ -23,8 +23,8 @@ const HEADERS_BYTES: usize = 256;
 
 /// For the small lane, and for the bulk lane.
 pub const LANES: [LaneLimits; 2] = [
-    LaneLimits { message_bytes: (32 << 10) + HEADERS_BYTES, receives: 16, send_bytes: 512 << 10 },
-    LaneLimits { message_bytes: (128 << 10) + HEADERS_BYTES, receives: 8, send_bytes: 1028 << 10 },
+    LaneLimits { message_bytes: (16 << 10) + HEADERS_BYTES, receives: 16, send_bytes: 260 << 10 },
+    LaneLimits { message_bytes: (64 << 10) + HEADERS_BYTES, receives: 8, send_bytes: 516 << 10 },
 ];
 
 /// All the memory that Shoal registers in a process.
@@ -61,5 +61,5 @@ pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// See [`SHORTEST_SLEEP`].
 pub const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 
-/// How long a message to the process itself may take in the check at start-up.
+/// How long each check at start-up may take.
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);

@@ -118,7 +118,8 @@ impl Device {
         if HARDWARE_PROVIDERS.contains(&name.as_str()) {
             check_locked_memory()?;
         }
-        let checked = Self::new(provider).and_then(|mut device| device.check().map(|()| device));
+        let checked =
+            Self::new(provider).and_then(|mut device| device.check(&[device.names()]).map(|()| device));
         checked.map_err(|error| Unavailable::Failed(name, error))
     }
 }
