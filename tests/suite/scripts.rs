@@ -39,6 +39,14 @@ fn the_promises_hold_in_a_sample_of_the_audit() {
 }
 
 #[test]
+fn the_promises_hold_on_libfabric() {
+    passes(
+        4,
+        "SHOAL_TRANSPORT=ofi:tcp python3 tests/audit/audit.py 14 && SHOAL_TRANSPORT='ofi:udp;ofi_rxd' python3 tests/audit/audit.py 15",
+    );
+}
+
+#[test]
 fn faults_of_the_kernels_network_are_reported_in_time() {
     passes(2, "python3 tests/network/test_faults.py Faults Rig");
 }
@@ -100,6 +108,17 @@ fn the_fleets_trial_survives_a_partition() {
 fn mpi4py_passes_on(layout: &str) {
     let tests = "build/python/bin/python tests/mpi4py/run.py build/python/mpi4py-*/ $MODULES";
     passes(0, &format!("build/prefix/bin/shoal run --layout {layout} -- {tests}"));
+}
+
+#[test]
+fn mpi4py_passes_some_of_its_tests_on_libfabric() {
+    let tests = "build/python/bin/python tests/mpi4py/run.py build/python/mpi4py-*/ p2p_obj cco_obj";
+    for provider in ["tcp", "udp;ofi_rxd"] {
+        passes(
+            0,
+            &format!("SHOAL_TRANSPORT='ofi:{provider}' build/prefix/bin/shoal run --layout 2x1 -- {tests}"),
+        );
+    }
 }
 
 #[test]

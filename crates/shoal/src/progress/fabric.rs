@@ -145,6 +145,11 @@ impl RealFabric {
         }
     }
 
+    /// Whether data for other nodes goes by libfabric.
+    pub(crate) fn has_rdma(&self) -> bool {
+        self.network.has_rdma()
+    }
+
     /// Whether this process is in a poll group, and so may take short sleeps.
     #[inline]
     pub fn has_poll_group(&self) -> bool {

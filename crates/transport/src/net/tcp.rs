@@ -63,6 +63,7 @@ impl NetworkSetup {
 /// Channels over a link that is the kernel's TCP, or wraps that.
 pub(super) struct ChannelNetwork<L: Link> {
     poller: Poller,
+    has_rdma: bool,
     pub(super) channels: Channels<Emulated<L>, Timer>,
 }
 
@@ -81,10 +82,11 @@ impl<L: Link> ChannelNetwork<L> {
         })?;
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
         let link = Emulated::new(wrap(tcp), port);
+        let has_rdma = link.has_rdma();
         let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
         let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         channels.warn = Some(warn);
-        Ok(Self { poller, channels })
+        Ok(Self { poller, has_rdma, channels })
     }
 
     /// The caps on streams. The listeners and the UDP socket also come out of the network's half of the files.
@@ -178,6 +180,10 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
 
     fn next_due(&self) -> Option<Duration> {
         self.channels.next_due()
+    }
+
+    fn has_rdma(&self) -> bool {
+        self.has_rdma
     }
 
     fn set_crowding(&mut self, crowding: usize) {

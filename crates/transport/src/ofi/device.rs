@@ -10,7 +10,7 @@ use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provid
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{CHECK_TIMEOUT, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
+use super::limits::{JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
 use crate::link::Span;
 
 /// What peers know an endpoint by.
@@ -238,7 +238,7 @@ impl Device {
 
     /// Sends the longest message on each lane to each of `partners`, and sees that as many come intact. So they must do the
     /// same for this device. It can be its own partner.
-    pub fn check(&mut self, partners: &[Vec<u8>]) -> Result<(), Error> {
+    pub fn check(&mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<(), Error> {
         let failure = |errno: Errno| Err(Error { call: "a test message", code: errno.raw_os_error() });
         let pattern =
             |lane: Lane| Vec::from_iter((0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8));
@@ -246,7 +246,7 @@ impl Device {
             partners.iter().flat_map(|names| [Lane::Small, Lane::Bulk].into_iter().zip(names.as_chunks().0));
         let mut unsent =
             lanes.map(|(lane, &name)| Ok((lane, self.address(name)?))).collect::<Result<Vec<_>, _>>()?;
-        let (deadline, mut awaited, mut events) = (Instant::now() + CHECK_TIMEOUT, unsent.len(), Vec::new());
+        let (deadline, mut awaited, mut events) = (Instant::now() + timeout, unsent.len(), Vec::new());
         while awaited > 0 || !unsent.is_empty() || self.is_sending() {
             if Instant::now() >= deadline {
                 return failure(Errno::TIMEDOUT);

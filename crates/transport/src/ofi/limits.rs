@@ -61,5 +61,5 @@ pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
 /// See [`SHORTEST_SLEEP`].
 pub const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 
-/// How long each check at start-up may take.
+/// How long the messages may take with which a new device checks itself.
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 use shoal_os::libfabric::{self, Library};
 
 use super::Device;
-use super::limits::{LANES, LOCKED_BYTES};
+use super::limits::{CHECK_TIMEOUT, LANES, LOCKED_BYTES};
 
 /// The providers for RDMA adapters, in the order in which they are tried. `verbs` can drive some of the others' adapters too,
 /// but more slowly. All other providers are used only when named.
@@ -118,8 +118,8 @@ impl Device {
         if HARDWARE_PROVIDERS.contains(&name.as_str()) {
             check_locked_memory()?;
         }
-        let checked =
-            Self::new(provider).and_then(|mut device| device.check(&[device.names()]).map(|()| device));
+        let checked = Self::new(provider)
+            .and_then(|mut device| device.check(&[device.names()], CHECK_TIMEOUT).map(|()| device));
         checked.map_err(|error| Unavailable::Failed(name, error))
     }
 }

@@ -8,6 +8,7 @@
 mod echo;
 mod given;
 mod limits;
+mod stack;
 mod timing;
 
 use std::collections::BTreeSet;
@@ -21,11 +22,11 @@ use self::echo::Echo;
 pub use self::given::Given;
 use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
 use self::limits::{
-    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, HOP_SPREAD, LEAST_GAIN_ONE_IN,
-    LOAD_ROUND_TRIPS, LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS,
-    USUAL_COPY_BYTES_PER_MS, USUAL_FETCH_BYTES_PER_MS, USUAL_MESSAGE_NS, USUAL_SIGNAL_NS,
-    USUAL_SOCKET_BYTES_PER_MS, load_time,
+    BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
+    LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, USUAL_COPY_BYTES_PER_MS,
+    USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
+use self::stack::Stack;
 use self::timing::{best, nanoseconds, preferred, settled, slope, typical, unless_unusual};
 use crate::directory::Directory;
 use crate::init::settings::Settings;
@@ -133,14 +134,15 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         let link = fill(&mut known[Link], || link_bytes_per_ms(&echo, echoes, hop_ns))?;
         let empty_ns = typical(|| Ok(echo.trip(0)?.sending_ns))?;
         // Receiving is taken to cost what sending does, but a hop includes both.
-        let message_ns =
-            fill(&mut known[Message], || Ok(unless_unusual(USUAL_MESSAGE_NS, hop_ns.min(2 * empty_ns))))?;
-        let hop_ns = if hop_ns <= HOP_SPREAD * message_ns { message_ns } else { hop_ns };
+        let message_ns = hop_ns.min(2 * empty_ns);
+        let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()), message_ns);
+        let message_ns = fill(&mut known[Message], || Ok(stack.message_ns(message_ns)))?;
+        let hop_ns = stack.hop_ns(hop_ns, message_ns);
         // On a slow link nearby, hop times rate would make a window of less than a packet.
         fill(&mut known[Hop], || Ok(hop_ns.max(PACKET_BYTES * 1_000_000 / link)))?;
         fill(&mut known[Socket], || {
             let sending_ns = best(|| Ok(echo.trip(EAGER_BYTES)?.sending_ns))?;
-            Ok(unless_unusual(USUAL_SOCKET_BYTES_PER_MS, slope(EAGER_BYTES, sending_ns, empty_ns)))
+            Ok(stack.socket_bytes_per_ms(slope(EAGER_BYTES, sending_ns, empty_ns)))
         })?;
         if let Some(farther) = farther {
             let other = Echo::new(runtime, farther);

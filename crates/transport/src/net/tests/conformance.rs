@@ -9,9 +9,12 @@ use crate::ofi::{Device, Ofi};
 
 const POISON: u8 = 0xdb;
 
+fn device(provider: &str) -> Device {
+    Device::open(Some(provider), Ipv4Addr::LOCALHOST.into()).expect("tests/install.sh installs libfabric")
+}
+
 fn ofi(tcp: Tcp, provider: &str) -> Ofi {
-    let device = Device::open(Some(provider), Ipv4Addr::LOCALHOST.into());
-    Ofi::new(tcp, device.expect("tests/install.sh installs libfabric"), |text| panic!("{text}"))
+    Ofi::new(tcp, device(provider), |text| panic!("{text}"))
 }
 
 /// A frame that took a detour would have been carried by TCP, so there must be no warning.
@@ -168,4 +171,28 @@ fn survivors_go_on_after_many_peers_have_died_in_the_middle_of_frames<L: RealLin
         std::thread::sleep(A_WHILE / 3000);
         members[1].frames() == 10
     });
+}
+
+/// Endpoints that are not the job's send more messages than a member has buffers.
+#[test]
+fn a_strangers_messages_by_libfabric_change_nothing() {
+    thread_local!(static NAMES: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    let mut members = job_on(2, None, private_copy, |tcp| {
+        let device = device("tcp");
+        NAMES.set(device.names());
+        Ofi::new(tcp, device, drop)
+    });
+    let send_on_both_lanes = |members: &mut [Member<Ofi>]| {
+        members[0].send(1, Lane::Small, 8);
+        members[0].send(1, Lane::Bulk, MESSAGE_BYTES);
+        deliver_all(members);
+    };
+    send_on_both_lanes(&mut members);
+    let strangers = [(); 3].map(|()| {
+        let (mut stranger, victim) = (device("tcp"), vec![NAMES.with_borrow(Vec::clone); 7]);
+        std::thread::spawn(move || stranger.check(&victim, 5 * A_WHILE))
+    });
+    run_until(&mut members, |_| strangers.iter().all(|stranger| stranger.is_finished()));
+    send_on_both_lanes(&mut members);
+    assert_eq!(members[1].network.channels.accepts().0, 2, "a connection had to be replaced");
 }
