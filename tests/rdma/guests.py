@@ -37,7 +37,7 @@ ip address add "10.77.0.$((GUEST + 1))/24" dev eth0
 ip link set eth0 mtu 9000 up
 ulimit -l unlimited
 ulimit -n 16384
-PATH=/usr/sbin:/usr/bin:/sbin:/bin /chroot /files sh -c 'rdma link add rxe0 type rxe netdev eth0 && sh /run/script'
+PATH=/usr/sbin:/usr/bin:/sbin:/bin /chroot /files /bin/sh -c 'rdma link add rxe0 type rxe netdev eth0 && sh /run/script'
 poweroff -f
 """
 
