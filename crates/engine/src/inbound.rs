@@ -46,6 +46,16 @@ impl<F: Fabric> Engine<F> {
         self.take_loopback() || has_moved
     }
 
+    /// Handles an event that has been taken from the fabric, and then those behind it.
+    pub(crate) fn take_events_from(&mut self, first: Event<F::Region>) {
+        self.handle(&first);
+        drop(first);
+        self.worker.fabric.cut_pass_short();
+        self.take_events(Sources::Network);
+        self.share_new_comm_errors();
+        self.has_news = true;
+    }
+
     #[inline]
     pub(crate) fn take_loopback(&mut self) -> bool {
         let any = !self.worker.loopback.is_empty();

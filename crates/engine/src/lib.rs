@@ -32,7 +32,7 @@ mod worker;
 
 pub use agent::{Actions, Agent, AgentConfig, OUTAGE_DEADLINE, Vitals, describe_packet};
 pub use coll::observation::Observation;
-pub use coll::{Invocation, Operator, Upcall, UserFunction};
+pub use coll::{Awaited, Invocation, Operator, Upcall, UserFunction};
 pub use comm::create::Expected;
 pub use comm::group::{CommId, Group};
 pub use comm::standing::Standing;

@@ -107,6 +107,13 @@ impl Requests {
         Request { index, serial }
     }
 
+    /// Counts a call that has ended without a request as if it had had one, so that the process is seen to be getting on.
+    #[inline(always)]
+    pub fn count_finished_call(&mut self) {
+        self.next_serial += 1;
+        self.ended += 1;
+    }
+
     #[cold]
     fn add_slot(&mut self) -> usize {
         let comm = CommId::NONE;

@@ -10,6 +10,7 @@ use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, 
 
 use super::buffer_guard::{BufferGuards, Excerpt};
 use super::receives::{Envelope, Receive, Receives};
+use super::short_path::needed_steps;
 use super::{Operator, OperatorOf, Upcall, UserFunction};
 use crate::coll::single_copy::{Reading, SingleCopyReader};
 use crate::comm::peer_table::{Payload, PeerTable};
@@ -210,7 +211,9 @@ pub(super) struct Context<'a, F: Fabric> {
 
 /// A plan and how far it has got. It is kept between calls, so that a repeated call allocates nothing.
 pub(super) struct RunningPlan<M> {
-    strand_states: Vec<StrandState<M>>,
+    pub strand_states: Vec<StrandState<M>>,
+    /// See [`needed_steps`].
+    pub needed_steps: Option<usize>,
     unfinished: usize,
     /// The strand that was next when a pass ran out of time.
     first_turn: usize,
@@ -267,8 +270,10 @@ impl<M: Clone> RunningPlan<M> {
         let Plan { strands, scratch_bytes, shared_bytes, staging_bytes, .. } = plan;
         let strand_states =
             strands.into_iter().enumerate().filter(|(_, strand)| strand.rounds() > 0).map(strand_state);
+        let strand_states: Vec<_> = strand_states.collect();
         Self {
-            strand_states: strand_states.collect(),
+            needed_steps: needed_steps(&strand_states, staging_bytes),
+            strand_states,
             unfinished: 0,
             first_turn: 0,
             scratch_bytes,
@@ -305,6 +310,13 @@ impl<M: Clone> RunningPlan<M> {
             }
         }
         self.unfinished = self.strand_states.len();
+    }
+
+    /// Like [`rewind`](Self::rewind), for a plan that the short path can run.
+    #[inline(always)]
+    pub fn rewind_short(&mut self) {
+        let strand_state = &mut self.strand_states[0];
+        (strand_state.round, strand_state.next, self.unfinished) = (0, 0, 1);
     }
 
     pub fn is_finished(&self) -> bool {
@@ -411,29 +423,29 @@ impl<M: Clone> RunningPlan<M> {
     }
 }
 
-struct StrandState<M> {
+pub(super) struct StrandState<M> {
     /// `None` if the strand has given all its steps to `steps`, so that they are not held twice.
-    strand: Option<Strand>,
+    pub strand: Option<Strand>,
     rounds: usize,
-    locals: usize,
+    pub locals: usize,
     is_output_uncached: bool,
-    counter: BufferOffset,
+    pub counter: BufferOffset,
     round: usize,
     /// The round that `steps` holds. A strand of one round is written only once.
     written: Option<usize>,
-    steps: Vec<Step>,
-    next: usize,
+    pub steps: Vec<Step>,
+    pub next: usize,
     /// At an `Await`: how many of its ranks have been seen.
-    ready: usize,
+    pub ready: usize,
     /// At a `Send` or a `Fetch`: how much of it has been done.
     done_bytes: usize,
     /// Where the [awaiter](Strand::awaiter) is among the plan's states.
     awaiter: Option<usize>,
     /// If the strand sends in place: the last transfer of each send that it has not released.
-    held_sends: Option<VecDeque<u64>>,
+    pub held_sends: Option<VecDeque<u64>>,
     /// If the strand sends in place: how many of the node's ranks have been seen in this call.
     entered: usize,
-    receives: Receives,
+    pub receives: Receives,
     reader: SingleCopyReader,
     /// Set while a step waits for a user's operation.
     upcall: Option<Arc<Upcall<M>>>,
@@ -799,9 +811,8 @@ impl<M: Clone> StrandState<M> {
             && spaces.guarded_part(to, bytes).is_none()
             && !worker.fabric.is_scattered(spaces.at(to).0);
         self.receives.post(receive, wants_in_place);
-        let is_ours = |Unexpected { envelope: it, .. }: &Unexpected<M>| {
-            (it.from, it.tag, it.signature) == (from, tag, spaces.signature)
-        };
+        let ours = Envelope { from, signature: spaces.signature, tag, left_bytes: bytes };
+        let is_ours = |early: &Unexpected<M>| early.envelope.is_in_stream(ours);
         let mut copied_bytes = 0;
         while let Some(index) = unexpected.iter().position(is_ours) {
             let Unexpected { envelope, data } = unexpected.remove(index);
@@ -840,14 +851,12 @@ impl<M: Clone> StrandState<M> {
         mark: usize,
     ) -> Result<usize, Failure> {
         let first = spaces.at(Space::Shared.at(counter_offset(self.locals, strand, locals.start)));
-        let (wanted, ours) = (spaces.counter_value(mark, peer_table)?, spaces.signature.0);
+        let wanted =
+            Counter { value: spaces.counter_value(mark, peer_table)?, signature: spaces.signature.0 };
         let is_idle = worker.requests.pending == 1
             && worker.requests.blocking == Some(spaces.request)
             && worker.config.machine.crowding == 1;
-        let in_call = wanted..=wanted | u64::from(u32::MAX);
-        Ok(worker.fabric.count_leading(first, locals.len(), is_idle, |it| {
-            in_call.contains(&it.value) && it.signature == ours
-        }))
+        Ok(worker.fabric.count_leading(first, locals.len(), is_idle, |it| it.has_reached(wanted)))
     }
 
     /// Whether a counter has reached `mark` in this very call.
@@ -877,7 +886,7 @@ impl<M: Clone> StrandState<M> {
 
 /// Counters are never reset: the call's number and stage, above the mark, make earlier marks void. `None` if the mark is too large.
 #[inline(always)]
-fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
+pub(super) fn counter_value(number: u64, stage: u64, mark: usize) -> Option<u64> {
     (mark < 1 << MARK_BITS).then_some(number << 32 | stage << MARK_BITS | mark as u64)
 }
 

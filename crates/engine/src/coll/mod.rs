@@ -10,6 +10,7 @@ mod memory;
 pub(crate) mod observation;
 mod plans;
 mod receives;
+mod short_path;
 pub(crate) mod single_copy;
 mod upcall;
 mod vector;
@@ -25,6 +26,7 @@ use self::memory::LaneMemory;
 pub(crate) use self::memory::{LargeLanes, SEGMENT_BYTES};
 use self::plans::Plans;
 pub(crate) use self::receives::Envelope;
+pub use self::short_path::Awaited;
 pub use self::upcall::{Operator, Upcall, UserFunction};
 use self::vector::VectorColl;
 use crate::comm::peer_table::PeerTable;
@@ -33,7 +35,7 @@ use crate::limits::{GUARDED_SLICE_BYTES, OWN_STAGING_BYTES, REMEMBERED_EXCHANGE_
 use crate::pacing::Stage;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
-use crate::{At, Fabric, Memory, Observation, Outcome, Request};
+use crate::{At, CommId, Fabric, Memory, Observation, Outcome, Request};
 
 pub(crate) type OperatorOf<F> = Operator<<F as Memory>::Operator, <F as Memory>::Region>;
 
@@ -62,7 +64,7 @@ impl<F: Fabric> Invocation<F> {
 
     /// What the members compare, numbered 0.
     #[inline(always)]
-    pub(crate) fn signature(&self) -> Signature {
+    pub fn signature(&self) -> Signature {
         Signature::new(0, &self.call, self.operator.as_ref().map_or(0, |operator| operator.1))
     }
 }
@@ -205,6 +207,15 @@ impl<F: Fabric> LaneQueue<F> {
             self.memory.map_half(fabric, segment, lane, half, shared_bytes)
         };
         mapped.map_err(|_| peer_table.blame(peer_table.rank, Cause::Exhausted))
+    }
+
+    /// Counts what the lane keeps from a call that has ended.
+    #[inline(always)]
+    fn note_memory(&mut self, worker: &mut Worker<F>, comm: CommId, lane: Lane) {
+        if self.memory.is_large() {
+            worker.large_lanes.note_use(comm, lane);
+            worker.large_lanes.scratch_bytes += self.memory.count_scratch();
+        }
     }
 
     /// The running call's plan and memory.
@@ -452,10 +463,7 @@ impl<F: Fabric> Collectives<F> {
             if lane_queue.proceed(worker, peer_table)? {
                 lane_queue.prepare(worker, peer_table, segment, lane)?;
             } else {
-                if lane_queue.memory.is_large() {
-                    worker.large_lanes.note_use(peer_table.id, lane);
-                    worker.large_lanes.scratch_bytes += lane_queue.memory.count_scratch();
-                }
+                lane_queue.note_memory(worker, peer_table.id, lane);
                 lane_queue.current = None;
                 if let Some(Pending { guard: Guard::Guarded(_, guards), .. }) = lane_queue.queue.pop_front() {
                     worker.recycle(guards.table);

@@ -17,6 +17,14 @@ pub(crate) struct Envelope {
     pub left_bytes: usize,
 }
 
+impl Envelope {
+    /// Whether both are of one call, sender and tag, and so are received in order.
+    #[inline]
+    pub fn is_in_stream(self, other: Self) -> bool {
+        (self.from, self.tag, self.signature) == (other.from, other.tag, other.signature)
+    }
+}
+
 /// What has yet to come of a [`PostReceive`](shoal_plan::Step::PostReceive).
 #[derive(Clone, Copy)]
 pub(super) struct Receive {
@@ -24,6 +32,14 @@ pub(super) struct Receive {
     pub tag: u8,
     pub to: BufferOffset,
     pub bytes: usize,
+}
+
+impl Receive {
+    /// Whether a frame of `bytes` belongs to a message of the length that it waits for.
+    #[inline]
+    fn fits(&self, envelope: Envelope, bytes: usize) -> bool {
+        self.bytes == envelope.left_bytes && self.bytes >= bytes
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,12 +102,19 @@ impl Receives {
         self.queue.iter().position(|(it, state)| *state != State::Arrived && (it.from, it.tag) == (from, tag))
     }
 
+    /// Whether [`claim`](Self::claim) would fail.
+    #[inline]
+    pub fn would_refuse(&self, envelope: Envelope, bytes: usize) -> bool {
+        self.oldest_open(envelope.from, envelope.tag)
+            .is_some_and(|index| !self.queue[index].0.fits(envelope, bytes))
+    }
+
     /// Where a frame of `bytes` belongs, if a receive is open for it. It then counts as arrived.
     #[inline]
     pub fn claim(&mut self, envelope: Envelope, bytes: usize) -> Option<Result<BufferOffset, Cause>> {
         let index = self.oldest_open(envelope.from, envelope.tag)?;
         let (receive, state) = &mut self.queue[index];
-        if receive.bytes != envelope.left_bytes || receive.bytes < bytes {
+        if !receive.fits(envelope, bytes) {
             return Some(Err(Cause::Counts));
         }
         let to = receive.to;

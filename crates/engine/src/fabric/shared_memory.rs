@@ -13,6 +13,15 @@ pub struct Counter {
     pub signature: [u64; 2],
 }
 
+impl Counter {
+    /// Whether it has been raised as far as `wanted`, in that very call. The call's number is the upper half of a value.
+    #[inline(always)]
+    pub(crate) fn has_reached(self, wanted: Self) -> bool {
+        (wanted.value..=wanted.value | u64::from(u32::MAX)).contains(&self.value)
+            && self.signature == wanted.signature
+    }
+}
+
 /// A part of a segment, for as long as `memory` is held.
 pub struct Mapped<M> {
     /// The mapping that holds the part.

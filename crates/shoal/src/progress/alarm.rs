@@ -109,6 +109,13 @@ impl Alarm {
         }
     }
 
+    /// Like [`put_off`](Self::put_off), however far off the alarm is.
+    pub fn renew(&mut self, now: Instant, delay: Duration) {
+        if now >= self.handed_over_at + LONGEST_TAKEOVER_TIME {
+            self.set(now, delay);
+        }
+    }
+
     /// Whether it is about to ring, or has rung.
     pub fn is_near(&self, now: Instant) -> bool {
         self.time_left(now) <= self.patience

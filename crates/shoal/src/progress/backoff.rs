@@ -17,9 +17,10 @@ use super::limits::{
 
 #[derive(Default)]
 pub struct Backoff {
-    /// These four are about the time since anything last moved.
+    /// These five are about the time since anything last moved.
     spins: u32,
     first_yield: Option<Instant>,
+    waited: Duration,
     is_drowsy: bool,
     is_exhausted: bool,
 
@@ -45,6 +46,7 @@ impl Backoff {
     #[inline]
     pub fn renew(&mut self) {
         (self.spins, self.first_yield, self.is_drowsy, self.is_exhausted) = (0, None, false, false);
+        self.waited = Duration::ZERO;
     }
 
     /// A short sleep has run to its end and brought nothing.
@@ -67,6 +69,12 @@ impl Backoff {
     #[inline]
     pub fn is_drowsy(&self) -> bool {
         self.is_drowsy
+    }
+
+    /// Whether it has been yielding for `time`, or is drowsy.
+    #[inline]
+    pub fn has_waited(&self, time: Duration) -> bool {
+        self.waited >= time || self.is_drowsy
     }
 
     /// Whether it is time to sleep.
@@ -99,6 +107,7 @@ impl Backoff {
     fn give_way(&mut self, may_sleep: bool) -> bool {
         let now = Instant::now();
         let waited = now - *self.first_yield.get_or_insert(now);
+        self.waited = waited;
         self.is_drowsy = self.has_long_hops && waited >= WAKEFUL_TIME;
         if waited >= LONGEST_YIELD_TIME {
             self.is_exhausted = true;

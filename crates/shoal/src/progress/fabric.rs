@@ -21,7 +21,7 @@ use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
 use crate::directory::{Directory, Secret};
 use crate::net::Network;
-use crate::shm::{Doorbell, Futex, Node, StagingPool, Withdrawal};
+use crate::shm::{Doorbell, Futex, Lookout, Node, StagingPool, Withdrawal};
 
 /// The world as the engine of a real process sees it.
 pub struct RealFabric {
@@ -154,6 +154,12 @@ impl RealFabric {
     #[inline]
     pub fn has_poll_group(&self) -> bool {
         self.node.has_poll_group()
+    }
+
+    /// How this process waits for the result of the call with this name, if it is in a poll group.
+    #[inline(always)]
+    pub(super) fn lookout(&self, call: u32) -> Option<Lookout<'_>> {
+        self.node.lookout(call)
     }
 
     /// What it takes to read the memory of a process of this node, unless single copy is off.

@@ -25,6 +25,20 @@ pub const LONGEST_YIELD_TIME: Duration = Duration::from_millis(50);
 /// How long a waiter sleeps instead of yielding, where its poll group has a poller.
 pub const SHORT_SLEEP_TIME: Duration = YIELD_TIME;
 
+/// How long a caller yields on the short path before it leaves that, and how long in a poll group.
+pub const SHORT_WAIT_TIME: Duration = ROUND_INTERVAL;
+pub const CROWDED_SHORT_WAIT_TIME: Duration = Duration::from_millis(4);
+
+/// How often a member of a poll group sleeps on the short path before it leaves that.
+pub const SHORT_WAIT_SLEEPS: u32 = 2;
+
+/// How often a caller on the short path looks at counters before it looks for frames and views too.
+pub const BLIND_LOOKS: u32 = 64;
+
+/// How often a caller that keeps to the short path does the housekeeping. It is under half of [`LAST_LOOK_TIME`], so
+/// that the service thread stays asleep.
+pub const SLOW_BEAT_NS: i64 = 1 << 24;
+
 /// How long a rank on a shared core sleeps when a transpose has nothing for it. See journal/transposes.md.
 pub const NAP_TIME: Duration = Duration::from_micros(500);
 

@@ -17,6 +17,7 @@ mod lock;
 mod membership;
 mod policy;
 mod service;
+mod short_wait;
 mod standstill;
 mod state;
 #[cfg(test)]
@@ -35,7 +36,7 @@ use shoal_pmi::Bootstrap;
 
 use self::alarm::Alarm;
 pub use self::engine_guard::EngineGuard;
-use self::fabric::RealFabric;
+pub(crate) use self::fabric::RealFabric;
 use self::home::Home;
 pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};

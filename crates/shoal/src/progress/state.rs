@@ -50,6 +50,8 @@ pub struct State {
     /// housekeeping too.
     passes: u32,
     next_round: Instant,
+    /// The beat at which the [short path](super::short_wait) last saw to the housekeeping.
+    pub(super) slow_beat: i64,
     /// The first hand-over since any thread last made a pass.
     pub(super) undriven_since: Option<Instant>,
     futex: Futex,
@@ -74,6 +76,7 @@ impl State {
             next_doubtful_wait: Timespec::default(),
             is_dozing: true,
             passes: 0,
+            slow_beat: 0,
             idle_memory: IdleMemory::default(),
             next_round: Instant::now(),
             undriven_since: None,
@@ -211,6 +214,13 @@ impl State {
         let has_moved = self.engine.poll(Sources::All);
         self.run_timers(has_moved, now);
         self.alarm.put_off(now, LAST_LOOK_TIME);
+    }
+
+    /// A round after which the next may be a whole slow beat away.
+    #[cold]
+    pub(super) fn slow_round(&mut self) {
+        self.round_if_due();
+        self.alarm.renew(Instant::now(), LAST_LOOK_TIME);
     }
 
     /// Follows a pass over all sources: runs the timers and answers `shoal status`.

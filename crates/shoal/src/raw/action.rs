@@ -7,9 +7,9 @@ use shoal_os::Region;
 use shoal_plan::{Call, Flow, Rank};
 
 use super::operator::{self, Operator};
-use super::{Receiving, Result, Sending};
+use super::{Comm, Receiving, Result, Sending};
 use crate::diagnose::recorder::CallKind;
-use crate::progress::RealEngine;
+use crate::progress::{RealEngine, RealFabric};
 
 /// Something to do on a communicator. Its regions are dropped by the time that its result is known.
 #[derive(Clone, Debug)]
@@ -93,6 +93,12 @@ pub trait Act: Into<Action> {
 
     /// Hands it to the engine.
     fn start(self, engine: &mut RealEngine, comm: CommId) -> Request;
+
+    /// Carries it out.
+    #[inline(always)]
+    fn run_on(self, comm: &Comm) -> Result<Outcome> {
+        comm.start_and_wait(self)
+    }
 }
 
 impl Act for Action {
@@ -120,17 +126,23 @@ impl Act for Action {
         }
     }
 
+    #[inline(always)]
+    fn run_on(self, comm: &Comm) -> Result<Outcome> {
+        match self {
+            Self::Collective { call, input, output, operator } => {
+                comm.run_collective(invocation(call, input, output, operator))
+            }
+            other => comm.start_and_wait(other),
+        }
+    }
+
     /// Always inlined, so that a caller who knows the variant pays for no match.
     #[inline(always)]
     fn start(self, engine: &mut RealEngine, comm: CommId) -> Request {
         Request(Some(match self {
             Self::Nothing => return Request(engine.refuse_if_revoked(comm)),
-            Self::Collective { call, mut input, output, operator } => {
-                if let (Some(input), Some(output)) = (&mut input, &output) {
-                    set_apart(input, output);
-                }
-                let operator = operator.map(with_code);
-                engine.collective(comm, Invocation { call, input, output, operator })
+            Self::Collective { call, input, output, operator } => {
+                engine.collective(comm, invocation(call, input, output, operator))
             }
             Self::Send { to, tag, data, mode } => {
                 return Sending { to, tag, data, mode }.start(engine, comm);
@@ -172,6 +184,19 @@ pub(super) fn wait_for(mut requests: impl Iterator<Item = Request>) -> CallKind 
 #[inline(always)]
 pub(super) fn whole(memory: Region) -> Buffer<Region> {
     Buffer { bytes: memory.len(), memory }
+}
+
+#[inline(always)]
+fn invocation(
+    call: Call,
+    mut input: Option<Region>,
+    output: Option<Region>,
+    operator: Option<Operator>,
+) -> Invocation<RealFabric> {
+    if let (Some(input), Some(output)) = (&mut input, &output) {
+        set_apart(input, output);
+    }
+    Invocation { call, input, output, operator: operator.map(with_code) }
 }
 
 /// Replaces an input that the call may overwrite by a copy. MPI forbids such a call, but it would succeed with wrong data.

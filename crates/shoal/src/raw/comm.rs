@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use super::action::call_kind_of_pair;
 use super::{Act, Action, Request, Result};
 use crate::diagnose::recorder::CallKind;
-use crate::progress::{RealEngine, Runtime};
+use crate::progress::{RealEngine, RealFabric, Runtime};
 
 /// A handle on one of the engine's communicators. Dropping it frees the communicator, which waits for nobody.
 ///
@@ -72,6 +72,25 @@ impl Comm {
     /// Carries out an action.
     #[inline(always)]
     pub fn run(&self, action: impl Act) -> Result<Outcome> {
+        action.run_on(self)
+    }
+
+    /// Carries out a collective. All share this one copy of the short path, which keeps it in the caches.
+    #[inline(never)]
+    pub(super) fn run_collective(&self, invocation: Invocation<RealFabric>) -> Result<Outcome> {
+        let mut locked = self.runtime.lock_engine();
+        let signature = invocation.signature().numbered(locked.collectives_called(self.comm) + 1);
+        let mut visit = locked.enter(self.comm, CallKind::Collective(signature));
+        let request = Request(if may_outlast_main() {
+            Some(guarded_collective(&mut locked, self.comm, invocation))
+        } else {
+            locked.run_collective(self.comm, signature, invocation, &mut visit.ticket)
+        });
+        locked.finish_request(visit, request)
+    }
+
+    #[inline(always)]
+    pub(super) fn start_and_wait(&self, action: impl Act) -> Result<Outcome> {
         let mut locked = self.runtime.lock_engine();
         let visit = locked.enter(self.comm, action.call_kind(&locked, self.comm));
         let request = locked.guarding(
@@ -275,6 +294,15 @@ impl Comm {
     pub fn acknowledge(&self, count: usize) -> usize {
         self.runtime.with(|engine| engine.acknowledge(self.comm, count))
     }
+}
+
+#[inline(never)]
+fn guarded_collective(
+    engine: &mut RealEngine,
+    comm: CommId,
+    invocation: Invocation<RealFabric>,
+) -> shoal_engine::Request {
+    engine.guarding(true, |engine| engine.collective(comm, invocation))
 }
 
 /// Whether `main` may destroy its variables, and so a buffer, while this thread is blocked in a call.

@@ -2,14 +2,26 @@
 
 use shoal_engine::CommId;
 
+use super::Request;
 use crate::diagnose::profiler::Entry;
 use crate::diagnose::recorder::{CallKind, Ticket};
-use crate::progress::{EngineGuard, RealEngine};
+use crate::progress::{EngineGuard, RealEngine, Runtime};
 
 /// A blocking call that is on record, and has not returned.
 pub(super) struct Visit {
-    ticket: Ticket,
+    pub ticket: Ticket,
     entry: Option<Box<Entry>>,
+}
+
+impl Visit {
+    /// Records the return.
+    #[inline(always)]
+    fn leave(&mut self, engine: &mut RealEngine, runtime: &Runtime) {
+        engine.fabric().recorder().leave(self.ticket);
+        if let Some(entry) = self.entry.take() {
+            runtime.profiler.wait().leave(engine, *entry);
+        }
+    }
 }
 
 impl EngineGuard<'_> {
@@ -50,7 +62,7 @@ impl EngineGuard<'_> {
     /// Makes progress until `look` gives a result, and records the return.
     #[inline(always)]
     pub(super) fn finish<T>(self, mut visit: Visit, mut look: impl FnMut(&mut RealEngine) -> Option<T>) -> T {
-        let profiler = &self.runtime.profiler;
+        let runtime = self.runtime;
         // The first pass often finds that all has arrived, and then the call has not waited.
         let mut is_waiting = self.yields_at_once();
         self.until(
@@ -62,13 +74,31 @@ impl EngineGuard<'_> {
                     }
                     return None;
                 };
-                engine.fabric().recorder().leave(visit.ticket);
-                if let Some(entry) = visit.entry.take() {
-                    profiler.wait().leave(engine, *entry);
-                }
+                visit.leave(engine, runtime);
                 Some(result)
             },
         )
+    }
+
+    /// [Finishes](Self::finish) a call that waits for one request, which as a rule is done already.
+    #[inline(always)]
+    pub(super) fn finish_request(
+        mut self,
+        mut visit: Visit,
+        request: Request,
+    ) -> super::Result<super::Outcome> {
+        #[inline(never)]
+        fn wait(locked: EngineGuard, visit: Visit, request: Request) -> super::Result<super::Outcome> {
+            locked.finish(visit, |engine| request.insist(engine))
+        }
+
+        if request != Request::DONE {
+            return wait(self, visit, request);
+        }
+        let runtime = self.runtime;
+        visit.leave(&mut self, runtime);
+        self.end();
+        Ok(super::Outcome::Done)
     }
 
     /// A blocking call that starts nothing.

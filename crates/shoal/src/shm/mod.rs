@@ -4,6 +4,7 @@ pub(crate) mod bitmap;
 mod doorbell;
 mod futex;
 pub(crate) mod limits;
+mod lookout;
 mod node;
 mod node_memory;
 mod poll_group;
@@ -25,6 +26,7 @@ use shoal_plan::Lane;
 
 pub(crate) use self::doorbell::Doorbell;
 pub use self::futex::Futex;
+pub(crate) use self::lookout::Lookout;
 pub(crate) use self::node::Node;
 pub(crate) use self::node_memory::slots_in;
 pub(crate) use self::single_copy::Withdrawal;

@@ -132,7 +132,7 @@ impl Node {
         &self.doorbell
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn signal(&self, At(segment, offset): At<Region>, counter: Counter) {
         segment.word(offset + 8).store(counter.signature[0], Relaxed);
         segment.word(offset + 16).store(counter.signature[1], Relaxed);
@@ -356,6 +356,11 @@ impl Node {
     #[inline]
     pub fn has_poll_group(&self) -> bool {
         self.poll_group.is_formed()
+    }
+
+    #[inline(always)]
+    pub fn lookout(&self, call: u32) -> Option<super::Lookout<'_>> {
+        self.poll_group.lookout(&self.node_memory, call)
     }
 
     pub fn withdrawal(&self) -> Withdrawal {
