@@ -185,6 +185,11 @@ pub trait Link {
     fn read_datagram(&mut self, _room: &mut [u8]) -> Option<usize> {
         None
     }
+    /// Says whether [`poll`](Self::poll) and the link's descriptors must announce datagrams, as they do at first. Not doing
+    /// so makes each quicker to deliver. Returns whether they will.
+    fn announce_datagrams(&mut self, _is_wanted: bool) -> bool {
+        true
+    }
 
     /// Has [`poll`](Self::poll) report a stream for as long as it is ready.
     fn watch(&mut self, stream: &mut Self::Stream, tag: u64, interest: Interest) -> io::Result<()>;

@@ -203,6 +203,10 @@ pub const DATAGRAM_PAUSE: Duration = ms(10_000);
 /// The most datagrams that one `gather` takes in.
 pub const DATAGRAM_BATCH: usize = 256;
 
+/// After so many datagrams have been read without asking, the link stops announcing them. Each announcement costs about
+/// 1 us, and so do stopping and starting again.
+pub const UNASKED_DATAGRAMS: u32 = 8;
+
 /// While a datagram is expected, so many gathers in a row may look for nothing else.
 pub const DATAGRAM_STREAK: u32 = 3;
 

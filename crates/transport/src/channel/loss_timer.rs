@@ -214,6 +214,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// Says that the process is about to sleep in a wait. Returns how soon a loss timer needs a `gather`.
     pub fn begin_sleep(&mut self) -> Option<Duration> {
+        self.announce_datagrams();
         self.cx.loss_clock.advance(self.cx.clock.now());
         self.cx.loss_clock.is_waiting = true;
         self.cx.loss_clock.time_left_ns().map(Duration::from_nanos)

@@ -208,6 +208,10 @@ pub struct Channels<L: Link, C> {
     datagrams_due: usize,
     /// How many gathers in a row have not polled the link. While streams are busy it stays at its limit.
     datagram_streak: u32,
+    /// How many datagrams have been read without asking since the last gather from all sources.
+    unasked_datagrams: u32,
+    /// Whether the link announces datagrams. It must before any thread sleeps.
+    are_datagrams_announced: bool,
 
     caps: Caps,
     counts: ConnectionCounts,
@@ -294,6 +298,8 @@ impl<L: Link, C: Clock> Channels<L, C> {
             acks_due: Vec::new(),
             datagrams_due: 0,
             datagram_streak: 0,
+            unasked_datagrams: 0,
+            are_datagrams_announced: true,
             caps,
             counts: ConnectionCounts::default(),
             connect_queue: VecDeque::new(),
@@ -413,10 +419,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         let was_loss_due = self.cx.loss_clock.is_due();
         let is_polling = self.cx.loss_clock.advance(self.cx.clock.now()) && sources != Sources::All;
-        if is_polling && self.cx.expects_datagram {
+        let reads_unasked = is_polling && self.cx.expects_datagram;
+        if sources == Sources::All {
+            self.announce_datagrams();
+        } else if reads_unasked {
             self.datagram_streak += 1;
             // One that has come is handed out at once, unless a flood of them would starve the streams.
-            let longest = DATAGRAM_STREAK * if self.read_datagram() { 2 } else { 1 };
+            let longest = DATAGRAM_STREAK * if self.read_unasked_datagram() { 2 } else { 1 };
             if self.datagram_streak <= longest {
                 return;
             }
@@ -424,6 +433,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.turns.renew_budgets();
         let mut ready = mem::take(&mut self.ready);
         self.cx.link.poll(&mut ready);
+        if !(self.are_datagrams_announced || reads_unasked && ready.is_empty()) {
+            self.datagrams_due = DATAGRAM_BATCH;
+        }
         self.datagram_streak =
             if ready.iter().all(|&token| token == Token::Datagram) { 0 } else { DATAGRAM_STREAK };
         // Acknowledgements that have come are read first.

@@ -553,6 +553,10 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn announce_datagrams(&mut self, is_wanted: bool) -> bool {
+        self.inner.announce_datagrams(is_wanted || self.port.is_some())
+    }
+
     #[inline]
     fn read_datagram(&mut self, room: &mut [u8]) -> Option<usize> {
         if self.port.is_none() {

@@ -223,8 +223,20 @@ impl Link for Tcp {
     }
 
     #[inline]
-    fn send_datagram(&mut self, _: &mut Watched, peer: Process, datagram: &[u8]) -> bool {
-        self.udp.as_mut().is_some_and(|udp| udp.send(&self.directory, [self.me, peer], datagram).is_ok())
+    fn send_datagram(&mut self, beside: &mut Watched, peer: Process, datagram: &[u8]) -> bool {
+        if beside.datagram_address.is_none() {
+            beside.datagram_address = udp::address(&self.directory, self.me, peer).map(Box::new);
+        }
+        let to = self.udp.as_mut().zip(beside.datagram_address.as_deref());
+        to.is_some_and(|(udp, address)| udp.send(address, datagram).is_ok())
+    }
+
+    fn announce_datagrams(&mut self, is_wanted: bool) -> bool {
+        // The connections carry the frames of a socket that has been lost.
+        if self.udp.as_mut().is_some_and(|udp| udp.watch(is_wanted).is_err()) {
+            self.udp = None;
+        }
+        is_wanted || self.udp.is_none()
     }
 
     #[inline]

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -83,6 +84,7 @@ impl Poller {
             token: Token::Listener,
             events: Events::NONE,
             is_reserve: false,
+            datagram_address: None,
         }
     }
 
@@ -124,6 +126,8 @@ pub(crate) struct Watched {
     events: Events,
     /// Whether the socket is kept for another connection when this one ends.
     pub is_reserve: bool,
+    /// Where the datagrams beside this connection go, once there has been one.
+    pub datagram_address: Option<Box<SocketAddr>>,
 }
 
 impl Watched {

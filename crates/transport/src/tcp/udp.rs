@@ -1,6 +1,7 @@
 //! The UDP socket for a process's [datagrams](crate::link::Link::send_datagram). It has the port of the TCP listener.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use rustix::net::{self, RecvFlags, SendFlags};
@@ -36,6 +37,13 @@ pub(super) fn bind(interface: &Interface, port: u16, dscp: u8) -> io::Result<Opt
     }
 }
 
+/// Where to send datagrams for `peer`, unless the socket's interface does not lead there.
+#[cold]
+pub(super) fn address(directory: &Directory, me: Process, peer: Process) -> Option<SocketAddr> {
+    let own = directory.interface(directory.node_of(me), directory.rail(me));
+    directory.source(me, peer).is_none_or(|source| source == own).then(|| directory.address(peer))
+}
+
 pub(super) struct Udp {
     socket: Watched,
 }
@@ -49,18 +57,13 @@ impl Udp {
         Ok(Self { socket })
     }
 
+    pub fn watch(&mut self, is_wanted: bool) -> io::Result<()> {
+        self.socket.watch(Token::Datagram, if is_wanted { Events::FRAMES } else { Events::NONE })
+    }
+
     #[inline]
-    pub fn send(
-        &mut self,
-        directory: &Directory,
-        [me, peer]: [Process; 2],
-        datagram: &[u8],
-    ) -> io::Result<()> {
-        let own = directory.interface(directory.node_of(me), directory.rail(me));
-        if directory.source(me, peer).is_some_and(|source| source != own) {
-            return Err(ErrorKind::NetworkUnreachable.into());
-        }
-        net::sendto(self.socket.socket()?, datagram, SendFlags::NOSIGNAL, &directory.address(peer))?;
+    pub fn send(&mut self, to: &SocketAddr, datagram: &[u8]) -> io::Result<()> {
+        net::sendto(self.socket.socket()?, datagram, SendFlags::NOSIGNAL, to)?;
         Ok(())
     }
 

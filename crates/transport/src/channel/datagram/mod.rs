@@ -28,6 +28,7 @@ pub(crate) use self::cipher::job_tag;
 use super::connection::Connection;
 use super::limits::{
     DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, EARLY_DATAGRAMS, TOLERATED_MISSES,
+    UNASKED_DATAGRAMS,
 };
 use super::path::Path;
 use super::record::{ACK_NOW, DATAGRAM, Prefix, is_before};
@@ -177,6 +178,25 @@ impl<S> Channel<S> {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
+    /// Like [`read_datagram`](Self::read_datagram), for a process that polls. One that keeps finding them so has no use
+    /// for the link's announcements.
+    #[inline]
+    pub(super) fn read_unasked_datagram(&mut self) -> bool {
+        let has_read = self.read_datagram();
+        self.unasked_datagrams = self.unasked_datagrams.saturating_add(has_read.into());
+        if !has_read && self.are_datagrams_announced && self.unasked_datagrams >= UNASKED_DATAGRAMS {
+            self.are_datagrams_announced = self.cx.link.announce_datagrams(false);
+        }
+        has_read
+    }
+
+    pub(super) fn announce_datagrams(&mut self) {
+        self.unasked_datagrams = 0;
+        if !self.are_datagrams_announced {
+            self.are_datagrams_announced = self.cx.link.announce_datagrams(true);
+        }
+    }
+
     /// Takes in one datagram. False if there was none.
     #[inline]
     pub(super) fn read_datagram(&mut self) -> bool {
