@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::builder::{PlanBuilder, await_posted};
-use crate::limits::{MESSAGE_BYTES, RING_BYTES, UNCREDITED_BYTES};
+use crate::limits::{MESSAGE_BYTES, RING_BYTES, SMALL_CALL_BYTES, UNCREDITED_BYTES};
 use crate::machine::overlapped_ns;
 use crate::node_barrier::NodeBarrier;
 use crate::pattern::{self, Link, Round};
@@ -19,6 +19,9 @@ const TAG: u8 = 0;
 
 /// How many ranks reading one cache line take as long as one signal.
 const READERS_PER_SIGNAL: usize = 36;
+
+/// A rank takes longer to read this much of its neighbours' data than to wait for them once more.
+const DIVIDED_BYTES: usize = 16 << 10;
 
 /// Room for the steps of a hierarchical strand on one node, so that writing them allocates once.
 const USUAL_STEPS: usize = 6;
@@ -117,6 +120,9 @@ impl Hierarchical {
         }
         cost.time_ns += match self.leaders {
             1 => merge_ns(1, unmerged_bytes) + machine.node_barrier_ns(usize::from(locals > 1)),
+            _ if self.divides_work(layout, call) => {
+                merge_ns(locals, call.bytes) + machine.node_barrier_ns(locals - 1)
+            }
             // There is no release, but everybody fetches everybody's line.
             _ if cost.hops == 0 => {
                 merge_ns(locals, unmerged_bytes)
@@ -141,6 +147,15 @@ impl Hierarchical {
             cost.time_ns = (cost.time_ns - tail_ns + overlapped_ns(tail_ns)).max(tail_ns);
         }
         self.all_parts_fit(layout, call).then_some(cost)
+    }
+
+    /// Whether each rank reduces only a share of the elements, which takes one more barrier. Longer calls are pipelined
+    /// by other algorithms.
+    fn divides_work(&self, layout: &Layout, call: &Call) -> bool {
+        layout.nodes() == 1
+            && self.leaders > 1
+            && matches!(call.collective, Collective::Reduce { .. } | Collective::Allreduce(_))
+            && (DIVIDED_BYTES / layout.size()..=SMALL_CALL_BYTES).contains(&call.bytes)
     }
 
     /// Where placement keeps values apart, another node's parts may be larger than any that the root's sees.
@@ -206,6 +221,9 @@ impl Hierarchical {
         if leaders == 1 {
             payload.conclude(builder, &mut steps);
             node_barrier.hold(1, builder.locals, &mut steps);
+        } else if self.divides_work(&layout, &call) {
+            payload.conclude_share(builder, &mut steps);
+            node_barrier.hold(locals, locals, &mut steps);
         }
         if builder.wants_result() {
             payload.deliver(builder, &mut steps);

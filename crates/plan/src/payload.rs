@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
-use crate::builder::{PlanBuilder, copy};
+use crate::builder::{PlanBuilder, copy, cut_bytes};
 use crate::limits::{COUNTER_BYTES, LINE_BYTES};
 use crate::order::{Merger, Operand, count_values, values};
-use crate::pattern::{Part, Round};
+use crate::pattern::{Link, Part, Round};
 use crate::portions::Runs;
 use crate::{BufferOffset, Call, Collective, Layout, Node, Rank, Reduction, Rows, Space, Step};
 
@@ -56,6 +56,9 @@ pub(crate) trait Payload {
 
     /// Where there is one leader, lets it do the last of the work once for all.
     fn conclude(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
+
+    /// On a single node, does this rank's share of a reduction.
+    fn conclude_share(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
 
     /// Stores the result.
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>);
@@ -130,20 +133,28 @@ impl Payload for Published {
 struct Gathered {
     home: BufferOffset,
     runs: Runs,
+    /// Where nothing is sent, the blocks need not be adjacent, and ranks need not write the same cache lines.
+    notes: Option<Rows>,
 }
 
 impl Gathered {
     fn new(builder: &mut PlanBuilder) -> Self {
+        let is_noted = builder.layout.nodes() == 1 && COUNTER_BYTES + builder.call.bytes <= LINE_BYTES;
         Self {
             home: builder.shared(builder.call.whole_bytes(builder.layout.size())),
             runs: Runs::new(&builder.layout, &builder.call),
+            notes: is_noted.then(|| builder.notes(builder.call.bytes)),
         }
+    }
+
+    fn place(&self, sorted_rank: usize) -> BufferOffset {
+        self.notes.map_or(self.home + self.runs.offset(sorted_rank), |notes| notes.row(sorted_rank))
     }
 }
 
 impl Payload for Gathered {
     fn deposit(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
-        let to = self.home + self.runs.offset(builder.layout.sorted_rank_of(builder.rank));
+        let to = self.place(builder.layout.sorted_rank_of(builder.rank));
         copy(
             steps,
             builder.input(),
@@ -167,12 +178,7 @@ impl Payload for Gathered {
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
         for sorted_rank in 0..builder.layout.size() {
             let block = builder.call.block(builder.layout.rank_at_sorted(sorted_rank), builder.layout.size());
-            copy(
-                steps,
-                self.home + self.runs.offset(sorted_rank),
-                Space::Output.at(block.start),
-                block.len(),
-            );
+            copy(steps, self.place(sorted_rank), Space::Output.at(block.start), block.len());
         }
     }
 }
@@ -185,8 +191,8 @@ struct Reduced {
     notes: Rows,
     /// How much of each leader's note is taken, where there are several.
     noted_bytes: Vec<usize>,
-    /// The copy by which the accumulator shares what it has sent.
-    sharing: Option<(BufferOffset, BufferOffset, usize)>,
+    /// The copies by which a leader shares what it has sent and received.
+    sharing: Vec<(BufferOffset, BufferOffset, usize)>,
     /// What the node knows, not yet merged. Empty once a reduce has passed it on for good.
     operands: Vec<Operand<BufferOffset>>,
     nodes: Range<Node>,
@@ -211,7 +217,7 @@ impl Reduced {
             merger,
             notes,
             noted_bytes: vec![builder.call.bytes; if leaders > 1 { leaders } else { 0 }],
-            sharing: None,
+            sharing: Vec::new(),
             operands,
             nodes: builder.node..builder.node + 1,
             reads_input,
@@ -228,6 +234,21 @@ impl Reduced {
             self.noted_bytes[leader] += bytes;
             self.notes.row(leader) + taken_bytes
         })
+    }
+
+    /// Makes some bytes of the final result.
+    fn merge_part(
+        &mut self,
+        builder: &PlanBuilder,
+        part: Range<usize>,
+        to: BufferOffset,
+        steps: &mut Vec<Step>,
+    ) {
+        if !part.is_empty() {
+            let (place, whole) = (|&at: &BufferOffset| at + part.start, 0..builder.layout.size());
+            self.merger.arrange(&mut self.operands);
+            self.merger.merge(&self.operands, place, &[whole], to.every(part.len()), steps);
+        }
     }
 
     fn merge(&mut self, builder: &PlanBuilder, to: BufferOffset, steps: &mut Vec<Step>) {
@@ -258,26 +279,35 @@ impl Payload for Reduced {
             .map(|part| values(&builder.layout, part.nodes.clone(), self.reduction))
             .collect();
         let rows = builder.shared(parts.iter().map(Vec::len).sum::<usize>() * bytes).every(bytes);
+        let everyone_needs_all = builder.call.collective.root().is_none();
+        let is_wanted = |part: &Part| part.source.is_some_and(|link| link.rootward || everyone_needs_all);
         let (mut operands, mut places, mut outgoing) = (Vec::new(), Vec::new(), rows.first);
         for (part, values) in round.parts.iter().zip(parts) {
             let part_bytes = values.len() * bytes;
             let note = self.note(part.source.map_or(0, |link| link.mine), part_bytes);
             let place = note.unwrap_or(rows.row(operands.len()));
-            places.push(place);
+            // Others are polling a note's line, so it is written only once, just before the signal.
+            let is_mine = |link: Link| link.mine % self.noted_bytes.len() == builder.local;
+            places.push(match note.filter(|_| part.source.is_some_and(is_mine) && is_wanted(part)) {
+                Some(note) => {
+                    let received = builder.scratch(part_bytes);
+                    self.sharing.push((received, note, part_bytes));
+                    received
+                }
+                None => place,
+            });
             if part.source.is_none() && role != Role::Bystander && !self.operands.is_empty() {
                 let is_accumulator = role == Role::Accumulator;
                 outgoing = if is_accumulator && note.is_none() { place } else { builder.scratch(part_bytes) };
-                // Others are polling the note's line, and taking it from them would delay the sends.
-                self.sharing = note.filter(|_| is_accumulator).map(|note| (outgoing, note, part_bytes));
+                self.sharing.extend(note.filter(|_| is_accumulator).map(|note| (outgoing, note, part_bytes)));
                 self.merge(builder, outgoing, steps);
             }
             operands.extend(
                 values.into_iter().enumerate().map(|(row, ranks)| Operand { ranks, at: place + row * bytes }),
             );
         }
-        let everyone_needs_all = builder.call.collective.root().is_none();
         let complete = round.parts.iter().all(|part| match part.source {
-            Some(link) => link.rootward || everyone_needs_all,
+            Some(_) => is_wanted(part),
             None => !self.operands.is_empty(),
         });
         (self.operands, self.nodes) = (if complete { operands } else { Vec::new() }, round.span());
@@ -285,7 +315,7 @@ impl Payload for Reduced {
     }
 
     fn close(&mut self, steps: &mut Vec<Step>) {
-        if let Some((from, to, bytes)) = self.sharing.take() {
+        for (from, to, bytes) in self.sharing.drain(..) {
             copy(steps, from, to, bytes);
         }
     }
@@ -300,14 +330,19 @@ impl Payload for Reduced {
         }
     }
 
+    fn conclude_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let result = *self.result.insert(builder.shared(builder.call.bytes));
+        let share =
+            cut_bytes(builder.call.bytes, self.reduction.element_bytes, builder.locals, builder.local);
+        self.merge_part(builder, share.clone(), result + share.start, steps);
+    }
+
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
         let (wanted, output) = (builder.wanted(), Space::Output.at(0));
         if let Some(result) = self.result {
             copy(steps, result + wanted.start, output, wanted.len());
-        } else if !wanted.is_empty() {
-            let (place, whole) = (|&at: &BufferOffset| at + wanted.start, 0..builder.layout.size());
-            self.merger.arrange(&mut self.operands);
-            self.merger.merge(&self.operands, place, &[whole], output.every(wanted.len()), steps);
+        } else {
+            self.merge_part(builder, wanted, output, steps);
         }
     }
 }

@@ -11,8 +11,8 @@
 //! A node always holds one bundle for each distance, and can work out whose it is and so how long. Uneven nodes
 //! therefore need no padding. The digits of a round are dealt among a node's leaders.
 //!
-//! Serves several nodes, while all that a node is sent needs no credit. Costs a hop and `radix - 1` messages for each
-//! digit, and a bundle crosses a link once for each of its digits that is not zero.
+//! Serves small calls on one node, and several nodes while all that each is sent needs no credit. Costs a hop and
+//! `radix - 1` messages for each digit, and a bundle crosses a link once for each of its digits that is not zero.
 
 use std::iter::successors;
 
@@ -20,7 +20,7 @@ use crate::builder::{PlanBuilder, await_posted, copy};
 use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
 use crate::node_barrier::NodeBarrier;
 use crate::pattern::radix_choices;
-use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Node, Problem, Space, Step, Strand};
+use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Lane, Node, Problem, Space, Step, Strand};
 
 const TAG: u8 = 0;
 
@@ -33,10 +33,13 @@ impl Algorithm for Bruck {
 
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let (nodes, locals) = (problem.layout.nodes(), problem.layout.most_locals());
-        if problem.call.collective != Collective::Alltoall || nodes == 1 {
+        if problem.call.collective != Collective::Alltoall
+            || nodes == 1 && problem.call.lane(locals) != Lane::Small
+        {
             return Vec::new();
         }
-        let mut radices: Vec<_> = radix_choices(nodes).iter().map(|radices| radices[0]).collect();
+        let mut radices: Vec<_> =
+            radix_choices(nodes).iter().map(|radices| radices.first().map_or(2, |&radix| radix)).collect();
         radices.dedup();
         let candidate = |radix: usize| {
             let digits = Digits { nodes, radix, leaders: locals.min(radix - 1) };
@@ -85,7 +88,10 @@ impl Digits {
         let locals = layout.most_locals();
         let bundle_bytes = locals * locals * call.bytes;
         let ends_ns = machine.together_ns(locals, machine.copy_ns(2 * layout.size() * call.bytes));
-        let mut cost = Cost { time_ns: 2 * machine.node_barrier_ns(locals - 1) + ends_ns, ..Cost::default() };
+        let mut cost = Cost {
+            time_ns: self.nodes.min(2) * machine.node_barrier_ns(locals - 1) + ends_ns,
+            ..Cost::default()
+        };
         for unit in self.units() {
             let bytes = (self.nodes - self.distances(unit, 0).count()) * bundle_bytes;
             let packing_ns = machine.together_ns(self.leaders, machine.copy_ns(bytes / self.leaders));
@@ -102,7 +108,7 @@ impl Digits {
         let (mut steps, mut node_barrier) = (Vec::new(), NodeBarrier::new(builder, 0));
         let leaders = self.leaders.min(builder.locals);
         let mut bundles = self.deposit(builder, &mut steps);
-        node_barrier.hold(builder.locals, leaders, &mut steps);
+        node_barrier.hold(builder.locals, if self.nodes == 1 { builder.locals } else { leaders }, &mut steps);
         for unit in self.units() {
             for digit in self.digits(unit) {
                 self.send(builder, unit, digit, &bundles, &mut steps);
