@@ -13,6 +13,11 @@ fn main() -> io::Result<()> {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,libmpi_abi.so.1");
     // Its handlers for signals and for `exit` must outlive a `dlclose`.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,nodelete");
+    println!("cargo::rerun-if-changed=hot.ld");
+    println!(
+        "cargo::rustc-cdylib-link-arg=-T{}/hot.ld",
+        env::var("CARGO_MANIFEST_DIR").expect("Cargo sets it")
+    );
 
     let table = table::Table::parse(table::ABI);
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
