@@ -2,13 +2,15 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::iter::repeat_n;
+use std::ops::ControlFlow::{Break, Continue};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
 use shoal_engine::{
-    Buffer, CommId, Engine, Error, Group, Invocation, Outcome, Process, Request, SendMode, Tag,
+    Buffer, CommId, Engine, Error, Group, Invocation, Outcome, Process, Request, SendMode, Sources, Tag,
 };
 use shoal_plan::{Call, Collective, Rank};
 
@@ -139,6 +141,32 @@ impl Caller {
 
     /// The same, with [seals](Engine::guarding) if it is `at_risk`, as a nonblocking call is.
     pub fn guarding(&self, at_risk: bool, comm: CommId, call: Call, contribution: &[u8]) -> Pending {
+        self.start(comm, call, contribution, |engine, invocation| {
+            engine.guarding(at_risk, |engine| engine.collective(comm, invocation))
+        })
+    }
+
+    /// Starts a collective on the [short path](Engine::blocking_collective), and leaves that after `polls` polls.
+    pub fn short_collective(&self, comm: CommId, call: Call, contribution: &[u8], polls: usize) -> Pending {
+        self.start(comm, call, contribution, |engine, invocation| {
+            let signature = invocation.signature().numbered(engine.collectives_called(comm) + 1);
+            let mut polls = repeat_n(Continue(Some(Sources::Network)), polls);
+            let rest = |_: &mut Port, _| polls.next().unwrap_or(Break(()));
+            engine.blocking_collective(comm, signature, invocation, rest).unwrap_or_else(|| {
+                let done = engine.start_grequest();
+                engine.fulfil(done);
+                done
+            })
+        })
+    }
+
+    fn start(
+        &self,
+        comm: CommId,
+        call: Call,
+        contribution: &[u8],
+        start: impl FnOnce(&mut Engine<Port>, Invocation<Port>) -> Request,
+    ) -> Pending {
         let (rank, size) = self.place_in(comm);
         let (input_bytes, output_bytes) = (call.input_bytes(rank, size), call.output_bytes(rank, size));
         let (input, output) =
@@ -154,8 +182,7 @@ impl Caller {
             operator: operator
                 .map(|operator| (shoal_engine::Operator::Predefined(operator), operator as u16)),
         };
-        let request =
-            self.with(|engine| engine.guarding(at_risk, |engine| engine.collective(comm, invocation)));
+        let request = self.with(|engine| start(engine, invocation));
         Pending { request, input, output }
     }
 

@@ -230,7 +230,9 @@ impl<M: Clone> RunningPlan<M> {
         let (local, locals) = (peer_table.layout().local_of(peer_table.rank), peer_table.neighbours().len());
         let is_output_uncached = matches!(
             call.collective,
-            Collective::Allgather
+            Collective::Broadcast { .. }
+                | Collective::Allreduce(_)
+                | Collective::Allgather
                 | Collective::Allgatherv
                 | Collective::Alltoall
                 | Collective::VectorColl(Flow::AllToAll)

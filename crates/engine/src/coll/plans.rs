@@ -99,7 +99,7 @@ impl<M: Clone> Plans<M> {
 
     fn find_or_make(&mut self, call: &Call, make: impl FnOnce(&mut Self) -> RunningPlan<M>) -> usize {
         // A plan is first weighed with the steps of its first round, and may have grown as it ran.
-        if let Some(latest) = self.latest.take() {
+        if let Some(latest) = self.latest.take().filter(|&latest| self[latest].needed_steps.is_none()) {
             self.weigh(latest);
             self.trim(latest);
         }

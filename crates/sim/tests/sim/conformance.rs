@@ -72,6 +72,39 @@ fn random_machine(rng: &mut Rng) -> Machine {
     if rng.bool() { Machine::default() } else { narrow_machine(2048) }
 }
 
+/// Each rank leaves the short path after a few polls, so the executor takes calls over at every kind of step.
+#[test]
+fn calls_that_begin_on_the_short_path_give_the_reference_and_find_a_mismatch() {
+    (0..24).into_par_iter().for_each(|seed: u64| {
+        let rng = &mut Rng::with_seed(seed);
+        let layout = Placement::ALL[seed as usize % 4].layout(2 + seed as usize / 4, rng);
+        let mut jobs = Vec::new();
+        for collective in every_collective(rng.usize(..layout.size())) {
+            let case = random_case(&layout, collective, Machine::default(), rng);
+            jobs.extend([(); 3].map(|()| Job::new(case.clone(), rng)));
+        }
+        let program = async |caller: Caller| {
+            let (world, rank) = (caller.world().await, caller.me());
+            let mut rng = Rng::with_seed(seed << 8 | rank as u64);
+            for Job { case, inputs } in &jobs {
+                let call = &case.calls[rank];
+                let pending = caller.short_collective(world, call.clone(), &inputs[rank], rng.usize(..4));
+                let (_, output) =
+                    caller.finish(pending).await.unwrap_or_else(|error| panic!("{error}\n{case}"));
+                assert!(output == reference::output(call, inputs, rank), "rank {rank} is wrong in {case}");
+            }
+            // A mismatch would also fail the calls that slower ranks are still in.
+            caller.compute(Duration::from_secs(1)).await;
+            let odd = Call::new(Collective::Allgather, if rank == 1 { 8 } else { 4 });
+            let error = caller.finish(caller.short_collective(world, odd, &[0; 8], 3)).await.unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Mismatch, "{error}");
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        let setup = Setup { hardware: Hardware::random(rng), ..Setup::new(&layout, seed) };
+        Simulation::new(&setup, program).run(LIMIT);
+    });
+}
+
 #[test]
 fn every_algorithm_gives_the_reference_through_the_engine() {
     let run = |seed: u64| {
