@@ -31,3 +31,8 @@ Seeds from 9000000000000 on cut the network into racks, often in the middle of a
 - One seed failed by a fault of the test: among three racks, a death and a spare gave one rack a true majority. Deaths are now drawn only among four racks or more.
 - In 300 more seeds, 36 ranks withdrew, all in programs that do not repeat an agree. Where some members have had a result and others an error, nothing else keeps the survivors alike.
 - With `HEALING` at 0, and prepared results ignored too, 35 of 60 seeds failed.
+
+## A needless error of finalize
+A program that rode out an outage by repeating an agree got an error from `MPI_Finalize`. The agree's frames were stuck, and any stuck frame counted against any send that the communicator had ever made.
+Looking only at stuck frames of messages is not enough, since an acknowledgement may wait for a second. So the error for an eager message is now dropped if its frame is acknowledged later,
+and finalizing waits up to 5 s for that. A receiver that refuses the frame already fails its own finalize. It does not for part of a long message, so there the sender's error stays.

@@ -73,6 +73,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) finalizing: Option<Request>,
     /// Whether `finalize` is still waiting for freed receives.
     pub(crate) is_draining: bool,
+    /// Until when `finalize` waits for messages that an outage has held up.
+    pub(crate) delivery_deadline: Option<Duration>,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
     has_worked: bool,
@@ -125,6 +127,7 @@ impl<F: Fabric> Engine<F> {
             excluded: None,
             finalizing: None,
             is_draining: false,
+            delivery_deadline: None,
             views: 0,
             has_worked: false,
             has_news: false,

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// How long `MPI_Finalize` waits for messages that an outage has held up. A channel may take 3.6 s to find that its link has healed.
+pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
+
 /// The size of a fixed table. The simulator can be built with the small one, so that a short run fills it.
 pub(crate) const fn table(usual: usize, small: usize) -> usize {
     if cfg!(feature = "small-tables") { small } else { usual }

@@ -28,6 +28,8 @@ struct Loss {
     error: Error,
     /// A shrink or a rebuild of any communicator makes up for it, and not only one of its own communicator.
     ends_with_any_recovery: bool,
+    /// It is no loss if this process acknowledges the communicator's eager messages after all.
+    awaited: Option<Process>,
 }
 
 impl Losses {
@@ -35,15 +37,26 @@ impl Losses {
     #[cold]
     pub fn keep(&mut self, comm: CommId, request: Unattended, error: &Error) {
         let ends_with_any_recovery = request == Unattended::Completed || error.kind == ErrorKind::Revoked;
-        let key = (comm, error.culprit(), ends_with_any_recovery);
+        let key = (comm, error.culprit(), ends_with_any_recovery, None);
         if !self
             .standing
             .iter()
             .rev()
-            .any(|it| (it.comm, it.error.culprit(), it.ends_with_any_recovery) == key)
+            .any(|it| (it.comm, it.error.culprit(), it.ends_with_any_recovery, it.awaited) == key)
         {
-            self.standing.push(Loss { comm, error: error.clone(), ends_with_any_recovery });
+            self.standing.push(Loss { comm, error: error.clone(), ends_with_any_recovery, awaited: None });
         }
+    }
+
+    /// Keeps the error of completed sends whose messages may yet reach `receiver`.
+    pub fn keep_until_delivered(&mut self, comm: CommId, receiver: Process, error: Error) {
+        self.standing.push(Loss { comm, error, ends_with_any_recovery: true, awaited: Some(receiver) });
+    }
+
+    /// Drops those of such errors whose messages have arrived, and returns the receivers of the rest.
+    pub fn drop_delivered(&mut self, have_arrived: impl Fn(CommId, Process) -> bool) -> Vec<Process> {
+        self.standing.retain(|loss| !loss.awaited.is_some_and(|receiver| have_arrived(loss.comm, receiver)));
+        self.standing.iter().filter_map(|loss| loss.awaited).collect()
     }
 
     pub fn keep_for_flush(&mut self, buffer: u32, error: &Error) {

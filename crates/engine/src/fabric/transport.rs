@@ -106,6 +106,10 @@ pub trait Transport<M> {
     fn is_stuck(&self, _peer: Process) -> bool {
         false
     }
+    /// Whether `peer` has yet to acknowledge a frame whose header `picks` accepts.
+    fn is_unacknowledged(&self, peer: Process, _picks: &dyn Fn(&Header) -> bool) -> bool {
+        self.is_stuck(peer)
+    }
     /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot
     /// [falls silent](crate::Agent::set_cut_off). It is called at each beat while this process waits or is waited for.
     fn check_reach(&mut self) {}

@@ -8,6 +8,8 @@ use crate::agent::control::{Abort, Phase};
 use crate::comm::CommState;
 use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
+use crate::limits::DELIVERY_WAIT;
+use crate::wire::Header;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
@@ -34,7 +36,10 @@ impl<F: Fabric> Engine<F> {
 
     /// The peers of freed sends and receives must stay until those have ended.
     pub(super) fn enter_barrier_if_drained(&mut self) {
-        if !self.is_draining || self.comms.values().any(|comm| comm.is_draining(&self.worker)) {
+        if !self.is_draining
+            || self.comms.values().any(|comm| comm.is_draining(&self.worker))
+            || self.awaits_delivery()
+        {
             return;
         }
         self.is_draining = false;
@@ -53,6 +58,21 @@ impl<F: Fabric> Engine<F> {
             );
             self.detach(barrier);
         }
+    }
+
+    /// Whether messages that an outage has held up may yet prove to have arrived. That must be settled before this process
+    /// is done, while their receivers can still fail for refusing them.
+    fn awaits_delivery(&mut self) -> bool {
+        let Worker { requests, fabric, failed, .. } = &mut self.worker;
+        let awaited = requests.losses.drop_delivered(|comm, receiver| {
+            let is_message = |header: &Header| header.comm() == comm && header.is_eager();
+            !failed.contains_key(&receiver) && !fabric.is_unacknowledged(receiver, &is_message)
+        });
+        if awaited.iter().all(|&it| self.worker.failed.contains_key(&it) || self.is_silent(it)) {
+            return false;
+        }
+        self.worker.read_clock();
+        self.worker.clock < *self.delivery_deadline.get_or_insert(self.worker.clock + DELIVERY_WAIT)
     }
 
     /// The job must not end while a spare has yet to hear that it has work. A silent one is waited for no more than any

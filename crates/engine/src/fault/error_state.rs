@@ -265,17 +265,27 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
-    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if frames for it
-    /// are stuck.
+    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if their frames are stuck.
+    /// Of whole messages that arrive after all, the receiver [answers for](Self::keep_error_of_refused_frame) any that it refuses.
     fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
-        let process = self.peer_table.group.process(peer);
-        if self.counts_lost_messages(worker, failure)
-            && self.peer_table.posted_frames > 0
-            && self.peer_table.channel(peer).is_some_and(|channel| channel.frames_sent() > 0)
-            && (self.outgoing.has_copies_for(peer) || worker.fabric.is_stuck(process))
-        {
+        if !self.counts_lost_messages(worker, failure) || self.peer_table.posted_frames == 0 {
+            return;
+        }
+        let (id, process) = (self.peer_table.id, self.peer_table.group.process(peer));
+        let is_stuck = |is_of_kind: fn(&Header) -> bool| {
+            worker.fabric.is_stuck(process)
+                && worker
+                    .fabric
+                    .is_unacknowledged(process, &|header| header.comm() == id && is_of_kind(header))
+        };
+        let is_lost = self.outgoing.has_copies_for(peer) || is_stuck(Header::is_part_of_message);
+        if is_lost || is_stuck(Header::is_eager) {
             let error = self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
-            worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);
+            if is_lost {
+                worker.requests.losses.keep(id, Unattended::Completed, &error);
+            } else {
+                worker.requests.losses.keep_until_delivered(id, process, error);
+            }
         }
     }
 

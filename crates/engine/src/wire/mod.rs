@@ -81,6 +81,14 @@ impl Header {
         matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Eager { .. })))
     }
 
+    /// Whether the frame has some of a long message's data.
+    pub(crate) fn is_part_of_message(&self) -> bool {
+        matches!(
+            Frame::decode(self),
+            Some(Frame::Sender(FromSender::Head { .. } | FromSender::Fragment { .. }))
+        )
+    }
+
     /// The size of the payload.
     pub fn length(&self) -> usize {
         (self.kind_and_length & 0xff_ffff) as usize

@@ -530,6 +530,10 @@ impl Transport<Region> for RealFabric {
         self.network.is_stuck(peer)
     }
 
+    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
+        self.network.is_unacknowledged(peer, picks)
+    }
+
     fn check_reach(&mut self) {
         self.network.check_reach();
     }

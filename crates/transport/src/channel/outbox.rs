@@ -217,6 +217,10 @@ impl Outbox {
         }
     }
 
+    pub fn headers(&self) -> impl Iterator<Item = Header> {
+        self.frames.iter().map(|kept| kept.prefix().header)
+    }
+
     /// The communicators of the frames that were sent by `time`, each once.
     pub fn comms_sent_by(&self, time: Duration) -> Vec<CommId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);

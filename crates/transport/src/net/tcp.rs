@@ -164,6 +164,10 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.is_stuck(peer)
     }
 
+    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
+        self.channels.is_unacknowledged(peer, picks)
+    }
+
     fn check_reach(&mut self) {
         self.channels.check_reach();
     }
