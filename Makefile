@@ -58,7 +58,7 @@ FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
-FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod
+FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_ext.mod
 # gfortran.specs picks these for a program that is compiled with such a flag. Only their constants differ.
 PROMOTIONS := default-real-8 real-4-real-8
 PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))

@@ -25,6 +25,15 @@ fn mpif_h_works_in_fixed_form() {
 }
 
 #[test]
+fn with_open_mpis_modules_of_extensions_error_codes_equal_their_classes() {
+    for (name, flags) in [("mpi-ext", "-O0"), ("mpi-f08-ext", "-O2 -DF08")] {
+        let arguments = format!("{flags} -Wall -Werror tests/fortran/extensions.F90");
+        let run = Program::fortran(name, &arguments).job("").layout("2x1").run();
+        assert!(run.status.success() && run.stdout == "T\nT\n", "{run}");
+    }
+}
+
+#[test]
 fn mpif_h_works_in_free_form() {
     passes("free", "-std=f2008", "free.f90");
 }

@@ -26,6 +26,15 @@ __attribute__((constructor(101))) static void note_blocks(void) {
     mpi_shoal_note_flags(&here);
 }
 
+/* A program that uses mpi_ext or mpi_f08_ext has one of these blocks. As with mpi-ext.h, its error codes are then their classes. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_mpi_ext_[], shoal_mpi_f08_ext_[];
+void pmpix_use_classes_as_codes_(int *ierror);
+
+__attribute__((constructor)) static void follow_open_mpi(void) {
+    if (shoal_mpi_ext_ || shoal_mpi_f08_ext_)
+        pmpix_use_classes_as_codes_(&(int){0});
+}
+
 /* With -static-libgfortran, the code that follows this is the runtime's. See crates/os/src/exit/fortran.rs. */
 __attribute__((weak)) void mpi_shoal_end_of_program(void) {}
 

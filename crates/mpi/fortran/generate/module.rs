@@ -24,6 +24,10 @@ pub fn modules(table: &Table) -> String {
         lines.extend(constants::particular(table, binding, PROMOTIONS));
         lines.extend(["", "P"].into_iter().flat_map(|profiling| interfaces(table, binding, profiling)));
         lines.push("end module\n".to_owned());
+        // Open MPI has its `MPIX_` calls in these. By the common block, blocks.c sees that a program uses one.
+        lines.push(format!(
+            "module {name}_ext\nuse {name}\ninteger, private :: mark\ncommon /shoal_{name}_ext/ mark\nend module\n"
+        ));
     }
     lines.join("\n")
 }
