@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 1,565 runs, most with faults, 209 of them as root; SEEDS=17 replays one
+# make audit                hold the promises against 1,601 runs, most with faults, 209 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make rdma-tests           the main job and its faults on verbs, between two emulated machines with soft-RoCE
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
@@ -25,6 +25,7 @@
 # make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
 # make rma-tests            MPICH's tests of one-sided calls, and those of OpenCoarrays
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
+# make hundred-faults       two models keep their digests while 100 nodes are lost and new ones join; about five minutes
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
 # make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
 #                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
@@ -34,7 +35,7 @@ PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
 SKIP ?= --skip at_full_size
-SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 14000..14018 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
+SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 14000..14018 14500..14536 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
 	18800..18812 18900..18918 19000..19015 19100..19142 19300..19324 19400..19430 19500..19524 19700..19712 19800..19815 \
 	19900..19948 19950..19974 20000..20120 25000..25030 26000..26012 27000..27008 28000..28015 29000..29024
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
@@ -94,7 +95,7 @@ endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean
-.PHONY: test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
+.PHONY: hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -323,6 +324,9 @@ forecast:
 
 aborts: all
 	taskset --cpu-list $$(sed -n 's/^Cpus_allowed_list:\s*\([0-9]*\).*/\1/p' /proc/self/status) tests/aborts/run $(STAGE)
+
+hundred-faults: all
+	$(CARGO) test --locked -p shoal-tests --test suite joining:: -- --ignored --test-threads 1 --nocapture
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

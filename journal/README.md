@@ -48,6 +48,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [membership](membership.md): one agent a node gossips heartbeats within a budget; both designs' figures, and what broke.
 - [node-agent](node-agent.md): a third thread beats, and one word in shared memory is both the lease and the saved state.
 - [failure-detection](failure-detection.md) and [agreement](agreement.md): the first design, in which every rank probed and voted.
+- [joining](joining.md): numbers are set aside for new nodes, and the job's vote gives them out.
 - [outages](outages.md): an agreement outlasts the call that had no quorum.
 - [quick-votes](quick-votes.md): with no fault, an agree is two-phase commit along a tree.
 - [absences](absences.md): the newer calls, held to the same promises.

@@ -28,6 +28,7 @@ fuzz_target!(|moves: Vec<Move<'_>>| {
         node: OWN_NODE,
         nodes: NODE_OF.into_iter().collect(),
         spares: 1,
+        vacancies: 0,
         timeouts: true,
         outage_deadline: Duration::from_secs(30),
     };

@@ -1,5 +1,7 @@
 /* To be preloaded into a program in the resilient loop. Its processes crash $CRASHES times in all, at random: in or soon after
- * a commit, or as spares that are being restored. Each crash first adds a byte to the file $TALLY: `c` or `r`. */
+ * a commit, or as spares that are being restored. Each crash first adds a byte to the file $TALLY: `c` or `r`.
+ *
+ * With $NODE_RANKS each crash takes a whole node of so many. Every 25th is then a pause that outlasts the job's patience: `p`. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -15,17 +17,33 @@ static unsigned draw(unsigned choices) {
     return getentropy(&number, sizeof number) == 0 ? number % choices : 0;
 }
 
+static void signal_after(int number, struct timespec delay) {
+    timer_t timer;
+    timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = number}, &timer);
+    timer_settime(timer, 0, &(struct itimerspec){.it_value = delay}, NULL);
+}
+
+/* Under `shoal run` a node is a process group. */
+static void strike_node(int number) {
+    signal_after(SIGKILL, (struct timespec){.tv_sec = 12});
+    kill(0, number == SIGALRM ? SIGKILL : SIGSTOP);
+}
+
 static void crash_soon(char occasion) {
     static bool is_doomed;
+    int number = getenv("NODE_RANKS") ? SIGALRM : SIGKILL;
+    if (number != SIGKILL && getpid() != getpgrp())
+        return;
     int tally = open(getenv("TALLY"), O_WRONLY | O_APPEND);
     flock(tally, LOCK_EX);
+    if (number != SIGKILL && lseek(tally, 0, SEEK_END) % 25 == 24)
+        number = SIGVTALRM, occasion = 'p';
     if (!is_doomed && lseek(tally, 0, SEEK_END) < atoi(getenv("CRASHES")) && write(tally, &occasion, 1) == 1) {
         is_doomed = true;
-        timer_t timer;
-        timer_create(CLOCK_MONOTONIC, &(struct sigevent){.sigev_signo = SIGKILL}, &timer);
+        if (number != SIGKILL)
+            signal(number, strike_node);
         /* From 10 us to 40 ms, with each doubling as likely. */
-        long delay_ns = (10000L + draw(10000)) << draw(12);
-        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = delay_ns}, NULL);
+        signal_after(number, (struct timespec){.tv_nsec = (10000L + draw(10000)) << draw(12)});
     }
     close(tally);
 }
@@ -43,7 +61,7 @@ int MPIX_Checkpoint_commit(void) {
     /* The storm begins once a checkpoint is on disk, since it may take a rank together with its partner. */
     if (!is_replacement() && ++commits <= 2)
         return PMPIX_Checkpoint_commit() || (commits == 1 && MPIX_Checkpoint_wait());
-    if (draw(size) == 0)
+    if (draw(getenv("NODE_RANKS") ? size / atoi(getenv("NODE_RANKS")) : size) == 0)
         crash_soon('c');
     return PMPIX_Checkpoint_commit();
 }

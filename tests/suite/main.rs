@@ -20,6 +20,7 @@ mod identities;
 mod inquest;
 mod install;
 mod interface;
+mod joining;
 mod kept_errors;
 mod launcher;
 mod left_out;

@@ -61,7 +61,7 @@ pub struct Checkpoints<'job> {
 impl<'job> Checkpoints<'job> {
     pub(crate) fn new(comm: Communicator<'job>) -> Result<Self> {
         let settings = Settings::from_env().or_else(|error| -> Result<_> { fail!(Misuse, "{error}") })?;
-        let slurm_switches = || Some(env::var("SLURM_TOPOLOGY_ADDR").ok()?.rsplit_once('.')?.0.to_owned());
+        let rack = settings.rack_or_switches();
         let mut command: Vec<String> = env::args_os().map(|word| word.to_string_lossy().into()).collect();
         if let Some(program) = command.first_mut() {
             *program = Path::new(program).file_name().unwrap_or_default().to_string_lossy().into();
@@ -78,7 +78,7 @@ impl<'job> Checkpoints<'job> {
             restored: BTreeSet::new(),
             first_values: BTreeMap::new(),
             first_balance: 0,
-            rack: settings.rack.or_else(slurm_switches),
+            rack,
             may_resume: settings.resume,
             command,
         })
@@ -301,12 +301,22 @@ impl<'job> Checkpoints<'job> {
                 fail!(Io, "SHOAL_CHECKPOINT_DIR is {}, which not all nodes share", saver.disk.0.display());
             }
         }
-        let mut racks = vec![0; self.comm.size()];
-        self.comm.allgather(&[checksum(self.rack.as_deref().unwrap_or_default().as_bytes())], &mut racks)?;
-        let layout = self.comm.layout();
-        let nodes = (0..layout.size()).map(|rank| layout.node_of(rank));
+        self.choose_partners()
+    }
+
+    /// A respawned process is a node of its own, but is lost with its host. So nodes are known by their names, if those differ.
+    fn choose_partners(&mut self) -> Result {
+        let own = [self.rack.as_deref().unwrap_or_default(), self.comm.node_name()];
+        let mut places = vec![[0; 2]; self.comm.size()];
+        self.comm.allgather(&own.map(|name| checksum(name.as_bytes())), places.as_flattened_mut())?;
+        let (layout, has_one_name) =
+            (self.comm.layout(), places.iter().all(|place| place[1] == places[0][1]));
+        let place = |node| {
+            let [rack, name] = places[layout.rank_at(node, 0)];
+            [rack, if has_one_name { node as u64 } else { name }]
+        };
         self.partners =
-            Partners::new(&Vec::from_iter(nodes.map(|node| [racks[layout.rank_at(node, 0)], node as u64])));
+            Partners::new(&Vec::from_iter((0..layout.size()).map(|rank| place(layout.node_of(rank)))));
         Ok(())
     }
 

@@ -9,3 +9,8 @@ pub const COPY_BYTES: usize = 128 << 10;
 
 /// The stack of a thread that writes or removes files.
 pub const STACK_BYTES: usize = 256 << 10;
+
+/// While the loop waits for new spares: how often a rank looks whether a node has joined, and how often all try to rebuild
+/// anyway, since a silent spare may answer again.
+pub const NEWCOMER_POLL: std::time::Duration = std::time::Duration::from_millis(20);
+pub const REBUILD_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);

@@ -10,11 +10,15 @@
 //! An error may reach only some ranks, but every path leads to the vote, which gives all the same answer. Restoring is
 //! part of a pass, so a fault during recovery is just another pass that failed.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
+use shoal::init::settings::Settings;
 use shoal::{Communicator, FailureKind};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
-use crate::limits::FUTILE_PASSES;
+use crate::limits::{FUTILE_PASSES, NEWCOMER_POLL, REBUILD_PERIOD};
 use crate::{announce, first_rank};
 
 const HAS_SUCCEEDED: u32 = 1;
@@ -68,7 +72,37 @@ pub fn run_resilient<'job, T>(
         }
         comm.revoke_all();
         last_fault = vote.unacknowledged.map(Error::from).or(result.err());
-        checkpoints.comm = through_outages(|| comm.rebuild())?;
+        checkpoints.comm = rebuild(comm)?;
+    }
+}
+
+/// If the spares have run out and new ones may join, it waits for them as long as it would for the network.
+fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
+    let patience = Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline);
+    let (since, mut has_announced) = (Instant::now(), false);
+    loop {
+        let vacancies = comm.vacancies();
+        let shortage = match through_outages(|| comm.rebuild()) {
+            Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::TooFewSpares => failure,
+            result => return Ok(result?),
+        };
+        // Ranks hear of newcomers at different times, so they vote on giving up.
+        let is_hopeless = vacancies == 0 || since.elapsed() >= patience;
+        if through_outages(|| comm.agree(is_hopeless.into()))?.flags != 0 {
+            return Err(shortage.into());
+        }
+        let tried_at = Instant::now();
+        while comm.vacancies() == vacancies && tried_at.elapsed() < REBUILD_PERIOD {
+            thread::sleep(NEWCOMER_POLL);
+        }
+        if comm.vacancies() == vacancies && !std::mem::replace(&mut has_announced, true) {
+            let failed = comm.failed();
+            if (0..comm.rank()).all(|rank| failed.contains(&rank)) {
+                announce(format_args!(
+                    "too few spares are left; waiting for more to join, until SHOAL_OUTAGE_DEADLINE"
+                ));
+            }
+        }
     }
 }
 

@@ -6,6 +6,7 @@ mod case;
 mod cluster;
 mod doctor;
 mod explain;
+mod joining;
 mod launch;
 mod mpiexec;
 mod outputs;
@@ -32,7 +33,7 @@ const MISUSE: u8 = 2;
 #[derive(Parser)]
 #[command(name = "shoal", version)]
 enum Command {
-    Run(run::Options),
+    Run(Box<run::Options>),
     Doctor(doctor::Options),
     Status(status::Options),
     Explain(explain::Options),
@@ -76,7 +77,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         run::respell_np(&mut words[2..]);
     }
     match parse(words)? {
-        Command::Run(options) => run::run(options),
+        Command::Run(options) => run::run(*options),
         Command::Doctor(options) => doctor::doctor(&options),
         Command::Status(options) => status::status(&options).map(|()| 0),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),

@@ -9,11 +9,12 @@ use std::num::NonZeroU64;
 use anyhow::{Context, Result, ensure};
 use shoal::emulation::Conditions;
 use shoal::init::ForeignTask;
-use shoal::init::settings::Settings;
+use shoal::init::settings::{Join, Settings};
 use shoal_plan::Layout;
 
 use crate::allocation::SeveralNodes;
 use crate::cluster::Cluster;
+use crate::joining::{self, Joining};
 use crate::launch::{self, Departure, FAULTS_HELP, Fault, Job, Machines, Program, Site};
 use crate::outputs::Outputs;
 use crate::units;
@@ -67,6 +68,9 @@ pub struct Setup {
     outputs: Outputs,
 
     #[command(flatten)]
+    joining: Joining,
+
+    #[command(flatten)]
     machines: Option<Machines>,
 
     /// Whether the user has asked for this machine by name.
@@ -94,6 +98,7 @@ impl From<Cluster> for Setup {
             spares: 0,
             faults: Vec::new(),
             outputs: Outputs::default(),
+            joining: Joining::default(),
             machines: None,
             is_host_chosen: false,
         }
@@ -120,19 +125,26 @@ pub fn warn(text: impl Display) {
 /// Runs a job of these programs, and returns its exit status.
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
-    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, machines, .. } = setup;
+    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, joining, machines, .. } = setup;
     let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.
-    let settings = Settings::from_env()?;
+    let mut settings = Settings::from_env()?;
+    let _join_directory = joining.apply(&mut settings, departure.is_some())?;
     for directory in programs.iter().filter_map(|program| program.directory.as_ref()) {
         // Otherwise it would be the program that is not found.
         fs::metadata(directory.join(".")).with_context(|| format!("-wdir {}", directory.display()))?;
     }
-    let environment = outputs.environment()?;
+    let mut environment = outputs.environment()?;
+    environment.extend(joining::environment(&settings));
     programs.iter_mut().for_each(|program| program.environment.extend(environment.iter().cloned()));
     let (shape, spares) = (cluster.shape()?, spares as usize);
     let (site, meeting) = match departure {
+        None if settings.join == Join::On => {
+            ensure!(shape.0.len() == 1, "--join brings one node; launch each by itself");
+            let names = vec![settings.node.clone().unwrap_or_else(shoal::init::host_name)];
+            (Site { names, ..Site::alone(shape.place(cluster.place)) }, None)
+        }
         None => {
             launch::check_threads(shape.ranks() + spares)?;
             (Site::alone(with_spares(&shape.place(cluster.place), spares)), None)
@@ -155,6 +167,9 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         programs,
         site,
         spares,
+        is_open: settings.join_directory.is_some(),
+        is_newcomer: settings.join == Join::On,
+        respawns: if joining.respawn { settings.vacancies } else { 0 },
         link,
         faults,
         timeouts: settings.timeouts,
@@ -173,6 +188,11 @@ fn warn_of_surprises(job: &Job, settings: &Settings, has_machines: bool) {
         warn(
             "--latency and --bandwidth apply between the nodes of this machine, which has one; see --layout",
         );
+    }
+    if job.is_open
+        && (job.link != Conditions::default() || job.faults.iter().any(Fault::needs_emulated_network))
+    {
+        warn("the links of nodes that join the running job are not emulated, so nothing slows or cuts them");
     }
     if settings.spares != 0 && settings.spares != job.spares {
         warn("ignoring SHOAL_SPARES, which is for other launchers; use --spares");
@@ -209,6 +229,7 @@ pub fn respell_np(words: &mut [OsString]) {
         }
         match word.as_encoded_bytes() {
             b"--" => return,
+            b"--join" | b"--respawn" => {}
             option @ (b"-n" | [b'-', b'-', ..]) if !option.contains(&b'=') => drop(words.next()),
             [b'-', ..] => {}
             _ => return,

@@ -30,7 +30,7 @@ mod task;
 pub mod wire;
 mod worker;
 
-pub use agent::{Actions, Agent, AgentConfig, OUTAGE_DEADLINE, Vitals, describe_packet};
+pub use agent::{Actions, Admission, Agent, AgentConfig, Newcomer, OUTAGE_DEADLINE, Vitals, describe_packet};
 pub use coll::observation::Observation;
 pub use coll::{Awaited, Invocation, Operator, Upcall, UserFunction};
 pub use comm::create::Expected;

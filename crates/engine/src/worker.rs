@@ -32,6 +32,8 @@ pub struct JobConfig {
     pub node_names: Vec<String>,
     /// How many of the last processes are spares, and not in the world.
     pub spares: usize,
+    /// How many of the last nodes are vacancies, for newcomers. Their processes count among the spares.
+    pub vacancies: usize,
     /// The processes that run another program than the last spare. They can neither be replaced nor replace anybody.
     pub other_programs: Vec<Range<Process>>,
     /// The cost model, which must be the same on every process.

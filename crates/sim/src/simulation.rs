@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
-use shoal_engine::{AsyncEvent, Engine, Group, JobConfig, Process, Sources, Transport};
+use shoal_engine::{Admission, AsyncEvent, Engine, Group, JobConfig, Newcomer, Process, Sources, Transport};
 use shoal_plan::{Layout, Machine};
+use shoal_transport::directory::{Arrival, Node, Vacancies};
 
 use crate::caller::Caller;
 use crate::fabric::{
@@ -28,6 +29,8 @@ pub struct Setup {
     pub nodes: Vec<u32>,
     /// How many of the last processes are spares.
     pub spares: usize,
+    /// The last nodes, which do nothing until the job admits a newcomer as one of them. Their processes count among the spares.
+    pub vacancies: Vacancies,
     /// What the machines are like.
     pub hardware: Hardware,
     /// What the algorithms believe that they are like.
@@ -50,6 +53,7 @@ impl Setup {
         Self {
             nodes,
             spares: 0,
+            vacancies: Vacancies::default(),
             hardware,
             machine,
             algorithm: None,
@@ -59,12 +63,20 @@ impl Setup {
         }
     }
 
+    /// Appends vacancies for so many `nodes`, each with `room` for so many processes.
+    pub fn with_vacancies(mut self, nodes: usize, room: usize) -> Self {
+        let first = self.nodes.iter().max().map_or(0, |last| last + 1);
+        self.nodes.extend((first..).take(nodes).flat_map(|node| std::iter::repeat_n(node, room)));
+        Self { spares: self.spares + nodes * room, vacancies: Vacancies { nodes, room }, ..self }
+    }
+
     pub(crate) fn job(&self, me: Process, node_names: &[String]) -> JobConfig {
         JobConfig {
             me,
             nodes: self.nodes.iter().copied().collect(),
             node_names: node_names.to_vec(),
             spares: self.spares,
+            vacancies: self.vacancies.nodes,
             machine: self.machine,
             algorithm: self.algorithm.clone(),
             timeouts: true,
@@ -141,7 +153,8 @@ pub struct Simulation<'a> {
 impl<'a> Simulation<'a> {
     /// Starts `program` in every process. A process exits when its program has ended and its last frames have left.
     pub fn new<F: Future<Output = ()> + 'a>(setup: &Setup, program: impl Fn(Caller) -> F) -> Self {
-        let mut world = World::new(&setup.nodes, setup.spares, setup.hardware.clone(), setup.seed);
+        let mut world =
+            World::new(&setup.nodes, setup.spares, setup.vacancies, setup.hardware.clone(), setup.seed);
         world.tracing = setup.tracing;
         let node_names: Vec<_> = (0..world.nodes.len()).map(|node| format!("node{node}")).collect();
         let world = Rc::new(RefCell::new(world));
@@ -199,6 +212,16 @@ impl<'a> Simulation<'a> {
     pub fn kill(&mut self, process: Process) {
         let world = &mut *self.world.borrow_mut();
         world.end(process, world.agenda.now());
+    }
+
+    /// Hands the agent of `sponsor` the application of a newcomer with so many `processes`. Returns any answer.
+    pub fn apply(&mut self, sponsor: usize, nonce: u64, processes: usize) -> Option<Admission> {
+        let name = format!("newcomer{nonce}");
+        let node = Node::new(name.clone(), std::net::Ipv4Addr::from_bits(!nonce as u32).into(), 0);
+        let address = Arrival { node, ports: vec![0; processes] }.encode();
+        self.world
+            .borrow_mut()
+            .sponsor(sponsor, Newcomer { nonce: nonce.to_le_bytes(), processes, name, address })
     }
 
     /// Cuts the link between two nodes both ways, or heals it.

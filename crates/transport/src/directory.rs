@@ -1,6 +1,7 @@
 //! Who is in the job, where each of them listens, and how they know one another from strangers.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
@@ -50,13 +51,48 @@ pub struct Listing {
     pub port: u16,
 }
 
-/// Every process of the job, spares included.
+/// The last nodes of a directory, which are kept for those that join the running job.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vacancies {
+    /// How many there are.
+    pub nodes: usize,
+    /// How many processes each has room for.
+    pub room: usize,
+}
+
+impl Vacancies {
+    /// How many processes they have room for in all.
+    pub fn processes(self) -> usize {
+        self.nodes * self.room
+    }
+}
+
+/// Where a node listens that has joined the running job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The node.
+    pub node: Node,
+    /// The port of each of its processes.
+    pub ports: Vec<u16>,
+}
+
+impl Arrival {
+    /// What [`Directory::introduce`] takes.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_allocvec(self).expect("plain data can be encoded")
+    }
+}
+
+/// Every process of the job, spares and vacancies included.
 #[derive(Clone, Debug)]
 pub struct Directory {
     nodes: Vec<Node>,
     /// A listing for each process; connect limits, one for each process and one for each node; two words on
     /// the traffic to each node, and one on the path to it; and the rail of each process. A node's processes share them.
     memory: Region,
+    vacancies: Vacancies,
+    /// Who has taken each vacancy, as far as this process has been told.
+    arrivals: Vec<OnceLock<Arrival>>,
 }
 
 impl Directory {
@@ -88,7 +124,68 @@ impl Directory {
 
     /// A directory whose [image](Self::image) is in `memory` already.
     pub fn over(nodes: Vec<Node>, memory: Region) -> Self {
-        Self { nodes, memory }
+        Self { nodes, memory, vacancies: Vacancies::default(), arrivals: Vec::new() }
+    }
+
+    /// Says that the last nodes are vacancies, and have the last processes in order.
+    pub fn with_vacancies(self, vacancies: Vacancies) -> Self {
+        Self { vacancies, arrivals: vec![OnceLock::new(); vacancies.nodes], ..self }
+    }
+
+    /// The vacancies that the job began with.
+    pub fn vacancies(&self) -> Vacancies {
+        self.vacancies
+    }
+
+    /// The nodes that the job began with.
+    pub fn founders(&self) -> &[Node] {
+        &self.nodes[..self.nodes.len() - self.vacancies.nodes]
+    }
+
+    /// Fills a vacancy with an [encoded](Arrival::encode) arrival, unless it is filled already.
+    pub fn introduce(&self, node: usize, address: &[u8]) {
+        if let Some(vacancy) = self.vacancy(node).filter(|vacancy| vacancy.get().is_none())
+            && let Ok(arrival) = postcard::from_bytes::<Arrival>(address)
+            && arrival.node.interfaces.len() == self.rails()
+        {
+            vacancy.get_or_init(|| arrival);
+        }
+    }
+
+    /// A node, or whoever has taken that vacancy. `None` if nobody is known to have.
+    pub fn occupant(&self, node: usize) -> Option<&Node> {
+        self.vacancy(node).map_or(self.nodes.get(node), |vacancy| Some(&vacancy.get()?.node))
+    }
+
+    /// The nodes that have an [occupant](Self::occupant).
+    pub fn occupied(&self) -> impl Iterator<Item = usize> {
+        (0..self.nodes.len()).filter(|&node| self.occupant(node).is_some())
+    }
+
+    /// A node's [occupant](Self::occupant), or else its stand-in.
+    pub fn node(&self, node: usize) -> &Node {
+        self.occupant(node).unwrap_or(&self.nodes[node])
+    }
+
+    /// Whether a process is known to have this number.
+    pub fn exists(&self, process: Process) -> bool {
+        self.port(process).is_some()
+    }
+
+    /// The processes that [exist](Self::exists).
+    pub fn processes(&self) -> impl Iterator<Item = Process> {
+        (0..self.size()).filter(|&process| self.exists(process))
+    }
+
+    fn vacancy(&self, node: usize) -> Option<&OnceLock<Arrival>> {
+        self.arrivals.get(node.checked_sub(self.founders().len())?)
+    }
+
+    fn port(&self, process: Process) -> Option<u16> {
+        let listing = self.listing(process);
+        let Some(vacancy) = self.vacancy(listing.node.into()) else { return Some(listing.port) };
+        let local = (process + self.vacancies.processes() - self.size()) % self.vacancies.room;
+        vacancy.get()?.ports.get(local).copied()
     }
 
     /// The number of processes.
@@ -96,7 +193,7 @@ impl Directory {
         self.memory.len() / Self::PROCESS_BYTES
     }
 
-    /// Every node.
+    /// Every node. A vacancy has a stand-in here, even once it has an [occupant](Self::occupant).
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -108,7 +205,7 @@ impl Directory {
 
     /// The processes of a node, in ascending order.
     pub fn residents(&self, node: usize) -> impl Iterator<Item = Process> {
-        (0..self.size()).filter(move |&process| self.node_of(process) == node)
+        (0..self.size()).filter(move |&process| self.node_of(process) == node && self.exists(process))
     }
 
     /// How many interfaces each node has.
@@ -127,7 +224,7 @@ impl Directory {
     pub fn address(&self, process: Process) -> SocketAddr {
         SocketAddr::new(
             self.interface(self.node_of(process), self.rail(process)).ip,
-            self.listing(process).port,
+            self.port(process).unwrap_or(0),
         )
     }
 
@@ -142,13 +239,13 @@ impl Directory {
     }
 
     pub(crate) fn interface(&self, node: usize, rail: usize) -> &Interface {
-        &self.nodes[node].interfaces[rail]
+        &self.node(node).interfaces[rail]
     }
 
     /// The largest packet that `process` sends to the next node by its own rail, if the routes tell. Nothing is sent.
     pub fn mtu(&self, process: Process) -> Option<usize> {
         let (node, rail) = (self.node_of(process), self.rail(process));
-        let next = (node + 1) % self.nodes.len();
+        let next = (node + 1) % self.founders().len();
         let target = self.interface(next, rail).at(self.nodes[next].agent_port);
         let open = || Socket::new(Domain::for_address(target), Type::DGRAM, None);
         let socket = shoal_os::descriptor::above_standard(open).ok()?;
@@ -159,7 +256,8 @@ impl Directory {
 
     /// Where a node's agent listens on the first rail.
     pub fn agent_address(&self, node: usize) -> SocketAddr {
-        SocketAddr::new(self.nodes[node].ip(), self.nodes[node].agent_port)
+        let node = self.node(node);
+        SocketAddr::new(node.ip(), node.agent_port)
     }
 
     /// The identifier of a process on its own machine.

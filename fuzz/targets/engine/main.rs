@@ -124,6 +124,7 @@ impl Cluster {
                 nodes: NODES.into_iter().collect(),
                 node_names: vec![String::new(); NODES.len()],
                 spares: 1,
+                vacancies: 0,
                 machine: Machine::default(),
                 algorithm: None,
                 timeouts: true,
@@ -139,6 +140,7 @@ impl Cluster {
                 node,
                 nodes: NODES.into_iter().collect(),
                 spares: 1,
+                vacancies: 0,
                 timeouts: true,
                 outage_deadline: Duration::from_secs(30),
             })

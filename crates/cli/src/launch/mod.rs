@@ -59,6 +59,12 @@ pub struct Job {
     pub programs: Vec<Program>,
     pub site: Site,
     pub spares: usize,
+    /// Whether nodes may join the running job, so that it may have ranks which no launcher here knows.
+    pub is_open: bool,
+    /// Whether this launch is such a node.
+    pub is_newcomer: bool,
+    /// How many times in all a rank that is lost may be started again, as a new spare.
+    pub respawns: usize,
     pub link: Conditions,
     pub faults: Vec<Fault>,
     /// Whether a rank that stays stopped during start-up fails the job.
@@ -81,6 +87,11 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
 }
 
 impl Job {
+    /// A job on one machine stays on loopback. A newcomer's processes find their own way to the job.
+    fn default_address(&self) -> &'static str {
+        if self.is_newcomer { "" } else { "127.0.0.1" }
+    }
+
     /// None if the links are perfect and will stay so. Those to other machines are never emulated.
     fn emulated_network(&self) -> std::io::Result<Option<EmulatedNetwork>> {
         let is_needed =

@@ -53,7 +53,8 @@ impl Proxies {
             let ranks = nodes.iter().flat_map(|&node| layout.ranks_on(node).map(move |rank| (rank, node)));
             let (programs, store) = (job.programs.clone(), store.clone());
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
-            let (size, has_other_machines) = (layout.size(), job.site.own.len() < layout.nodes());
+            let (size, has_other_machines) =
+                (layout.size(), job.is_open || job.site.own.len() < layout.nodes());
             let assignment =
                 Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names };
             wire::send(&stream, &assignment)?;
@@ -98,10 +99,9 @@ fn proxy_command(
     let mut command = Command::new(env::current_exe()?);
     // In a group of its own, a proxy outlives a signal to the supervisor's.
     command.arg0("shoal").arg("guard").process_group(0);
-    command.env(
-        "SHOAL_ADDRESS",
-        listening.map_or("127.0.0.1".into(), |listening| list_addresses(&listening.interfaces)),
-    );
+    let given = env::var("SHOAL_ADDRESS").ok().filter(|given| job.is_open && !given.is_empty());
+    let addresses = listening.map(|listening| list_addresses(&listening.interfaces)).or(given);
+    command.env("SHOAL_ADDRESS", addresses.unwrap_or(job.default_address().into()));
     if let Some(ports) = listening.and_then(|listening| listening.ports.as_ref()) {
         command.env("SHOAL_PORTS", format!("{}-{}", ports.start(), ports.end()));
     }

@@ -9,8 +9,9 @@ use super::Site;
 use super::limits::{HARMLESS_PAUSE, STALL};
 use super::wire::Ending;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum State {
+    #[default]
     Running,
     Stopped,
     Ended,
@@ -26,6 +27,10 @@ pub struct RankTable {
     /// Whether silence counts as a failure.
     timeouts: bool,
     has_excused: bool,
+    /// Whether nodes may join the running job. Once it has finished, all ranks that did not finalize are then excused.
+    is_open: bool,
+    /// How the first rank ended that has been respawned. That counts only if the job does not finish.
+    first_respawned: Option<Ending>,
     /// How many ranks have ended while they ran as members of the job.
     departures: usize,
     /// The job's clock, which stands still while the job is suspended.
@@ -39,7 +44,7 @@ pub struct RankTable {
     has_member_exited: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Entry {
     state: State,
     /// Whether an injected fault has cost it its place in the job.
@@ -51,6 +56,9 @@ struct Entry {
     /// Whether the job has finished without it, so that its ending counts for nothing.
     is_excused: bool,
     has_failed_finalize: bool,
+    /// Whether it has said that `MPI_Finalize` succeeded.
+    has_finished: bool,
+    is_respawned: bool,
     /// Its last stop.
     stop: Stop,
 }
@@ -69,12 +77,7 @@ impl RankTable {
         let size = site.layout.size();
         let entry = |rank| Entry {
             state: if site.holds(rank) { State::Running } else { State::Elsewhere },
-            is_hit: false,
-            paused_since: None,
-            has_withdrawn: false,
-            is_excused: false,
-            has_failed_finalize: false,
-            stop: Stop::default(),
+            ..Entry::default()
         };
         let own = (0..size).filter(|&rank| site.holds(rank)).count();
         Self {
@@ -83,6 +86,8 @@ impl RankTable {
             has_other_machines: own < size,
             timeouts,
             has_excused: false,
+            is_open: false,
+            first_respawned: None,
             departures: 0,
             clock: Duration::ZERO,
             has_bystander_ended: false,
@@ -90,6 +95,35 @@ impl RankTable {
             victims_failures: Vec::new(),
             has_member_exited: false,
         }
+    }
+
+    pub fn open_if(self, is_open: bool) -> Self {
+        Self { is_open, ..self }
+    }
+
+    /// Gives the place of a rank that has just ended to a new spare, if it crashed or was left out while the job went on.
+    pub fn respawn(&mut self, rank: Rank, ending: Ending) -> bool {
+        let entry = &self.entries[rank];
+        let is_lost = ending.status() > 128 || entry.has_withdrawn && ending.status() != 0;
+        if !is_lost || self.has_excused || entry.has_failed_finalize {
+            return false;
+        }
+        self.run(rank);
+        self.entries[rank] = Entry { is_respawned: true, ..Entry::default() };
+        self.first_respawned.get_or_insert(ending);
+        for failures in [&mut self.failures, &mut self.victims_failures] {
+            failures.retain(|&(other, _)| other != rank);
+        }
+        true
+    }
+
+    pub fn note_finish(&mut self, rank: Rank) {
+        self.entries[rank].has_finished = true;
+    }
+
+    fn is_excused(&self, entry: &Entry) -> bool {
+        entry.is_excused
+            || self.is_open && self.has_excused && !entry.has_finished && !entry.has_failed_finalize
     }
 
     pub fn count(&self, state: State) -> usize {
@@ -145,7 +179,7 @@ impl RankTable {
 
     /// Returns whether any of that is news.
     pub fn excuse(&mut self, ranks: &[Range<Rank>]) -> bool {
-        let mut is_news = false;
+        let mut is_news = self.is_open && !self.has_excused;
         for rank in ranks.iter().cloned().flatten() {
             is_news |= !std::mem::replace(&mut self.entries[rank].is_excused, true);
         }
@@ -159,7 +193,7 @@ impl RankTable {
 
     /// The first rank for which `MPI_Finalize` failed, and that the job has not finished without.
     pub fn first_failed_finalize(&self) -> Option<Rank> {
-        self.entries.iter().position(|entry| entry.has_failed_finalize && !entry.is_excused)
+        self.entries.iter().position(|entry| entry.has_failed_finalize && !self.is_excused(entry))
     }
 
     pub fn inject_pause(&mut self, rank: Rank) {
@@ -188,7 +222,7 @@ impl RankTable {
     }
 
     fn unexcused(&self, failures: &[(Rank, Ending)]) -> impl Iterator<Item = (Rank, Ending)> {
-        failures.iter().copied().filter(|&(rank, _)| !self.entries[rank].is_excused)
+        failures.iter().copied().filter(|&(rank, _)| !self.is_excused(&self.entries[rank]))
     }
 
     /// Lets time pass, unless the job is merely suspended.
@@ -207,7 +241,8 @@ impl RankTable {
     pub fn are_only_stranded_left(&self, spares: usize) -> bool {
         let mut running = self.entries.iter().enumerate().filter(|(_, entry)| entry.state == State::Running);
         let is_stranded = |(rank, entry): (Rank, &Entry)| {
-            entry.is_excused && (entry.is_hit || rank + spares >= self.entries.len())
+            self.is_excused(entry)
+                && (entry.is_hit || entry.is_respawned || rank + spares >= self.entries.len())
         };
         self.has_excused && self.count(State::Running) > 0 && running.all(is_stranded)
     }
@@ -231,7 +266,8 @@ impl RankTable {
     /// Victims' failures count only if there was nobody else. Otherwise `MPI_Finalize` tells whether the job did without them.
     pub fn status(&self) -> u8 {
         let failures = if self.has_bystander_ended { &self.failures } else { &self.victims_failures };
-        self.unexcused(failures).next().map_or(0, |(_, ending)| ending.status())
+        let first = self.unexcused(failures).next().map(|(_, ending)| ending);
+        first.or(self.first_respawned.filter(|_| !self.has_excused)).map_or(0, Ending::status)
     }
 
     /// Whether ranks have failed here, and only those of other machines can tell if the job recovers from that.

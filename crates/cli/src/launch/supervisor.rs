@@ -51,6 +51,7 @@ pub struct Supervisor<'job> {
     survivors: Survivors,
     injector: Injector<'job>,
     rank_table: RankTable,
+    respawns_left: usize,
     barrier: Barrier,
     /// Why no barrier can be completed any more, once that is known.
     absence: Option<String>,
@@ -105,7 +106,8 @@ impl<'job> Supervisor<'job> {
             survivors: Survivors::new(&tree),
             tree,
             injector,
-            rank_table: RankTable::new(&job.site, job.timeouts),
+            rank_table: RankTable::new(&job.site, job.timeouts).open_if(job.is_open),
+            respawns_left: job.respawns,
             barrier: Barrier::default(),
             absence: None,
             has_started: false,
@@ -330,7 +332,10 @@ impl<'job> Supervisor<'job> {
                 self.rank_table.run(rank);
             }
             Report::Withdrew(rank) => self.rank_table.withdraw(rank),
-            Report::Excused(ranks) => self.excuse(ranks),
+            Report::Excused(rank, ranks) => {
+                self.rank_table.note_finish(rank);
+                self.excuse(ranks);
+            }
             Report::FinalizeFailed(rank) => self.rank_table.note_failed_finalize(rank),
             Report::Abort(rank, code) => self.abort(rank, code),
             Report::Trouble(text, status) => self.fail(&text, status),
@@ -470,6 +475,11 @@ impl<'job> Supervisor<'job> {
             self.note_cause(ending.status());
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
+        let may_respawn = self.has_started && !is_ending && !self.injector.is_restarting();
+        if may_respawn && self.respawns_left > 0 && self.rank_table.respawn(rank, ending) {
+            self.respawns_left -= 1;
+            self.proxies.order(self.job.site.layout.node_of(rank), &Order::Respawn(rank));
+        }
         if self.has_finished() {
             self.count_finished();
         }

@@ -44,6 +44,8 @@ pub enum Order {
     SignalRanks(i32),
     /// Kills a rank if it is still there, and starts it again.
     Restart(Rank),
+    /// Starts a new spare in the place of a rank that has ended.
+    Respawn(Rank),
     /// All output before the oldest [`Report::WantsReceipt`] has been written.
     Receipt,
     /// Kills any rank that is still there, waits for what the ranks have left running, and leaves.
@@ -74,8 +76,8 @@ pub enum Report {
     Ended(Rank, Ending),
     /// The job has gone on without it.
     Withdrew(Rank),
-    /// A rank has finalized with success, in a job that did without these.
-    Excused(Vec<Range<Rank>>),
+    /// This rank has finalized with success, in a job that did without these.
+    Excused(Rank, Vec<Range<Rank>>),
     /// `MPI_Finalize` has returned an error to this rank, which the job had not left out.
     FinalizeFailed(Rank),
     Restarted(Rank),

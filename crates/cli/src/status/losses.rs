@@ -39,7 +39,7 @@ pub fn of(samples: &[Sample], directory: &Directory) -> Option<LossyLink> {
     let (lost_packets, node) = totals.max().filter(|&(packets, _)| packets >= TELLING_LOSSES)?;
     let has_most =
         |&(_, &packets): &(&Node, &u64)| packets as f64 >= PARTNERS_SHARE_OF_LOSSES * lost_packets as f64;
-    let name = |node: Node| directory.nodes()[node].name.clone();
+    let name = |node: Node| directory.node(node).name.clone();
     Some(LossyLink {
         node: name(node),
         partner: nodes[&node].iter().find(has_most).map(|(&partner, _)| name(partner)),

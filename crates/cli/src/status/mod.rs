@@ -88,7 +88,7 @@ pub fn status(options: &Options) -> Result<()> {
 
 fn list(jobs: &[Job], options: &Options) -> Result<()> {
     let row = |Job { overview, program, pids }: &Job| {
-        let (ranks, nodes) = (overview.directory.size(), overview.directory.nodes().len());
+        let (ranks, nodes) = (overview.directory.processes().count(), overview.directory.occupied().count());
         json!({ "pid": pids[0], "program": program, "ranks": ranks, "nodes": nodes })
     };
     let rows: Vec<_> = jobs.iter().map(row).collect();
@@ -105,6 +105,11 @@ fn watch(job: &Job, options: &Options) -> Result<()> {
     let directory = &job.overview.directory;
     let (mut asker, mut sampler) = (Asker::new(&job.overview)?, Sampler::new(directory));
     loop {
+        let nodes = directory.occupied().count();
+        job.overview.meet_newcomers();
+        if directory.occupied().count() > nodes {
+            sampler = Sampler::new(directory);
+        }
         let status = look(job, &mut asker, &mut sampler);
         if status.findings.nodes.iter().any(|node| node.is_silent) && !find::is_running(job)? {
             return Ok(print::line(if options.json { r#"{"verdict":"ENDED"}"# } else { "ENDED" })?);
@@ -126,7 +131,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     sampler.find_failed_nodes(asker, &mut with_the_failed);
     let findings = Findings {
         groups: groups::of(last, asker),
-        ranks: activity::of(&with_the_failed, 0..directory.size()),
+        ranks: activity::of(&with_the_failed, directory.processes()),
         stragglers: stragglers::of(&samples),
         lossy_link: losses::of(&samples, directory),
         nodes: nodes::of(directory, [&samples[0], last], &links),
@@ -135,7 +140,7 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     Status {
         verdict,
         program: job.program.clone(),
-        size: directory.size(),
+        size: directory.processes().count(),
         transport: job.overview.transport.description.clone(),
         findings,
     }

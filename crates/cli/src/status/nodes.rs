@@ -38,7 +38,7 @@ pub fn of(directory: &Directory, [first, last]: [&Sample; 2], links: &Links) -> 
         let (sent_bytes, sent_bytes_per_s) = traffic(&pairs, look_s, |it| it.sent_bytes);
         let (received_bytes, received_bytes_per_s) = traffic(&pairs, look_s, |it| it.received_bytes);
         Node {
-            name: directory.nodes()[index].name.clone(),
+            name: directory.node(index).name.clone(),
             ranks: Ranks(ranks),
             is_silent: pairs.is_empty(),
             sent_bytes,
@@ -62,7 +62,7 @@ pub fn of(directory: &Directory, [first, last]: [&Sample; 2], links: &Links) -> 
         }
     }
     nodes.sort_by_key(|(place, node)| (!node.is_silent, *place, -node.bytes_per_s() as i64));
-    nodes.into_iter().map(|(_, node)| node).collect()
+    nodes.into_iter().map(|(_, node)| node).filter(|node| !node.ranks.0.is_empty()).collect()
 }
 
 impl Node {

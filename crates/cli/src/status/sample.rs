@@ -96,6 +96,6 @@ impl Sampler {
 /// The ranks of each node.
 pub fn residents(directory: &Directory) -> Vec<Vec<Rank>> {
     let mut residents = vec![Vec::new(); directory.nodes().len()];
-    (0..directory.size()).for_each(|rank| residents[directory.node_of(rank)].push(rank));
+    directory.processes().for_each(|rank| residents[directory.node_of(rank)].push(rank));
     residents
 }

@@ -57,7 +57,7 @@ pub fn located(ranks: &Ranks, directory: &Directory) -> String {
     let node = directory.node_of(ranks.0[0]);
     let pid = if let [rank] = ranks.0[..] { format!(", pid {}", directory.pid(rank)) } else { String::new() };
     match ranks.0.iter().all(|&rank| directory.node_of(rank) == node) {
-        true => format!("{ranks} ({}{pid})", directory.nodes()[node].name),
+        true => format!("{ranks} ({}{pid})", directory.node(node).name),
         false => ranks.to_string(),
     }
 }

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
 
+use super::Newcomer;
 use crate::CommId;
 use crate::comm::create::failed::FailedCreate;
 use crate::error::Failure;
@@ -289,11 +290,13 @@ pub(crate) struct Abort {
 /// What the job's votes have decided, and how the next one stands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EvictionState {
-    /// How many proposals have been carried. `evicted` and `enrolled` follow from that.
+    /// How many proposals have been carried. `evicted`, `enrolled` and `admitted` follow from that.
     pub term: u32,
     pub evicted: RangeSet,
     /// The spares that have a vote, as every other process has from the start.
     pub enrolled: RangeSet,
+    /// The nodes that have joined the running job, in the order of their vacancies.
+    pub admitted: Vec<Newcomer>,
     /// The highest ballot of this term. A node that holds it votes in no lower one.
     pub ballot: Ballot,
     /// The proposal of this term that has the highest ballot.
@@ -304,6 +307,7 @@ pub(crate) struct EvictionState {
 pub(crate) struct EvictionProposal {
     pub evicted: RangeSet,
     pub enrolled: RangeSet,
+    pub admitted: Vec<Newcomer>,
 }
 
 /// One node's attempt at a decision, in Paxos.
@@ -365,6 +369,7 @@ impl EvictionState {
             term: self.term.saturating_add(1),
             evicted: self.evicted.union(&proposal.evicted),
             enrolled: self.enrolled.union(&proposal.enrolled),
+            admitted: [self.admitted, proposal.admitted].concat(),
             ..Self::default()
         }
     }

@@ -17,7 +17,7 @@ use super::limits::{
     STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
-use super::{JobMap, Vitals};
+use super::{JobMap, Vitals, admission};
 use crate::agent::control::{FailureLog, Phase, Report, digest, ring_neighbours};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
@@ -216,6 +216,9 @@ impl FailureDetector {
     pub fn record(&mut self, job: &JobMap, clock: Duration, news: &FailureLog) {
         let before = self.failure_log.clone();
         self.failure_log.merge(news);
+        admission::settle(job, &mut self.failure_log);
+        // A newcomer's silence counts from now, and it has only idle spares.
+        self.heard.resize(job.nodes(), Heard { at_ms: millis(clock), work: Work::Done, ..Heard::default() });
         if let Some(abort) =
             self.failure_log.abort.filter(|abort| abort.is_in_doubt && before.abort.is_none())
             && (!self.is_in_doubt(job, clock) || self.unheard(job, clock).contains(abort.author))
@@ -501,8 +504,9 @@ impl FailureDetector {
         }
     }
 
-    pub fn has_heard_all_nodes(&self) -> bool {
-        self.heard.iter().all(|heard| heard.counter > 0)
+    /// Newcomers do not count, since one may never be heard.
+    pub fn has_heard_all_nodes(&self, job: &JobMap) -> bool {
+        self.heard[..job.founders].iter().all(|heard| heard.counter > 0)
     }
 
     pub fn silence(&self, node: Node, clock: Duration) -> Duration {
@@ -667,7 +671,8 @@ impl FailureDetector {
 
     /// Whether the last known worker has only just failed. It may have given ranks to spares, who have yet to say so.
     fn may_have_heirs(&self, job: &JobMap, clock: Duration) -> bool {
-        let idle_spares = job.spares.without(&self.failure_log.recruited).without(self.failed());
+        let idle_spares =
+            job.spares.within(0..job.size()).without(&self.failure_log.recruited).without(self.failed());
         clock < self.failed_at + SUCCESSION
             && !idle_spares.is_empty()
             && self.failed().len() + idle_spares.len() == job.size()

@@ -194,7 +194,7 @@ impl Gossip {
     /// a last link too late.
     fn search(&mut self, context: &mut Context) {
         let Context { job, detector, .. } = context;
-        if !detector.has_heard_all_nodes()
+        if !detector.has_heard_all_nodes(job)
             || detector.failure_log().is_finished
             || !detector.living_nodes().contains(job.node)
         {

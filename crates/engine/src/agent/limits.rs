@@ -228,3 +228,6 @@ pub struct Rate {
     pub per_second: u32,
     pub burst: u32,
 }
+
+/// How long a sponsor keeps an application that is not repeated. A newcomer that has given up would waste a vacancy.
+pub const APPLICATION_LIFE: Duration = Duration::from_secs(2);

@@ -14,7 +14,9 @@
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
 //! | [`agreement`] | Who is in the next communicator? |
+//! | [`admission`] | Which new nodes have joined? |
 
+mod admission;
 mod agreement;
 pub(crate) mod control;
 mod error_broadcasts;
@@ -28,6 +30,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -35,6 +38,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shoal_plan::{Layout, Node, RankMap};
 
+use self::admission::Applications;
+pub use self::admission::{Admission, Newcomer};
 use self::agreement::{Agreements, Attendance};
 use self::control::{Abort, FailureLog, Phase, Report, SortedIndex, View, decode, encode};
 use self::failure_detector::FailureDetector;
@@ -58,6 +63,8 @@ pub struct AgentConfig {
     pub nodes: RankMap,
     /// How many of the last processes are spares.
     pub spares: usize,
+    /// How many of the last nodes are vacancies. Their processes count among the spares.
+    pub vacancies: usize,
     /// Off under a debugger: then only a confirmed death is a failure.
     pub timeouts: bool,
     /// How long ranks may wait for a quorum before they fail for good.
@@ -67,7 +74,7 @@ pub struct AgentConfig {
 impl AgentConfig {
     /// For a job with one interface on each node, no spares and the default settings.
     pub fn new(node: Node, nodes: RankMap) -> Self {
-        Self { node, nodes, spares: 0, timeouts: true, outage_deadline: OUTAGE_DEADLINE }
+        Self { node, nodes, spares: 0, vacancies: 0, timeouts: true, outage_deadline: OUTAGE_DEADLINE }
     }
 }
 
@@ -106,6 +113,7 @@ pub struct Agent {
     state: State,
     reports: Vec<Report>,
     attendance: Attendance,
+    applications: Applications,
     /// Whether any report is new since the last run.
     has_new_reports: bool,
     is_cut_off: bool,
@@ -131,7 +139,11 @@ struct State {
 /// Which processes, by sorted index, are on which node.
 struct JobMap {
     node: Node,
-    /// The first sorted index of each node, and then the size of the job.
+    /// How many nodes the job began with.
+    founders: usize,
+    /// Those and the newcomers in the failure log. To the protocols, no other node exists.
+    nodes: Cell<usize>,
+    /// The first sorted index of each node and vacancy, and then the end of the last.
     starts: Vec<SortedIndex>,
     spares: RangeSet,
     timeouts: bool,
@@ -167,12 +179,15 @@ impl Agent {
             stall_queries: StallQueries::default(),
             agreements: Agreements::default(),
         };
-        let reports = vec![Report::default(); job.own().len()];
+        // A newcomer's process that dies as it starts has lost no work.
+        let phase = if job.node < job.founders { Phase::Working } else { Phase::Done };
+        let reports = vec![Report { phase, ..Report::default() }; job.own().len()];
         Self {
             job,
             state,
             reports,
             attendance: Attendance::default(),
+            applications: Applications::default(),
             has_new_reports: false,
             is_cut_off: false,
             datagrams: Vec::new(),
@@ -183,7 +198,9 @@ impl Agent {
 
     /// Takes over from the agent that was saved. The new agent must then be given every report again.
     pub fn resume(config: &AgentConfig, saved: &[u8]) -> Option<Self> {
-        Some(Self { state: decode(saved)?, ..Self::new(config) })
+        let agent = Self { state: decode(saved)?, ..Self::new(config) };
+        admission::settle(&agent.job, &mut agent.state.detector.failure_log().clone());
+        Some(agent)
     }
 
     /// All that a successor needs. It holds Paxos promises, so it must be committed before a run's actions
@@ -203,7 +220,9 @@ impl Agent {
     /// Queues a packet that the agent of `from` is known to have sent. Returns whether the agent should run
     /// at once. Among hundreds of nodes a run is costly, since it saves what is known of each.
     pub fn receive(&mut self, from: Node, bytes: &[u8]) -> bool {
-        let Some(packet) = decode::<Packet>(bytes).filter(|_| from < self.job.nodes()) else { return false };
+        let Some(packet) = decode::<Packet>(bytes).filter(|_| from < self.job.most_nodes()) else {
+            return false;
+        };
         let needs_tick = !packet.can_wait(&self.job);
         self.datagrams.push((from, packet));
         needs_tick
@@ -251,12 +270,15 @@ impl Agent {
 
     /// Does all that is due. `vitals` are by index on the node, and were read before the reports.
     pub fn tick(&mut self, now: Duration, vitals: &[Vitals]) -> Actions {
-        let is_tick = self.advance_clock(now);
-        let Self { job, state, reports, attendance, datagrams, assembly, .. } = self;
         let mut inbox = VecDeque::new();
-        for (from, packet) in datagrams.drain(..) {
-            assembly.take(from, packet, now, &mut inbox);
+        for (from, packet) in self.datagrams.drain(..) {
+            self.assembly.take(from, packet, now, &mut inbox);
         }
+        if !self.catch_up(&inbox) {
+            return Actions { packets: Vec::new(), view: None, next_tick: now + TICK };
+        }
+        let is_tick = self.advance_clock(now);
+        let Self { job, state, reports, attendance, applications, .. } = self;
         if self.has_new_reports {
             *attendance = Attendance::new(job, reports);
         }
@@ -307,7 +329,8 @@ impl Agent {
                     Some((_, Body::Fragment(_) | Body::Outline(_))) | None => {}
                 }
             }
-            agreements.advance(&mut context);
+            let newcomers = applications.open(job, context.detector.failure_log(), *clock);
+            agreements.advance(&mut context, &newcomers);
             inbox.extend(context.outbox.take_for(job.node).map(|packet| (job.node, packet)));
             if inbox.is_empty() {
                 break;
@@ -329,6 +352,19 @@ impl Agent {
         Actions { packets, view: self.new_view(), next_tick: next_tick.min(self.next_tick(now)) }
     }
 
+    /// Whether the node may act. A newcomer may not until it has a failure log that admits it.
+    fn catch_up(&mut self, inbox: &VecDeque<(Node, Packet)>) -> bool {
+        let Self { job, state, .. } = self;
+        let mut failure_logs = inbox.iter().filter_map(|(_, packet)| packet.failure_log.as_ref());
+        if job.node >= job.nodes()
+            && let Some(failure_log) =
+                failure_logs.find(|it| job.node < job.founders + it.eviction_state.admitted.len())
+        {
+            state.detector.record(job, state.clock, failure_log);
+        }
+        job.node < job.nodes()
+    }
+
     /// Returns whether a tick is due.
     fn advance_clock(&mut self, now: Duration) -> bool {
         let last = self.state.ran_at.replace(now);
@@ -343,7 +379,8 @@ impl Agent {
 
     /// Ticks fall on multiples of their period, so that drivers can make all nodes tick at the same instant.
     fn next_tick(&self, after: Duration) -> Duration {
-        let is_starting = self.state.ticks < START_TICKS && !self.state.detector.has_heard_all_nodes();
+        let is_starting =
+            self.state.ticks < START_TICKS && !self.state.detector.has_heard_all_nodes(&self.job);
         let period_ns = if is_starting { START_TICK } else { TICK }.as_nanos() as u64;
         Duration::from_nanos((after.as_nanos() as u64 / period_ns + 1) * period_ns)
     }
@@ -368,7 +405,7 @@ impl Agent {
             decisions: agreements.decisions(attendance),
             without_quorum: agreements.without_quorum(*clock),
             receipts: reports.iter().map(|report| report.receipt).collect(),
-            has_heard_all_nodes: detector.has_heard_all_nodes(),
+            has_heard_all_nodes: detector.has_heard_all_nodes(job),
             is_in_doubt,
             unheard: if is_in_doubt { detector.unheard(job, *clock) } else { RangeSet::EMPTY },
             may_finalize,
@@ -442,7 +479,7 @@ impl<'a> Context<'a> {
     fn unwrap(&mut self, from: Node, packet: Packet) -> Option<(Author, Body)> {
         let (node, relay) = match packet.route {
             Route::Direct => (from, None),
-            Route::From(author) if author < self.job.nodes() => (author, Some(from)),
+            Route::From(author) if author < self.job.most_nodes() => (author, Some(from)),
             Route::To(node) if node < self.job.nodes() => {
                 self.outbox.push(node, Packet { route: Route::From(from), ..packet });
                 return None;
@@ -452,7 +489,7 @@ impl<'a> Context<'a> {
         if let Some(failure_log) = &packet.failure_log {
             self.record(failure_log);
         }
-        Some((Author { node, relay }, packet.body))
+        (node.max(from) < self.job.nodes()).then_some((Author { node, relay }, packet.body))
     }
 }
 
@@ -462,6 +499,8 @@ impl JobMap {
         let layout = Layout::new(config.nodes.slice(0..size));
         Self {
             node: config.node,
+            founders: layout.nodes() - config.vacancies,
+            nodes: Cell::new(layout.nodes() - config.vacancies),
             starts: (0..layout.nodes()).map(|node| layout.first_sorted_rank(node)).chain([size]).collect(),
             spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
             timeouts: config.timeouts,
@@ -475,6 +514,10 @@ impl JobMap {
     }
 
     fn nodes(&self) -> usize {
+        self.nodes.get()
+    }
+
+    fn most_nodes(&self) -> usize {
         self.starts.len() - 1
     }
 

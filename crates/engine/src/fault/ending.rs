@@ -147,7 +147,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
-    /// program has recovered from, and idle spares.
+    /// program has recovered from, and idle spares. Newcomers are left out, since the job's launcher does not know them.
     pub fn excused(&self) -> Vec<Process> {
         let worker @ Worker { view, everybody, config, report, summoned, .. } = &self.worker;
         let (layout, failure_log) = (everybody.layout(), &view.failure_log);
@@ -159,6 +159,7 @@ impl<F: Fabric> Engine<F> {
             .below(layout.size())
             .map(|sorted_rank| layout.rank_at_sorted(sorted_rank))
             .chain(idle)
+            .filter(|&process| process < worker.first_vacant(0))
             .collect();
         excused.sort_unstable();
         excused

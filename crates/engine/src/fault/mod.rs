@@ -30,6 +30,7 @@ mod ending;
 pub(crate) mod error_state;
 mod futility;
 mod long_lists;
+mod newcomers;
 mod no_quorum;
 mod overflow;
 mod quick_vote;

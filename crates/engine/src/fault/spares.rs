@@ -75,7 +75,8 @@ impl<F: Fabric> Engine<F> {
                 "spare process {me} exits, as the working ranks have been silent for longer than SHOAL_OUTAGE_DEADLINE"
             )));
         }
-        let lost = |view: &View| view.silent.union(&view.failure_log.failed());
+        let lost =
+            |view: &View| view.silent.union(&view.failure_log.failed()).union(&worker.vacant(view).into());
         let (lost_before, lost) = (lost(old), lost(view));
         if lost == lost_before || view.is_in_doubt || old.is_in_doubt || worker.is_finalizing {
             return;
@@ -90,6 +91,7 @@ impl<F: Fabric> Engine<F> {
         let (spare, change) = match (before.without(&after).first(), after.without(&before).first()) {
             (Some(spare), _) if view.silent.contains(spare) => (spare, "do not answer"),
             (Some(spare), _) => (spare, "have failed"),
+            (None, Some(spare)) if worker.vacant(old).contains(&spare) => (spare, "have joined"),
             (None, Some(spare)) => (spare, "answer again"),
             (None, None) => return,
         };

@@ -171,6 +171,7 @@ impl<F: Fabric> Engine<F> {
                 .extend(is_news.then_some(AsyncEvent::Abort { code, is_in_doubt }));
         }
         if failure_log != old.failure_log {
+            self.worker.meet_newcomers();
             let evicted = failure_log.evicted();
             if failure_log.failed().contains(me) {
                 return self.exclude(if evicted.contains(me) { Cause::LeftOut } else { Cause::NoMajority });

@@ -38,6 +38,7 @@ pub fn config(me: Process, nodes: RankMap) -> JobConfig {
         nodes,
         node_names: Vec::new(),
         spares: 0,
+        vacancies: 0,
         machine: Machine::default(),
         algorithm: None,
         timeouts: true,

@@ -194,6 +194,9 @@ impl Bootstrap for Client {
 
     fn excuse(&mut self, processes: &[usize]) {
         self.deadline = Instant::now() + FAREWELL;
+        if processes.is_empty() {
+            let _ = self.tell("excuse");
+        }
         let runs = processes.chunk_by(|one, next| one + 1 == *next);
         let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();
         let _ = runs

@@ -91,7 +91,12 @@ impl Server {
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "withdraw" => return Some(Action::Withdraw),
-            "excuse" => return self.read_runs(request.field("runs")?).map(Action::Excuse),
+            "excuse" => {
+                return request
+                    .field("runs")
+                    .map_or(Some(Vec::new()), |runs| self.read_runs(runs))
+                    .map(Action::Excuse);
+            }
             "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {

@@ -69,6 +69,16 @@ impl<'job> Communicator<'job> {
         self.raw.has_been_used()
     }
 
+    /// What errors call this process's node.
+    pub fn node_name(&self) -> &str {
+        self.job.node_name()
+    }
+
+    /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
+    pub fn vacancies(&self) -> usize {
+        self.raw.vacancies()
+    }
+
     /// This process's unfinished messages, on this and every other communicator.
     pub fn backlog(&self) -> shoal_engine::Backlog {
         self.job.backlog()

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use super::ForeignTask;
@@ -58,6 +59,14 @@ pub enum StartupError {
     UdpBlocked { node: String, unheard: String, waited: Duration, ports: String },
     #[error("SHOAL_TRANSPORT asks for libfabric, but {0}")]
     Transport(String),
+    #[error("cannot join the running job: {0}")]
+    CannotJoin(String),
+    #[error("cannot write to SHOAL_JOIN_DIR, which is {path}: {1}", path = .0.display())]
+    JoinDirectory(PathBuf, io::Error),
+    #[error("another job has used {} as its SHOAL_JOIN_DIR; give each job a new one", .0.display())]
+    OldJoinDirectory(PathBuf),
+    #[error("SHOAL_JOIN and SHOAL_JOIN_DIR need a launcher, such as `shoal run`")]
+    JoinWithoutLauncher,
     #[error("the process that hosts this node's start-up has gone")]
     LeaderGone,
     #[error("the start-up records are damaged; all processes must use the same version of Shoal")]

@@ -13,6 +13,8 @@
 //!
 //! The last barrier keeps a quick node from taking a slow one's start-up for silence. Once the engine runs,
 //! [calibration] ends start-up.
+//!
+//! A launch that joins a running job is one node. It has the secret and the other records from the job's [ticket].
 
 mod address;
 pub mod calibration;
@@ -32,6 +34,7 @@ mod records;
 mod sample;
 pub mod settings;
 mod terms;
+mod ticket;
 mod transport;
 mod udp_check;
 
@@ -52,12 +55,13 @@ use self::cores::Cores;
 pub use self::error::StartupError;
 pub use self::foreign::ForeignTask;
 pub use self::launcher::defer_to_rank_0;
-use self::modex::Modex;
 pub use self::modex::{JobOverview, MODEX_NAME};
+use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};
 use self::records::{Record, Resident};
 use self::sample::Sample;
-use self::settings::{Settings, Transport};
+use self::settings::{Join, Settings, Transport};
+use self::ticket::Ticket;
 pub use self::transport::{Attempt, TransportChoice};
 pub(crate) use self::udp_check::check_udp;
 use crate::control::{AgentSocket, ControlFiles};
@@ -83,8 +87,10 @@ pub struct Joined {
     pub segment: OwnedFd,
     /// What the node's processes share with their agent.
     pub control: ControlFiles,
-    /// How many of the last processes are spares.
+    /// How many spares the job began with.
     pub spares: usize,
+    /// The machine's parameters, if the job was running already and has measured them.
+    pub machine: Option<shoal_plan::Machine>,
     /// The processes that run another program than the last spare.
     pub other_programs: Vec<Range<Process>>,
     /// How many working processes share a core, where they are densest.
@@ -105,29 +111,56 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
     if let Some(pmi) = pmi.take_if(|pmi| holder::is_impossible(pmi.as_ref())) {
         crate::progress::ending::refuse_to_start(pmi, holder::ADOPTED);
     }
+    match (join_under(&mut pmi, settings, deadline), pmi) {
+        // The job may well finish without this process, so its launcher must not count it as a failure.
+        (Err(error), Some(pmi)) if settings.join == Join::Alone => {
+            eprintln!("shoal: a respawned process gives up: {error}");
+            pmi.withdraw();
+            std::process::exit(0)
+        }
+        (result, _) => result,
+    }
+}
+
+/// Takes the session with the launcher only if it succeeds.
+fn join_under(
+    pmi: &mut Option<Box<dyn Bootstrap>>,
+    settings: &Settings,
+    deadline: Instant,
+) -> Result<Joined, StartupError> {
+    if pmi.is_none() && settings.join_directory.is_some() {
+        return Err(StartupError::JoinWithoutLauncher);
+    }
+    let ticket = (settings.join != Join::Off).then(|| Ticket::read(settings)).transpose()?;
+    let settings = &ticket.as_ref().map_or_else(|| settings.clone(), |ticket| ticket.settings(settings));
     let (me, size) = pmi.as_ref().map_or((0, 1), |pmi| (pmi.rank(), pmi.size()));
     if me == 0 {
         settings.warnings.iter().for_each(|warning| eprintln!("shoal: {warning}"));
     }
     let spares = settings.spares;
-    if spares >= size {
+    if spares >= size && ticket.is_none() {
         return Err(StartupError::OnlySpares { spares, size });
     }
-    let emulated_network = settings.emulation.map(open_emulated_network).transpose()?;
+    let emulated_network =
+        settings.emulation.filter(|_| ticket.is_none()).map(open_emulated_network).transpose()?;
 
     check_congestion(&settings.sockets)?;
     let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
-    let interfaces = if size > 1 { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
+    let is_open = settings.join_directory.is_some();
+    let interfaces =
+        if size > 1 || is_open { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
     let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
     let endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
     let program = match pmi.as_deref_mut() {
-        Some(pmi) if spares > 0 => Some(program::fingerprint(pmi)?),
+        Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi)?),
         _ => None,
     };
-    let attempt =
-        Attempt::new(if size > 1 { &settings.transport } else { &Transport::Tcp }, interfaces[0].ip);
+    let attempt = Attempt::new(
+        if size > 1 || is_open { &settings.transport } else { &Transport::Tcp },
+        interfaces[0].ip,
+    );
     let myself = Resident {
         process: me,
         port: endpoints[0].address().port(),
@@ -146,24 +179,42 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         residents: vec![myself],
     };
 
-    let (secret, (modex, segment, control)) = match pmi.as_deref_mut() {
-        Some(pmi) => {
-            let (secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
-            terms::compare(pmi, &first_terms, settings, &record.name)?;
-            let outcome = match node_leader::attend(&secret, &label.unwrap_or_default(), myself, deadline)? {
-                Role::NodeLeader(leader) => start_as_leader(pmi, &leader, record, settings, &secret)?,
-                Role::Follower(follower) => start_as_follower(pmi, &follower)?,
-            };
-            (secret, outcome)
-        }
-        None => {
-            let secret = Secret::random()?;
-            let control = create_control(&mut record, settings, &secret)?;
-            let modex = modex::write(vec![record], size, settings, me, &secret)?;
-            (secret, (modex, new_segment()?, control))
-        }
+    let (secret, (modex, segment, control)) =
+        match pmi.as_deref_mut().filter(|_| settings.join != Join::Alone) {
+            Some(pmi) => {
+                let (own_secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
+                terms::compare(pmi, &first_terms, settings, &record.name)?;
+                let secret = ticket.as_ref().map_or(own_secret.clone(), Ticket::secret);
+                let outcome =
+                    match node_leader::attend(&own_secret, &label.unwrap_or_default(), myself, deadline)? {
+                        Role::NodeLeader(leader) => {
+                            start_as_leader(pmi, &leader, record, settings, &secret, ticket.as_ref())?
+                        }
+                        Role::Follower(follower) => start_as_follower(pmi, &follower)?,
+                    };
+                (secret, outcome)
+            }
+            None => {
+                let secret = ticket.as_ref().map_or_else(Secret::random, |ticket| Ok(ticket.secret()))?;
+                let control = create_control(&mut record, settings, &secret)?;
+                let modex = match &ticket {
+                    Some(ticket) => ticket.present(&record, settings, deadline)?,
+                    None => modex::write(&[record], size, settings, Writer::Founder(me), &secret)?,
+                };
+                if is_open {
+                    hand_over(settings, &secret, &modex, &control);
+                }
+                (secret, (modex, new_segment()?, control))
+            }
+        };
+    let Modex { directory, crowding, may_fetch, other_programs, transport, leader } = modex::read(modex)?;
+    let me = match settings.join {
+        Join::Off => me,
+        Join::On => leader + me,
+        Join::Alone => leader,
     };
-    let Modex { directory, crowding, may_fetch, other_programs, transport } = modex::read(modex, size)?;
+    let machine =
+        ticket.map(|ticket| calibration::decode(&ticket.machine).ok_or(StartupError::Damaged)).transpose()?;
     let directory = Arc::new(directory);
     check_interfaces(&directory, me, &interfaces)?;
     let endpoint = Endpoint::on_rail(endpoints, directory.rail(me));
@@ -179,11 +230,12 @@ pub fn join(settings: &Settings) -> Result<Joined, StartupError> {
         segment,
         control,
         spares,
+        machine,
         other_programs,
         crowding,
         may_fetch,
         emulated_network,
-        pmi,
+        pmi: pmi.take(),
     })
 }
 
@@ -201,6 +253,7 @@ fn start_as_leader(
     mut own: Record,
     settings: &Settings,
     secret: &Secret,
+    ticket: Option<&Ticket>,
 ) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     own.admit(leader.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
@@ -208,19 +261,36 @@ fn start_as_leader(
     let control = create_control(&mut own, settings, secret)?;
     records::publish(pmi, &own)?;
     pmi.fence()?;
-    let modex = modex::write(records::collect(pmi)?, pmi.size(), settings, pmi.rank(), secret)?;
+    let is_whole_launch = own.residents.len() == pmi.size();
+    let modex = match ticket {
+        None => {
+            modex::write(&records::collect(pmi)?, pmi.size(), settings, Writer::Founder(pmi.rank()), secret)?
+        }
+        Some(ticket) if is_whole_launch => ticket.present(&own, settings, leader.deadline)?,
+        Some(_) => {
+            return Err(StartupError::CannotJoin(
+                "this launch has several nodes; launch each by itself".into(),
+            ));
+        }
+    };
     let segment = new_segment()?;
-    if let Some(socket) = settings.handover {
-        let _ = handover::send(socket, settings, secret, modex.as_fd(), &control);
-    } else if own.residents.len() < pmi.size() {
-        let _ =
-            node_monitor::summon(|socket| handover::send(socket, settings, secret, modex.as_fd(), &control));
+    if settings.handover.is_some() || settings.join_directory.is_some() || !is_whole_launch {
+        hand_over(settings, secret, &modex, &control);
     }
     leader.serve_through_barrier(
         pmi,
         &[&[modex.as_fd(), segment.as_fd()][..], &control.descriptors()].concat(),
     )?;
     Ok((modex, segment, control))
+}
+
+/// Gives the node's agent to whatever will outlive its processes. If that fails, the death of them all looks like silence.
+fn hand_over(settings: &Settings, secret: &Secret, modex: &File, control: &ControlFiles) {
+    let send = |socket| handover::send(socket, settings, secret, modex.as_fd(), control);
+    let _ = match settings.handover {
+        Some(socket) => send(socket),
+        None => node_monitor::summon(send),
+    };
 }
 
 fn start_as_follower(

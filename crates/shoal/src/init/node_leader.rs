@@ -36,7 +36,7 @@ pub enum Role {
 pub struct NodeLeader {
     listener: OwnedFd,
     secret: Secret,
-    deadline: Instant,
+    pub deadline: Instant,
 }
 
 pub struct Follower {

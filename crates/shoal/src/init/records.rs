@@ -11,7 +11,7 @@ use shoal_pmi::Bootstrap;
 use super::StartupError::{self, Damaged};
 use super::cores::Cores;
 use super::sample::Sample;
-use crate::directory::{Interface, Secret};
+use crate::directory::{Arrival, Interface, Node, Secret};
 
 const SECRET_KEY: &str = "shoal-secret";
 /// Parts the secret from rank 0's terms. It is not in the encoding's alphabet.
@@ -52,6 +52,14 @@ pub struct Record {
 }
 
 impl Record {
+    pub fn node(&self) -> Node {
+        Node { name: self.name.clone(), interfaces: self.interfaces.clone(), agent_port: self.agent_port }
+    }
+
+    pub fn arrival(&self) -> Arrival {
+        Arrival { node: self.node(), ports: self.residents.iter().map(|resident| resident.port).collect() }
+    }
+
     /// Adds residents, some of which may have called twice.
     pub fn admit(&mut self, followers: Vec<Resident>) {
         self.residents.extend(followers);
@@ -99,6 +107,11 @@ pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, Str
         pmi.put(SECRET_KEY, &format!("{secret}{BEFORE_TERMS}{terms}"))?;
     }
     pmi.fence()?;
+    get_secret(pmi)
+}
+
+/// What [`share_secret`] has shared.
+pub fn get_secret(pmi: &mut dyn Bootstrap) -> Result<(Secret, String), StartupError> {
     let value = pmi.get(SECRET_KEY)?;
     let (secret, terms) = value.split_once(BEFORE_TERMS).unwrap_or((&value, ""));
     let [secret, terms] = [secret, terms].map(|text| BASE64.decode(text).map_err(|_| Damaged));

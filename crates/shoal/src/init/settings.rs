@@ -34,6 +34,10 @@ pub struct Settings {
     pub excused: Option<PathBuf>,
     /// `SHOAL_HANDOVER`
     pub handover: Option<RawFd>,
+    /// `SHOAL_JOIN`
+    pub join: Join,
+    /// `SHOAL_JOIN_DIR`
+    pub join_directory: Option<PathBuf>,
     /// `SHOAL_MACHINE`
     pub machine: Given,
     /// `SHOAL_MESSAGE_DEADLINE`
@@ -64,8 +68,21 @@ pub struct Settings {
     pub trace: Option<PathBuf>,
     /// `SHOAL_TRANSPORT`
     pub transport: Transport,
+    /// `SHOAL_VACANCIES`
+    pub vacancies: usize,
     /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
     pub warnings: Vec<String>,
+}
+
+/// Whether a process joins a job that is already running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Join {
+    /// It starts a job.
+    Off,
+    /// All processes of its launch join, as one node.
+    On,
+    /// It joins as a node of its own, since the rest of its launch is in the job already.
+    Alone,
 }
 
 /// Where a process listens for other nodes.
@@ -215,6 +232,25 @@ pub const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "SHOAL_JOIN",
+        takes: "on, off or alone",
+        default: "off",
+        about: "Whether this launch joins the running job of `SHOAL_JOIN_DIR`, as one node of spares. `shoal run --respawn` sets alone, for a single process.",
+        apply: |settings, text| {
+            let whole = || switch(text).map(|on| if on { Join::On } else { Join::Off });
+            (text == "alone").then_some(Join::Alone).or_else(whole).map(|join| settings.join = join)
+        },
+    },
+    Setting {
+        name: "SHOAL_JOIN_DIR",
+        takes: "the name of a directory that all nodes share, new for each job",
+        default: "nobody can join",
+        about: "Lets new spares join the running job, which leaves its secret and its addresses there. Give it to every process.",
+        apply: |settings, text| {
+            std::path::absolute(text).ok().map(|path| settings.join_directory = Some(path))
+        },
+    },
+    Setting {
         name: "SHOAL_MACHINE",
         takes: "a list such as hop=65us,link=2500mbit: times hop, message, signal; rates link, socket, copy, fetch; burst in bytes; crowding",
         default: "measured at start-up",
@@ -312,6 +348,18 @@ pub const SETTINGS: &[Setting] = &[
         about: "What carries data between nodes. `auto` takes RDMA if every node has it, and otherwise TCP. `ofi` insists on libfabric. Start-up fails unless every process has the same.",
         apply: |settings, text| transport(text).map(|transport| settings.transport = transport),
     },
+    Setting {
+        name: "SHOAL_VACANCIES",
+        takes: "a count from 1 to 1000",
+        default: "64",
+        about: "How many nodes may join a job that has `SHOAL_JOIN_DIR`, over its whole life. Start-up fails unless every process has the same.",
+        apply: |settings, text| {
+            text.parse()
+                .ok()
+                .filter(|count| (1..=1000).contains(count))
+                .map(|count| settings.vacancies = count)
+        },
+    },
 ];
 
 /// A setting with a value that it does not take.
@@ -334,6 +382,8 @@ impl Default for Settings {
             emulation: None,
             excused: None,
             handover: None,
+            join: Join::Off,
+            join_directory: None,
             machine: Given::default(),
             message_deadline: None,
             node: None,
@@ -349,12 +399,24 @@ impl Default for Settings {
             timeouts: true,
             trace: None,
             transport: Transport::Auto,
+            vacancies: 64,
             warnings: Vec::new(),
         }
     }
 }
 
 impl Settings {
+    /// This node's rack: `SHOAL_RACK`, or else the switches above it in Slurm's topology.
+    pub fn rack_or_switches(&self) -> Option<String> {
+        let switches = || Some(std::env::var("SLURM_TOPOLOGY_ADDR").ok()?.rsplit_once('.')?.0.to_owned());
+        self.rack.clone().or_else(switches)
+    }
+
+    /// How many nodes may join the running job.
+    pub fn open_vacancies(&self) -> usize {
+        if self.join_directory.is_some() { self.vacancies } else { 0 }
+    }
+
     /// Longer than any job, and short enough to add to any instant.
     pub const FOREVER: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 

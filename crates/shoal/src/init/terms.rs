@@ -24,10 +24,25 @@ fn terms(settings: &Settings) -> Vec<(&'static str, String)> {
         ("the build of Shoal", std::hint::black_box(BUILD).into()),
         ("SHOAL_ALGORITHM", settings.algorithm.clone().unwrap_or("unset".into())),
         ("SHOAL_DSCP", settings.sockets.dscp.to_string()),
+        ("SHOAL_JOIN_DIR", is_set(&settings.join_directory)),
         ("SHOAL_SPARES", settings.spares.to_string()),
         ("SHOAL_TIMEOUTS", if settings.timeouts { "on" } else { "off" }.into()),
         ("SHOAL_TRANSPORT", settings.transport.to_string()),
+        ("SHOAL_VACANCIES", settings.open_vacancies().to_string()),
     ]
+}
+
+/// The terms that a newcomer must share with the job. To differ in the last two would end the job's resilient loop.
+pub fn for_newcomers(settings: &Settings) -> Vec<(&'static str, String)> {
+    let mut terms = terms(settings);
+    terms.retain(|(name, _)| !["SHOAL_SPARES", "SHOAL_VACANCIES"].contains(name));
+    terms.push(("SHOAL_CHECKPOINT_DIR", is_set(&settings.checkpoint_directory)));
+    terms.push(("the rack (SHOAL_RACK, or Slurm's topology)", is_set(&settings.rack_or_switches())));
+    terms
+}
+
+fn is_set<T>(setting: &Option<T>) -> String {
+    if setting.is_some() { "set" } else { "unset" }.into()
 }
 
 /// This process's terms, a line for each.

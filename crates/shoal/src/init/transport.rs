@@ -19,7 +19,7 @@ pub struct Attempt(Option<Result<Device, Unavailable>>);
 /// The transport of a job.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransportChoice {
-    uses_libfabric: bool,
+    pub(super) uses_libfabric: bool,
     /// The first process that has no provider, or has another than process 0.
     dissenter: Option<Process>,
     /// Which transport it is and why, for the user.

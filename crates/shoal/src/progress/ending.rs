@@ -146,8 +146,11 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
             list_excused(runtime);
         }
     } else if has_succeeded {
-        let excused = runtime.with(|engine| engine.excused());
-        runtime.with_launcher(|pmi| pmi.excuse(&excused));
+        // Where nodes can join, a launcher's numbers are not the job's. It then needs only the word that the job has finished.
+        let (is_open, excused) = runtime.with(|engine| (engine.config().vacancies > 0, engine.excused()));
+        if is_open || !excused.is_empty() {
+            runtime.with_launcher(|pmi| pmi.excuse(if is_open { &[] } else { &excused }));
+        }
     } else {
         runtime.with_launcher(|pmi| pmi.fail());
     }

@@ -553,6 +553,10 @@ impl Control for RealFabric {
         self.heartbeat.publish_report(bytes);
     }
 
+    fn introduce(&mut self, node: usize, address: &[u8]) {
+        self.heartbeat.directory().introduce(node, address);
+    }
+
     fn has_other_callers(&self) -> bool {
         self.is_threaded && !shoal_os::process::program_threads().is_ok_and(|threads| threads <= 1)
     }

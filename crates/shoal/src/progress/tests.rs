@@ -50,6 +50,7 @@ fn start<const N: usize>(nodes: [u16; N], single_copy: bool) -> [Runtime; N] {
             device: None,
             transport: Default::default(),
             spares: 0,
+            machine: None,
             other_programs: Vec::new(),
             crowding: 1,
             emulated_network: None,

@@ -49,16 +49,25 @@ impl Job {
         let given = settings.machine.with_modex(joined.crowding, joined.may_fetch);
         let node_name = directory.nodes()[directory.node_of(process)].name.clone();
         let transport = joined.transport.description.clone();
-        let is_replacement = process >= directory.size() - joined.spares;
+        let is_replacement = process >= directory.size() - directory.vacancies().processes() - joined.spares;
+        let measured = joined.machine;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
         ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
-        let calibrated = runtime.with_launcher(|pmi| {
-            calibration::calibrate(&runtime, pmi, &directory, given, crowding, &settings)
-        });
-        calibrated.transpose().map_err(Error::startup)?;
+        if let Some(machine) = measured {
+            // An error of `MPI_Init` is fatal, and a newcomer's must not end the job.
+            if let Err(error) = calibration::adopt(&runtime, machine, &directory, process, &settings) {
+                eprintln!("shoal: cannot join the running job: {error}");
+                runtime.exit_left_out(1, true);
+            }
+        } else {
+            let calibrated = runtime.with_launcher(|pmi| {
+                calibration::calibrate(&runtime, pmi, &directory, given, crowding, &settings)
+            });
+            calibrated.transpose().map_err(Error::startup)?;
+        }
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {

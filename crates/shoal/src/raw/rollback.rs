@@ -37,6 +37,10 @@ impl Job {
 }
 
 impl Comm {
+    pub(crate) fn vacancies(&self) -> usize {
+        self.runtime.poll(|engine| engine.vacancies(self.comm))
+    }
+
     /// Whether this process has called a collective on it, or sent a message.
     pub(crate) fn has_been_used(&self) -> bool {
         self.runtime.with(|engine| engine.has_used(self.comm))

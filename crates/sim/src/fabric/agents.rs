@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_engine::limits::{HEARTBEAT_PERIOD, LEASE};
-use shoal_engine::{Actions, Agent, AgentConfig, Process, Vitals, describe_packet};
+use shoal_engine::{Actions, Admission, Agent, AgentConfig, Newcomer, Process, Vitals, describe_packet};
 use shoal_transport::channel::Reach;
 
 use super::world::{Happening, World};
@@ -170,6 +170,12 @@ impl World {
             agency.inbox.push((from, packet));
             self.wake_agent(to, now);
         }
+    }
+
+    pub fn sponsor(&mut self, node: usize, newcomer: Newcomer) -> Option<Admission> {
+        self.agent_runs(node).then_some(())?;
+        self.wake_agent(node, self.agenda.now());
+        self.agencies[node].agent.sponsor(newcomer)
     }
 
     /// A process of `node` ends, pauses or wakes at `at`.

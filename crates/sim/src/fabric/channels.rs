@@ -9,7 +9,7 @@ use shoal_engine::Process;
 use shoal_os::Region;
 use shoal_transport::channel::deframer::Pool;
 use shoal_transport::channel::limits::Caps;
-use shoal_transport::directory::{Directory, Listing, Node, SECRET_BYTES, Secret};
+use shoal_transport::directory::{Directory, Listing, Node, SECRET_BYTES, Secret, Vacancies};
 
 use super::link::Kernel;
 use super::world::World;
@@ -35,12 +35,15 @@ pub fn open(me: Process, world: &Rc<RefCell<World>>) -> Channels {
 }
 
 /// A directory for each node. Its processes share it, and with it their limits on connects and what they know of links.
-pub fn directories(node_of: &[u32], nodes: usize) -> Vec<Arc<Directory>> {
+pub fn directories(node_of: &[u32], nodes: usize, vacancies: Vacancies) -> Vec<Arc<Directory>> {
     let nodes: Vec<_> =
         (0..nodes as u32).map(|node| Node::new(String::new(), Ipv4Addr::from_bits(node).into(), 0)).collect();
     let listings: Vec<_> =
         node_of.iter().map(|&node| Listing { pid: 0, node: node as u16, port: 0 }).collect();
-    nodes.iter().map(|_| Arc::new(Directory::new(nodes.clone(), listings.clone()))).collect()
+    nodes
+        .iter()
+        .map(|_| Arc::new(Directory::new(nodes.clone(), listings.clone()).with_vacancies(vacancies)))
+        .collect()
 }
 
 /// Buffers outlive their simulation, since mapping new ones would take longer than most seeds do.

@@ -489,6 +489,11 @@ impl Control for Port {
         self.world.borrow().hosts[self.me].clock
     }
 
+    fn introduce(&mut self, node: usize, address: &[u8]) {
+        let world = self.world.borrow();
+        world.directories[world.hosts[self.me].node].introduce(node, address);
+    }
+
     fn publish_report(&mut self, bytes: &[u8]) {
         self.work(bytes.len().max(64));
         let (now, mut world) = (self.now(), self.world.borrow_mut());

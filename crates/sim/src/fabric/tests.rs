@@ -30,8 +30,13 @@ struct Pair {
 fn pairs(loss: f64, seed: u64) -> [Pair; 2] {
     let weather = Weather { packets_per_second: 1500.0, queue: 10 * MOMENT, loss };
     [None, Some(weather)].map(|weather| {
-        let world =
-            Rc::new(RefCell::new(World::new(&[0, 1], 0, Hardware { weather, ..Hardware::default() }, seed)));
+        let world = Rc::new(RefCell::new(World::new(
+            &[0, 1],
+            0,
+            Default::default(),
+            Hardware { weather, ..Hardware::default() },
+            seed,
+        )));
         let ports = [0, 1].map(|me| Port::new(me, world.clone()));
         world.borrow_mut().hosts.iter_mut().for_each(|host| host.reaction = Some(Duration::ZERO));
         Pair { world, ports, arrived: Vec::new(), complaints: Vec::new() }
@@ -167,7 +172,7 @@ fn a_senders_own_pause_counts_against_a_link_as_one_long_tick() {
 
 #[test]
 fn the_lease_passes_after_a_pause_and_after_a_death() {
-    let mut world = World::new(&[0, 0, 1], 0, Hardware::default(), 1);
+    let mut world = World::new(&[0, 0, 1], 0, Default::default(), Hardware::default(), 1);
     let holder_after = |world: &mut World, time| {
         let end = world.agenda.now() + time;
         while world.next_turn(end).is_some() {}

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use shoal_engine::{AgentConfig, Group, Process};
 use shoal_plan::RankMap;
-use shoal_transport::directory::Directory;
+use shoal_transport::directory::{Directory, Vacancies};
 
 use super::agenda::Agenda;
 use super::agents::Agency;
@@ -161,7 +161,7 @@ pub struct World {
 pub const OUTAGE_DEADLINE: Duration = Duration::from_secs(30);
 
 impl World {
-    pub fn new(node_of: &[u32], spares: usize, hardware: Hardware, seed: u64) -> Self {
+    pub fn new(node_of: &[u32], spares: usize, vacancies: Vacancies, hardware: Hardware, seed: u64) -> Self {
         let hosts: Vec<_> =
             node_of.iter().map(|&node| Host { node: node as usize, ..Host::default() }).collect();
         let mut nodes = Vec::new();
@@ -177,6 +177,7 @@ impl World {
             Agency::new(
                 AgentConfig {
                     spares,
+                    vacancies: vacancies.nodes,
                     outage_deadline: OUTAGE_DEADLINE,
                     ..AgentConfig::new(node, series.clone())
                 },
@@ -190,7 +191,7 @@ impl World {
             rng,
             agenda,
             hosts,
-            directories: channels::directories(node_of, nodes.len()),
+            directories: channels::directories(node_of, nodes.len(), vacancies),
             nodes,
             agencies,
             rings: FxHashMap::default(),

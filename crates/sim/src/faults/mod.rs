@@ -8,6 +8,7 @@ mod budget;
 mod detours;
 mod exchanges;
 mod history;
+mod joins;
 mod oracles;
 mod outages;
 mod overlaps;
@@ -76,6 +77,9 @@ pub const FIRST_WITH_DETOURS: u64 = 5_500_000_000_000;
 
 /// From this seed on, the network falls apart so that no side has a majority, and heals.
 pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
+
+/// From this seed on, new nodes apply to join, on every side of the faults.
+pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;
 
 /// The most ranks on a node.
 const FULL_NODE: usize = 64;
@@ -146,7 +150,8 @@ impl fmt::Display for Failure {
 pub fn run(seed: u64, tracing: bool) -> Result<Tally, Failure> {
     let trial = match seed {
         FIRST_WITH_OVERLAPS..FIRST_WITH_EXCHANGES => overlaps::trial,
-        FIRST_WITH_OUTAGES.. => outages::trial,
+        FIRST_WITH_JOINS.. => joins::trial,
+        FIRST_WITH_OUTAGES..FIRST_WITH_JOINS => outages::trial,
         _ => trial,
     };
     catch_unwind(AssertUnwindSafe(|| trial(seed, tracing))).map_err(|panic| {

@@ -26,22 +26,31 @@ const STAGGER: Duration = Duration::from_secs(4);
 struct Plan {
     faults: Vec<(Fault, Range<Duration>)>,
     killed: Option<Process>,
+    habits: Habits,
+}
+
+/// How the ranks behave.
+pub struct Habits {
     /// Whether ranks call an agree again that had no quorum, or go straight on to rebuild.
-    repeats_agree: bool,
+    pub repeats_agree: bool,
     /// How long they sleep before they call again.
-    nap: Duration,
+    pub nap: Duration,
     /// When they have worked enough.
-    end: Duration,
+    pub end: Duration,
 }
 
 #[derive(Default)]
-struct Record {
+pub struct Record {
     /// How many legs each process had committed in each communicator when it left that.
     legs: BTreeMap<CommId, BTreeMap<Process, usize>>,
     /// The last communicator of each process that finished.
-    finishers: BTreeMap<Process, Vec<Process>>,
+    pub finishers: BTreeMap<Process, Vec<Process>>,
     /// The processes that were told that they were out.
-    outcasts: BTreeMap<Process, Error>,
+    pub outcasts: BTreeMap<Process, Error>,
+    /// The communicator that has followed each, and its members.
+    successors: BTreeMap<CommId, (CommId, Vec<Process>)>,
+    /// The processes that have had a rank.
+    pub workers: Vec<Process>,
     calls_without_quorum: usize,
     slowest_vote: Duration,
 }
@@ -55,16 +64,18 @@ pub fn trial(seed: u64, tracing: bool) -> Tally {
     if tracing {
         println!("{setup:?}\n{:?}", plan.faults);
     }
-    let mut simulation = Simulation::new(&setup, |caller| live(caller, &plan, &record));
+    let mut simulation = Simulation::new(&setup, |caller| live(caller, &plan.habits, &record));
     schedule::play(&plan.faults, &mut simulation);
-    while simulation.step(plan.end + 2 * PROMISED_FOR_VOTES) {}
+    while simulation.step(plan.habits.end + 2 * PROMISED_FOR_VOTES) {}
     let missed = simulation.warnings().iter().filter(|it| it.contains("succeeded for others")).count();
     drop(simulation);
     plan.judge(&setup, &record.into_inner(), missed)
 }
 
-async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
+pub async fn live(caller: Caller, habits: &Habits, record: &RefCell<Record>) {
     let (me, mut comm, mut legs) = (caller.me(), caller.world().await, 0);
+    record.borrow_mut().workers.push(me);
+    let members = |comm| caller.with(|engine| Vec::from_iter(engine.group(comm).processes()));
     let vote = async |repeats: bool, start: &dyn Fn(&mut Engine<Port>) -> Request| loop {
         let since = caller.now();
         let result = caller.run(start).await;
@@ -73,7 +84,7 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
         if !(has_no_quorum && repeats) {
             return result;
         }
-        caller.compute(plan.nap).await;
+        caller.compute(habits.nap).await;
     };
     loop {
         // Legs begin on whole seconds, so that a fault can be aimed at their calls.
@@ -82,8 +93,8 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
         if !is_sound {
             caller.with(|engine| engine.revoke(comm));
         }
-        let flags = u32::from(is_sound) | u32::from(caller.now() >= plan.end) << 1;
-        match vote(plan.repeats_agree, &|engine| engine.agree(comm, flags)).await {
+        let flags = u32::from(is_sound) | u32::from(caller.now() >= habits.end) << 1;
+        match vote(habits.repeats_agree, &|engine| engine.agree(comm, flags)).await {
             Ok(Outcome::Agreed { flags: 3, unacknowledged: None }) => break,
             Ok(Outcome::Agreed { flags: 1, unacknowledged: None }) => {
                 legs += 1;
@@ -98,18 +109,47 @@ async fn live(caller: Caller, plan: &Plan, record: &RefCell<Record>) {
         match result {
             Ok(Outcome::Created(next)) => {
                 record.borrow_mut().legs.entry(comm).or_default().insert(me, legs);
+                let own = (next, members(next));
+                assert_eq!(
+                    *record.borrow_mut().successors.entry(comm).or_insert(own.clone()),
+                    own,
+                    "two sides went on"
+                );
                 (comm, legs) = (next, 0);
             }
             other => return drop(record.borrow_mut().outcasts.insert(me, other.unwrap_err())),
         }
     }
-    let members = caller.with(|engine| engine.group(comm).processes().collect());
     record.borrow_mut().legs.entry(comm).or_default().insert(me, legs);
-    record.borrow_mut().finishers.insert(me, members);
+    record.borrow_mut().finishers.insert(me, members(comm));
     drop(caller.run(Engine::finalize).await);
 }
 
 impl Record {
+    /// Checks what must hold under any faults.
+    pub fn judge(&self, setup: &Setup) -> Tally {
+        let Self { legs, finishers, outcasts, slowest_vote, .. } = self;
+        assert!(*slowest_vote <= PROMISED_FOR_VOTES, "a vote took {slowest_vote:?}");
+        for legs in legs.values() {
+            assert!(
+                legs.values().min() == legs.values().max(),
+                "survivors committed different legs: {legs:?}"
+            );
+        }
+        assert!(finishers.values().min() == finishers.values().max(), "two groups went on: {finishers:?}");
+        Tally {
+            seeds: 1,
+            successes: legs.values().flat_map(BTreeMap::values).sum(),
+            errors: self.calls_without_quorum,
+            recoveries: legs.len().saturating_sub(1),
+            recruits: finishers.range(setup.nodes.len() - setup.spares..).count(),
+            outcasts: outcasts.len(),
+            slowest_vote: *slowest_vote,
+            most_processes: setup.nodes.len(),
+            ..Tally::default()
+        }
+    }
+
     fn note_vote(&mut self, time: Duration, has_no_quorum: bool) {
         self.slowest_vote = self.slowest_vote.max(time);
         self.calls_without_quorum += usize::from(has_no_quorum);
@@ -139,41 +179,22 @@ impl Plan {
         let killed = (racks > 3 && rng.bool()).then(|| rng.usize(..setup.nodes.len() - setup.spares));
         faults.extend(killed.map(|it| (Fault::Kill(vec![it]), calm_at.mul_f64(rng.f64())..Duration::MAX)));
         let nap = pick(rng, [Duration::ZERO, Duration::ZERO, SECOND, 3 * SECOND]);
-        Self { faults, killed, repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND }
+        Self { faults, killed, habits: Habits { repeats_agree: rng.bool(), nap, end: calm_at + 10 * SECOND } }
     }
 
     /// `missed` counts the ranks that have said that they did not repeat an agree which succeeded.
     fn judge(&self, setup: &Setup, record: &Record, missed: usize) -> Tally {
-        let Record { legs, finishers, outcasts, slowest_vote, .. } = record;
-        assert!(*slowest_vote <= PROMISED_FOR_VOTES, "a vote took {slowest_vote:?}");
+        let Record { finishers, outcasts, .. } = record;
         assert!(
-            outcasts.len() == missed && !(self.repeats_agree && missed > 0),
+            outcasts.len() == missed && !(self.habits.repeats_agree && missed > 0),
             "an outage put out {outcasts:?}"
         );
-        for legs in legs.values() {
-            assert!(
-                legs.values().min() == legs.values().max(),
-                "survivors committed different legs: {legs:?}"
-            );
-        }
         for process in (0..setup.nodes.len() - setup.spares).filter(|&it| Some(it) != self.killed) {
             assert!(
                 finishers.contains_key(&process) || outcasts.contains_key(&process),
                 "process {process} hangs"
             );
         }
-        assert!(finishers.values().min() == finishers.values().max(), "two groups went on: {finishers:?}");
-        Tally {
-            seeds: 1,
-            faults: self.faults.len(),
-            successes: legs.values().flat_map(BTreeMap::values).sum(),
-            errors: record.calls_without_quorum,
-            recoveries: legs.len().saturating_sub(1),
-            recruits: finishers.range(setup.nodes.len() - setup.spares..).count(),
-            outcasts: outcasts.len(),
-            slowest_vote: *slowest_vote,
-            most_processes: setup.nodes.len(),
-            ..Tally::default()
-        }
+        Tally { faults: self.faults.len(), ..record.judge(setup) }
     }
 }

@@ -23,6 +23,7 @@ mod founding;
 mod futility;
 mod idle_receives;
 mod in_a_row;
+mod joins;
 mod links;
 mod loans;
 mod many_stalls;

@@ -258,7 +258,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn living_nodes(&self) -> Vec<bool> {
         let mut living = vec![false; self.cx.directory.nodes().len()];
         for process in (0..self.cx.directory.size()).filter(|&process| !self.forgotten.get(process)) {
-            living[self.cx.directory.node_of(process)] = true;
+            living[self.cx.directory.node_of(process)] |= self.cx.directory.exists(process);
         }
         living
     }

@@ -43,7 +43,8 @@ impl<'a> Driver<'a> {
         let config = AgentConfig {
             node: setup.node,
             nodes,
-            spares: setup.spares,
+            spares: setup.spares + setup.directory.vacancies().processes(),
+            vacancies: setup.directory.vacancies().nodes,
             timeouts: setup.timeouts,
             outage_deadline: setup.outage_deadline,
         };
@@ -82,6 +83,9 @@ impl<'a> Driver<'a> {
         let actions = self.agent.tick(now, &vitals);
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
+        }
+        for (node, newcomer) in self.agent.newcomers() {
+            self.control.setup.directory.introduce(node, &newcomer.address);
         }
         // Packets first, since a process may exit as soon as the view says that its report was taken.
         for (node, bytes) in &actions.packets {

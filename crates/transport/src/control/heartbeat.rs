@@ -83,6 +83,11 @@ impl HeartbeatThread {
         block.new_view(&mut self.view_seen).expect("a view has room")
     }
 
+    /// The job's directory.
+    pub fn directory(&self) -> &crate::directory::Directory {
+        &self.shared.control.setup.directory
+    }
+
     /// A new end of this process's control queues, which gets the messages from now on.
     pub fn queues(&self) -> ControlQueues {
         ControlQueues::new(self.shared.control.clone(), self.shared.local)

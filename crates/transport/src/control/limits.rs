@@ -68,3 +68,9 @@ pub const TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// How long the agent of a node whose processes have all ended keeps telling its neighbours so.
 pub const LAST_WORD_TIME: Duration = Duration::from_secs(2);
+
+/// How often a newcomer repeats its application. Its sponsor spends a tenth of its budget of packets on that.
+pub const APPLICATION_PERIOD: Duration = Duration::from_millis(50);
+
+/// After how long without an answer a newcomer takes the job to be over.
+pub const APPLICATION_SILENCE: Duration = Duration::from_secs(10);

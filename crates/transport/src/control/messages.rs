@@ -63,7 +63,12 @@ impl ControlQueues {
 impl NodeControl {
     /// Sends straight to the job's owner, who is not on the emulated switch.
     pub(super) fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
-        let packed = self.keys.pack(Kind::Owner, self.setup.node, OWNER, message);
+        self.answer(Kind::Owner, address, message);
+    }
+
+    /// Sends straight to somebody who is no node of the job.
+    pub(super) fn answer(&self, kind: Kind, address: SocketAddr, message: &[u8]) {
+        let packed = self.keys.pack(kind, self.setup.node, OWNER, message);
         let mut sender = Sender::new(self.setup.directory.interface(self.setup.node, 0).clone());
         if let Ok(socket) = self.files.socket.get() {
             sender.send(socket, &self.keys, &packed, address);

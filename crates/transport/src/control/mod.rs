@@ -6,6 +6,7 @@
 //! is left running, the launcher can. The holder also takes all [control messages](MessageHandler) for the
 //! node.
 
+mod application;
 mod arena;
 mod block;
 mod driver;
@@ -31,6 +32,7 @@ use shoal_engine::{Process, Vitals};
 use shoal_os::descriptor::Checked;
 use socket2::Socket;
 
+pub use self::application::apply;
 use self::block::{Block, HolderBuffers};
 pub use self::driver::Driver;
 pub use self::heartbeat::HeartbeatThread;
@@ -113,7 +115,7 @@ pub struct AgentSetup {
     pub node: usize,
     /// The job's secret.
     pub secret: Secret,
-    /// How many of the last processes are spares.
+    /// How many spares the job began with.
     pub spares: usize,
     /// Whether silence counts as a failure.
     pub timeouts: bool,

@@ -116,6 +116,7 @@ impl<'a> ControlNetwork<'a> {
             }
             match kind {
                 Kind::Owner => self.messages.push((Author::Owner, bytes.to_vec())),
+                Kind::Application => self.control.answer_application(agent, bytes),
                 _ if from >= setup.directory.nodes().len() => {}
                 Kind::Agent => needs_turn |= agent.receive(from, bytes),
                 Kind::Note => self.messages.push((Author::Node(from), bytes.to_vec())),
@@ -124,7 +125,7 @@ impl<'a> ControlNetwork<'a> {
                     self.accept_ping(from, &ping);
                 }
             }
-            needs_turn |= matches!(kind, Kind::Owner | Kind::Note);
+            needs_turn |= matches!(kind, Kind::Owner | Kind::Note | Kind::Application);
         }
         self.release_delayed(now);
         needs_turn
@@ -146,7 +147,8 @@ impl<'a> ControlNetwork<'a> {
     /// Sends a packet at once, past the emulator.
     pub fn transmit_packet(&mut self, node: usize, rail: usize, packed: &[u8]) {
         let NodeControl { files, setup, keys, .. } = self.control;
-        let to = setup.directory.interface(node, rail).at(setup.directory.nodes()[node].agent_port);
+        let Some(node) = setup.directory.occupant(node) else { return };
+        let to = node.interfaces[rail].at(node.agent_port);
         match (files.socket.get(), &mut self.senders[..]) {
             (Ok(socket), [only]) => only.send(socket, keys, packed, to),
             (Ok(socket), senders) => senders[rail].send_by_interface(socket, keys, packed, to),

@@ -42,9 +42,11 @@ pub enum Kind {
     Ping,
     /// A control message from or to the job's owner. Only these have a MAC by the owner's key.
     Owner,
+    /// A newcomer's application, or the answer. The newcomer has no number yet, and goes by [`OWNER`].
+    Application,
 }
 
-const KINDS: [Kind; 4] = [Kind::Agent, Kind::Note, Kind::Ping, Kind::Owner];
+const KINDS: [Kind; 5] = [Kind::Agent, Kind::Note, Kind::Ping, Kind::Owner, Kind::Application];
 
 /// The keys that make and check the MACs of packets.
 pub struct Keys {

@@ -47,6 +47,7 @@ impl ChildRank {
         node: Node,
         group: Option<Pid>,
         handover: RawFd,
+        settings: &[(&str, &str)],
     ) -> io::Result<Self> {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
@@ -62,6 +63,7 @@ impl ChildRank {
             .env("PMI_SIZE", assignment.size.to_string())
             .env("SHOAL_HANDOVER", handover.to_string())
             .env("SHOAL_NODE", &assignment.names[&node])
+            .envs(settings.iter().copied())
             .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
             .stdout(their_output)
             .stderr(their_errors)

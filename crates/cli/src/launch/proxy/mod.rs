@@ -143,16 +143,28 @@ impl Proxy {
 
     fn start_all(&mut self) -> io::Result<()> {
         for (rank, node) in self.assignment.ranks.clone() {
-            let child = self.start(self.child_ranks.len(), rank, node)?;
+            let child = self.start(self.child_ranks.len(), rank, node, &[])?;
             self.child_ranks.push(child);
         }
         self.sentinel.start();
         Ok(())
     }
 
-    fn start(&mut self, index: usize, rank: Rank, node: Node) -> io::Result<ChildRank> {
-        let child =
-            ChildRank::start(&self.assignment, rank, node, self.group(node), self.standby.descriptor())?;
+    fn start(
+        &mut self,
+        index: usize,
+        rank: Rank,
+        node: Node,
+        settings: &[(&str, &str)],
+    ) -> io::Result<ChildRank> {
+        let child = ChildRank::start(
+            &self.assignment,
+            rank,
+            node,
+            self.group(node),
+            self.standby.descriptor(),
+            settings,
+        )?;
         for (file, source) in child.sources(index) {
             let epoll = if matches!(source, Source::Lines(..)) { &self.pipes } else { &self.epoll };
             watch(epoll, &mut self.sources, file, source)?;
@@ -223,6 +235,7 @@ impl Proxy {
                 self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
+            Order::Respawn(rank) => self.start_again(self.index_of(rank), &[("SHOAL_JOIN", "alone")])?,
             Order::Receipt => self.receipts_owed -= 1,
             Order::Finish(pace) => {
                 let has_ranks =
@@ -332,13 +345,18 @@ impl Proxy {
     }
 
     fn restart(&mut self, index: usize) -> io::Result<()> {
+        self.start_again(index, &[])?;
+        self.child_ranks[index].session.bar();
+        self.report(Report::Restarted(self.child_ranks[index].rank));
+        Ok(())
+    }
+
+    fn start_again(&mut self, index: usize, settings: &[(&str, &str)]) -> io::Result<()> {
         let ChildRank { rank, node, .. } = self.child_ranks[index];
         self.child_ranks[index].signal(Signal::KILL);
         self.await_end(index);
         self.forward_rest(index);
-        self.child_ranks[index] = self.start(index, rank, node)?;
-        self.child_ranks[index].session.bar();
-        self.report(Report::Restarted(rank));
+        self.child_ranks[index] = self.start(index, rank, node, settings)?;
         Ok(())
     }
 
@@ -418,7 +436,7 @@ impl Proxy {
                 }
                 Request::Barrier => self.enter_barrier(child),
                 Request::Withdraw => self.report(Report::Withdrew(rank)),
-                Request::Excuse(ranks) => self.report(Report::Excused(ranks)),
+                Request::Excuse(ranks) => self.report(Report::Excused(rank, ranks)),
                 Request::Fail => self.report(Report::FinalizeFailed(rank)),
                 Request::Abort(code) => self.report(Report::Abort(rank, code)),
                 Request::Unknown(line) => {

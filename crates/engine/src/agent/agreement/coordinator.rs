@@ -17,11 +17,12 @@ use shoal_plan::Node;
 use super::Message;
 use super::retry::{Retry, Transmitter};
 use crate::CommId;
-use crate::agent::Context;
+use crate::agent::admission::admission;
 use crate::agent::control::{
     AgreementKey, Ballot, CommKey, EvictionProposal, EvictionState, FailureLog, Stage, digest,
 };
 use crate::agent::limits::{EVICTION_MARGIN, EVICTION_REQUEST_LIFE, RETRY, RIVAL_TIMEOUT};
+use crate::agent::{Admission, Context, Newcomer};
 use crate::limits::SILENCE;
 use crate::range_set::RangeSet;
 
@@ -37,6 +38,8 @@ pub struct EvictionRequest {
     pub mute: RangeSet,
     /// Spares that are about to get ranks, and so need votes.
     pub spares: RangeSet,
+    /// Nodes that apply to join.
+    pub newcomers: Vec<Newcomer>,
 }
 
 /// This node's part in the job's votes.
@@ -81,12 +84,16 @@ impl EvictionRequest {
         self.silent.add(&other.silent);
         self.mute.add(&other.mute);
         self.spares.add(&other.spares);
+        self.newcomers.extend_from_slice(&other.newcomers);
+        self.newcomers.sort_by_key(|newcomer| newcomer.nonce);
+        self.newcomers.dedup_by_key(|newcomer| newcomer.nonce);
     }
 
     fn covers(&self, other: &Self) -> bool {
         self.silent.covers(&other.silent)
             && self.mute.covers(&other.mute)
             && self.spares.covers(&other.spares)
+            && other.newcomers.iter().all(|newcomer| self.newcomers.contains(newcomer))
     }
 
     /// What is left to grant of the request, if processes count as silent after `limit`.
@@ -96,7 +103,10 @@ impl EvictionRequest {
         let absent = silent.union(&self.mute).without(detector.failed());
         let evicted = if detector.is_healing(*clock) { RangeSet::EMPTY } else { absent };
         let enrolled = self.spares.without(&detector.failure_log().eviction_state.enrolled);
-        (!evicted.is_empty() || !enrolled.is_empty()).then_some(EvictionProposal { evicted, enrolled })
+        let is_pending = |it: &&Newcomer| admission(job, detector.failure_log(), it) == Admission::Pending;
+        let vacancies = job.most_nodes() - job.nodes();
+        let admitted = self.newcomers.iter().filter(is_pending).take(vacancies).cloned().collect();
+        Some(EvictionProposal { evicted, enrolled, admitted }).filter(|it| *it != EvictionProposal::default())
     }
 }
 

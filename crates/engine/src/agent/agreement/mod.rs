@@ -221,7 +221,7 @@ impl Agreements {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn advance(&mut self, context: &mut Context, newcomers: &[super::Newcomer]) {
         let mut entrants = BTreeMap::<AgreementKey, RangeSet>::new();
         for (process, report) in context.live_reports() {
             for entry in &report.entries {
@@ -237,7 +237,7 @@ impl Agreements {
         }
         // A vote that is carried here lets the agreements go on in the same run.
         loop {
-            let mut wanted = EvictionRequest::default();
+            let mut wanted = EvictionRequest { newcomers: newcomers.to_vec(), ..EvictionRequest::default() };
             for (&key, instance) in &mut self.instances {
                 let entrants =
                     entrants.get(&key).unwrap_or(&RangeSet::EMPTY).without(context.detector.failed());

@@ -171,7 +171,7 @@ impl Collector {
             (Stage::Hearing { rank_states, last_answer }, Note::Testify(rank_state)) => {
                 rank_states.entry(from).or_insert(*rank_state);
                 *last_answer = case.since.elapsed();
-                if rank_states.len() < self.directory.nodes().len() {
+                if rank_states.len() < self.directory.occupied().count() {
                     return false;
                 }
                 self.close(case);

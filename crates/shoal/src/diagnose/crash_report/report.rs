@@ -20,18 +20,14 @@ pub fn findings(rank_states: &FxHashMap<Node, RankState>, directory: &Directory)
     if let Some(culprit) = rank_states.values().find_map(|rank_state| rank_state.culprit.as_ref()) {
         lines.extend(last_calls(culprit));
     }
-    let unheard: Vec<_> =
-        (0..directory.nodes().len()).filter(|node| !rank_states.contains_key(node)).collect();
+    let unheard: Vec<_> = directory.occupied().filter(|node| !rank_states.contains_key(node)).collect();
     if let [first, others @ ..] = unheard.as_slice() {
-        let ranks: Vec<_> = (0..directory.size())
+        let ranks: Vec<_> = directory
+            .processes()
             .filter(|&rank| !rank_states.contains_key(&directory.node_of(rank)))
             .collect();
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
-        lines.push(format!(
-            "{}: no answer from node {}{others}",
-            name(&ranks),
-            directory.nodes()[*first].name
-        ));
+        lines.push(format!("{}: no answer from node {}{others}", name(&ranks), directory.node(*first).name));
     }
     let sightings = rank_states.values().flat_map(|rank_state| rank_state.sightings.iter().copied());
     lines.extend(crowds(

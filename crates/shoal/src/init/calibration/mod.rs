@@ -21,6 +21,7 @@ use shoal_pmi::Bootstrap;
 use self::echo::Echo;
 pub use self::given::Given;
 use self::given::Parameter::{Burst, Copy, Fetch, Hop, Link, Message, Signal, Socket};
+pub(super) use self::given::decode;
 use self::limits::{
     BURST_LOAD_BYTES, EAGER_BYTES, EXPOSED_BYTES, FIRST_LOAD_BYTES, LEAST_GAIN_ONE_IN, LOAD_ROUND_TRIPS,
     LOADING_PAIRS, LONGEST_LOAD_BYTES, PACKET_BYTES, SLOWEST_SIGNAL_NS, USUAL_COPY_BYTES_PER_MS,
@@ -103,6 +104,7 @@ pub(crate) fn calibrate(
             Echo::dismiss(runtime, process)?;
         }
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
+        init::Ticket::issue(launcher, settings, given::encode(machine))?;
     } else if echoes.all().contains(&launcher.rank()) {
         echo::serve(runtime)?;
     }
@@ -114,6 +116,22 @@ pub(crate) fn calibrate(
     let text = launcher.get(MACHINE_KEY)?;
     let machine = given::decode(&text).ok_or(CalibrationError::Garbled(text))?;
     runtime.set_machine(machine, directory);
+    Ok(())
+}
+
+/// The last stage of start-up on a node that joins a running job, which has measured `machine`.
+pub(crate) fn adopt(
+    runtime: &Runtime,
+    machine: Machine,
+    directory: &Directory,
+    me: Process,
+    settings: &Settings,
+) -> Result<(), CalibrationError> {
+    runtime.set_machine(machine, directory);
+    init::check_udp(runtime, directory, me, settings, Instant::now())?;
+    if settings.join == init::settings::Join::On {
+        runtime.with_launcher(init::conclude).transpose()?;
+    }
     Ok(())
 }
 

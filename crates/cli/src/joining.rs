@@ -1,0 +1,54 @@
+//! The options by which new spares join a running job.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use shoal::init::settings::{Join, Settings};
+use tempfile::TempDir;
+
+#[derive(Debug, Default, clap::Args)]
+#[command(next_help_heading = "New spares for a running job")]
+pub struct Joining {
+    /// Let new spares join the job by way of this directory, which all machines share and no other job has used
+    #[arg(long, value_name = "DIR")]
+    join_dir: Option<PathBuf>,
+
+    /// Start no job, but join the running job of --join-dir as one node of spares
+    #[arg(long, conflicts_with_all = ["machines", "spares", "loss_ppm", "packets"])]
+    join: bool,
+
+    /// When a process crashes or is left out, start a new one on its node, which joins as a spare
+    #[arg(long)]
+    pub respawn: bool,
+}
+
+impl Joining {
+    /// Puts the options into `settings`. Returns any directory that it has made, which must last as long as the job.
+    pub fn apply(&self, settings: &mut Settings, has_machines: bool) -> Result<Option<TempDir>> {
+        if let Some(directory) = &self.join_dir {
+            settings.join_directory = Some(std::path::absolute(directory).context("--join-dir")?);
+        }
+        if self.join {
+            settings.join = Join::On;
+        }
+        if settings.join_directory.is_some() {
+            return Ok(None);
+        }
+        ensure!(settings.join == Join::Off, "--join needs the running job's --join-dir");
+        if !self.respawn {
+            return Ok(None);
+        }
+        ensure!(!has_machines, "with --machines, --respawn needs a --join-dir that all machines share");
+        let directory = TempDir::with_prefix("shoal-join-")
+            .context("--respawn cannot make a directory; see --join-dir")?;
+        settings.join_directory = Some(directory.path().into());
+        Ok(Some(directory))
+    }
+}
+
+/// What gives the ranks these settings.
+pub fn environment(settings: &Settings) -> impl Iterator<Item = (OsString, OsString)> {
+    let directory = settings.join_directory.iter().map(|path| ("SHOAL_JOIN_DIR".into(), path.into()));
+    directory.chain((settings.join == Join::On).then(|| ("SHOAL_JOIN".into(), "on".into())))
+}

@@ -1,0 +1,189 @@
+//! Joining a job that is already running, by way of what it has left in `SHOAL_JOIN_DIR`.
+//!
+//! | File | Written by | Holds |
+//! |---|---|---|
+//! | `ticket` | Rank 0, in start-up | The terms, and then all that the launcher's store gave the job's first processes |
+//! | `node-N` | Each newcomer | Its address, since the job may outlive all the nodes that it began with |
+//!
+//! The files only lead to the job. Its vote decides who a newcomer is, so stale ones do no harm.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use shoal_engine::Admission;
+use shoal_pmi::Bootstrap;
+
+use super::StartupError::{self, CannotJoin};
+use super::modex::{self, Writer};
+use super::records::{self, Record, encode};
+use super::settings::{Address, Settings};
+use super::{TransportChoice, terms};
+use crate::control;
+use crate::directory::{Arrival, Node, SECRET_BYTES, Secret};
+
+const TICKET_FILE: &str = "ticket";
+const NODE_PREFIX: &str = "node-";
+
+/// What a newcomer must know of the job.
+#[derive(Serialize, Deserialize)]
+pub struct Ticket {
+    #[serde(skip)]
+    folder: PathBuf,
+    secret: [u8; SECRET_BYTES],
+    spares: usize,
+    vacancies: usize,
+    /// The machine's parameters, as the launcher's store has them.
+    pub machine: String,
+    records: Vec<Record>,
+}
+
+impl Ticket {
+    /// Writes the ticket, if the job is open to newcomers.
+    pub fn issue(pmi: &mut dyn Bootstrap, settings: &Settings, machine: String) -> Result<(), StartupError> {
+        let Some(folder) = &settings.join_directory else { return Ok(()) };
+        let (secret, records) = (*records::get_secret(pmi)?.0.expose(), records::collect(pmi)?);
+        let Settings { spares, vacancies, .. } = *settings;
+        let ticket = Self { folder: folder.clone(), secret, spares, vacancies, machine, records };
+        let write = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            let mut file =
+                File::options().write(true).create_new(true).mode(0o600).open(folder.join(TICKET_FILE))?;
+            file.write_all(&encode(&(terms::for_newcomers(settings), ticket)))?;
+            file.sync_all()
+        };
+        write().map_err(|cause| match cause.kind() {
+            // Its job may still run, and that one's newcomers must not come to this one.
+            io::ErrorKind::AlreadyExists => StartupError::OldJoinDirectory(folder.clone()),
+            _ => StartupError::JoinDirectory(folder.clone(), cause),
+        })
+    }
+
+    /// Reads the ticket, and holds this process's terms against the job's.
+    pub fn read(settings: &Settings) -> Result<Self, StartupError> {
+        let folder = settings.join_directory.clone().ok_or(CannotJoin("SHOAL_JOIN_DIR is not set".into()))?;
+        let (path, mut bytes) = (folder.join(TICKET_FILE), Vec::new());
+        let unusable = |why: &dyn std::fmt::Display| CannotJoin(format!("{}: {why}", path.display()));
+        let read = File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes).and(file.metadata()));
+        if read.map_err(|cause| unusable(&cause))?.uid() != rustix::process::geteuid().as_raw() {
+            return Err(unusable(&"it is another user's"));
+        }
+        let (theirs, rest) =
+            postcard::take_from_bytes::<Vec<(&str, &str)>>(&bytes).map_err(|_| unusable(&"it is damaged"))?;
+        for ((name, own), (_, theirs)) in terms::for_newcomers(settings).into_iter().zip(theirs) {
+            if own != theirs {
+                return Err(CannotJoin(format!("{name} is `{theirs}` in the job, but `{own}` here")));
+            }
+        }
+        let ticket = postcard::from_bytes::<Self>(rest).ok().filter(|ticket| !ticket.records.is_empty());
+        Ok(Self { folder, ..ticket.ok_or_else(|| unusable(&"it is damaged"))? })
+    }
+
+    pub fn secret(&self) -> Secret {
+        Secret::from_bytes(self.secret)
+    }
+
+    /// `own`, with the job's numbers of spares and vacancies. Unless it has an address, it gets the one that leads to the job.
+    pub fn settings(&self, own: &Settings) -> Settings {
+        let mut settings = Settings { spares: self.spares, vacancies: self.vacancies, ..own.clone() };
+        if settings.addresses.is_empty() {
+            settings.addresses.extend(self.route().map(Address::Ip));
+        }
+        settings
+    }
+
+    /// This machine's address on the route to the job's first node. Nothing is sent.
+    fn route(&self) -> Option<IpAddr> {
+        let target = SocketAddr::new(self.records[0].interfaces.first()?.ip, self.records[0].agent_port);
+        let socket = UdpSocket::bind(if target.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+        socket.connect(target).and_then(|()| socket.local_addr()).ok().map(|address| address.ip())
+    }
+
+    /// Has the job admit the node that `own` describes, and returns the node's modex.
+    pub fn present(
+        &self,
+        own: &Record,
+        settings: &Settings,
+        deadline: Instant,
+    ) -> Result<File, StartupError> {
+        self.check(own, settings).map_err(CannotJoin)?;
+        let founders = self.records.iter().map(Record::node).enumerate();
+        let nodes = founders.chain(arrivals(&self.folder).map(|(number, arrival)| (number, arrival.node)));
+        let sponsor = |(number, node): (usize, Node)| (number, SocketAddr::new(node.ip(), node.agent_port));
+        let mut sponsors: Vec<_> =
+            nodes.filter(|(_, node)| !node.interfaces.is_empty()).map(sponsor).collect();
+        // The latest nodes are the likeliest to be there still.
+        sponsors.sort_by_key(|&(number, _)| std::cmp::Reverse(number));
+        let arrival = own.arrival();
+        let reason = match control::apply(
+            &arrival,
+            &sponsors,
+            &self.secret(),
+            settings.ports.clone(),
+            deadline,
+        )? {
+            Some(Admission::Granted(node)) => {
+                fs::write(self.folder.join(format!("{NODE_PREFIX}{node}")), arrival.encode())
+                    .map_err(|cause| StartupError::JoinDirectory(self.folder.clone(), cause))?;
+                let size = self.records.iter().map(|record| record.residents.len()).sum();
+                return modex::write(
+                    &self.records,
+                    size,
+                    settings,
+                    Writer::Newcomer(node, own),
+                    &self.secret(),
+                );
+            }
+            Some(Admission::Pending) => {
+                "it has had no quorum to vote on that; try again, or raise SHOAL_STARTUP_DEADLINE"
+            }
+            Some(Admission::NoRoom) => "it has used all of its vacancies (SHOAL_VACANCIES)",
+            Some(Admission::TooLate) => "it is ending",
+            None => {
+                "none of its nodes answers; it has ended, or UDP does not pass from this node's SHOAL_ADDRESS"
+            }
+        };
+        Err(CannotJoin(reason.into()))
+    }
+
+    /// Whether the node could do the work of any of the job's.
+    fn check(&self, own: &Record, settings: &Settings) -> Result<(), String> {
+        let room = self.records.iter().map(|record| record.residents.len()).max().unwrap_or(0);
+        let rails = self.records[0].interfaces.len();
+        let program = self.records.iter().flat_map(Record::programs).max().and_then(|(_, program)| program);
+        if own.residents.len() > room {
+            Err(format!("its largest node has {room} processes, so a new one can have no more"))
+        } else if own.interfaces.len() != rails {
+            Err(format!(
+                "its nodes have {rails} entries in SHOAL_ADDRESS, and this one has {}",
+                own.interfaces.len()
+            ))
+        } else if own.programs().any(|(_, own)| own != program) {
+            Err("its spares run another program, or have other arguments".into())
+        } else if !own.may_fetch
+            && own.residents.len() > 1
+            && self.records.iter().all(|record| record.may_fetch)
+        {
+            Err("its ranks read each other's memory, which this node does not allow (SHOAL_SINGLE_COPY)"
+                .into())
+        } else if TransportChoice::new(&self.records, &settings.transport).uses_libfabric
+            && own.residents.iter().any(|it| it.provider != self.records[0].residents[0].provider)
+        {
+            Err(format!("it uses libfabric's {}, and this node lacks that", self.records[0].transport))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The nodes that have joined, with their numbers. One whose file cannot be read, or is still being written, is left out.
+pub fn arrivals(folder: &Path) -> impl Iterator<Item = (usize, Arrival)> {
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(|entry| {
+        let node = entry.file_name().to_str()?.strip_prefix(NODE_PREFIX)?.parse().ok()?;
+        Some((node, postcard::from_bytes(&fs::read(entry.path()).ok()?).ok()?))
+    })
+}
