@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import reference
 import wide_reference
-from history import Call
+from history import Call, History
 
 ERROR_LIMIT_S = 10
 RECOVERY_LIMIT_S = 30
@@ -419,6 +419,20 @@ def healthy_ranks_finish(history):
             yield f"process {process.number} was healthy, but its outcome is {process.outcome}: {errors[-3:]}"
 
 
+def outages_evict_nobody(history: History) -> Iterator[str]:
+    for process in history.processes.values() if history.scenario.settings.get("patient") else []:
+        if process.outcome != "finished":
+            yield f"process {process.number} waited for the network, but its outcome is {process.outcome}"
+
+
+def newcomers_fill_the_ranks(history: History) -> Iterator[str]:
+    finishers = [process.number for process in history.processes.values() if process.outcome == "finished"]
+    if history.scenario.settings.get("joins") and len(finishers) != history.scenario.ranks:
+        yield f"processes {finishers} finished, in a job of {history.scenario.ranks} ranks"
+    if history.ending.get("newcomer_status"):
+        yield f"the launcher of a new node has status {history.ending['newcomer_status']}"
+
+
 def failed_ranks_stay_out(history):
     for process in history.restarted:
         if process.events["joined"]:
@@ -515,7 +529,7 @@ CHECKS = [
     culprit_named, refusal, buffers_untouched, same_group, ranks_kept, agreement, healthy_ranks_finish,
     failed_ranks_stay_out, job_ends, wrong_lengths_fail, gaps_untouched, operations_run_in_calls, derived_ranks,
     damage_is_repaired, repairs_in_time, recovery_is_bounded, forged_deaths_make_no_quorum, finalize_fails_for_a_cause,
-    stranded_ranks_do_not_guess,
+    stranded_ranks_do_not_guess, outages_evict_nobody, newcomers_fill_the_ranks,
 ]  # fmt: skip
 
 

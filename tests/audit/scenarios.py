@@ -14,6 +14,7 @@ import mail_scenarios
 import network_scenarios
 import outage_scenarios
 import recovery_scenarios
+import renewal_scenarios
 import scripted_scenarios
 import stall_scenarios
 
@@ -34,6 +35,7 @@ FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
 LATER_FAMILIES = {
     FIRST_WEATHER_SEED: network_scenarios.EMULATED_FAMILIES,
     14000: network_scenarios.DETOUR_FAMILIES,
+    14500: renewal_scenarios.FAMILIES,
     15000: agent_scenarios.EMULATED_FAMILIES,
     16000: agent_scenarios.FAMILIES_OF_DELAYS,
     17000: [agent_scenarios.cut_as_the_job_ends],
@@ -151,6 +153,7 @@ class Scenario:
     def command(self, shoal, workload, directory, layout=None):
         options = ["--layout", layout or self.layout, "--place", self.place, "--spares", str(self.settings.get("spares", 0))]
         options += ["--report", f"{directory}/report.html"] * self.has_report
+        options += ["--join-dir", f"{directory}/join"] * (self.visit == "bring_a_node")
         faults = [word for fault in self.faults for word in ("--fault", fault)]
         settings = [f"{name}={value}" for name, value in self.settings.items()]
         return [shoal, "run", *options, *self.options, *faults, "--", workload, directory, *settings]

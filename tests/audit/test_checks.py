@@ -62,6 +62,17 @@ class DoctoredRecords(Doctored):
         bits = [reference.operand_bits(1, 0, lane) for lane in range(reference.LANES)]
         self.assertEqual(len({reference.lanes_digest(bits, 100, shift) for shift in range(1000)}), 1000)
 
+    def test_a_rank_that_waited_out_an_outage_and_was_left_out(self) -> None:
+        self.history.scenario.settings["patient"] = 1
+        del self.history.processes[VICTIM]
+        self.assertFalse(list(checks.outages_evict_nobody(self.history)))
+        self.history.processes[1].events["leave"][0]["outcome"] = "left out"
+        self.objects(checks.outages_evict_nobody)
+
+    def test_a_lost_rank_that_no_newcomer_has_taken(self) -> None:
+        self.history.scenario.settings["joins"] = 1
+        self.objects(checks.newcomers_fill_the_ranks)
+
     def test_one_wrong_bit(self):
         call = self.call("allreduce")
         call.result = f"{int(call.result, 16) ^ 1:x}"

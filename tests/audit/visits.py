@@ -8,8 +8,12 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from hunts import hunt  # noqa: F401
+
+if TYPE_CHECKING:
+    from scenarios import Scenario
 
 STUCK_S = 2.5
 PESTER_S = 2
@@ -21,6 +25,14 @@ def ask_status(scenario, launcher, directory):
     asked_s = time.monotonic()
     answer = subprocess.run([launcher.args[0], "status", "--once", str(launcher.pid)], capture_output=True, text=True)
     return {"verdict": (answer.stdout or answer.stderr).partition("\n")[0], "verdict_s": time.monotonic() - asked_s}
+
+
+def bring_a_node(scenario: "Scenario", launcher: Any, directory: Path) -> dict[str, int]:
+    time.sleep(scenario.at_ms / 1000)
+    options = ["--join", "--join-dir", str(directory / "join"), "-n", str(max(scenario.sizes))]
+    command = ["timeout", "80", *launcher.args[:2], *options, *launcher.args[launcher.args.index("--") :]]
+    with open(directory / "output", "a") as output:
+        return {"newcomer_status": subprocess.call(command, stdin=subprocess.DEVNULL, stdout=output, stderr=output)}
 
 
 def listeners(protocol):

@@ -35,7 +35,7 @@ fn the_audit_objects_to_doctored_records_of_scripts() {
 
 #[test]
 fn the_promises_hold_in_a_sample_of_the_audit() {
-    passes(16, "python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007 9000..9003");
+    passes(16, "python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007 9000..9003 14500..14503");
 }
 
 #[test]

@@ -173,12 +173,23 @@ static int wait_if_started(int code, MPI_Request *request) {
     return code == MPI_SUCCESS ? MPI_Wait(request, MPI_STATUS_IGNORE) : code;
 }
 
+/* Whether to make a call again, within the same entry of the record: through an outage, or until new spares have joined. */
+static bool tries_again(int code, int tries) {
+    int class;
+    MPI_Error_class(code, &class);
+    if (number("patient") && code == MPIX_ERR_NO_QUORUM) return record("no_quorum", "'tries':%d", tries), true;
+    return number("joins") && class == MPI_ERR_SPAWN && tries < 200 && (usleep(50000), true);
+}
+
 static int agree(const Group *group, int *flag, bool nonblocking) {
     MPI_Request request;
     int id = next_id();
     record("enter", "'id':%d,'group':%d,'call':'agree','value':%d", id, group->name, *flag);
-    int code = nonblocking ? wait_if_started(MPIX_Comm_iagree(group->comm, flag, &request), &request)
+    int code, tries = 0;
+    do
+        code = nonblocking ? wait_if_started(MPIX_Comm_iagree(group->comm, flag, &request), &request)
                            : MPIX_Comm_agree(group->comm, flag);
+    while (tries_again(code, ++tries));
     return record_integer(id, code, *flag);
 }
 
@@ -188,9 +199,12 @@ static int renew(Group *group, bool with_spares, bool nonblocking) {
     MPI_Request request;
     int id = next_id();
     record("enter", "'id':%d,'group':%d,'call':'%s'", id, group->name, with_spares ? "rebuild" : "shrink");
-    int code = with_spares   ? MPIX_Comm_rebuild(group->comm, &next)
+    int code, tries = 0;
+    do
+        code = with_spares   ? MPIX_Comm_rebuild(group->comm, &next)
                : nonblocking ? wait_if_started(MPIX_Comm_ishrink(group->comm, &next, &request), &request)
                              : MPIX_Comm_shrink(group->comm, &next);
+    while (tries_again(code, ++tries));
     int error = record_exit(id, code, "null");
     if (error) return error;
     if (group->comm != MPI_COMM_WORLD) MPI_Comm_free(&group->comm);

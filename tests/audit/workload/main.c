@@ -183,7 +183,7 @@ static void conclude_or_recover(Group *group, int error) {
     set_trap("agree");
     if (!agree(group, &flag, nonblocking) && flag & 1) leave("finished");
     set_trap("renew");
-    error = renew(group, number("spares"), nonblocking);
+    error = renew(group, number("spares") || number("joins"), nonblocking);
     if (error && number("spares")) error = renew(group, false, nonblocking);
     if (!error) return;
     if (side.comm != MPI_COMM_NULL) collective(&side, (Collective){.kind = BARRIER});

@@ -29,10 +29,10 @@ __attribute__((format(printf, 2, 3))) static void record(const char *event, cons
     fflush(record_file);
 }
 
-/* Opens the record, before MPI_Init. Returns the launcher's number for this process. */
+/* Opens the record, before MPI_Init. Returns the launcher's number for this process, and 1000 more for a newcomer. */
 static int record_open(const char *directory) {
     char path[4096];
-    int process = atoi(getenv("PMI_RANK"));
+    int process = atoi(getenv("PMI_RANK")) + (getenv("SHOAL_JOIN") ? 1000 : 0);
     snprintf(path, sizeof path, "%s/%d.%d.jsonl", directory, process, getpid());
     if (!(record_file = fopen(path, "w"))) abort();
     record("start", "'process':%d,'node':'%s','pid':%d", process, getenv("SHOAL_NODE"), getpid());
