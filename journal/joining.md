@@ -1,0 +1,36 @@
+# New spares for a running job
+
+**Problem.** A job had only the spares that it began with. The test of 100 crashes needed 100 idle processes beside 8 that worked, and a repaired node was of no use until the next job.
+[The design](../docs/design/joining.md) has the protocol. The options below were weighed by argument, and only the chosen ones were built.
+
+## Who a newcomer is
+
+| Option | Verdict |
+|---|---|
+| It takes the dead process's number, with a count of incarnations | Every set in the failure log would need the count, and "failed" would no longer be for ever. The proof rests on that |
+| The job's tables grow | Layouts, sorted indices and a node's shared directory are fixed when they are made |
+| Numbers are set aside at start-up | **Chosen.** A vacancy for 64 processes takes 3 kB of a node's directory. The price is a limit on joins, and on a newcomer's size |
+| Those vacancies are in the job from the start, as silent spares | It needs the least code. But each would be pinged as a suspect for ever, and hold up a rebuild in the first 7 s. So the agents count only the admitted |
+
+## Who gives out the numbers
+
+| Option | Verdict |
+|---|---|
+| The user, as with `--machine` | A script that is run twice, or a machine with an old disk, makes two nodes with one number |
+| Machine 0's launcher | It may be the machine that was lost, and Slurm has none |
+| A file that is created exclusively in a shared directory | Safety would rest on the file system, and on nobody restoring that directory |
+| The job's vote, which already evicts and enrols | **Chosen.** It is one more list in a proposal |
+
+The addresses ride in the failure log, so whoever knows of a newcomer can reach it. Fetching them apart, as statuses are, would keep the log short, but needs a protocol of its own
+and makes the first connects fail. The log drops the addresses of failed nodes. Its growth with the living ones is a known issue.
+
+## How it finds the job
+
+Asking a launcher would work only under `shoal run`, and only while one lives whose address the user knows. A directory works under any launcher, as Open MPI's `--report-uri` does, and the checkpoints need
+a shared one anyway. Newcomers add their own addresses to it, since after 100 faults no founder is left.
+
+## Traps
+
+- A respawned process is a node of its own, but on the host of its old neighbours. Partners that are chosen by node number could put both copies of an image on one host. So they are chosen by the nodes' names.
+- A launcher's numbers are no longer the job's, so the list of excused ranks means nothing to it. In an open job it hears only that the job has finished, and excuses whoever did not finalize.
+- A newcomer that lacks `SHOAL_CHECKPOINT_DIR` would end the whole loop once it had a rank, and one whose `MPI_Init` fails would abort the job. The first is refused before it applies, and the second exits alone.
