@@ -35,7 +35,7 @@ pub struct Header {
     pub(crate) kind_and_length: u32,
     /// The [`checksum`] of a payload that leaves the node and is not empty.
     pub payload_checksum: u32,
-    /// Covers the fields above, so that a damaged length is never believed.
+    /// Covers the fields above, so that a damaged length is never believed. Within a node it is the [origin](Self::origin).
     pub(crate) header_checksum: u32,
 }
 
@@ -117,6 +117,18 @@ impl Header {
     #[inline]
     pub fn is_collective(&self) -> bool {
         matches!(Frame::decode(self), Some(Frame::Coll(CollFrame::Data { .. })))
+    }
+
+    /// Marks a frame that stays within its node, and so needs no checksum, with where it is from.
+    #[inline(always)]
+    pub fn with_origin(self, origin: u32) -> Self {
+        Self { header_checksum: origin, ..self }
+    }
+
+    /// What [`with_origin`](Self::with_origin) was given.
+    #[inline(always)]
+    pub fn origin(&self) -> u32 {
+        self.header_checksum
     }
 
     pub(crate) fn with_checksum(self) -> Self {

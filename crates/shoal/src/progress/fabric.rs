@@ -211,9 +211,9 @@ impl RealFabric {
         self.network.begin_sleep()
     }
 
-    /// How soon the network has something to do that no descriptor will announce.
+    /// How soon the fabric has something to do that no descriptor will announce.
     pub fn time_to_delivery(&self) -> Option<Duration> {
-        self.network.next_due()
+        self.network.next_due().into_iter().chain(self.node.next_due()).min()
     }
 
     /// Sends what is queued for other nodes and waits for them to acknowledge it, but only until `deadline` for one that

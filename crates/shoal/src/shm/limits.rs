@@ -1,5 +1,7 @@
 //! The bounds of a node's shared memory.
 
+use std::time::Duration;
+
 /// The size of the node's file. It is sparse, and segments are never reused, so it is simply vast.
 pub const FILE_BYTES: u64 = 1 << 62;
 
@@ -19,9 +21,18 @@ pub const LINE_BYTES: usize = 64;
 /// What keeps two writers apart: two cache lines, since processors fetch them in pairs.
 pub const APART_BYTES: usize = 2 * LINE_BYTES;
 
-/// What a node's rings take if every pair of its processes fills both lanes. Beyond 64 processes they are
-/// as small as they get, and may take more.
+/// What a node's rings take if every pair of its processes fills both lanes. Beyond 65 processes even the
+/// smallest would take more, so senders [share rings](super::shared_ring).
 pub const ALL_RINGS_BYTES: usize = 100 << 20;
+
+/// How many shared rings a receiver has. It is a prime, so that neighbours in a grid seldom begin on the same one.
+pub const SHARED_RINGS: usize = 19;
+
+/// How often a sender looks at the lock of a shared ring before it gives up. That outlasts the longest push.
+pub const LOCK_TRIES: usize = 64;
+
+/// How long it then sleeps at most before it looks again.
+pub const LOCKED_OUT_SLEEP: Duration = Duration::from_millis(1);
 
 /// The [staging memory](super::staging) that a node keeps for all its communicators.
 pub const STAGING_BYTES: usize = 128 << 20;

@@ -10,6 +10,7 @@ mod node_memory;
 mod poll_group;
 mod ring;
 mod ring_poller;
+mod shared_ring;
 mod single_copy;
 mod staging;
 mod store;

@@ -5,6 +5,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::time::Duration;
 
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Counter, Event, ExposedBuffer, Process};
@@ -15,16 +16,17 @@ use shoal_plan::limits::COUNTER_STRIDE_BYTES;
 use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::futex::{self, Futex};
-use super::limits::{COUNTER_POLLS, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
+use super::limits::{COUNTER_POLLS, LINE_BYTES, LOCKED_OUT_SLEEP, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
 use super::node_memory::{Field, Local, NodeMemory};
 use super::poll_group::{self, PollGroup};
 use super::ring::{self, Reader, Writer};
 use super::ring_poller::RingPoller;
+use super::shared_ring::{Preamble, SharedWriter};
 use super::single_copy::{SingleCopy, Withdrawal};
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
-/// A process's rings, shared segments, counters and single copies. It takes no lock, so a stopped process
+/// A process's rings, shared segments, counters and single copies. It waits for no lock, so a stopped process
 /// holds up nobody else.
 pub struct Node {
     node_memory: NodeMemory,
@@ -49,24 +51,47 @@ pub struct Node {
     is_waiting: bool,
 }
 
+enum RingWriter {
+    Pair(Writer),
+    Shared(SharedWriter),
+}
+
+impl RingWriter {
+    #[inline(always)]
+    fn push(&mut self, node_memory: &NodeMemory, header: &Header, payload: &Region, start: usize) -> bool {
+        match self {
+            Self::Pair(writer) => writer.push(header, payload, start),
+            Self::Shared(writer) => writer.push(node_memory, header, payload, start),
+        }
+    }
+}
+
 struct Outbox {
-    writer: Writer,
+    writer: RingWriter,
     /// Frames that found the ring full.
     queue: VecDeque<(Header, Region)>,
 }
 
 struct Inbox {
     reader: Reader,
-    from: Process,
-    sender: Local,
-    lane: Lane,
+    /// The ring's index. It tells the sender and the lane, unless there is a preamble.
+    index: usize,
+    preamble: Option<Preamble>,
+    /// How many frames [`Node::last_words`] has taken for the view that waits.
+    last_words: usize,
 }
 
 impl Inbox {
     #[inline(always)]
-    fn pop(&mut self) -> Option<Event<Region>> {
+    fn pop(&mut self, residents: &[Process]) -> Option<Event<Region>> {
         let (header, payload) = self.reader.pop()?;
-        Some(Event::Frame { from: self.from, lane: self.lane, header, payload })
+        let mut origin = self.index;
+        if let Some(preamble) = &self.preamble {
+            preamble.set_popped(self.reader.position());
+            origin = header.origin() as usize;
+        }
+        let (from, lane) = (residents[origin / LANES.len()], LANES[origin % LANES.len()]);
+        Some(Event::Frame { from, lane, header, payload })
     }
 }
 
@@ -94,16 +119,15 @@ impl Node {
         let me = residents.partition_point(|&other| other < me);
         let node_memory = NodeMemory::open(file, residents.len())?;
         let pids = residents.iter().map(|&process| directory.pid(process)).collect();
-        let rings = residents.len() * LANES.len();
         Ok(Self {
             doorbell: Arc::new(Doorbell::new(secret, node, me)?),
             poll_group: PollGroup::new(me, 1),
             single_copy: SingleCopy::new(&node_memory, me, pids, single_copy)?,
-            outboxes: (0..rings).map(|_| None).collect(),
+            outboxes: (0..node_memory.pair_rings()).map(|_| None).collect(),
             congested: Vec::new(),
             addressees: Vec::with_capacity(UNFENCED_ADDRESSEES),
             inboxes: Vec::new(),
-            known_senders: vec![0; bitmap::words(rings)],
+            known_senders: vec![0; bitmap::words(node_memory.rings())],
             ring_poller: RingPoller::default(),
             has_exposed: false,
             is_waiting: false,
@@ -231,7 +255,7 @@ impl Node {
         let outbox =
             self.outboxes[index].get_or_insert_with(|| open(node_memory, to, ring_index(self.me, lane)));
         if outbox.queue.is_empty() {
-            if outbox.writer.push(header, payload, offset) {
+            if outbox.writer.push(node_memory, header, payload, offset) {
                 return self.notify(to);
             }
             self.congested.push(index);
@@ -295,7 +319,7 @@ impl Node {
         self.release();
         self.ring_poller.next(
             #[inline(always)]
-            |ring| self.inboxes[ring].pop(),
+            |ring| self.inboxes[ring].pop(&self.residents),
         )
     }
 
@@ -309,10 +333,30 @@ impl Node {
         self.ring_poller.leave_ring();
     }
 
-    /// The next frame that a process left behind when it ended.
+    /// The next frame that a process left behind when it ended. In a shared ring, that may be any frame of the next lap.
     pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
         self.find_senders();
-        self.inboxes.iter_mut().filter(|inbox| has_ended(inbox.sender)).find_map(Inbox::pop)
+        let lap_frames = self.node_memory.ring_bytes() / LINE_BYTES;
+        for inbox in &mut self.inboxes {
+            let may_have_some = match inbox.preamble {
+                Some(_) => inbox.last_words < lap_frames,
+                None => has_ended(inbox.index / LANES.len()),
+            };
+            if may_have_some && let Some(frame) = inbox.pop(&self.residents) {
+                inbox.last_words += 1;
+                return Some(frame);
+            }
+        }
+        self.inboxes.iter_mut().for_each(|inbox| inbox.last_words = 0);
+        None
+    }
+
+    /// How soon a pass is needed that nobody will ring the doorbell for.
+    pub fn next_due(&self) -> Option<Duration> {
+        let mut congested = self.congested.iter().flat_map(|&index| &self.outboxes[index]);
+        congested
+            .any(|outbox| matches!(&outbox.writer, RingWriter::Shared(writer) if writer.is_locked_out()))
+            .then_some(LOCKED_OUT_SLEEP)
     }
 
     /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
@@ -390,7 +434,7 @@ impl Node {
     fn flush(&mut self) {
         self.congested.retain(|&index| {
             let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
-            let sent = queue.iter().take_while(|(header, payload)| writer.push(header, payload, 0)).count();
+            let sent = queue.iter().take_while(|(header, payload)| writer.push(&self.node_memory, header, payload, 0)).count();
             if sent > 0 {
                 queue.drain(..sent);
                 wake::receivers(&self.node_memory, [index / LANES.len()], |sleeper| {
@@ -409,19 +453,19 @@ impl Node {
             for index in ones(word, senders & !*known) {
                 let reader =
                     Reader::new(self.node_memory.ring(self.me, index), self.node_memory.ring_bytes());
-                let (sender, lane) = (index / LANES.len(), LANES[index % LANES.len()]);
-                self.inboxes.push(Inbox { reader, from: self.residents[sender], sender, lane });
+                let preamble = self.node_memory.preamble(self.me, index);
+                self.inboxes.push(Inbox { reader, index, preamble, last_words: 0 });
             }
             *known = senders;
         }
     }
 }
 
-/// Tells `receiver` that its ring number `index` is now in use.
 #[cold]
 fn open(node_memory: &NodeMemory, receiver: Local, index: usize) -> Box<Outbox> {
-    let (word, bit) = bitmap::locate(index);
-    node_memory.word(receiver, Field::Senders, word).fetch_or(bit, Relaxed);
-    let writer = Writer::new(node_memory.ring(receiver, index), node_memory.ring_bytes());
+    let writer = match node_memory.preamble(receiver, index) {
+        Some(_) => RingWriter::Shared(SharedWriter::new(node_memory, receiver, index)),
+        None => RingWriter::Pair(node_memory.open_ring(receiver, index)),
+    };
     Box::new(Outbox { writer, queue: VecDeque::new() })
 }

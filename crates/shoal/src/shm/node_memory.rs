@@ -4,6 +4,7 @@
 //! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | staging | segment | ...
 //! |                 head                  |                           body                           |
 //! ```
+//! A dense node also has [shared rings](super::shared_ring), and keeps those of the pairs only as a reserve.
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
 
 use std::io;
@@ -16,10 +17,11 @@ use std::time::Duration;
 use rustix::fs::fstat;
 use shoal_os::Region;
 
-use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SMALLEST_RING_BYTES};
+use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SHARED_RINGS, SMALLEST_RING_BYTES};
+use super::shared_ring::{PREAMBLE_BYTES, Preamble};
 use super::staging::StagingPool;
 use super::store::{Lives, Store};
-use super::{LANES, ring};
+use super::{LANES, bitmap, ring};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::Slot;
 use crate::diagnose::recorder::limits::SLOT_BYTES;
@@ -62,17 +64,21 @@ pub struct NodeMemory {
     locals: usize,
     field_bytes: usize,
     ring_bytes: usize,
+    /// How many rings each receiver has besides those of the pairs. Zero unless the node is dense.
+    shared_rings: usize,
 }
 
 impl NodeMemory {
     pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
-        let field_bytes = (LANES.len() * locals).div_ceil(8).next_multiple_of(APART_BYTES);
-        let ring_bytes = ring_bytes(locals);
+        let (ring_bytes, shared_rings) =
+            pair_ring_bytes(locals).map_or((SMALLEST_RING_BYTES, SHARED_RINGS), |bytes| (bytes, 0));
+        let rings = LANES.len() * locals + shared_rings;
+        let field_bytes = rings.div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
-        let rings_bytes = locals * locals * LANES.len() * ring::footprint_bytes(ring_bytes);
+        let rings_bytes = locals * rings * (preamble_bytes(shared_rings) + ring::footprint_bytes(ring_bytes));
         let store = Store::open(file, slot_offset(locals), control_blocks_bytes + rings_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, ring_bytes })
+        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, ring_bytes, shared_rings })
     }
 
     pub fn locals(&self) -> usize {
@@ -81,6 +87,16 @@ impl NodeMemory {
 
     pub fn ring_bytes(&self) -> usize {
         self.ring_bytes
+    }
+
+    /// How many rings to one receiver have one sender each. They come before the shared ones.
+    pub fn pair_rings(&self) -> usize {
+        self.locals * LANES.len()
+    }
+
+    /// How many rings there are to one receiver.
+    pub fn rings(&self) -> usize {
+        self.pair_rings() + self.shared_rings
     }
 
     pub fn leases(&self) -> Leases {
@@ -116,13 +132,33 @@ impl NodeMemory {
         (owner * FIELDS + field as usize) * self.field_bytes
     }
 
+    /// Where one of the rings to `receiver` starts, or its preamble if it has one.
+    fn ring_offset(&self, receiver: Local, index: usize) -> usize {
+        let stride = preamble_bytes(self.shared_rings) + ring::footprint_bytes(self.ring_bytes);
+        self.locals * FIELDS * self.field_bytes + (receiver * self.rings() + index) * stride
+    }
+
+    /// `None` unless the node is dense.
+    pub fn preamble(&self, receiver: Local, index: usize) -> Option<Preamble> {
+        (self.shared_rings > 0).then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
+    }
+
+    /// Tells `receiver` that its ring number `index` is now in use.
+    pub fn open_ring(&self, receiver: Local, index: usize) -> ring::Writer {
+        let (word, bit) = bitmap::locate(index);
+        let senders = self.word(receiver, Field::Senders, word);
+        // The receiver polls this word, so a sender that moves between shared rings writes it only if it must.
+        if senders.load(Relaxed) & bit == 0 {
+            senders.fetch_or(bit, Relaxed);
+        }
+        ring::Writer::new(self.ring(receiver, index), self.ring_bytes)
+    }
+
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
-        let first_offset = self.locals * FIELDS * self.field_bytes;
-        let bytes = ring::footprint_bytes(self.ring_bytes);
-        let ring =
-            self.body.slice(first_offset + (receiver * self.locals * LANES.len() + index) * bytes, bytes);
-        // The smallest are those of a node with so many rings that they may exceed their budget.
+        let offset = self.ring_offset(receiver, index) + preamble_bytes(self.shared_rings);
+        let ring = self.body.slice(offset, ring::footprint_bytes(self.ring_bytes));
+        // The smallest are those of a node with thousands of rings, of which many carry only a few short frames.
         if self.ring_bytes > SMALLEST_RING_BYTES {
             ring.populate();
         }
@@ -170,12 +206,14 @@ pub fn slots_in(file: impl AsFd) -> io::Result<Vec<Slot>> {
     Ok((0..locals.min(room_for_slots)).map(|owner| slot(&head, owner)).collect())
 }
 
-/// The largest size at which all rings of the node stay within their budget.
-fn ring_bytes(locals: usize) -> usize {
+fn preamble_bytes(shared_rings: usize) -> usize {
+    if shared_rings > 0 { PREAMBLE_BYTES } else { 0 }
+}
+
+/// The largest size at which a ring for each pair and lane stays within the budget. If there is none, the node is *dense*.
+fn pair_ring_bytes(locals: usize) -> Option<usize> {
     let rings = locals * (locals - 1) * LANES.len();
-    let mut bytes = LARGEST_RING_BYTES;
-    while bytes > SMALLEST_RING_BYTES && rings * ring::footprint_bytes(bytes) > ALL_RINGS_BYTES {
-        bytes /= 2;
-    }
-    bytes
+    std::iter::successors(Some(LARGEST_RING_BYTES), |bytes| Some(bytes / 2))
+        .take_while(|&bytes| bytes >= SMALLEST_RING_BYTES)
+        .find(|&bytes| rings * ring::footprint_bytes(bytes) <= ALL_RINGS_BYTES)
 }

@@ -78,6 +78,16 @@ impl Writer {
         }
     }
 
+    /// How many bytes have been written to the ring.
+    pub fn position(&self) -> u64 {
+        self.written
+    }
+
+    /// Goes on from where another writer of the ring has stopped.
+    pub fn resume_at(&mut self, position: u64) {
+        self.written = position;
+    }
+
     /// Whether a payload of `bytes` can be pushed now.
     fn has_room(&mut self, bytes: usize) -> bool {
         // Strictly less, so that the place of the following stamp is free too.
@@ -165,6 +175,11 @@ impl Reader {
         self.read = self.ring.after(self.read, header.length());
         self.prefetch();
         Some((header, (self.ring.memory.clone(), start)))
+    }
+
+    /// How many bytes have been popped.
+    pub fn position(&self) -> u64 {
+        self.read
     }
 
     /// Starts to fetch the line that [`pop`](Self::pop) will look at next.

@@ -48,14 +48,16 @@ fn send(node: &mut Node, to: usize, payload: &[u8]) {
     node.send(to, Lane::Small, &Header::bare(payload.len(), 0), At(&region, 0));
 }
 
+fn sender_and_payload(event: Event<Region>) -> (usize, Vec<u8>) {
+    match event {
+        Event::Frame { from, header, payload, .. } => (from, payload.0.to_vec(payload.1, header.length())),
+        event => panic!("{event:?}"),
+    }
+}
+
 /// The payloads of one pass.
 fn receive(node: &mut Node) -> Vec<Vec<u8>> {
-    node.gather();
-    let payload = |event| match event {
-        Event::<Region>::Frame { header, payload, .. } => payload.0.to_vec(payload.1, header.length()),
-        event => panic!("{event:?}"),
-    };
-    std::iter::from_fn(|| node.next_frame().map(payload)).collect()
+    receive_with_senders(node).into_iter().map(|(_, payload)| payload).collect()
 }
 
 #[test]
@@ -170,6 +172,93 @@ fn rings_that_were_never_written_take_no_memory() {
     let before = resident_bytes(&file);
     nodes.iter_mut().for_each(|node| assert!(receive(node).is_empty()));
     assert_eq!(resident_bytes(&file), before);
+}
+
+/// The frames of one pass, each with its sender.
+fn receive_with_senders(node: &mut Node) -> Vec<(usize, Vec<u8>)> {
+    node.gather();
+    std::iter::from_fn(|| node.next_frame().map(sender_and_payload)).collect()
+}
+
+#[test]
+fn rings_between_all_pairs_of_a_node_of_256_take_under_64_mib() {
+    const RECEIVERS: usize = 4;
+    let (mut nodes, file) = node::<64>(256);
+    let before = resident_bytes(&file);
+    let frame = vec![7; nodes[0].frame_bytes() - 100];
+    for receiver in 0..RECEIVERS {
+        for sender in RECEIVERS..nodes.len() {
+            (0..4).for_each(|_| send(&mut nodes[sender], receiver, &frame));
+        }
+        let mut received = 0;
+        while let count @ 1.. = receive(&mut nodes[receiver]).len() {
+            received += count;
+            nodes[RECEIVERS..].iter_mut().for_each(Node::gather);
+        }
+        assert_eq!(received, 4 * (nodes.len() - RECEIVERS));
+    }
+    // Sixty senders fill all the shared rings, so further ones would add nothing.
+    assert!((resident_bytes(&file) - before) / RECEIVERS * 256 < 64 << 20);
+}
+
+#[test]
+fn frames_of_many_senders_stay_in_order_in_shared_rings_though_all_sleep() {
+    const FRAMES: usize = 400;
+    let ([mut receiver, senders @ ..], _) = node::<41>(192);
+    let largest = receiver.frame_bytes();
+    let frame = move |from: usize, index: usize| vec![(from + index) as u8; index * from * 37 % (largest + 1)];
+    let mut received = vec![0; senders.len()];
+    thread::scope(|scope| {
+        for (from, mut sender) in (1..).zip(senders) {
+            scope.spawn(move || {
+                for index in 0..FRAMES {
+                    send(&mut sender, 0, &frame(from, index));
+                    while sender.has_backlog() {
+                        sender.announce_sleep(&[]);
+                        sender.gather();
+                        let must_be_woken = sender.has_backlog() && sender.next_due().is_none();
+                        assert!(!must_be_woken || is_rung(sender.doorbell(), 60), "the sender was never woken");
+                    }
+                }
+                sender.wake_addressees();
+            });
+        }
+        while received.iter().any(|&count| count < FRAMES) {
+            receiver.announce_sleep(&[]);
+            let frames = receive_with_senders(&mut receiver);
+            assert!(!frames.is_empty() || is_rung(receiver.doorbell(), 60), "the receiver was never woken");
+            for (from, payload) in frames {
+                assert_eq!(payload, frame(from, received[from - 1]));
+                received[from - 1] += 1;
+            }
+        }
+    });
+}
+
+#[test]
+fn senders_that_stop_with_the_locks_of_shared_rings_hold_up_nobody() {
+    let ([mut receiver, mut sender], _) = node(192);
+    let node_memory = sender.node_memory().clone();
+    for (round, index) in (0..).zip(node_memory.pair_rings()..node_memory.rings()) {
+        send(&mut sender, 0, &[round, 0]);
+        node_memory.preamble(0, index).unwrap().lock(1).unwrap();
+        send(&mut sender, 0, &[round, 1]);
+        assert_eq!(sender.has_backlog(), sender.next_due().is_some());
+        let mut payloads = receive(&mut receiver);
+        sender.gather();
+        payloads.extend(receive(&mut receiver));
+        assert_eq!(payloads, [[round, 0], [round, 1]]);
+    }
+}
+
+#[test]
+fn the_last_words_in_a_shared_ring_are_found_behind_the_frames_of_others() {
+    let (mut nodes, _) = node::<{ 2 + limits::SHARED_RINGS }>(192);
+    let ended = 1 + limits::SHARED_RINGS;
+    send(&mut nodes[1], 0, b"living");
+    send(&mut nodes[ended], 0, b"ended");
+    let words = std::iter::from_fn(|| nodes[0].last_words(|local| local == ended).map(sender_and_payload));
+    assert_eq!(words.last(), Some((ended, b"ended".to_vec())));
 }
 
 #[test]
