@@ -88,7 +88,8 @@ impl Arrival {
 pub struct Directory {
     nodes: Vec<Node>,
     /// A listing for each process; connect limits, one for each process and one for each node; two words on
-    /// the traffic to each node, and one on the path to it; and the rail of each process. A node's processes share them.
+    /// the traffic to each node, and one on the path to it; the processes sorted by node; and for each process its rail, and
+    /// whether it is overflowing. A node's processes share them.
     memory: Region,
     vacancies: Vacancies,
     /// Who has taken each vacancy, as far as this process has been told.
@@ -97,8 +98,10 @@ pub struct Directory {
 
 impl Directory {
     /// The memory that it takes for each process.
-    pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
-    const BYTES_BEFORE_RAIL: usize = size_of::<Listing>() + 5 * size_of::<AtomicU64>();
+    pub const PROCESS_BYTES: usize = Self::BYTES_BEFORE_OVERFLOWING + size_of::<u8>();
+    const BYTES_BEFORE_SORTED: usize = size_of::<Listing>() + 5 * size_of::<AtomicU64>();
+    const BYTES_BEFORE_RAIL: usize = Self::BYTES_BEFORE_SORTED + size_of::<u32>();
+    const BYTES_BEFORE_OVERFLOWING: usize = Self::BYTES_BEFORE_RAIL + size_of::<u8>();
 
     /// The most interfaces that a node may use.
     pub const MOST_RAILS: usize = 16;
@@ -116,9 +119,13 @@ impl Directory {
     /// What the memory of that directory holds at first.
     pub fn image(nodes: &[Node], listings: &[Listing]) -> Vec<u8> {
         let mut bytes = listings.as_bytes().to_vec();
-        bytes.resize(listings.len() * Self::BYTES_BEFORE_RAIL, 0);
+        bytes.resize(listings.len() * Self::BYTES_BEFORE_SORTED, 0);
+        let mut sorted: Vec<_> = (0..listings.len() as u32).collect();
+        sorted.sort_by_key(|&process| listings[process as usize].node);
+        bytes.extend(sorted.as_bytes());
         let mut rails: Vec<_> = nodes.iter().map(|node| (0..node.interfaces.len() as u8).cycle()).collect();
         bytes.extend(listings.iter().map(|listing| rails[usize::from(listing.node)].next().unwrap_or(0)));
+        bytes.resize(listings.len() * Self::PROCESS_BYTES, 0);
         bytes
     }
 
@@ -204,8 +211,40 @@ impl Directory {
     }
 
     /// The processes of a node, in ascending order.
-    pub fn residents(&self, node: usize) -> impl Iterator<Item = Process> {
-        (0..self.size()).filter(move |&process| self.node_of(process) == node && self.exists(process))
+    pub fn residents(&self, node: usize) -> impl DoubleEndedIterator<Item = Process> + ExactSizeIterator + Clone {
+        let arrived = self.vacancy(node).map(|vacancy| vacancy.get().map_or(0, |arrival| arrival.ports.len()));
+        (self.processes_before(node)..self.processes_before(node + 1)).take(arrived.unwrap_or(usize::MAX)).map(|index| self.sorted(index))
+    }
+
+    /// How many processes are on the nodes before `node`.
+    fn processes_before(&self, node: usize) -> usize {
+        let (mut low, mut high) = (0, self.size());
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.node_of(self.sorted(middle)) < node { low = middle + 1 } else { high = middle }
+        }
+        low
+    }
+
+    /// The process at `index`, when all are sorted by node.
+    fn sorted(&self, index: usize) -> Process {
+        let mut process = 0u32;
+        let start = self.size() * Self::BYTES_BEFORE_SORTED;
+        self.memory.read(start + index * size_of::<u32>(), process.as_mut_bytes());
+        process as Process
+    }
+
+    /// Whether this node has heard that `process` has had more peers than it may have connections.
+    pub(crate) fn is_overflowing(&self, process: Process) -> bool {
+        let mut flag = [0];
+        self.memory.read(self.size() * Self::BYTES_BEFORE_OVERFLOWING + process, &mut flag);
+        flag != [0]
+    }
+
+    pub(crate) fn note_overflowing(&self, process: Process) {
+        if !self.is_overflowing(process) {
+            self.memory.write(self.size() * Self::BYTES_BEFORE_OVERFLOWING + process, &[1]);
+        }
     }
 
     /// How many interfaces each node has.

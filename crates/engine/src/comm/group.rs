@@ -27,6 +27,8 @@ impl CommId {
     pub const JOB: Self = Self(3);
     /// The id of the stall queries that go by the channels. No communicator has it.
     pub const STALL_QUERIES: Self = Self(4);
+    /// The id of the frames in which a transport forwards other frames. The engine never sees one.
+    pub const ENVELOPES: Self = Self(u64::MAX);
 
     /// The id as one word.
     #[inline]

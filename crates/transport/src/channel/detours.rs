@@ -109,7 +109,7 @@ impl<S> Channel<S> {
             let delay = cx.advice(self.route.peer).get().return_delay();
             return (cx.running >= open.tried_at + delay && self.idle < delay).then_some(Want::Return);
         }
-        if self.wait == Wait::Room {
+        if matches!(self.wait, Wait::Room | Wait::Forwarded { .. }) || cx.is_local(self.route.peer) {
             return None;
         }
         let advice = cx.advice(self.route.peer).get();

@@ -105,10 +105,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if mem::take(&mut self.burst.frames) > BURST_FRAMES
             && let Some(route) = self.burst.route
         {
-            self.update(route, |channel, cx| {
-                channel.flush(cx);
-                channel.watch(cx);
-            });
+            self.write_out(route);
         }
+    }
+
+    /// Writes the frames that a channel has kept for one write.
+    pub(super) fn write_out(&mut self, route: Route) {
+        self.update(route, |channel, cx| {
+            channel.flush(cx);
+            channel.watch(cx);
+        });
     }
 }

@@ -246,6 +246,24 @@ pub const COALESCED_FRAME_BYTES: usize = 2 << 10;
 /// How many coalesced messages leave together.
 pub const COALESCED_FRAMES: usize = 32;
 
+/// The most that a channel keeps while its frames are forwarded. More is worth a connection of its own.
+pub const FORWARDED_BYTES: usize = 16 << 10;
+
+/// A channel whose forwarded frames have had no acknowledgement for this long connects. It outlasts an [`IDLE_TICK`].
+pub const FORWARD_TIMEOUT: Duration = ms(1000);
+
+/// How many of a node's processes share the forwarding. Each has a connection to every process of its node that it serves.
+pub const GATEWAYS: usize = 32;
+
+/// A channel asks for an acknowledgement after this much of envelopes, so that hundreds of such channels keep little.
+pub const ENVELOPE_ACK_BYTES: usize = 2 << 10;
+
+/// After so many forwarded exchanges with few other peers between them, a peer gets a connection of its own.
+pub const REGULAR_VISITS: u8 = 32;
+
+/// After so many, a flood no longer wipes out its count. One message takes up to three.
+pub const PROMISING_VISITS: u8 = 4;
+
 /// The most frames in one write.
 pub const WRITTEN_FRAMES: usize = 256;
 
@@ -356,6 +374,11 @@ impl Caps {
     /// How many trials a process has under way for itself. They take the places of standbys.
     pub fn trials(&self) -> usize {
         self.standbys.div_ceil(2)
+    }
+
+    /// Among how many of its latest peers an overflowing process looks for those that deserve a connection.
+    pub fn regulars(&self) -> usize {
+        self.connections.div_ceil(4)
     }
 
     /// How many connections are retired at a time.

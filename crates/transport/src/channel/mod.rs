@@ -15,6 +15,7 @@ mod datagram;
 pub mod deframer;
 mod detours;
 mod flood;
+mod forwarding;
 pub mod handshake;
 mod in_place;
 pub mod limits;
@@ -37,6 +38,7 @@ mod watchdog;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use std::{io, mem};
 
@@ -53,6 +55,7 @@ pub(crate) use self::datagram::job_tag;
 use self::deframer::{Pool, Record};
 use self::detours::Detours;
 use self::flood::{Burst, Intake};
+use self::forwarding::Forwarding;
 pub use self::in_place::PostedReceive;
 use self::in_place::PostedReceives;
 use self::limits::{Caps, DATAGRAM_BATCH, DATAGRAM_STREAK};
@@ -160,6 +163,8 @@ struct Context<L, C> {
     expects_datagram: bool,
     /// The serial number of the last trial to each listener.
     trial_serials: FxHashMap<Process, u32>,
+    /// The advice for channels within this node, which stays direct.
+    local_path: AtomicU64,
 }
 
 impl<L, C> Context<L, C> {
@@ -172,7 +177,15 @@ impl<L, C> Context<L, C> {
         Traffic { flows, queue }
     }
 
+    /// Whether `peer` is on this node. Only [envelopes](forwarding) go to such a process.
+    fn is_local(&self, peer: Process) -> bool {
+        self.directory.node_of(peer) == self.directory.node_of(self.me)
+    }
+
     fn advice(&self, peer: Process) -> SharedAdvice<'_> {
+        if self.is_local(peer) {
+            return SharedAdvice(&self.local_path);
+        }
         SharedAdvice(self.directory.path_word(self.directory.node_of(peer)))
     }
 
@@ -203,6 +216,7 @@ pub struct Channels<L: Link, C> {
     turns: Turns,
     intake: Intake,
     burst: Burst,
+    forwarding: Forwarding,
     acks_due: Vec<Route>,
     /// How many more datagrams may be read before the next `gather`.
     datagrams_due: usize,
@@ -274,6 +288,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 datagram_room: vec![0; DATAGRAM_BYTES],
                 expects_datagram: false,
                 trial_serials: FxHashMap::default(),
+                local_path: AtomicU64::new(0),
                 link,
                 clock,
                 me,
@@ -295,6 +310,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             turns: Turns::default(),
             intake: Intake::default(),
             burst: Burst::default(),
+            forwarding: Forwarding::default(),
             acks_due: Vec::new(),
             datagrams_due: 0,
             datagram_streak: 0,
@@ -352,6 +368,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn open(&mut self, route: Route) {
         let summary = self.summaries[route.lane as usize].get(route.peer);
         self.channels.entry(route).or_insert_with(|| Box::new(Channel::new(route, summary)));
+        if self.channels.len() >= self.caps.connections {
+            self.cx.directory.note_overflowing(self.cx.me);
+        }
     }
 
     /// Whether earlier frames have yet to be written, or too many to be acknowledged.
@@ -419,6 +438,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn gather_from(&mut self, sources: Sources) {
         self.end_burst();
+        self.write_envelopes();
         self.intake.begin_pass(!self.cx.inbox.is_empty());
         if !self.acks_due.is_empty() {
             self.send_acks();
@@ -505,6 +525,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn serve_until_arrival(&mut self) -> Option<Arrival> {
         loop {
             match self.cx.inbox.pop_front() {
+                Some(Arrival::Frame(route, record)) if record.prefix.header.comm() == CommId::ENVELOPES => {
+                    self.take_envelope(route, record);
+                    continue;
+                }
                 Some(Arrival::Frame(route, record)) => {
                     self.intake.note_frame();
                     return Some(self.cx.posted.complete(route, record));
@@ -520,7 +544,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 self.datagrams_due = if self.read_datagram() { self.datagrams_due - 1 } else { 0 };
                 continue;
             }
-            let route = self.turns.next()?;
+            let Some(route) = self.turns.next() else {
+                self.write_envelopes();
+                return None;
+            };
             let bytes = self.update(route, Channel::serve).unwrap_or(0);
             self.turns.charge(route, bytes);
         }
@@ -566,6 +593,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             channel.outbox.is_empty()
                 || channel.watchdog.was_refused
                 || channel.watchdog.is_broken()
+                || is_late && channel.has_only_envelopes()
                 || is_late && self.cx.advice(channel.route.peer).get().path.is_relayed()
                 || is_late && channel.is_up_to_peer(&mut self.cx.link)
         };
@@ -578,7 +606,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for (_, mut channel) in self.channels.drain() {
             channel.hang_up(&mut self.cx);
             channel.leave_connect_limits(&self.cx);
-            is_complete &= channel.outbox.is_empty();
+            is_complete &= channel.outbox.is_empty() || channel.has_only_envelopes();
             *self.forgotten.entry(channel.route.peer) = true;
         }
         self.counts = ConnectionCounts::default();

@@ -141,6 +141,13 @@ impl Outbox {
         is_due
     }
 
+    /// Has the next frame ask for an acknowledgement, if `bytes` have been added since the last that did.
+    pub fn ask_after(&mut self, bytes: usize) {
+        if self.unasked_bytes >= bytes {
+            self.unasked_bytes = ACK_BYTES;
+        }
+    }
+
     #[inline]
     pub fn push(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
         self.keep(Kept { record: store.record(prefix, payload), in_place: None, sent_at: now }, store);
@@ -225,6 +232,7 @@ impl Outbox {
     pub fn comms_sent_by(&self, time: Duration) -> Vec<CommId> {
         let old = self.frames.iter().take_while(|kept| kept.sent_at <= time);
         let mut comms: Vec<_> = old.map(|kept| kept.prefix().header.comm()).collect();
+        comms.retain(|&comm| comm != CommId::ENVELOPES);
         comms.sort_unstable();
         comms.dedup();
         comms

@@ -20,6 +20,8 @@ pub const YIELD: u32 = 16;
 pub const DATAGRAM: u32 = 32;
 /// Its sender has needed the connection's copy of a datagram.
 pub const MISSED: u32 = 64;
+/// Its sender has more peers than it may have connections, and wants short frames forwarded.
+pub const OVERFLOWING: u32 = 1 << 16;
 
 /// The start of a record. Numbers count a channel's frames in one direction, over all its connections, and wrap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

@@ -4,7 +4,7 @@ use std::io::{ErrorKind, IoSlice};
 use std::time::Duration;
 
 use shoal_engine::wire::Header;
-use shoal_engine::{At, Process, Transfer};
+use shoal_engine::{At, CommId, Process, Transfer};
 use shoal_os::Region;
 use shoal_plan::Lane;
 use zerocopy::IntoBytes;
@@ -20,7 +20,7 @@ use super::limits::{
 };
 use super::outbox::Outbox;
 use super::path::Path;
-use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MISSED, Prefix, YIELD, is_before};
+use super::record::{ACK_NOW, BARE, DAMAGE, DATAGRAM, INFLOW, MISSED, OVERFLOWING, Prefix, YIELD, is_before};
 use super::table::{ConnectionCounts, is_lack_of_files};
 use super::watchdog::{Need, Watchdog};
 use super::{Arrival, Context, Route};
@@ -41,6 +41,8 @@ pub(super) enum Wait {
     /// The end of a pause, after the connect limit of its peer, or of its peer's node, has turned it away.
     ConnectLimit,
     NodeConnectLimit,
+    /// The acknowledgement of the frames before number `end`, which have been [forwarded](super::forwarding).
+    Forwarded { end: u32 },
 }
 
 pub(super) struct Channel<S> {
@@ -61,6 +63,10 @@ pub(super) struct Channel<S> {
     pub is_retiring: bool,
     /// Whether an acknowledgement is to leave by the next `gather`, on a frame or else alone.
     pub is_ack_due: bool,
+    /// Whether its frames are not to be forwarded, for as long as it stays in the table.
+    pub must_connect: bool,
+    /// Whether its next frame is likely to be an envelope that cannot wait while the program computes.
+    pub expects_envelopes: bool,
     /// What the table last counted for this channel.
     pub counted: ConnectionCounts,
     /// The process's count of uses at this channel's last use, and how long the channel has moved nothing.
@@ -95,6 +101,8 @@ impl<S> Channel<S> {
             node_ticket: None,
             is_retiring: false,
             is_ack_due: false,
+            must_connect: false,
+            expects_envelopes: false,
             counted: ConnectionCounts::default(),
             last_use: 0,
             idle: Duration::ZERO,
@@ -119,6 +127,15 @@ impl<S> Channel<S> {
 
     pub fn is_welcomed(&self) -> bool {
         self.connection.as_ref().is_some_and(Connection::is_welcomed)
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        matches!(self.wait, Wait::Forwarded { .. })
+    }
+
+    /// Whether it has frames, and neither has a stream nor waits to open one.
+    pub fn needs_a_way(&self) -> bool {
+        self.streams() == 0 && !self.outbox.is_empty() && (self.wait == Wait::Nothing || self.is_forwarded())
     }
 
     #[inline]
@@ -247,6 +264,7 @@ impl<S> Channel<S> {
                     ack = if is_before(ack, record.prefix.ack) { record.prefix.ack } else { ack };
                     if is_frame && number == self.received {
                         self.received = self.received.wrapping_add(1);
+                        self.expects_envelopes &= record.prefix.header.comm() == CommId::ENVELOPES;
                         cx.inbox.push_back(Arrival::Frame(self.route, record));
                         if its_flags & DATAGRAM != 0 {
                             self.due_flags |= MISSED;
@@ -257,6 +275,9 @@ impl<S> Channel<S> {
         let is_first_record = has_heard && !open.has_heard;
         if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
+            if flags & OVERFLOWING != 0 {
+                cx.directory.note_overflowing(self.route.peer);
+            }
         }
         // If no acknowledgement is owed, the answer is in the stream already. Behind a relay the peer has no other receipt.
         self.is_ack_due |= (flags & ACK_NOW != 0 || open.path.is_relayed()) && open.ack != self.received;
@@ -342,7 +363,7 @@ impl<S> Channel<S> {
         }
         if self.is_ack_due || self.due_flags != 0 {
             let has_inflow = !open.has_heard && cx.traffic(cx.me).has_flow(cx.clock.now());
-            let flags = self.due_flags | if has_inflow { INFLOW } else { 0 };
+            let flags = self.due_flags | cx.overflow_flag() | if has_inflow { INFLOW } else { 0 };
             open.queue_bare(self.received, flags);
             (self.is_ack_due, self.due_flags) = (false, 0);
         }
@@ -359,7 +380,8 @@ impl<S> Channel<S> {
         let is_deferred = self.is_ack_deferred();
         let Some(open) = &mut self.connection else { return };
         let write = open.wants_to_write(&self.outbox) && !is_deferred;
-        let interest = Interest { write, is_urgent: !open.has_heard || self.is_retiring, is_full: false };
+        let is_urgent = !open.has_heard || self.is_retiring || self.expects_envelopes;
+        let interest = Interest { write, is_urgent, is_full: false };
         if cx.link.watch(&mut open.stream, self.route.tag(), interest).is_err() {
             self.lose_connection(cx, End::Closed);
         }
@@ -696,6 +718,10 @@ impl<S> Channel<S> {
     /// Lets `step` of running time pass, and says whether a standby connection should be opened.
     pub fn tick(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, step: Duration) -> Need {
         self.check_fallback(cx);
+        if cx.is_local(self.route.peer) {
+            // Envelopes from this node say nothing of its links.
+            self.inflow_bytes = 0;
+        }
         (self.idle, self.time_in_table) = (self.idle + step, self.time_in_table + step);
         if let Some(open) = &self.connection {
             if self.inflow_bytes > 0 && !open.is_between_records() {
@@ -834,7 +860,7 @@ impl<S> Channel<S> {
     }
 
     pub fn report_if_due(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
-        if self.watchdog.should_report() {
+        if self.watchdog.should_report() && !self.has_only_envelopes() {
             let comms = self.outbox.comms_sent_by(cx.running.saturating_sub(LINK_TIMEOUT));
             let (peer, is_damaged) = (self.route.peer, self.watchdog.is_damaged());
             cx.inbox.push_back(Arrival::Broken { peer, comms, is_damaged });

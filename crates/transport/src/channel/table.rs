@@ -81,7 +81,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
     }
 
     fn reconsider(&mut self, route: Route) {
+        let is_forwarded = self.channels[&route].needs_a_way() && self.try_forward(route);
         let channel = self.channels.get_mut(&route).expect("it has just been changed");
+        if !is_forwarded && channel.is_forwarded() {
+            channel.wait = Wait::Nothing;
+        }
         if channel.is_retiring && channel.is_at_rest() {
             channel.hang_up(&mut self.cx);
         }
@@ -100,7 +104,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             } else if channel.wait == Wait::Nothing {
                 channel.wait = Wait::Room;
                 self.connect_queue.push_back(route);
-            } else if channel.wait != Wait::Room && !self.pauses.contains(route) {
+            } else if channel.wait != Wait::Room && !is_forwarded && !self.pauses.contains(route) {
                 let pause = channel.watchdog.back_off();
                 self.pause(route, pause);
             }

@@ -4,6 +4,7 @@ mod alarms;
 mod crowded_cores;
 mod detours;
 mod floods;
+mod forwarding;
 mod full_links;
 mod in_place;
 mod reach;

@@ -1,0 +1,271 @@
+//! Short frames to and from a process that has more peers than it may have connections.
+//!
+//! Such a process is *overflowing*, and tells the nodes that it talks to. From then on, a channel to or from it that has no
+//! connection does not open one for a short frame. It puts the record in an *envelope*, which travels as a frame of other channels:
+//!
+//! ```text
+//!        sender's node                 receiver's node
+//! sender ----> gateway ==============> gateway ----> receiver
+//! ```
+//! So two nodes need one connection between them, whatever their ranks. The record keeps its number and checksums, and its
+//! acknowledgement comes back the same way. A gateway confirms nothing and may drop an envelope. A sender that has heard
+//! nothing for [`FORWARD_TIMEOUT`] connects after all, and that time counts as a stall.
+//!
+//! A peer that keeps coming back, as a halo's neighbour does, is a *regular*, and gets a connection of its own again.
+
+use std::mem;
+
+use rustc_hash::FxHashMap;
+use shoal_engine::wire::Header;
+use shoal_engine::{CommId, Process};
+use shoal_os::Region;
+use shoal_plan::Lane;
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
+
+use super::deframer::Record;
+use super::limits::{
+    ENVELOPE_ACK_BYTES, FORWARD_TIMEOUT, FORWARDED_BYTES, GATEWAYS, KEPT_BYTES, LARGE_FRAME_BYTES, PROMISING_VISITS,
+    REGULAR_VISITS,
+};
+use super::record::{BARE, OVERFLOWING, PREFIX_BYTES, Prefix, is_before};
+use super::state::{Channel, Wait};
+use super::{Arrival, Channels, Context, Route};
+use crate::link::{Clock, Link, Span};
+
+/// What an envelope has in front of its record.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Address {
+    from: u32,
+    to: u32,
+    /// [`OVERFLOWING`], [`VISIT`] and [`INVITATION`].
+    flags: u32,
+}
+
+/// No frame before this one is unacknowledged.
+const VISIT: u32 = 1;
+/// The sender takes the receiver for a regular.
+const INVITATION: u32 = 2;
+
+const ADDRESS_BYTES: usize = size_of::<Address>();
+
+#[derive(Default)]
+pub(super) struct Forwarding {
+    /// How many frames with [`VISIT`] have gone to or come from each of the latest peers.
+    visits: FxHashMap<Process, u8>,
+    /// The channels with envelopes that wait to leave in one write.
+    unwritten: Vec<Route>,
+}
+
+impl Forwarding {
+    /// Counts a visit, and remembers at most `most` peers. In a flood, each is forgotten before it comes again.
+    fn count_visit(&mut self, peer: Process, most: usize) {
+        if self.visits.len() > most {
+            self.visits.retain(|_, visits| *visits >= PROMISING_VISITS);
+            if self.visits.len() > most / 2 {
+                self.visits.clear();
+            }
+        }
+        let visits = self.visits.entry(peer).or_default();
+        *visits = visits.saturating_add(1);
+    }
+
+    /// Whether `peer` has become a regular. If so, its count starts again.
+    fn take_regular(&mut self, peer: Process) -> bool {
+        self.visits.get(&peer).is_some_and(|&visits| visits >= REGULAR_VISITS)
+            && self.visits.remove(&peer).is_some()
+    }
+}
+
+impl<L, C> Context<L, C> {
+    /// [`OVERFLOWING`] if this process is, and otherwise zero.
+    pub(super) fn overflow_flag(&self) -> u32 {
+        if self.directory.is_overflowing(self.me) { OVERFLOWING } else { 0 }
+    }
+}
+
+impl<S> Channel<S> {
+    /// Whether all that it keeps is envelopes, which nobody relies on.
+    pub(super) fn has_only_envelopes(&self) -> bool {
+        !self.outbox.is_empty() && self.outbox.comms_sent_by(std::time::Duration::MAX).is_empty()
+    }
+
+    /// Takes a record that has come in an envelope.
+    fn take_forwarded(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>, record: Record) {
+        let Prefix { number, ack, flags, .. } = record.prefix;
+        if is_before(self.outbox.end(), ack) {
+            return;
+        }
+        if self.connection.is_some() {
+            self.take_ack(cx, ack, false);
+        } else if is_before(self.outbox.first, ack) {
+            self.outbox.release(ack, &mut cx.store);
+            self.watchdog.note_ack(false, false);
+            if self.outbox.is_empty() {
+                self.abort(cx);
+            }
+        }
+        let is_next = flags & BARE == 0 && number == self.received;
+        if is_next && self.connection.as_ref().is_none_or(|open| open.is_between_records()) {
+            self.received = self.received.wrapping_add(1);
+            cx.inbox.push_back(Arrival::Frame(self.route, record));
+        }
+    }
+}
+
+impl<L: Link, C: Clock> Channels<L, C> {
+    /// Sends the new frames of a channel that has no stream in envelopes. False if it has to connect instead.
+    pub(super) fn try_forward(&mut self, route: Route) -> bool {
+        let (me, directory) = (self.cx.me, &self.cx.directory);
+        let is_overflowing = directory.is_overflowing(me);
+        if route.lane != Lane::Small || !is_overflowing && !directory.is_overflowing(route.peer) {
+            return false;
+        }
+        let hop = self.next_hop(me, route.peer);
+        let channel = self.channels.get_mut(&route).expect("it has frames");
+        channel.must_connect |= channel.outbox.bytes > FORWARDED_BYTES
+            || channel.watchdog.stall >= FORWARD_TIMEOUT
+            || self.forwarding.take_regular(route.peer);
+        let Some(hop) = hop.filter(|&hop| hop != route.peer && !channel.must_connect) else { return false };
+
+        let next = match mem::replace(&mut channel.wait, Wait::Forwarded { end: channel.outbox.end() }) {
+            Wait::Forwarded { end } if is_before(channel.outbox.first, end) => end,
+            _ => channel.outbox.first,
+        };
+        let mut flags = if next == channel.outbox.first { VISIT } else { 0 };
+        if is_overflowing && flags == VISIT {
+            self.forwarding.count_visit(route.peer, self.caps.regulars());
+        }
+        channel.outbox.copy_payloads(&mut self.cx.store);
+        for record in channel.outbox.records(next).map(<[u8]>::to_vec).collect::<Vec<_>>() {
+            self.enclose(hop, route.peer, &record, mem::take(&mut flags));
+        }
+        self.write_envelopes();
+        true
+    }
+
+    /// Where this process passes an envelope on to. `None` if a node has no gateway left.
+    fn next_hop(&self, from: Process, to: Process) -> Option<Process> {
+        let [own, theirs] = [self.cx.me, to].map(|process| self.cx.directory.node_of(process));
+        if own == theirs {
+            return Some(to);
+        }
+        if from == self.cx.me
+            && let gateway = self.gateway(own, theirs)?
+            && gateway != from
+        {
+            return Some(gateway);
+        }
+        self.gateway(theirs, own)
+    }
+
+    /// The process of `node` that forwards to and from node `other`. Gateways are a node's last processes, since its first
+    /// lead the collectives. Processes need not agree on them.
+    fn gateway(&self, node: usize, other: usize) -> Option<Process> {
+        let residents = self.cx.directory.residents(node).rev();
+        let (count, first) = (residents.len(), other % residents.len().min(GATEWAYS));
+        residents.cycle().skip(first).take(count).find(|&peer| {
+            !self.forgotten.get(peer)
+                && !self.channels.get(&Route { peer, lane: Lane::Small }).is_some_and(|it| it.watchdog.was_refused)
+        })
+    }
+
+    /// Puts a record of this process's in an envelope.
+    fn enclose(&mut self, hop: Process, to: Process, record: &[u8], flags: u32) {
+        let address = Address { from: self.cx.me as u32, to: to as u32, flags: flags | self.cx.overflow_flag() };
+        let envelope = [address.as_bytes(), record].concat();
+        let region = &Region::zeroed(envelope.len());
+        region.write(0, &envelope);
+        let header = Header::bare_for(&envelope, CommId::ENVELOPES.to_bits(), 0);
+        self.queue_envelope(hop, &header, Span { region, offset: 0, bytes: envelope.len() }, false);
+    }
+
+    /// Gives an envelope to the channel to `hop`, unless too much is kept already.
+    fn queue_envelope(&mut self, hop: Process, header: &Header, envelope: Span, is_passing: bool) {
+        if self.forgotten.get(hop) {
+            return;
+        }
+        let route = Route { peer: hop, lane: Lane::Small };
+        self.open(route);
+        self.update(route, |channel, cx| {
+            if cx.store.kept_bytes <= KEPT_BYTES || channel.outbox.bytes <= LARGE_FRAME_BYTES {
+                // An answer will come back by the same channel.
+                channel.expects_envelopes |= is_passing;
+                (channel.must_connect, cx.is_coalescing) = (true, true);
+                channel.outbox.ask_after(ENVELOPE_ACK_BYTES);
+                channel.send(cx, header, envelope, None);
+                cx.is_coalescing = false;
+            }
+        });
+        if !self.forwarding.unwritten.contains(&route) {
+            self.forwarding.unwritten.push(route);
+        }
+    }
+
+    #[inline]
+    pub(super) fn write_envelopes(&mut self) {
+        while let Some(route) = self.forwarding.unwritten.pop() {
+            self.write_out(route);
+        }
+    }
+
+    /// Passes an envelope on, or opens it if it is for this process.
+    #[cold]
+    pub(super) fn take_envelope(&mut self, route: Route, envelope: Record) {
+        let (header, mut address) = (&envelope.prefix.header, Address::new_zeroed());
+        let Some(payload_bytes) = header.length().checked_sub(ADDRESS_BYTES + PREFIX_BYTES) else { return };
+        envelope.buffer.read(envelope.offset, address.as_mut_bytes());
+        let [from, to] = [address.from, address.to].map(|process| process as Process);
+        if [from, to].iter().any(|&end| end >= self.cx.directory.size() || self.forgotten.get(end)) {
+            return;
+        }
+        let mut prefix = [0; PREFIX_BYTES];
+        envelope.buffer.read(envelope.offset + ADDRESS_BYTES, &mut prefix);
+        let Some(prefix) = Prefix::parse(&prefix).filter(|it| it.header.length() == payload_bytes) else {
+            return;
+        };
+        // An acknowledgement can wait until the program has finished computing.
+        if to != self.cx.me || prefix.flags & BARE == 0 {
+            self.update(route, |channel, cx| {
+                channel.expects_envelopes = true;
+                channel.watch(cx);
+            });
+        }
+        if to == self.cx.me {
+            let offset = envelope.offset + ADDRESS_BYTES + PREFIX_BYTES;
+            self.open_envelope(address, Record { prefix, buffer: envelope.buffer, offset });
+        } else if let Some(hop) = self.next_hop(from, to) {
+            let span = Span { region: &envelope.buffer, offset: envelope.offset, bytes: header.length() };
+            self.queue_envelope(hop, header, span, true);
+        }
+    }
+
+    /// Gives a record to its channel, and acknowledges a frame at once. So neither end has to keep the channel in its table.
+    fn open_envelope(&mut self, address: Address, record: Record) {
+        let (peer, Prefix { flags, header, .. }) = (address.from as Process, record.prefix);
+        if header.length() > 0 && record.buffer.checksum(record.offset, header.length()) != header.payload_checksum {
+            return;
+        }
+        if address.flags & OVERFLOWING != 0 {
+            self.cx.directory.note_overflowing(peer);
+        }
+        if address.flags & INVITATION != 0 {
+            self.forwarding.visits.insert(peer, REGULAR_VISITS);
+        }
+        if address.flags & VISIT != 0 && self.cx.directory.is_overflowing(self.cx.me) {
+            self.forwarding.count_visit(peer, self.caps.regulars());
+        }
+        let route = Route { peer, lane: Lane::Small };
+        self.open(route);
+        let received = self.update(route, |channel, cx| {
+            channel.take_forwarded(cx, record);
+            channel.received
+        });
+        if flags & BARE == 0
+            && let Some((received, hop)) = received.zip(self.next_hop(self.cx.me, peer))
+        {
+            let flags = if self.forwarding.take_regular(peer) { INVITATION } else { 0 };
+            self.enclose(hop, peer, Prefix::bare(received, 0).as_bytes(), flags);
+        }
+    }
+}
