@@ -107,6 +107,10 @@ pub(crate) const FLOODED_MESSAGES: usize = table(256, 3);
 pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
 /// A rendezvous message of up to this size takes the small lane, which saves a connection.
 pub(crate) const SHORT_RENDEZVOUS_BYTES: usize = 4 << 10;
+/// How much of such messages a flooded receiver fetches ahead of their receives. It is about 250 messages of 256 bytes.
+pub(crate) const PREFETCHED_BYTES: usize = table(128 << 10, 1 << 10);
+/// How many further messages each match may ask for.
+pub(crate) const PREFETCH_STRIDE: usize = 8;
 /// What a long message sends to another node without waiting for its CTS, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// On a link slower than this, which is 8 Gbit/s, heads are sent even by a rank that has other work.

@@ -208,6 +208,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 29);
+        assert_eq!(known, 31);
     }
 }

@@ -27,6 +27,8 @@ pub(crate) enum FromSender {
     Retract { number: u64 },
     /// The send of a retracted RTS has ended as cancelled, so later messages may pass it.
     Cancelled { number: u64 },
+    /// The whole message of an RTS, in answer to a prefetch.
+    Prefetched { number: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,8 @@ pub(crate) enum FromReceiver {
     Retracted { number: u64 },
     /// A probe has matched a retracted RTS, which will get its CTS when the program receives it.
     Claimed { number: u64 },
+    /// Send the message of an RTS although no receive has matched it, if its send has completed.
+    Prefetch { number: u64 },
 }
 
 impl FromSender {
@@ -61,6 +65,7 @@ impl FromSender {
             Self::Refund { bytes } => (9, [bytes as u64, 0, 0]),
             Self::Retract { number } => (10, [number, 0, 0]),
             Self::Cancelled { number } => (11, [number, 0, 0]),
+            Self::Prefetched { number } => (12, [number, 0, 0]),
         }
     }
 
@@ -80,6 +85,7 @@ impl FromSender {
             9 => Self::Refund { bytes: a as usize },
             10 => Self::Retract { number: a },
             11 => Self::Cancelled { number: a },
+            12 => Self::Prefetched { number: a },
             _ => return None,
         })
     }
@@ -94,6 +100,7 @@ impl FromReceiver {
             Self::Cts { number, offset, bytes } => (2, [number, bytes as u64, offset as u64]),
             Self::Retracted { number } => (3, [number, 0, 0]),
             Self::Claimed { number } => (4, [number, 0, 0]),
+            Self::Prefetch { number } => (5, [number, 0, 0]),
         }
     }
 
@@ -105,6 +112,7 @@ impl FromReceiver {
             2 => Self::Cts { number: a, offset: c as usize, bytes: b as usize },
             3 => Self::Retracted { number: a },
             4 => Self::Claimed { number: a },
+            5 => Self::Prefetch { number: a },
             _ => return None,
         })
     }

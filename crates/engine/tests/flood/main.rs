@@ -137,6 +137,31 @@ fn a_flooded_rank_stays_small_whatever_is_sent() {
     }
 }
 
+/// Every other receive is too short, so some messages are truncated while their data is on its way.
+#[test]
+fn a_rank_that_receives_from_each_in_turn_does_not_wait_a_round_trip_for_each() {
+    let (mut flood, mut round_trips) = (Flood::new(), 0);
+    flood.send(&[1], 256);
+    for sender in 64..SIZE {
+        let bytes = 256 - sender % 2;
+        let buffer = Buffer { memory: memory(vec![0; bytes]), bytes };
+        let request = flood.engines[0].receive(WORLD, Some(sender), Some(1), buffer.clone());
+        if !flood.engines[0].is_complete(request) {
+            round_trips += 1;
+            for _ in 0..flood.engines[0].fabric().sent.len() {
+                flood.carry_one_back();
+            }
+        }
+        match (flood.engines[0].take(request), bytes) {
+            (Some(Ok(Outcome::Received(_))), 256) | (Some(Ok(Outcome::Truncated(_))), 255) => {}
+            (outcome, _) => panic!("{outcome:?} from {sender}"),
+        }
+        assert!(*buffer.memory.borrow() == contents(sender, 0, bytes));
+    }
+    println!("{round_trips} round trips");
+    assert!(round_trips < SIZE / 100);
+}
+
 #[test]
 fn it_does_so_when_it_wants_every_senders_last_message_first() {
     let mut flood = Flood::new();

@@ -7,6 +7,7 @@ mod credit_window;
 mod ending;
 mod matching;
 mod posted_queue;
+mod prefetch;
 mod rank_set;
 mod unexpected_queue;
 mod unexpected_store;
@@ -261,6 +262,9 @@ impl<M: Clone> Incoming<M> {
                     });
                 }
             }
+            FromSender::Prefetched { number } => {
+                self.take_prefetched(worker, peer_table, (source, number), Payload { at: payload, bytes, checksum })
+            }
             FromSender::Refund { bytes } => {
                 self.free_credit(worker, peer_table, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }
@@ -322,6 +326,9 @@ impl<M: Clone> Incoming<M> {
         let unexpected = self.unexpected.take(key);
         let cell = self.unexpected.cell_of(&unexpected);
         self.accept(worker, peer_table, UnexpectedStore::view(key, &unexpected, cell.as_ref()), posted);
+        if self.unexpected.is_flooded() && !unexpected.is_whole() || !self.unexpected.prefetches.is_empty() {
+            self.prefetch_after(worker, peer_table, (key, unexpected.envelope(key.0).tag));
+        }
         self.unexpected.release(worker, unexpected);
     }
 

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 
 use shoal_plan::Rank;
 
+use super::prefetch::Prefetches;
 use super::unexpected_queue::{Key, UnexpectedQueue};
 use super::{Arrival, Data};
 use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES};
@@ -63,6 +64,7 @@ pub(super) struct UnexpectedStore<M> {
     pools: [CellPool<M>; CELL_BYTES.len()],
     /// How many holes there were when the fabric last tidied.
     tidied_holes: usize,
+    pub prefetches: Prefetches,
 }
 
 impl<M> Default for UnexpectedStore<M> {
@@ -74,6 +76,7 @@ impl<M> Default for UnexpectedStore<M> {
             aside: BTreeMap::new(),
             pools: CELL_BYTES.map(pool),
             tidied_holes: 0,
+            prefetches: Prefetches::default(),
         }
     }
 }
@@ -199,10 +202,23 @@ impl<M: Clone> UnexpectedStore<M> {
         true
     }
 
+    /// Keeps the data of an announced message. False if the message is not here, having been matched.
+    pub fn put_data<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, key: Key, data: At<M>, bytes: usize) -> bool {
+        let unexpected = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
+        let Some(unexpected @ &mut Unexpected::Announced { cost_bytes, .. }) = unexpected else { return false };
+        let (envelope, cost_bytes) = (unexpected.envelope(key.0), cost_bytes.into());
+        if envelope.bytes == bytes {
+            let data = Data::Here(worker.keep(data, bytes));
+            *unexpected = Unexpected::Other(Box::new(Arrival { number: key.1, envelope, data, cost_bytes }));
+        }
+        true
+    }
+
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).
     pub fn take(&mut self, key: Key) -> Unexpected<M> {
         let unexpected =
             self.messages.remove(key).or_else(|| self.aside.remove(&key)).expect("it has just been found");
+        self.prefetches.remove(key);
         if let Some(by_tag) = self.by_tag.get_mut() {
             by_tag.remove(&unexpected.tagged(key));
             if by_tag.len() < SKIPPED_MESSAGES / 2 {

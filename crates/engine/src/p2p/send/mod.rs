@@ -368,6 +368,20 @@ impl<M: Clone> Outbox<M> {
         }
     }
 
+    /// Sends an announced message ahead of its CTS, if it is an intact copy whose send has completed.
+    fn send_prefetched<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable, number: u64) {
+        let may_leave = self.announced.get(&number).is_some_and(|it| {
+            (it.buffered && it.mode == SendMode::Standard && !it.is_retracted)
+                && it.data.bytes <= peer_table.frame_bytes(worker, self.to)
+                && it.guard.is_none_or(|guard| guard == guard_of(&mut worker.fabric, &it.data))
+        });
+        if may_leave && let Some(message) = self.announced.remove(&number) {
+            let frame = Frame::Sender(FromSender::Prefetched { number });
+            peer_table.send(worker, self.to, Lane::Small, frame, At(&message.data.memory, 0), message.data.bytes);
+            message.end(worker, Ok(Outcome::Done));
+        }
+    }
+
     /// Ends a held send as cancelled, or asks the receiver to forget an announced one.
     fn retract<F: Fabric<Region = M>>(
         &mut self,
@@ -557,6 +571,7 @@ impl<M: Clone> Outgoing<M> {
                 message.complete_with_copy(worker);
                 worker.single_copy.recall(&mut worker.fabric);
             }
+            FromReceiver::Prefetch { number } => outbox.send_prefetched(worker, peer_table, number),
             FromReceiver::Cts { number, offset, bytes } => {
                 let Some(mut message) = outbox.announced.remove(&number) else { return };
                 message.is_retracted = false;
