@@ -27,23 +27,24 @@ pub struct Layout {
 impl Layout {
     /// Takes a label for each rank in turn. Ranks with equal labels share a node.
     pub fn new(labels: impl IntoIterator<Item = usize>) -> Self {
-        let mut numbers = HashMap::new();
+        let (mut numbers, mut starts, mut last) = (HashMap::new(), vec![0], None);
         let number = |label| {
             let next = numbers.len() as u32;
-            *numbers.entry(label).or_insert(next)
+            let node = match last {
+                Some((same, node)) if same == label => node,
+                _ => *numbers.entry(label).or_insert(next),
+            };
+            last = Some((label, node));
+            starts.resize(numbers.len() + 1, 0);
+            starts[node as usize + 1] += 1;
+            node
         };
-        let node_of: Vec<u32> = labels.into_iter().map(number).collect();
-        let mut starts = vec![0; numbers.len() + 1];
-        node_of.iter().for_each(|&node| starts[node as usize + 1] += 1);
+        let node_of: RankMap = labels.into_iter().map(number).collect();
         let most_locals = starts.iter().copied().max().unwrap_or(0) as usize;
         (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
-        let (mut by_node, mut vacancies) = (vec![0; node_of.len()], starts.clone());
-        for (rank, &node) in (0..).zip(&node_of) {
-            by_node[vacancies[node as usize] as usize] = rank;
-            vacancies[node as usize] += 1;
-        }
-        let is_block = node_of.is_sorted();
-        let [node_of, by_node] = [node_of, by_node].map(RankMap::from_iter);
+        let nodes = || node_of.slice(0..node_of.len());
+        let is_block = nodes().is_sorted();
+        let by_node = if is_block { (0..node_of.len() as u32).collect() } else { sort_by_node(nodes(), starts.clone()) };
         Self { node_of, by_node, starts, most_locals, is_block }
     }
 
@@ -131,6 +132,16 @@ impl Layout {
     fn sorted_ranks(&self, node: Node) -> Range<usize> {
         self.first_sorted_rank(node)..self.first_sorted_rank(node + 1)
     }
+}
+
+/// All ranks, sorted by their `nodes`. Each node's begin at its entry in `vacancies`.
+fn sort_by_node(nodes: impl ExactSizeIterator<Item = Node>, mut vacancies: Vec<u32>) -> RankMap {
+    let mut by_node = vec![0; nodes.len()];
+    for (rank, node) in (0..).zip(nodes) {
+        by_node[vacancies[node] as usize] = rank;
+        vacancies[node] += 1;
+    }
+    by_node.into_iter().collect()
 }
 
 /// Sorts distinct ranks of a communicator of `size` through a bitmap, which takes linear time.

@@ -84,31 +84,29 @@ impl RankMap {
     }
 }
 
+/// A regular list never exists as a table, not even while it is made.
 impl FromIterator<u32> for RankMap {
     fn from_iter<I: IntoIterator<Item = u32>>(numbers: I) -> Self {
-        let table: Vec<_> = numbers.into_iter().collect();
-        let len = table.len();
-        match (len > TABULATED_ENTRIES).then(|| few_runs(&table)).flatten() {
-            Some(runs) => Self { table: Vec::new(), runs, len },
-            None => Self { table, runs: Vec::new(), len },
+        let (mut map, mut numbers) = (Self { table: Vec::new(), runs: Vec::new(), len: 0 }, numbers.into_iter().fuse());
+        let most_len = numbers.size_hint().1.unwrap_or(u32::MAX as usize);
+        let is_small = |runs: &[Run], len: usize| 2 * size_of_val(runs) <= len * size_of::<u32>();
+        while is_small(&map.runs, most_len)
+            && let Some(number) = numbers.next()
+        {
+            match map.runs.last_mut() {
+                Some(run) if run.start as usize + 1 == map.len => run.step = number.wrapping_sub(run.first),
+                Some(run) if run.at(map.len) == number => {}
+                _ => map.runs.push(Run { start: map.len as u32, first: number, step: 0 }),
+            }
+            map.len += 1;
         }
-    }
-}
-
-/// The runs of `table`, unless they would take more than half of its room.
-fn few_runs(table: &[u32]) -> Option<Vec<Run>> {
-    let (mut runs, mut start) = (Vec::new(), 0);
-    while let Some(&first) = table.get(start) {
-        let step = table.get(start + 1).map_or(0, |second| second.wrapping_sub(first));
-        let run = Run { start: start as u32, first, step };
-        start = (start..table.len()).find(|&index| run.at(index) != table[index]).unwrap_or(table.len());
-        runs.push(run);
-        if 2 * size_of_val(&runs[..]) > size_of_val(table) {
-            return None;
+        if map.len > TABULATED_ENTRIES && is_small(&map.runs, map.len) {
+            map.runs.shrink_to_fit();
+            return map;
         }
+        let table: Vec<_> = map.slice(0..map.len).map(|number| number as u32).chain(numbers).collect();
+        Self { len: table.len(), table, runs: Vec::new() }
     }
-    runs.shrink_to_fit();
-    Some(runs)
 }
 
 #[cfg(test)]

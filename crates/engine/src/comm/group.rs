@@ -107,10 +107,15 @@ impl Group {
         let processes: RankMap = processes.into_iter().map(|process| process as u32).collect();
         let layout =
             Arc::new(Layout::new(processes.slice(0..processes.len()).map(|process| nodes.at(process))));
-        let mut ranks: Vec<_> = (0..processes.len() as u32).collect();
-        ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
-        let sorted = ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect();
-        let (ranks, sorted_indices, nodes) = (ranks.into_iter().collect(), OnceLock::new(), OnceLock::new());
+        let ranks = 0..processes.len() as u32;
+        let (sorted, ranks) = if processes.slice(0..processes.len()).is_sorted() {
+            (processes.clone(), ranks.collect())
+        } else {
+            let mut ranks: Vec<_> = ranks.collect();
+            ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
+            (ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect(), ranks.into_iter().collect())
+        };
+        let (sorted_indices, nodes) = (OnceLock::new(), OnceLock::new());
         Self { processes, sorted, ranks, layout, boundary: 0, sorted_indices, nodes }
     }
 

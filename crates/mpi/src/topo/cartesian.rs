@@ -62,10 +62,10 @@ pub fn cart_sub(comm: Comm, kept: List<c_int>, child: &Cell<Comm>) -> Result {
     child.set(COMM_NULL);
     let (parent, grid) = get(comm)?;
     let kept: Vec<bool> = kept.values(grid.axes().len())?.map(|flag| flag != 0).collect();
-    let (section, corner) = grid.section(parent.rank(), kept.iter().copied());
+    let (section, ranks) = grid.section(parent.rank(), kept.iter().copied());
     let raw = parent
-        .split_as(Purpose::GridSection.with(kept), Some(corner as u32), 0)?
-        .expect("every rank gives a colour");
+        .split_into(Purpose::GridSection.with(&kept), Some(ranks))?
+        .expect("every rank is in a section");
     child.set(topo::register(parent.child(raw.into()), Topology::Grid(section))?);
     Ok(())
 }

@@ -32,7 +32,7 @@ pub fn shape(comm: &Communicator) -> Result<&Shape> {
 pub fn create(parent: &Communicator, signature: Signature, size: usize, topology: Topology) -> Result<Comm> {
     let raw = match size == parent.size() {
         true => Some(parent.duplicate_as(signature)?),
-        false => parent.split_as(signature, (parent.rank() < size).then_some(0), 0)?,
+        false => parent.split_into(signature, (parent.rank() < size).then_some(0..size))?,
     };
     raw.map_or(Ok(COMM_NULL), |raw| register(parent.child(raw.into()), topology))
 }

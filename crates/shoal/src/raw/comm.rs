@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Process, Purpose, Signature, Tag};
+use shoal_os::{Element, Operation};
 use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::action::call_kind_of_pair;
-use super::{Act, Action, Request, Result};
+use super::operator::{code, reduction};
+use super::{Act, Action, Operator, Request, Result};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, RealFabric, Runtime};
 
@@ -158,6 +160,18 @@ impl Comm {
         self.trade(signature, Call::new(Collective::Allgather, size_of::<T>()), &[own], self.group.size())
     }
 
+    /// The wrapping sum of every member's value, as a step in the call with this signature.
+    pub(super) fn add_up_as(&self, signature: Signature, own: u64) -> Result<u64> {
+        let ((call, operator), mut sum) = (sum_in_place(1), [own]);
+        shoal_os::scope(|scope| {
+            let output = Some(scope.borrow_mut(&mut sum));
+            let code = code(&operator);
+            let invocation = Invocation { call, input: None, output, operator: Some((operator, code)) };
+            self.run_as(signature, |engine| engine.collective_as(self.comm, signature, invocation))
+        })?;
+        Ok(sum[0])
+    }
+
     /// Carries out a collective that only moves data, as a step in the call with this signature, and brings `count` values.
     pub(super) fn trade<T>(
         &self,
@@ -303,6 +317,13 @@ fn guarded_collective(
     invocation: Invocation<RealFabric>,
 ) -> shoal_engine::Request {
     engine.guarding(true, |engine| engine.collective(comm, invocation))
+}
+
+/// An allreduce that adds up `count` numbers of 64 bits.
+pub(super) fn sum_in_place(count: usize) -> (Call, Operator) {
+    let sum = shoal_os::Operator::new(Operation::Sum, Element::U64).expect("integers have a sum");
+    let operator = Operator::Predefined(sum);
+    (Call::new(Collective::Allreduce(reduction(&operator)), count * size_of::<u64>()).in_place(true), operator)
 }
 
 /// Whether `main` may destroy its variables, and so a buffer, while this thread is blocked in a call.

@@ -13,22 +13,31 @@ use crate::Failure;
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, Runtime};
 
-/// What each rank tells the others in a split.
-#[derive(Clone, Copy, Default, FromBytes, Immutable, IntoBytes)]
+/// What each rank tells the others in a split. Every rank holds one for each, so it is kept to 8 bytes.
+#[derive(Clone, Copy, Default, PartialEq, FromBytes, Immutable, IntoBytes)]
 #[repr(C)]
 struct Choice {
-    colour: u64,
-    key: i64,
-    /// A hash of the members that it expects, if the call names them.
-    wish: u64,
+    colour: u32,
+    key: i32,
 }
 
-/// The colour of a rank that joins no part.
-const NO_COLOUR: u64 = u64::MAX;
+/// The choice of a rank that joins no part.
+const NO_PART: Choice = Choice { colour: u32::MAX, key: 0 };
+
+/// Stands for a key that does not fit a [`Choice`]. If any rank gives it, all exchange their whole keys.
+const WIDE_KEY: i32 = i32::MIN;
 
 impl Choice {
     fn new(colour: Option<u32>, key: i64) -> Self {
-        Self { colour: colour.map_or(NO_COLOUR, u64::from), key, wish: 0 }
+        match (colour, i32::try_from(key)) {
+            (None, _) => NO_PART,
+            (Some(colour), Ok(key)) if colour != NO_PART.colour => Self { colour, key },
+            (Some(colour), _) => Self { colour, key: WIDE_KEY },
+        }
+    }
+
+    fn colour(self) -> Option<u32> {
+        (self != NO_PART).then_some(self.colour)
     }
 }
 
@@ -82,39 +91,57 @@ impl Comm {
 
     /// Like [`split`](Self::split), for the call with this signature.
     pub fn split_as(&self, signature: Signature, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
-        let mine = Choice::new(colour, key);
-        self.rearrange(signature, mine, |choices| Ok(self.part(choices, mine.colour)))
+        self.create_part(colour, || {
+            let choices = self.share(signature, Choice::new(colour, key))?;
+            if choices.iter().any(|choice| choice.key == WIDE_KEY) {
+                let keys = self.share(signature, key)?;
+                return Ok(self.part(choices, colour, |rank, _| keys[rank]));
+            }
+            Ok(self.part(choices, colour, |_, choice| choice.key.into()))
+        })
+    }
+
+    /// Like [`split_as`](Self::split_as), for parts that follow from what the signature covers. This rank's `part` is its
+    /// ranks in ascending order. Nothing is gathered.
+    pub fn split_into(&self, signature: Signature, part: Option<impl Iterator<Item = Rank>>) -> Result<Option<Self>> {
+        let mut part = part.map(Iterator::peekable);
+        let colour = part.as_mut().and_then(|ranks| ranks.peek().map(|&first| first as u32));
+        self.create_part(colour, || self.meet(signature).map(|()| part.map(|ranks| self.group_of(ranks))))
     }
 
     /// Makes a communicator of `group`, whose members are in the local group and must all give the same.
     /// Other ranks of an intracommunicator may give other groups.
     pub fn select(&self, group: &Group) -> Result<Option<Self>> {
-        let rank = group.rank_of(self.group().process(self.side().start + self.rank()));
+        let (signature, me) = (Purpose::Create.signature(), self.group().process(self.side().start + self.rank()));
+        let (rank, wish) = (group.rank_of(me), digest(group.processes()));
         let colour = rank.map(|_| if self.is_inter() { 0 } else { group.process(0) as u32 });
-        let wish = hash(group.processes().collect::<Vec<_>>());
-        let mine = Choice { wish, ..Choice::new(colour, rank.unwrap_or(0) as i64) };
-        self.rearrange(Purpose::Create.signature(), mine, |choices| {
-            self.check_wishes(choices)?;
-            Ok(self.part(choices, mine.colour))
+        // These cancel if each member has the same wish as the next. Only if they do not is everything gathered.
+        let next = rank.map(|rank| group.process((rank + 1) % group.size()));
+        let balance = next.map_or(0, |next| hash((wish, me)).wrapping_sub(hash((wish, next))));
+        self.create_part(colour, || {
+            if !self.is_inter() && self.add_up_as(signature, balance)? == 0 {
+                return Ok(rank.map(|_| enrol(&self.runtime, group.processes())));
+            }
+            let choices = self.share(signature, Choice::new(colour, rank.unwrap_or(0) as i64))?;
+            let wishes = self.share(signature, wish)?;
+            self.check_wishes(&choices, &wishes).map_err(|discord| self.refute(discord, signature))?;
+            Ok(self.part(choices, colour, |_, choice| choice.key.into()))
         })
     }
 
     /// Makes one communicator of an intercommunicator's two groups. A group that alone says `is_last` comes
     /// last.
     pub fn merge(&self, is_last: bool) -> Result<Self> {
-        let boundary = self.group().boundary();
-        let merged =
-            self.rearrange(Purpose::Merge.signature(), Choice::new(Some(0), is_last.into()), |choices| {
-                let mut ranks: Vec<Rank> = (0..choices.len()).collect();
-                let first = |rank| self.group().side_of(rank).start;
-                if let Some(&culprit) =
-                    ranks.iter().find(|&&rank| choices[rank].key != choices[first(rank)].key)
-                {
-                    return Err(Discord { culprit, witness: first(culprit) });
-                }
-                ranks.rotate_left(if choices[0].key > choices[boundary].key { boundary } else { 0 });
-                Ok(Some((ranks, 0)))
-            })?;
+        let (signature, group) = (Purpose::Merge.signature(), self.group());
+        let merged = self.create_part(Some(0), || {
+            let are_last = self.share(signature, u8::from(is_last))?;
+            let first = |rank| group.side_of(rank).start;
+            if let Some(culprit) = (0..group.size()).find(|&rank| are_last[rank] != are_last[first(rank)]) {
+                return Err(self.refute(Discord { culprit, witness: first(culprit) }, signature));
+            }
+            let start = if are_last[0] > are_last[group.boundary()] { group.boundary() } else { 0 };
+            Ok(Some(self.group_of((start..group.size()).chain(0..start))))
+        })?;
         Ok(merged.expect("every rank is in it"))
     }
 
@@ -143,55 +170,61 @@ impl Comm {
         self.runtime.with(|engine| engine.disown(self.comm, error));
     }
 
-    /// The ranks that chose `colour`, in their new order, and their boundary.
-    fn part(&self, choices: &[Choice], colour: u64) -> Option<(Vec<Rank>, Rank)> {
-        let boundary = self.group().boundary();
-        let mut ranks: Vec<Rank> =
-            (0..choices.len()).filter(|&rank| choices[rank].colour == colour).collect();
-        ranks.sort_by_key(|&rank| (rank >= boundary, choices[rank].key));
-        let first_side = ranks.partition_point(|&rank| rank < boundary);
+    /// The ranks that chose `colour`, in the order of their keys.
+    fn part(&self, choices: Vec<Choice>, colour: Option<u32>, key: impl Fn(Rank, Choice) -> i64) -> Option<Group> {
+        let (boundary, colour) = (self.group().boundary(), colour?);
+        let is_member = |&rank: &u32| choices[rank as Rank].colour() == Some(colour);
+        let mut ranks: Vec<u32> = (0..choices.len() as u32).filter(is_member).collect();
+        ranks.sort_unstable_by_key(|&rank| {
+            let rank = rank as Rank;
+            (rank >= boundary, key(rank, choices[rank]), rank)
+        });
+        drop(choices);
+        let first_side = ranks.partition_point(|&rank| (rank as Rank) < boundary);
         let is_whole = boundary == 0 || (1..ranks.len()).contains(&first_side);
-        (colour != NO_COLOUR && is_whole).then_some((ranks, first_side))
+        is_whole.then(|| self.group_of(ranks.into_iter().map(|rank| rank as Rank)).divided_at(first_side))
     }
 
-    /// Whether every rank that joins a part will have the members on its side that it asked for.
-    fn check_wishes(&self, choices: &[Choice]) -> std::result::Result<(), Discord> {
+    fn group_of(&self, ranks: impl Iterator<Item = Rank>) -> Group {
+        enrol(&self.runtime, ranks.map(|rank| self.group().process(rank)))
+    }
+
+    /// Whether every rank that joins a part will have the members on its side that it wishes for.
+    fn check_wishes(&self, choices: &[Choice], wishes: &[u64]) -> std::result::Result<(), Discord> {
         let group = self.group();
         let part_of = |rank: Rank| (choices[rank].colour, group.side_of(rank).start);
-        let mut ranks: Vec<Rank> =
-            (0..choices.len()).filter(|&rank| choices[rank].colour != NO_COLOUR).collect();
+        let mut ranks: Vec<Rank> = (0..choices.len()).filter(|&rank| choices[rank] != NO_PART).collect();
         ranks.sort_by_key(|&rank| (part_of(rank), choices[rank].key));
         for part in ranks.chunk_by(|&a, &b| part_of(a) == part_of(b)) {
-            let granted = hash(part.iter().map(|&rank| group.process(rank)).collect::<Vec<_>>());
-            if let Some(&culprit) = part.iter().find(|&&rank| choices[rank].wish != granted) {
-                let witness = (0..choices.len()).find(|&rank| choices[rank].wish != choices[culprit].wish);
+            let granted = digest(part.iter().map(|&rank| group.process(rank)));
+            if let Some(&culprit) = part.iter().find(|&&rank| wishes[rank] != granted) {
+                let witness = (0..choices.len()).find(|&rank| wishes[rank] != wishes[culprit]);
                 return Err(Discord { culprit, witness: witness.unwrap_or(culprit) });
             }
         }
         Ok(())
     }
 
-    /// Tells all members of this one's choice. From theirs, `arrange` picks the new members and their boundary.
-    fn rearrange(
-        &self,
-        signature: Signature,
-        mine: Choice,
-        arrange: impl FnOnce(&[Choice]) -> std::result::Result<Option<(Vec<Rank>, Rank)>, Discord>,
-    ) -> Result<Option<Self>> {
+    fn refute(&self, Discord { culprit, witness }: Discord, signature: Signature) -> Failure {
+        self.runtime.with(|engine| engine.refute(self.comm, culprit, witness, signature))
+    }
+
+    /// Makes a communicator of the group that `arrange` finds by collectives of this one. The parts of one call differ in `colour`.
+    fn create_part(&self, colour: Option<u32>, arrange: impl FnOnce() -> Result<Option<Group>>) -> Result<Option<Self>> {
         let expected = self.runtime.with(|engine| engine.expect_comm(self.comm));
-        let refute = |Discord { culprit, witness }| {
-            self.runtime.with(|engine| engine.refute(self.comm, culprit, witness, signature))
-        };
-        let arrangement = self.share(signature, mine).and_then(|choices| arrange(&choices).map_err(refute));
-        let Ok(Some((ranks, boundary))) = arrangement else {
+        let arrangement = arrange().map(|group| group.map(Arc::new));
+        let (Some(colour), Ok(Some(group))) = (colour, &arrangement) else {
             self.runtime.with(|engine| engine.forgo_comm(expected, arrangement.as_ref().err()));
             return arrangement.map(|_| None);
         };
-        let processes = ranks.into_iter().map(|rank| self.group().process(rank));
-        let group = Arc::new(enrol(&self.runtime, processes).divided_at(boundary));
-        let comm = self.runtime.with(|engine| engine.create_comm(expected, mine.colour, group));
+        let comm = self.runtime.with(|engine| engine.create_comm(expected, colour.into(), group.clone()));
         Ok(Some(Self::new(self.runtime.clone(), comm)))
     }
+}
+
+/// A hash of a list of processes.
+fn digest(processes: impl Iterator<Item = Process>) -> u64 {
+    processes.fold(0, |digest, process| hash((digest, process)))
 }
 
 impl Job {

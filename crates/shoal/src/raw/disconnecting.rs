@@ -5,11 +5,9 @@
 //! none was under way in between (Mattern's four counters, 1987). What is left then has no match, and never will.
 
 use shoal_engine::Traffic;
-use shoal_os::{Element, Operation};
-use shoal_plan::{Call, Collective};
 
-use super::operator::reduction;
-use super::{Action, Comm, Operator, Result};
+use super::comm::sum_in_place;
+use super::{Action, Comm, Result};
 use crate::diagnose::recorder::CallKind;
 
 impl Comm {
@@ -32,10 +30,7 @@ impl Comm {
 
     /// Sums the counts over all members, of both groups if there are two.
     fn add_up(&self, mut counts: [u64; 3]) -> Result<[u64; 3]> {
-        let sum = shoal_os::Operator::new(Operation::Sum, Element::U64).expect("integers have a sum");
-        let operator = Operator::Predefined(sum);
-        let call =
-            Call::new(Collective::Allreduce(reduction(&operator)), size_of_val(&counts)).in_place(true);
+        let (call, operator) = sum_in_place(counts.len());
         shoal_os::scope(|scope| {
             let output = Some(scope.borrow_mut(&mut counts));
             self.run(Action::Collective { call, input: None, output, operator: Some(operator) })

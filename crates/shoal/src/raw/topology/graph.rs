@@ -59,9 +59,8 @@ impl Comm {
     pub fn pair_up(&self, incoming: Vec<Edge>, outgoing: Vec<Edge>, is_weighted: bool) -> Result<Adjacency> {
         let sum =
             |edges: &[Edge]| edges.iter().map(|edge| hash((edge.from, edge.to))).fold(0, u64::wrapping_add);
-        let balances =
-            self.share(Purpose::AdjacentGraph.signature(), sum(&outgoing).wrapping_sub(sum(&incoming)))?;
-        let is_paired = balances.into_iter().fold(0, u64::wrapping_add) == 0;
+        let balance = sum(&outgoing).wrapping_sub(sum(&incoming));
+        let is_paired = self.add_up_as(Purpose::AdjacentGraph.signature(), balance)? == 0;
         Ok(Adjacency { incoming, outgoing, is_weighted, is_paired })
     }
 

@@ -59,12 +59,19 @@ impl Grid {
         Some(rank - from * stride + self.0[axis].wrap(from as i64 + steps)? * stride)
     }
 
-    /// The part that lies along the `kept` axes through a rank, and the lowest rank in it.
-    pub fn section(&self, rank: Rank, kept: impl Iterator<Item = bool>) -> (Self, Rank) {
+    /// The part that lies along the `kept` axes through a rank, and its ranks in ascending order.
+    pub fn section(&self, rank: Rank, kept: impl Iterator<Item = bool>) -> (Self, impl Iterator<Item = Rank>) {
         let kept: Vec<usize> =
             kept.enumerate().filter_map(|(axis, is_kept)| is_kept.then_some(axis)).collect();
         let offset: usize = kept.iter().map(|&axis| self.coordinate(rank, axis) * self.stride(axis)).sum();
-        (Self(kept.iter().map(|&axis| self.0[axis]).collect()), rank - offset)
+        let axes: Vec<_> = kept.iter().map(|&axis| self.0[axis]).collect();
+        let (section, corner) = (Self(axes.clone()), rank - offset);
+        let rank_of = move |cell| {
+            let offsets = kept.iter().enumerate().map(|(own, &axis)| section.coordinate(cell, own) * self.stride(axis));
+            corner + offsets.sum::<usize>()
+        };
+        let ranks = (0..cells(&axes)).map(rank_of);
+        (Self(axes), ranks)
     }
 
     fn stride(&self, axis: usize) -> usize {
