@@ -16,6 +16,7 @@ mod exiting;
 mod files;
 mod finalizing;
 mod fortran;
+mod growth;
 mod identities;
 mod inquest;
 mod install;

@@ -16,6 +16,7 @@ use rustix::event::{
 use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
+pub use crate::file_limit::room_above_limit;
 use crate::file_limit::{self, is_open};
 use crate::limits::SPARE_DESCRIPTORS;
 

@@ -8,6 +8,7 @@
 //! good. But `open` takes the lowest free number, so it has to fill the gap first, and the limit is read again before it can have.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::ptr;
 use std::sync::atomic::Ordering::SeqCst;
@@ -52,18 +53,28 @@ pub fn is_room_scarce() -> bool {
     IS_ROOM_SCARCE.load(SeqCst)
 }
 
+/// The numbers that [copies](copy_above_limit) may have, unless the program is close to its limit.
+fn numbers_above_limit(usual: rlimit) -> Range<RawFd> {
+    let (limit, end) = (HIGHEST_LIMIT.load(SeqCst), raised(usual).rlim_cur);
+    if limit >= end || is_nearly_reached(usual) {
+        return 0..0;
+    }
+    (limit + DESCRIPTOR_GAP.min((end - limit) / 2)) as RawFd..end as RawFd
+}
+
+/// How many descriptors the library can keep where they take none of the program's numbers.
+pub fn room_above_limit() -> usize {
+    read_limit().filter(|_| !is_room_scarce()).map_or(0, |usual| numbers_above_limit(usual).len())
+}
+
 /// A copy whose number is above the limit, if there is room for one. The number stays taken until it is [released](release).
 pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
     let usual = read_limit()?;
-    let (limit, end) = (HIGHEST_LIMIT.load(SeqCst), raised(usual).rlim_cur);
-    if limit >= end || is_nearly_reached(usual) {
-        return None;
-    }
-    let first = limit + DESCRIPTOR_GAP.min((end - limit) / 2);
+    let mut numbers = Some(numbers_above_limit(usual)).filter(|numbers| !numbers.is_empty())?;
     // A signal handler must find neither the lock held nor the limit raised.
     with_signals_blocked(|| {
         let mut owned = OWNED.lock().ok()?;
-        let number = (first as RawFd..end as RawFd).find(|it| !owned.contains(it) && !is_open(*it))?;
+        let number = numbers.find(|it| !owned.contains(it) && !is_open(*it))?;
         let copy = with_limit_raised(usual, || fcntl_dupfd_cloexec(descriptor, number))?.ok()?;
         owned.insert(copy.as_raw_fd()).then_some(copy)
     })

@@ -44,7 +44,11 @@ impl Layout {
         (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
         let nodes = || node_of.slice(0..node_of.len());
         let is_block = nodes().is_sorted();
-        let by_node = if is_block { (0..node_of.len() as u32).collect() } else { sort_by_node(nodes(), starts.clone()) };
+        let by_node = if is_block {
+            (0..node_of.len() as u32).collect()
+        } else {
+            sort_by_node(nodes(), starts.clone())
+        };
         Self { node_of, by_node, starts, most_locals, is_block }
     }
 

@@ -87,7 +87,8 @@ impl RankMap {
 /// A regular list never exists as a table, not even while it is made.
 impl FromIterator<u32> for RankMap {
     fn from_iter<I: IntoIterator<Item = u32>>(numbers: I) -> Self {
-        let (mut map, mut numbers) = (Self { table: Vec::new(), runs: Vec::new(), len: 0 }, numbers.into_iter().fuse());
+        let (mut map, mut numbers) =
+            (Self { table: Vec::new(), runs: Vec::new(), len: 0 }, numbers.into_iter().fuse());
         let most_len = numbers.size_hint().1.unwrap_or(u32::MAX as usize);
         let is_small = |runs: &[Run], len: usize| 2 * size_of_val(runs) <= len * size_of::<u32>();
         while is_small(&map.runs, most_len)

@@ -113,7 +113,10 @@ impl Group {
         } else {
             let mut ranks: Vec<_> = ranks.collect();
             ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
-            (ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect(), ranks.into_iter().collect())
+            (
+                ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect(),
+                ranks.into_iter().collect(),
+            )
         };
         let (sorted_indices, nodes) = (OnceLock::new(), OnceLock::new());
         Self { processes, sorted, ranks, layout, boundary: 0, sorted_indices, nodes }

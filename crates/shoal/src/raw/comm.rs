@@ -323,7 +323,10 @@ fn guarded_collective(
 pub(super) fn sum_in_place(count: usize) -> (Call, Operator) {
     let sum = shoal_os::Operator::new(Operation::Sum, Element::U64).expect("integers have a sum");
     let operator = Operator::Predefined(sum);
-    (Call::new(Collective::Allreduce(reduction(&operator)), count * size_of::<u64>()).in_place(true), operator)
+    (
+        Call::new(Collective::Allreduce(reduction(&operator)), count * size_of::<u64>()).in_place(true),
+        operator,
+    )
 }
 
 /// Whether `main` may destroy its variables, and so a buffer, while this thread is blocked in a call.

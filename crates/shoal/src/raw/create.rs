@@ -103,7 +103,11 @@ impl Comm {
 
     /// Like [`split_as`](Self::split_as), for parts that follow from what the signature covers. This rank's `part` is its
     /// ranks in ascending order. Nothing is gathered.
-    pub fn split_into(&self, signature: Signature, part: Option<impl Iterator<Item = Rank>>) -> Result<Option<Self>> {
+    pub fn split_into(
+        &self,
+        signature: Signature,
+        part: Option<impl Iterator<Item = Rank>>,
+    ) -> Result<Option<Self>> {
         let mut part = part.map(Iterator::peekable);
         let colour = part.as_mut().and_then(|ranks| ranks.peek().map(|&first| first as u32));
         self.create_part(colour, || self.meet(signature).map(|()| part.map(|ranks| self.group_of(ranks))))
@@ -112,7 +116,8 @@ impl Comm {
     /// Makes a communicator of `group`, whose members are in the local group and must all give the same.
     /// Other ranks of an intracommunicator may give other groups.
     pub fn select(&self, group: &Group) -> Result<Option<Self>> {
-        let (signature, me) = (Purpose::Create.signature(), self.group().process(self.side().start + self.rank()));
+        let (signature, me) =
+            (Purpose::Create.signature(), self.group().process(self.side().start + self.rank()));
         let (rank, wish) = (group.rank_of(me), digest(group.processes()));
         let colour = rank.map(|_| if self.is_inter() { 0 } else { group.process(0) as u32 });
         // These cancel if each member has the same wish as the next. Only if they do not is everything gathered.
@@ -171,7 +176,12 @@ impl Comm {
     }
 
     /// The ranks that chose `colour`, in the order of their keys.
-    fn part(&self, choices: Vec<Choice>, colour: Option<u32>, key: impl Fn(Rank, Choice) -> i64) -> Option<Group> {
+    fn part(
+        &self,
+        choices: Vec<Choice>,
+        colour: Option<u32>,
+        key: impl Fn(Rank, Choice) -> i64,
+    ) -> Option<Group> {
         let (boundary, colour) = (self.group().boundary(), colour?);
         let is_member = |&rank: &u32| choices[rank as Rank].colour() == Some(colour);
         let mut ranks: Vec<u32> = (0..choices.len() as u32).filter(is_member).collect();
@@ -210,7 +220,11 @@ impl Comm {
     }
 
     /// Makes a communicator of the group that `arrange` finds by collectives of this one. The parts of one call differ in `colour`.
-    fn create_part(&self, colour: Option<u32>, arrange: impl FnOnce() -> Result<Option<Group>>) -> Result<Option<Self>> {
+    fn create_part(
+        &self,
+        colour: Option<u32>,
+        arrange: impl FnOnce() -> Result<Option<Group>>,
+    ) -> Result<Option<Self>> {
         let expected = self.runtime.with(|engine| engine.expect_comm(self.comm));
         let arrangement = arrange().map(|group| group.map(Arc::new));
         let (Some(colour), Ok(Some(group))) = (colour, &arrangement) else {

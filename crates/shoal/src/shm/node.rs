@@ -434,7 +434,10 @@ impl Node {
     fn flush(&mut self) {
         self.congested.retain(|&index| {
             let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
-            let sent = queue.iter().take_while(|(header, payload)| writer.push(&self.node_memory, header, payload, 0)).count();
+            let sent = queue
+                .iter()
+                .take_while(|(header, payload)| writer.push(&self.node_memory, header, payload, 0))
+                .count();
             if sent > 0 {
                 queue.drain(..sent);
                 wake::receivers(&self.node_memory, [index / LANES.len()], |sleeper| {

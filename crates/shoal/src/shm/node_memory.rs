@@ -78,7 +78,14 @@ impl NodeMemory {
         let rings_bytes = locals * rings * (preamble_bytes(shared_rings) + ring::footprint_bytes(ring_bytes));
         let store = Store::open(file, slot_offset(locals), control_blocks_bytes + rings_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, ring_bytes, shared_rings })
+        Ok(Self {
+            body: store.body.clone(),
+            store: Arc::new(store),
+            locals,
+            field_bytes,
+            ring_bytes,
+            shared_rings,
+        })
     }
 
     pub fn locals(&self) -> usize {
@@ -140,7 +147,8 @@ impl NodeMemory {
 
     /// `None` unless the node is dense.
     pub fn preamble(&self, receiver: Local, index: usize) -> Option<Preamble> {
-        (self.shared_rings > 0).then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
+        (self.shared_rings > 0)
+            .then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
     }
 
     /// Tells `receiver` that its ring number `index` is now in use.

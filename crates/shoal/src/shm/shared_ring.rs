@@ -46,7 +46,9 @@ impl Preamble {
         for _ in 0..tries {
             let written = word.load(Relaxed);
             // Acquire: pairs with the release in `unlock`.
-            if written & LOCKED == 0 && word.compare_exchange(written, written | LOCKED, Acquire, Relaxed).is_ok() {
+            if written & LOCKED == 0
+                && word.compare_exchange(written, written | LOCKED, Acquire, Relaxed).is_ok()
+            {
                 return Some(written);
             }
             std::hint::spin_loop();
@@ -106,7 +108,13 @@ impl SharedWriter {
 
     /// Writes a frame, unless no ring can take it yet.
     #[inline]
-    pub fn push(&mut self, node_memory: &NodeMemory, header: &Header, payload: &Region, start: usize) -> bool {
+    pub fn push(
+        &mut self,
+        node_memory: &NodeMemory,
+        header: &Header,
+        payload: &Region,
+        start: usize,
+    ) -> bool {
         let header = &header.with_origin(self.origin as u32);
         // Acquire: pairs with the release in `set_popped`.
         let may_move = |this: &Self| this.preamble.0.word(POPPED_OFFSET).load(Acquire) >= this.end;
@@ -133,7 +141,13 @@ impl SharedWriter {
 
     /// Moves to the first shared ring that takes the frame, or to the reserve if all are locked.
     #[cold]
-    fn push_elsewhere(&mut self, node_memory: &NodeMemory, header: &Header, payload: &Region, start: usize) -> Push {
+    fn push_elsewhere(
+        &mut self,
+        node_memory: &NodeMemory,
+        header: &Header,
+        payload: &Region,
+        start: usize,
+    ) -> Push {
         let (first, from, reserve) = (node_memory.pair_rings(), self.index, self.origin);
         let mut try_ring = |index| {
             let mut moved = Self::on_ring(node_memory, self.receiver, self.origin, index);

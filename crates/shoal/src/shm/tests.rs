@@ -206,7 +206,8 @@ fn frames_of_many_senders_stay_in_order_in_shared_rings_though_all_sleep() {
     const FRAMES: usize = 400;
     let ([mut receiver, senders @ ..], _) = node::<41>(192);
     let largest = receiver.frame_bytes();
-    let frame = move |from: usize, index: usize| vec![(from + index) as u8; index * from * 37 % (largest + 1)];
+    let frame =
+        move |from: usize, index: usize| vec![(from + index) as u8; index * from * 37 % (largest + 1)];
     let mut received = vec![0; senders.len()];
     thread::scope(|scope| {
         for (from, mut sender) in (1..).zip(senders) {
@@ -217,7 +218,10 @@ fn frames_of_many_senders_stay_in_order_in_shared_rings_though_all_sleep() {
                         sender.announce_sleep(&[]);
                         sender.gather();
                         let must_be_woken = sender.has_backlog() && sender.next_due().is_none();
-                        assert!(!must_be_woken || is_rung(sender.doorbell(), 60), "the sender was never woken");
+                        assert!(
+                            !must_be_woken || is_rung(sender.doorbell(), 60),
+                            "the sender was never woken"
+                        );
                     }
                 }
                 sender.wake_addressees();

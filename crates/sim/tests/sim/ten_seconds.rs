@@ -3,8 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{Error, SendMode};
-use shoal_plan::{Collective, Layout, Node};
+use shoal_engine::{Error, Outcome, SendMode};
+use shoal_plan::{Call, Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -133,6 +133,53 @@ fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
         survivors().count()
     );
     assert!(slowest <= PROMISED);
+}
+
+/// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again.
+fn stepping_resumes_in_time(nodes: usize, each: usize) {
+    let (layout, victim) = (Layout::block(&vec![each; nodes]), nodes / 2);
+    let (last_error, resumed) = (Cell::new(Duration::ZERO), Cell::new((0, Duration::ZERO)));
+    let program = async |caller: Caller| {
+        caller.compute(ENTRY_AT).await;
+        let world = caller.world().await;
+        let meet = |comm| caller.finish(caller.collective(comm, Call::BARRIER, &[]));
+        while step(&caller, Work::Halo, each).await.is_ok() && meet(world).await.is_ok() {
+            caller.compute(ENTRY_AT + STEP).await;
+        }
+        assert!(caller.now() >= FAULT_AT, "rank {} failed before the fault", caller.me());
+        last_error.set(caller.now());
+        caller.with(|engine| engine.revoke(world));
+        let Ok(Outcome::Created(rest)) = caller.run(|engine| engine.shrink(world)).await else {
+            panic!("the shrink has failed")
+        };
+        assert_eq!(caller.place_in(rest).1, layout.size() - each);
+        meet(rest).await.unwrap();
+        resumed.set((resumed.get().0 + 1, caller.now()));
+        caller.compute(2 * LIMIT).await;
+    };
+    let mut simulation =
+        Simulation::new(&Setup { hardware: hardware(Work::Halo), ..Setup::new(&layout, 1) }, program);
+    while simulation.step(FAULT_AT) {}
+    layout.ranks_on(victim).for_each(|rank| simulation.set_paused(rank, true));
+    while resumed.get().0 < layout.size() - each {
+        assert!(simulation.step(FAULT_AT + 2 * LIMIT), "stepping has not resumed");
+    }
+    let [error, resumption] = [last_error.get(), resumed.get().1].map(|time| time - FAULT_AT);
+    println!(
+        "{nodes}x{each}, a paused node: the last error after {error:.1?}, and all step again after {resumption:.1?}"
+    );
+    assert!(error <= PROMISED && resumption <= LIMIT);
+}
+
+#[test]
+fn stepping_resumes_on_a_few_dozen_nodes() {
+    stepping_resumes_in_time(40, 4);
+}
+
+#[test]
+#[ignore = "takes 30 GB"]
+fn stepping_resumes_among_196_608_ranks_at_full_size() {
+    stepping_resumes_in_time(1024, 192);
 }
 
 #[test]

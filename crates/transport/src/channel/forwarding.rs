@@ -13,6 +13,7 @@
 //!
 //! A peer that keeps coming back, as a halo's neighbour does, is a *regular*, and gets a connection of its own again.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use rustc_hash::FxHashMap;
@@ -24,8 +25,8 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;
 use super::limits::{
-    ENVELOPE_ACK_BYTES, FORWARD_TIMEOUT, FORWARDED_BYTES, GATEWAYS, KEPT_BYTES, LARGE_FRAME_BYTES, PROMISING_VISITS,
-    REGULAR_VISITS,
+    ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES, FORWARDED_BYTES, GATEWAYS,
+    PROMISING_VISITS, REGULAR_VISITS,
 };
 use super::record::{BARE, OVERFLOWING, PREFIX_BYTES, Prefix, is_before};
 use super::state::{Channel, Wait};
@@ -38,7 +39,7 @@ use crate::link::{Clock, Link, Span};
 struct Address {
     from: u32,
     to: u32,
-    /// [`OVERFLOWING`], [`VISIT`] and [`INVITATION`].
+    /// [`OVERFLOWING`], [`VISIT`], [`INVITATION`] and [`BULK`].
     flags: u32,
 }
 
@@ -46,20 +47,28 @@ struct Address {
 const VISIT: u32 = 1;
 /// The sender takes the receiver for a regular.
 const INVITATION: u32 = 2;
+/// The record is of the bulk lane.
+const BULK: u32 = 4;
 
 const ADDRESS_BYTES: usize = size_of::<Address>();
 
 #[derive(Default)]
 pub(super) struct Forwarding {
     /// How many frames with [`VISIT`] have gone to or come from each of the latest peers.
-    visits: FxHashMap<Process, u8>,
+    visits: FxHashMap<Route, u8>,
+    /// The channels that wait for room in the process's window.
+    deferred: VecDeque<Route>,
     /// The channels with envelopes that wait to leave in one write.
     unwritten: Vec<Route>,
 }
 
 impl Forwarding {
+    pub fn has_unwritten(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
     /// Counts a visit, and remembers at most `most` peers. In a flood, each is forgotten before it comes again.
-    fn count_visit(&mut self, peer: Process, most: usize) {
+    fn count_visit(&mut self, peer: Route, most: usize) {
         if self.visits.len() > most {
             self.visits.retain(|_, visits| *visits >= PROMISING_VISITS);
             if self.visits.len() > most / 2 {
@@ -71,7 +80,7 @@ impl Forwarding {
     }
 
     /// Whether `peer` has become a regular. If so, its count starts again.
-    fn take_regular(&mut self, peer: Process) -> bool {
+    fn take_regular(&mut self, peer: Route) -> bool {
         self.visits.get(&peer).is_some_and(|&visits| visits >= REGULAR_VISITS)
             && self.visits.remove(&peer).is_some()
     }
@@ -118,27 +127,31 @@ impl<L: Link, C: Clock> Channels<L, C> {
     pub(super) fn try_forward(&mut self, route: Route) -> bool {
         let (me, directory) = (self.cx.me, &self.cx.directory);
         let is_overflowing = directory.is_overflowing(me);
-        if route.lane != Lane::Small || !is_overflowing && !directory.is_overflowing(route.peer) {
+        if !is_overflowing && !directory.is_overflowing(route.peer) {
             return false;
         }
         let hop = self.next_hop(me, route.peer);
         let channel = self.channels.get_mut(&route).expect("it has frames");
         channel.must_connect |= channel.outbox.bytes > FORWARDED_BYTES
             || channel.watchdog.stall >= FORWARD_TIMEOUT
-            || self.forwarding.take_regular(route.peer);
+            || self.forwarding.take_regular(route);
         let Some(hop) = hop.filter(|&hop| hop != route.peer && !channel.must_connect) else { return false };
 
-        let next = match mem::replace(&mut channel.wait, Wait::Forwarded { end: channel.outbox.end() }) {
-            Wait::Forwarded { end } if is_before(channel.outbox.first, end) => end,
-            _ => channel.outbox.first,
-        };
-        let mut flags = if next == channel.outbox.first { VISIT } else { 0 };
+        let (earlier_end, first) = (channel.forwarded_end(), channel.outbox.first);
+        if earlier_end.is_none() && self.counts.forwarded_bytes as usize >= FORWARD_WINDOW_BYTES {
+            if mem::replace(&mut channel.wait, Wait::Forwarded { end: first }) != channel.wait {
+                self.forwarding.deferred.push_back(route);
+            }
+            return true;
+        }
+        channel.wait = Wait::Forwarded { end: channel.outbox.end() };
+        let (next, mut flags) = earlier_end.map_or((first, VISIT), |end| (end, 0));
         if is_overflowing && flags == VISIT {
-            self.forwarding.count_visit(route.peer, self.caps.regulars());
+            self.forwarding.count_visit(route, self.caps.regulars());
         }
         channel.outbox.copy_payloads(&mut self.cx.store);
         for record in channel.outbox.records(next).map(<[u8]>::to_vec).collect::<Vec<_>>() {
-            self.enclose(hop, route.peer, &record, mem::take(&mut flags));
+            self.enclose(hop, route, &record, mem::take(&mut flags));
         }
         self.write_envelopes();
         true
@@ -166,13 +179,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let (count, first) = (residents.len(), other % residents.len().min(GATEWAYS));
         residents.cycle().skip(first).take(count).find(|&peer| {
             !self.forgotten.get(peer)
-                && !self.channels.get(&Route { peer, lane: Lane::Small }).is_some_and(|it| it.watchdog.was_refused)
+                && !self
+                    .channels
+                    .get(&Route { peer, lane: Lane::Small })
+                    .is_some_and(|it| it.watchdog.was_refused)
         })
     }
 
     /// Puts a record of this process's in an envelope.
-    fn enclose(&mut self, hop: Process, to: Process, record: &[u8], flags: u32) {
-        let address = Address { from: self.cx.me as u32, to: to as u32, flags: flags | self.cx.overflow_flag() };
+    fn enclose(&mut self, hop: Process, Route { peer: to, lane }: Route, record: &[u8], flags: u32) {
+        let flags = flags | if lane == Lane::Bulk { BULK } else { 0 };
+        let address =
+            Address { from: self.cx.me as u32, to: to as u32, flags: flags | self.cx.overflow_flag() };
         let envelope = [address.as_bytes(), record].concat();
         let region = &Region::zeroed(envelope.len());
         region.write(0, &envelope);
@@ -188,7 +206,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let route = Route { peer: hop, lane: Lane::Small };
         self.open(route);
         self.update(route, |channel, cx| {
-            if cx.store.kept_bytes <= KEPT_BYTES || channel.outbox.bytes <= LARGE_FRAME_BYTES {
+            if cx.store.envelope_bytes <= ENVELOPES_BYTES || channel.outbox.bytes <= FORWARDED_BYTES {
                 // An answer will come back by the same channel.
                 channel.expects_envelopes |= is_passing;
                 (channel.must_connect, cx.is_coalescing) = (true, true);
@@ -243,19 +261,21 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Gives a record to its channel, and acknowledges a frame at once. So neither end has to keep the channel in its table.
     fn open_envelope(&mut self, address: Address, record: Record) {
         let (peer, Prefix { flags, header, .. }) = (address.from as Process, record.prefix);
-        if header.length() > 0 && record.buffer.checksum(record.offset, header.length()) != header.payload_checksum {
+        if header.length() > 0
+            && record.buffer.checksum(record.offset, header.length()) != header.payload_checksum
+        {
             return;
         }
         if address.flags & OVERFLOWING != 0 {
             self.cx.directory.note_overflowing(peer);
         }
+        let route = Route { peer, lane: if address.flags & BULK != 0 { Lane::Bulk } else { Lane::Small } };
         if address.flags & INVITATION != 0 {
-            self.forwarding.visits.insert(peer, REGULAR_VISITS);
+            self.forwarding.visits.insert(route, REGULAR_VISITS);
         }
         if address.flags & VISIT != 0 && self.cx.directory.is_overflowing(self.cx.me) {
-            self.forwarding.count_visit(peer, self.caps.regulars());
+            self.forwarding.count_visit(route, self.caps.regulars());
         }
-        let route = Route { peer, lane: Lane::Small };
         self.open(route);
         let received = self.update(route, |channel, cx| {
             channel.take_forwarded(cx, record);
@@ -264,8 +284,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
         if flags & BARE == 0
             && let Some((received, hop)) = received.zip(self.next_hop(self.cx.me, peer))
         {
-            let flags = if self.forwarding.take_regular(peer) { INVITATION } else { 0 };
-            self.enclose(hop, peer, Prefix::bare(received, 0).as_bytes(), flags);
+            let flags = if self.forwarding.take_regular(route) { INVITATION } else { 0 };
+            self.enclose(hop, route, Prefix::bare(received, 0).as_bytes(), flags);
+        }
+        while (self.counts.forwarded_bytes as usize) < FORWARD_WINDOW_BYTES
+            && let Some(deferred) = self.forwarding.deferred.pop_front()
+        {
+            self.update(deferred, |_, _| ());
         }
     }
 }

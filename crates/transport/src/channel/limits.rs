@@ -249,6 +249,12 @@ pub const COALESCED_FRAMES: usize = 32;
 /// The most that a channel keeps while its frames are forwarded. More is worth a connection of its own.
 pub const FORWARDED_BYTES: usize = 16 << 10;
 
+/// While a process has this much on its way in envelopes, its other channels wait. So the gateways of 192 busy processes have room.
+pub const FORWARD_WINDOW_BYTES: usize = 96 << 10;
+
+/// While a gateway keeps this much of envelopes, it drops those for any channel that keeps over [`FORWARDED_BYTES`].
+pub const ENVELOPES_BYTES: usize = 2 << 20;
+
 /// A channel whose forwarded frames have had no acknowledgement for this long connects. It outlasts an [`IDLE_TICK`].
 pub const FORWARD_TIMEOUT: Duration = ms(1000);
 

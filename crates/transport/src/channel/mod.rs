@@ -555,7 +555,11 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// How soon there will be something to do that neither the link's descriptors nor the alarm announce.
     pub fn next_due(&self) -> Option<Duration> {
-        if !self.has_arrivals() && self.acks_due.is_empty() && !self.burst.is_coalescing() {
+        if !self.has_arrivals()
+            && self.acks_due.is_empty()
+            && !self.burst.is_coalescing()
+            && !self.forwarding.has_unwritten()
+        {
             self.cx.link.next_due()
         } else {
             Some(Duration::ZERO)

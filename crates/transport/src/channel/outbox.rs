@@ -23,6 +23,8 @@ const IDLE_FRAMES: usize = 16;
 pub(super) struct Store {
     /// The bytes that the outboxes hold together.
     pub kept_bytes: usize,
+    /// How many of those are [envelopes](super::forwarding).
+    pub envelope_bytes: usize,
     /// Large buffers, the latest and so the warmest last. Fresh ones would cost a page fault every 4 KiB.
     pool: Vec<Vec<u8>>,
     pooled_bytes: usize,
@@ -79,6 +81,7 @@ struct Kept {
     in_place: Option<Box<(Transfer, Region)>>,
     /// When the frame was sent, by the process's running time.
     sent_at: Duration,
+    is_envelope: bool,
 }
 
 impl Kept {
@@ -150,7 +153,11 @@ impl Outbox {
 
     #[inline]
     pub fn push(&mut self, prefix: &Prefix, payload: Span, now: Duration, store: &mut Store) {
-        self.keep(Kept { record: store.record(prefix, payload), in_place: None, sent_at: now }, store);
+        let is_envelope = prefix.header.comm() == CommId::ENVELOPES;
+        self.keep(
+            Kept { record: store.record(prefix, payload), in_place: None, sent_at: now, is_envelope },
+            store,
+        );
     }
 
     /// Keeps a frame without copying its payload. It counts in full, since it may be copied at any time.
@@ -162,13 +169,19 @@ impl Outbox {
         store: &mut Store,
     ) {
         let in_place = Some(Box::new((transfer, payload.region.slice(payload.offset, payload.bytes))));
-        self.keep(Kept { record: prefix.as_bytes().to_vec(), in_place, sent_at: now }, store);
+        self.keep(
+            Kept { record: prefix.as_bytes().to_vec(), in_place, sent_at: now, is_envelope: false },
+            store,
+        );
     }
 
     #[inline]
     fn keep(&mut self, kept: Kept, store: &mut Store) {
         self.bytes += kept.bytes() + OVERHEAD_BYTES;
         store.kept_bytes += kept.bytes() + OVERHEAD_BYTES;
+        if kept.is_envelope {
+            store.envelope_bytes += kept.bytes() + OVERHEAD_BYTES;
+        }
         self.frames.push_back(kept);
     }
 
@@ -194,6 +207,9 @@ impl Outbox {
         for kept in self.frames.drain(..ack.wrapping_sub(self.first) as usize) {
             self.bytes -= kept.bytes() + OVERHEAD_BYTES;
             store.kept_bytes -= kept.bytes() + OVERHEAD_BYTES;
+            if kept.is_envelope {
+                store.envelope_bytes -= kept.bytes() + OVERHEAD_BYTES;
+            }
             store.give_back(kept.record);
             if let Some(in_place) = kept.in_place {
                 store.sent.push_back(in_place.0);

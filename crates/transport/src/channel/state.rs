@@ -41,8 +41,10 @@ pub(super) enum Wait {
     /// The end of a pause, after the connect limit of its peer, or of its peer's node, has turned it away.
     ConnectLimit,
     NodeConnectLimit,
-    /// The acknowledgement of the frames before number `end`, which have been [forwarded](super::forwarding).
-    Forwarded { end: u32 },
+    /// The acknowledgement of the frames before number `end`, which have been [forwarded](super::forwarding). If there are none, room to forward some.
+    Forwarded {
+        end: u32,
+    },
 }
 
 pub(super) struct Channel<S> {
@@ -131,6 +133,15 @@ impl<S> Channel<S> {
 
     pub fn is_forwarded(&self) -> bool {
         matches!(self.wait, Wait::Forwarded { .. })
+    }
+
+    /// The number after its last frame that is on its way in an envelope, if any is.
+    #[inline]
+    pub fn forwarded_end(&self) -> Option<u32> {
+        match self.wait {
+            Wait::Forwarded { end } if is_before(self.outbox.first, end) => Some(end),
+            _ => None,
+        }
     }
 
     /// Whether it has frames, and neither has a stream nor waits to open one.

@@ -29,6 +29,8 @@ pub(super) struct ConnectionCounts {
     pub backlogs: u32,
     /// Channels that are in the list of those with an acknowledgement due.
     pub acks_due: u32,
+    /// What the channels keep whose frames are on their way in envelopes.
+    pub forwarded_bytes: u32,
 }
 
 impl ConnectionCounts {
@@ -42,6 +44,7 @@ impl ConnectionCounts {
             retiring: channel.is_retiring.into(),
             backlogs: u32::from(channel.is_congested() && !channel.watchdog.is_broken()),
             acks_due: channel.is_ack_deferred().into(),
+            forwarded_bytes: channel.forwarded_end().map_or(0, |_| channel.outbox.bytes as u32),
         }
     }
 
@@ -52,6 +55,7 @@ impl ConnectionCounts {
         self.retiring = self.retiring + new.retiring - old.retiring;
         self.backlogs = self.backlogs + new.backlogs - old.backlogs;
         self.acks_due = self.acks_due + new.acks_due - old.acks_due;
+        self.forwarded_bytes = self.forwarded_bytes + new.forwarded_bytes - old.forwarded_bytes;
     }
 }
 

@@ -12,7 +12,7 @@ use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Process, Sources, Transfer, Transport};
 use shoal_os::Region;
-use shoal_os::descriptor::await_input;
+use shoal_os::descriptor::{await_input, room_above_limit};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -50,7 +50,7 @@ pub struct NetworkSetup {
 
 impl NetworkSetup {
     /// A network with no connections yet, whose data goes by `device`, or else by TCP. Its sockets will take at most half
-    /// of the files that the process may open.
+    /// of the files that the process may open, or else what fits between its soft and hard limits.
     pub fn open(self, device: Option<Device>) -> io::Result<Box<dyn Network>> {
         let warn = self.warn;
         Ok(match device {
@@ -83,7 +83,8 @@ impl<L: Link> ChannelNetwork<L> {
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
         let link = Emulated::new(wrap(tcp), port);
         let has_rdma = link.has_rdma();
-        let caps = Self::caps(getrlimit(Resource::Nofile).current, queues, &directory);
+        let files = getrlimit(Resource::Nofile).current.map(|limit| limit.max(2 * room_above_limit() as u64));
+        let caps = Self::caps(files, queues, &directory);
         let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         channels.warn = Some(warn);
         Ok(Self { poller, has_rdma, channels })

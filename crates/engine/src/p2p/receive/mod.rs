@@ -262,9 +262,12 @@ impl<M: Clone> Incoming<M> {
                     });
                 }
             }
-            FromSender::Prefetched { number } => {
-                self.take_prefetched(worker, peer_table, (source, number), Payload { at: payload, bytes, checksum })
-            }
+            FromSender::Prefetched { number } => self.take_prefetched(
+                worker,
+                peer_table,
+                (source, number),
+                Payload { at: payload, bytes, checksum },
+            ),
             FromSender::Refund { bytes } => {
                 self.free_credit(worker, peer_table, source, bytes.min(RAISED_ALLOWANCE_BYTES))
             }

@@ -77,9 +77,15 @@ impl<M: Clone> Incoming<M> {
     ) {
         if !self.unexpected.put_data(worker, (source, number), at, bytes) {
             self.with_transfers(source, |transfers| {
-                let wanted_bytes = transfers.iter().find(|it| it.number == number).map(|it| it.buffer.bytes.min(bytes));
+                let wanted_bytes =
+                    transfers.iter().find(|it| it.number == number).map(|it| it.buffer.bytes.min(bytes));
                 if let Some(bytes) = wanted_bytes {
-                    transfers.store(worker, peer_table, (number, 0, None), Payload { at, bytes, checksum: None });
+                    transfers.store(
+                        worker,
+                        peer_table,
+                        (number, 0, None),
+                        Payload { at, bytes, checksum: None },
+                    );
                 }
             });
         }

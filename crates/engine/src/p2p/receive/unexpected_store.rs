@@ -203,9 +203,17 @@ impl<M: Clone> UnexpectedStore<M> {
     }
 
     /// Keeps the data of an announced message. False if the message is not here, having been matched.
-    pub fn put_data<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, key: Key, data: At<M>, bytes: usize) -> bool {
+    pub fn put_data<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        key: Key,
+        data: At<M>,
+        bytes: usize,
+    ) -> bool {
         let unexpected = self.messages.get_mut(key).or_else(|| self.aside.get_mut(&key));
-        let Some(unexpected @ &mut Unexpected::Announced { cost_bytes, .. }) = unexpected else { return false };
+        let Some(unexpected @ &mut Unexpected::Announced { cost_bytes, .. }) = unexpected else {
+            return false;
+        };
         let (envelope, cost_bytes) = (unexpected.envelope(key.0), cost_bytes.into());
         if envelope.bytes == bytes {
             let data = Data::Here(worker.keep(data, bytes));

@@ -369,7 +369,12 @@ impl<M: Clone> Outbox<M> {
     }
 
     /// Sends an announced message ahead of its CTS, if it is an intact copy whose send has completed.
-    fn send_prefetched<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, peer_table: &mut PeerTable, number: u64) {
+    fn send_prefetched<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        number: u64,
+    ) {
         let may_leave = self.announced.get(&number).is_some_and(|it| {
             (it.buffered && it.mode == SendMode::Standard && !it.is_retracted)
                 && it.data.bytes <= peer_table.frame_bytes(worker, self.to)
@@ -377,7 +382,14 @@ impl<M: Clone> Outbox<M> {
         });
         if may_leave && let Some(message) = self.announced.remove(&number) {
             let frame = Frame::Sender(FromSender::Prefetched { number });
-            peer_table.send(worker, self.to, Lane::Small, frame, At(&message.data.memory, 0), message.data.bytes);
+            peer_table.send(
+                worker,
+                self.to,
+                Lane::Small,
+                frame,
+                At(&message.data.memory, 0),
+                message.data.bytes,
+            );
             message.end(worker, Ok(Outcome::Done));
         }
     }

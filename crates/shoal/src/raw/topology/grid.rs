@@ -60,14 +60,19 @@ impl Grid {
     }
 
     /// The part that lies along the `kept` axes through a rank, and its ranks in ascending order.
-    pub fn section(&self, rank: Rank, kept: impl Iterator<Item = bool>) -> (Self, impl Iterator<Item = Rank>) {
+    pub fn section(
+        &self,
+        rank: Rank,
+        kept: impl Iterator<Item = bool>,
+    ) -> (Self, impl Iterator<Item = Rank>) {
         let kept: Vec<usize> =
             kept.enumerate().filter_map(|(axis, is_kept)| is_kept.then_some(axis)).collect();
         let offset: usize = kept.iter().map(|&axis| self.coordinate(rank, axis) * self.stride(axis)).sum();
         let axes: Vec<_> = kept.iter().map(|&axis| self.0[axis]).collect();
         let (section, corner) = (Self(axes.clone()), rank - offset);
         let rank_of = move |cell| {
-            let offsets = kept.iter().enumerate().map(|(own, &axis)| section.coordinate(cell, own) * self.stride(axis));
+            let offsets =
+                kept.iter().enumerate().map(|(own, &axis)| section.coordinate(cell, own) * self.stride(axis));
             corner + offsets.sum::<usize>()
         };
         let ranks = (0..cells(&axes)).map(rank_of);

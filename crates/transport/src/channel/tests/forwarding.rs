@@ -1,7 +1,9 @@
 //! Many senders to a process that may have few connections.
 
 use super::*;
-use crate::channel::limits::{FORWARD_TIMEOUT, KEPT_BYTES, LARGE_FRAME_BYTES, LINK_TIMEOUT, REGULAR_VISITS, TICK};
+use crate::channel::limits::{
+    ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARDED_BYTES, LINK_TIMEOUT, REGULAR_VISITS, TICK,
+};
 
 const NODES: usize = 9;
 const LOCALS: usize = 8;
@@ -45,7 +47,7 @@ fn floods_and_their_answers_take_no_new_connections_though_the_gateways_compute(
     let round = |job: &mut Job| {
         flood(job, 256);
         job.deliver_within(ms(5));
-        (LOCALS..SIZE).for_each(|receiver| job.send(0, receiver, 8));
+        (LOCALS..SIZE).for_each(|receiver| job.send(0, receiver, 3000));
         job.deliver_within(ms(700));
     };
     job.members[1..].iter_mut().for_each(|member| member.mode = Mode::Computing);
@@ -104,7 +106,11 @@ fn a_node_that_is_cut_off_is_reported_in_time_although_its_gateway_takes_the_fra
         job.send(sender, 0, 8);
         assert!(job.run_until(LINK_TIMEOUT + 2 * TICK, |job| !job.reports.is_empty()), "seed {seed}");
         job.run_for(ms(2000));
-        assert!(job.reports.iter().all(|it| (it.by, it.peer, it.comms) == (sender, 0, 1)), "{:?}", job.reports);
+        assert!(
+            job.reports.iter().all(|it| (it.by, it.peer, it.comms) == (sender, 0, 1)),
+            "{:?}",
+            job.reports
+        );
     }
 }
 
@@ -116,7 +122,7 @@ fn a_gateway_keeps_little_for_a_receiver_that_has_stopped() {
     job.members[0].mode = Mode::Stopped;
     (2..places.len()).for_each(|sender| job.send(sender, 0, 15_000));
     job.run_until(ms(3000), |job| {
-        assert!(job.members[301].channels.cx.store.kept_bytes < KEPT_BYTES + 2 * LARGE_FRAME_BYTES);
+        assert!(job.members[301].channels.cx.store.kept_bytes < ENVELOPES_BYTES + 2 * FORWARDED_BYTES);
         false
     });
     job.members[0].mode = Mode::Waiting;
@@ -140,8 +146,8 @@ fn frames_of_any_size_arrive_once_and_in_order_through_losses_resets_and_pauses(
                     job.run_for(ms(4 * pause as u64));
                     job.members[anyone].mode = Mode::Computing;
                 }
-                3..12 => job.send(LOCALS + peer, 0, bytes),
-                _ => job.send(0, LOCALS + peer, bytes),
+                3..12 => job.send_in(0, LOCALS + peer, Route { peer: 0, lane: LANES[pause % 2] }, bytes),
+                _ => job.send_in(0, 0, Route { peer: LOCALS + peer, lane: LANES[pause % 2] }, bytes),
             }
             job.run_for(Duration::from_micros(pause as u64 / 4));
         }
