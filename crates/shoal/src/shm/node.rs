@@ -347,7 +347,11 @@ impl Node {
                 return Some(frame);
             }
         }
-        self.inboxes.iter_mut().for_each(|inbox| inbox.last_words = 0);
+        for inbox in &mut self.inboxes {
+            inbox.last_words = 0;
+            inbox.reader.release();
+        }
+        self.wake_watchers();
         None
     }
 

@@ -266,6 +266,17 @@ fn the_last_words_in_a_shared_ring_are_found_behind_the_frames_of_others() {
 }
 
 #[test]
+fn a_shared_ring_that_was_searched_for_last_words_has_room_again() {
+    let ([mut receiver, mut sender], _) = node(192);
+    while !sender.has_backlog() {
+        send(&mut sender, 0, &[0; 3000]);
+    }
+    sender.announce_sleep(&[]);
+    while receiver.last_words(|_| false).is_some() {}
+    assert!(is_rung(sender.doorbell(), 0));
+}
+
+#[test]
 fn a_recalled_loan_cannot_be_read() {
     let ([mut exposer, mut borrower], _) = node(2);
     let (buffer, copy) = (Region::zeroed(8), Region::zeroed(4));
