@@ -6,7 +6,7 @@ use std::time::Instant;
 use shoal_plan::{Call, Collective, CountExchange, Flow, Layout, Machine, Reduction, Step, choose};
 
 fn main() {
-    for (nodes, locals) in [(512, 64), (1000, 4)] {
+    for (nodes, locals) in [(512, 64), (1000, 4), (1024, 192)] {
         let sizes = vec![locals; nodes];
         let mut labels: Vec<_> = (0..nodes * locals).map(|rank| rank / locals).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut labels);
@@ -33,7 +33,7 @@ fn calls() -> impl Iterator<Item = (&'static str, Collective, usize)> {
         ("sum", Collective::Allreduce(sum), &[8, 32, 16 << 10, 1 << 20]),
         ("reduce", Collective::Reduce { root: 0, reduction: sum }, &[8, 1 << 20]),
         ("allgather", Collective::Allgather, &[8, 1536]),
-        ("alltoall", Collective::Alltoall, &[8, 1536]),
+        ("alltoall", Collective::Alltoall, &[8, 256, 1536]),
     ];
     collectives.into_iter().flat_map(|(name, it, sizes)| sizes.iter().map(move |&bytes| (name, it, bytes)))
 }

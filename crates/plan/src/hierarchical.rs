@@ -178,8 +178,11 @@ impl Hierarchical {
         let rounds = self.rounds(&layout, &call, builder.node);
         let mut node_barrier = NodeBarrier::new(builder, strand);
         let (leaders, local, locals) = (leaders_on(builder.node), builder.local, builder.locals);
+        let is_divided = payload::is_divided(builder);
         // With no rounds to play, several leaders means that each rank finishes by itself.
-        let readers = |round: usize| if leaders > 1 && round == rounds.len() { locals } else { leaders };
+        let readers = |round: usize| {
+            if (leaders > 1 || is_divided) && round == rounds.len() { locals } else { leaders }
+        };
         let is_mine = |link: &&Link| link.mine % leaders == local;
         let rank_of = |link: &Link| layout.rank_at(link.peer, link.theirs % leaders_on(link.peer));
         let bytes_of = |link: &Link, nodes: &Range<Node>| {
@@ -218,7 +221,10 @@ impl Hierarchical {
             node_barrier.hold(leaders, readers, &mut steps);
             known = round.span();
         }
-        if leaders == 1 {
+        if is_divided {
+            payload.work_on_share(builder, &mut steps);
+            node_barrier.hold(locals, locals, &mut steps);
+        } else if leaders == 1 {
             payload.conclude(builder, &mut steps);
             node_barrier.hold(1, builder.locals, &mut steps);
         } else if self.divides_work(&layout, &call) {

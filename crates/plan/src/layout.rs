@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use crate::RankMap;
+use crate::limits::SCATTERED_RANKS;
 
 /// A member's number within a communicator.
 pub type Rank = usize;
@@ -96,6 +97,11 @@ impl Layout {
     /// Whether each node's ranks are consecutive.
     pub(crate) fn is_block(&self) -> bool {
         self.is_block
+    }
+
+    /// Whether there are many ranks, and no pattern in their placement.
+    pub(crate) fn is_scattered(&self) -> bool {
+        self.size() > SCATTERED_RANKS && self.by_node.is_tabulated()
     }
 
     /// The rank at position `local` on `node`.

@@ -89,6 +89,10 @@ pub(crate) const SHARE_BYTES: usize = 2 << 10;
 /// A list of up to this many numbers is a plain table however regular it is, since that is the quickest to read.
 pub(crate) const TABULATED_ENTRIES: usize = 256;
 
+/// Beyond this many ranks that are placed at random, a node's ranks divide the last work of a small call among them.
+/// That costs one more barrier. See journal/large-tables.md.
+pub(crate) const SCATTERED_RANKS: usize = 512;
+
 /// How many nodes a cost looks at, where it has to go through their ranks.
 pub(crate) const SAMPLED_NODES: usize = 32;
 

@@ -36,6 +36,26 @@ pub(crate) fn reduction(call: &Call) -> Option<Reduction> {
     }
 }
 
+/// Whether the node's ranks divide the last of the work. Among scattered ranks that is a step for nearly every rank.
+pub(crate) fn is_divided(builder: &PlanBuilder) -> bool {
+    let has_steps_by_rank = matches!(
+        builder.call.collective,
+        Collective::Allgather | Collective::Allreduce(Reduction { ordered: true, .. })
+    );
+    has_steps_by_rank && builder.locals > 1 && builder.layout.is_scattered()
+}
+
+/// How many consecutive ranks fall to each of the node's in a [divided](is_divided) call. They are a subtree of the order.
+fn share_ranks(builder: &PlanBuilder) -> usize {
+    builder.layout.size().div_ceil(builder.locals).next_power_of_two()
+}
+
+/// The shares of the node's first ranks. Its other ranks have none.
+fn shares(builder: &PlanBuilder) -> impl Iterator<Item = Range<Rank>> + use<> {
+    let (size, width) = (builder.layout.size(), share_ranks(builder));
+    (0..size).step_by(width).map(move |first| first..size.min(first + width))
+}
+
 /// One rank's handling of its node's knowledge, in the order in which these are called.
 pub(crate) trait Payload {
     /// Puts this rank's contribution where the node's leaders can read it.
@@ -60,6 +80,9 @@ pub(crate) trait Payload {
     /// On a single node, does this rank's share of a reduction.
     fn conclude_share(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
 
+    /// Takes the place of `conclude` in a [divided](is_divided) call.
+    fn work_on_share(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
+
     /// Stores the result.
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>);
 }
@@ -81,7 +104,9 @@ pub(crate) fn for_call(builder: &mut PlanBuilder, leaders: usize) -> Box<dyn Pay
         (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
             Box::new(Scanned::new(builder, reduction, is_exclusive, leaders))
         }
-        (_, Some(reduction)) => Box::new(Reduced::new(builder, reduction, leaders, leaders == 1)),
+        (_, Some(reduction)) => {
+            Box::new(Reduced::new(builder, reduction, leaders, leaders == 1 && !is_divided(builder)))
+        }
         (Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv, _) => {
             Box::new(Gathered::new(builder))
         }
@@ -135,6 +160,8 @@ struct Gathered {
     runs: Runs,
     /// Where nothing is sent, the blocks need not be adjacent, and ranks need not write the same cache lines.
     notes: Option<Rows>,
+    /// Where the node's ranks have put the blocks in order, if they have.
+    in_order: Option<BufferOffset>,
 }
 
 impl Gathered {
@@ -144,6 +171,7 @@ impl Gathered {
             home: builder.shared(builder.call.whole_bytes(builder.layout.size())),
             runs: Runs::new(&builder.layout, &builder.call),
             notes: is_noted.then(|| builder.notes(builder.call.bytes)),
+            in_order: None,
         }
     }
 
@@ -175,7 +203,19 @@ impl Payload for Gathered {
         (own.map_or(self.home, place), round.parts.iter().map(place).collect())
     }
 
+    fn work_on_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let (bytes, in_order) = (builder.call.bytes, builder.shared(builder.wanted().len()));
+        for rank in shares(builder).nth(builder.local).unwrap_or_default() {
+            let from = self.place(builder.layout.sorted_rank_of(rank));
+            copy(steps, from, in_order + rank * bytes, bytes);
+        }
+        self.in_order = Some(in_order);
+    }
+
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        if let Some(in_order) = self.in_order {
+            return copy(steps, in_order, Space::Output.at(0), builder.wanted().len());
+        }
         for sorted_rank in 0..builder.layout.size() {
             let block = builder.call.block(builder.layout.rank_at_sorted(sorted_rank), builder.layout.size());
             copy(steps, self.place(sorted_rank), Space::Output.at(block.start), block.len());
@@ -281,11 +321,22 @@ impl Payload for Reduced {
         let rows = builder.shared(parts.iter().map(Vec::len).sum::<usize>() * bytes).every(bytes);
         let everyone_needs_all = builder.call.collective.root().is_none();
         let is_wanted = |part: &Part| part.source.is_some_and(|link| link.rootward || everyone_needs_all);
+        // After the last round of a divided call, a rank needs its own share, and the first value of every other.
+        let width = if is_divided(builder) && round.span().len() == builder.layout.nodes() {
+            share_ranks(builder)
+        } else {
+            1
+        };
+        let local = builder.local;
+        let is_needed =
+            |ranks: &Range<Rank>| ranks.start.is_multiple_of(width) || ranks.start / width == local;
+        let mut next_row = 0;
         let (mut operands, mut places, mut outgoing) = (Vec::new(), Vec::new(), rows.first);
         for (part, values) in round.parts.iter().zip(parts) {
             let part_bytes = values.len() * bytes;
             let note = self.note(part.source.map_or(0, |link| link.mine), part_bytes);
-            let place = note.unwrap_or(rows.row(operands.len()));
+            let place = note.unwrap_or(rows.row(next_row));
+            next_row += values.len();
             // Others are polling a note's line, so it is written only once, just before the signal.
             let is_mine = |link: Link| link.mine % self.noted_bytes.len() == builder.local;
             places.push(match note.filter(|_| part.source.is_some_and(is_mine) && is_wanted(part)) {
@@ -303,7 +354,11 @@ impl Payload for Reduced {
                 self.merge(builder, outgoing, steps);
             }
             operands.extend(
-                values.into_iter().enumerate().map(|(row, ranks)| Operand { ranks, at: place + row * bytes }),
+                values
+                    .into_iter()
+                    .enumerate()
+                    .filter(|(_, ranks)| is_needed(ranks))
+                    .map(|(row, ranks)| Operand { ranks, at: place + row * bytes }),
             );
         }
         let complete = round.parts.iter().all(|part| match part.source {
@@ -335,6 +390,34 @@ impl Payload for Reduced {
         let share =
             cut_bytes(builder.call.bytes, self.reduction.element_bytes, builder.locals, builder.local);
         self.merge_part(builder, share.clone(), result + share.start, steps);
+    }
+
+    fn work_on_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+        let (bytes, mut operands) = (builder.call.bytes, std::mem::take(&mut self.operands));
+        self.merger.arrange(&mut operands);
+        let results = builder.ring(builder.locals, bytes);
+        for (local, ranks) in shares(builder).enumerate() {
+            let [first, end] =
+                [ranks.start, ranks.end].map(|rank| operands.partition_point(|it| it.ranks.start < rank));
+            match &operands[first..end] {
+                // One value covers this share, and perhaps more.
+                [] => {}
+                [whole] if whole.ranks.end >= ranks.end => self.operands.push(whole.clone()),
+                under => {
+                    let at = results.slot(local);
+                    if local == builder.local {
+                        self.merger.merge(
+                            under,
+                            |&at| at,
+                            std::slice::from_ref(&ranks),
+                            at.every(bytes),
+                            steps,
+                        );
+                    }
+                    self.operands.push(Operand { ranks, at });
+                }
+            }
+        }
     }
 
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {

@@ -42,6 +42,11 @@ impl RankMap {
         self.len == 0
     }
 
+    /// Whether it is kept as a plain table.
+    pub(crate) fn is_tabulated(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     /// The number at `index`.
     #[inline]
     pub fn at(&self, index: usize) -> usize {

@@ -200,6 +200,11 @@ mod tests {
         Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: true }), 8 * count)
     }
 
+    fn sum_to_root(count: usize) -> Call {
+        let reduction = Reduction { element_bytes: 8, ordered: true };
+        Call::new(Collective::Reduce { root: 0, reduction }, 8 * count)
+    }
+
     fn broadcast(bytes: usize) -> Call {
         Call::new(Collective::Broadcast { root: 0 }, bytes)
     }
@@ -228,17 +233,15 @@ mod tests {
     #[test]
     fn further_sizes_of_sum_take_little_more_memory_among_scattered_ranks() {
         let peer_table = scattered(0);
-        for first in [1, 100_000] {
+        for (call, first) in [(sum_to_root as fn(_) -> _, 1), (sum, 100_000)] {
             let [one, many] =
-                [1, 16].map(|sizes| held_bytes(&peer_table, (first..first + sizes).map(sum)) >> 10);
+                [1, 16].map(|sizes| held_bytes(&peer_table, (first..first + sizes).map(call)) >> 10);
             // The plans differ a little, and the chooser remembers its winners.
             assert!(one > 200 && many <= one + 256 + 64, "one takes {one} KiB, and 16 take {many}");
         }
     }
 
-    /// A known issue: among scattered ranks, an ordered sum has a step for most of them. Once it is mended, expect no panic.
     #[test]
-    #[should_panic(expected = "over the budget")]
     fn one_short_sum_on_each_of_three_groups_fits_the_budget_among_32_768_scattered_ranks() {
         let peer_table = shuffled((0..512).flat_map(|node| [node; 64]).collect(), 0);
         let mut comms = [(); 3].map(|()| Plans::default());

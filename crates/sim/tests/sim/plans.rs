@@ -215,3 +215,23 @@ fn the_three_hop_allreduce_is_exact_on_512_nodes_of_64() {
     let plans: Vec<_> = (0..case.layout.size()).map(|rank| candidate.plan(rank)).collect();
     case.check(&plans).unwrap_or_else(|flaw| panic!("{} fails: {flaw}", candidate.name));
 }
+
+/// In the second layout, half of the ranks are in order, so some values cover several ranks' shares.
+#[test]
+fn small_calls_are_exact_where_a_node_divides_the_work_on_scattered_ranks() {
+    let mut rng = Rng::with_seed(1);
+    for ordered_ranks in [0, 300] {
+        let mut nodes: Vec<_> = (0..601).map(|rank| rank / 40).collect();
+        rng.shuffle(&mut nodes[ordered_ranks..]);
+        let layout = Layout::new(nodes);
+        for collective in [Collective::Allreduce(Operator::Mix.reduction()), Collective::Allgather] {
+            let case = in_mode(Case::new(layout.clone(), collective, ELEMENT_BYTES), 2, &mut rng);
+            let all = candidates(&case.layout, &case.calls[0], &case.machine);
+            assert!(prove(&case).contains("exchange"));
+            let (plan, mut steps) =
+                (all.iter().find(|it| it.answers_to("exchange")).unwrap().plan(599), Vec::new());
+            plan.strands[0].write_round(0, &mut steps);
+            assert!(steps.len() < layout.size() / 4, "{} steps", steps.len());
+        }
+    }
+}

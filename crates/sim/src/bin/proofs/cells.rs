@@ -11,8 +11,11 @@ use shoal_sim::traffic;
 /// On no layout is it the first of its node, or on the first node.
 const ROOT: usize = 20_011;
 
-/// The block of the main job's transpose: 48 MiB a rank.
-const TRANSPOSE_BYTES: usize = 1536;
+/// What each rank has in the main job's transpose.
+const TRANSPOSE_BYTES: usize = 48 << 20;
+
+/// On this layout only the main job's collectives are proved. The others would take days.
+const LARGEST: &str = "1024x192";
 
 /// Ranks this far apart have the same counts in an alltoallv, or the counts alone would take 17 GB.
 const KINDS_OF_RANK: usize = 61;
@@ -38,7 +41,12 @@ pub fn subjects() -> impl Iterator<Item = Subject> {
     layouts().into_iter().flat_map(move |(name, layout)| {
         let layout = Arc::new(layout);
         let collectives = rootless().into_iter().chain(rooted_at(ROOT)).chain(partial(ROOT)).chain(uneven);
-        collectives.map(move |collective| Subject {
+        let is_wanted = move |collective: &Collective| {
+            use Collective::*;
+            name != LARGEST
+                || matches!(collective, Barrier | Broadcast { .. } | Allreduce(_) | Allgather | Alltoall)
+        };
+        collectives.filter(is_wanted).map(move |collective| Subject {
             heading: format!("{name} {} ", title(collective)),
             layout: layout.clone(),
             collective,
@@ -46,7 +54,7 @@ pub fn subjects() -> impl Iterator<Item = Subject> {
     })
 }
 
-fn layouts() -> [(&'static str, Layout); 4] {
+fn layouts() -> [(&'static str, Layout); 5] {
     let uneven = |nodes: usize| {
         let mut rng = Rng::with_seed(nodes as u64);
         let size = |node: usize| if node % 100 == 7 { 1 } else { rng.usize(48..=80) };
@@ -57,6 +65,7 @@ fn layouts() -> [(&'static str, Layout); 4] {
         ("511-uneven", uneven(511)),
         ("513-uneven", uneven(513)),
         ("32767-cyclic", Layout::new((0..32_767).map(|rank| rank % 512))),
+        (LARGEST, Layout::block(&[192; 1024])),
     ]
 }
 
@@ -121,7 +130,9 @@ impl Subject {
             Collective::Barrier => even(&[0]),
             Collective::Allgather => even(&[8, 1536]),
             // At 104 B, what one node has for another is three slabs, cut within blocks.
-            Collective::Alltoall if self.is_main_transpose() => even(&[8, 104, TRANSPOSE_BYTES]),
+            Collective::Alltoall if self.is_main_transpose() => {
+                even(&[8, 104, TRANSPOSE_BYTES / layout.size()])
+            }
             Collective::Alltoall => even(&[8, 104]),
             // What the root has for a node is two slabs.
             Collective::Gather { .. } | Collective::Scatter { .. } => even(&[1, 4001]),
@@ -141,7 +152,7 @@ impl Subject {
     }
 
     fn is_main_transpose(&self) -> bool {
-        self.heading == "512x64 Alltoall "
+        ["512x64", LARGEST].iter().any(|name| self.heading == format!("{name} Alltoall "))
     }
 
     /// Which of the calls to prove.
