@@ -178,7 +178,7 @@ impl Hierarchical {
         let rounds = self.rounds(&layout, &call, builder.node);
         let mut node_barrier = NodeBarrier::new(builder, strand);
         let (leaders, local, locals) = (leaders_on(builder.node), builder.local, builder.locals);
-        let is_divided = payload::is_divided(builder);
+        let is_divided = payload::is_divided(builder, &rounds);
         // With no rounds to play, several leaders means that each rank finishes by itself.
         let readers = |round: usize| {
             if (leaders > 1 || is_divided) && round == rounds.len() { locals } else { leaders }
@@ -189,7 +189,8 @@ impl Hierarchical {
             if carries(&call, link) { knowledge_bytes(&layout, &call, nodes.clone()) } else { 0 }
         };
 
-        let (mut payload, mut steps) = (payload::for_call(builder, leaders), Vec::with_capacity(USUAL_STEPS));
+        let (mut payload, mut steps) =
+            (payload::for_call(builder, leaders, is_divided), Vec::with_capacity(USUAL_STEPS));
         payload.deposit(builder, &mut steps);
         node_barrier.hold(builder.locals, readers(0), &mut steps);
         let mut known = builder.node..builder.node + 1;

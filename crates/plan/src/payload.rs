@@ -37,12 +37,15 @@ pub(crate) fn reduction(call: &Call) -> Option<Reduction> {
 }
 
 /// Whether the node's ranks divide the last of the work. Among scattered ranks that is a step for nearly every rank.
-pub(crate) fn is_divided(builder: &PlanBuilder) -> bool {
+pub(crate) fn is_divided(builder: &PlanBuilder, rounds: &[Round]) -> bool {
     let has_steps_by_rank = matches!(
         builder.call.collective,
         Collective::Allgather | Collective::Allreduce(Reduction { ordered: true, .. })
     );
-    has_steps_by_rank && builder.locals > 1 && builder.layout.is_scattered()
+    // The root of a tree needs the whole result before its last round.
+    let passes_result_on =
+        rounds.iter().rev().skip(1).any(|round| round.span().len() == builder.layout.nodes());
+    has_steps_by_rank && !passes_result_on && builder.locals > 1 && builder.layout.is_scattered()
 }
 
 /// How many consecutive ranks fall to each of the node's in a [divided](is_divided) call. They are a subtree of the order.
@@ -99,14 +102,15 @@ pub(crate) enum Role {
 }
 
 /// The payload for the builder's call, on a node with so many leaders.
-pub(crate) fn for_call(builder: &mut PlanBuilder, leaders: usize) -> Box<dyn Payload> {
+pub(crate) fn for_call(builder: &mut PlanBuilder, leaders: usize, is_divided: bool) -> Box<dyn Payload> {
     match (builder.call.collective, reduction(&builder.call)) {
         (Collective::Scan { is_exclusive, .. }, Some(reduction)) => {
             Box::new(Scanned::new(builder, reduction, is_exclusive, leaders))
         }
-        (_, Some(reduction)) => {
-            Box::new(Reduced::new(builder, reduction, leaders, leaders == 1 && !is_divided(builder)))
-        }
+        (_, Some(reduction)) => Box::new(Reduced {
+            is_divided,
+            ..Reduced::new(builder, reduction, leaders, leaders == 1 && !is_divided)
+        }),
         (Collective::Gather { .. } | Collective::Allgather | Collective::Allgatherv, _) => {
             Box::new(Gathered::new(builder))
         }
@@ -238,6 +242,7 @@ struct Reduced {
     nodes: Range<Node>,
     /// Whether this rank's own input is read where it lies.
     reads_input: bool,
+    is_divided: bool,
     result: Option<BufferOffset>,
 }
 
@@ -261,6 +266,7 @@ impl Reduced {
             operands,
             nodes: builder.node..builder.node + 1,
             reads_input,
+            is_divided: false,
             result: None,
         }
     }
@@ -322,7 +328,7 @@ impl Payload for Reduced {
         let everyone_needs_all = builder.call.collective.root().is_none();
         let is_wanted = |part: &Part| part.source.is_some_and(|link| link.rootward || everyone_needs_all);
         // After the last round of a divided call, a rank needs its own share, and the first value of every other.
-        let width = if is_divided(builder) && round.span().len() == builder.layout.nodes() {
+        let width = if self.is_divided && round.span().len() == builder.layout.nodes() {
             share_ranks(builder)
         } else {
             1

@@ -253,7 +253,8 @@ pub const FORWARDED_BYTES: usize = 16 << 10;
 pub const FORWARD_WINDOW_BYTES: usize = 96 << 10;
 
 /// While a gateway keeps this much of envelopes, it drops those for any channel that keeps over [`FORWARDED_BYTES`].
-pub const ENVELOPES_BYTES: usize = 2 << 20;
+/// There is room for the most that each of 256 processes may forward to one peer.
+pub const ENVELOPES_BYTES: usize = 4 << 20;
 
 /// A channel whose forwarded frames have had no acknowledgement for this long connects. It outlasts an [`IDLE_TICK`].
 pub const FORWARD_TIMEOUT: Duration = ms(1000);

@@ -116,11 +116,11 @@ fn a_node_that_is_cut_off_is_reported_in_time_although_its_gateway_takes_the_fra
 
 #[test]
 fn a_gateway_keeps_little_for_a_receiver_that_has_stopped() {
-    let places: Vec<_> = (0..302).map(|process| u16::from(process >= 2)).collect();
+    let places: Vec<_> = (0..342).map(|process| u16::from(process >= 2)).collect();
     let mut job = Job::on_nodes(&places, Weather::FINE, 0);
     job.members[2].channels.cx.directory.note_overflowing(0);
     job.members[0].mode = Mode::Stopped;
-    (2..places.len()).for_each(|sender| job.send(sender, 0, 15_000));
+    (2..places.len()).for_each(|sender| job.send(sender, 0, 16_000));
     job.run_until(ms(3000), |job| {
         assert!(job.members[301].channels.cx.store.kept_bytes < ENVELOPES_BYTES + 2 * FORWARDED_BYTES);
         false
