@@ -25,5 +25,5 @@ fn columns_keep_their_connections_above_a_low_soft_limit_on_files() {
 #[test]
 fn all_pairs_of_a_dense_node_trade_messages_in_shared_rings() {
     let job = Program::test("growth").job("local_pairs 3000").layout("1x66");
-    assert!(figure(job, "shared KiB") < 20 << 10);
+    assert!(figure(job, "shared KiB") < 32 << 10);
 }

@@ -26,7 +26,10 @@ pub const APART_BYTES: usize = 2 * LINE_BYTES;
 pub const ALL_RINGS_BYTES: usize = 100 << 20;
 
 /// How many shared rings a receiver has. It is a prime, so that neighbours in a grid seldom begin on the same one.
-pub const SHARED_RINGS: usize = 19;
+pub const SHARED_RINGS: usize = 11;
+
+/// The largest shared ring. Its frames are no larger than those of the smallest ring, so that no lock is held for long.
+pub const LARGEST_SHARED_RING_BYTES: usize = 32 << 10;
 
 /// How often a sender looks at the lock of a shared ring before it gives up. That outlasts the longest push.
 pub const LOCK_TRIES: usize = 64;

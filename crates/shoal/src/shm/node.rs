@@ -336,10 +336,9 @@ impl Node {
     /// The next frame that a process left behind when it ended. In a shared ring, that may be any frame of the next lap.
     pub fn last_words(&mut self, has_ended: impl Fn(Local) -> bool) -> Option<Event<Region>> {
         self.find_senders();
-        let lap_frames = self.node_memory.ring_bytes() / LINE_BYTES;
         for inbox in &mut self.inboxes {
             let may_have_some = match inbox.preamble {
-                Some(_) => inbox.last_words < lap_frames,
+                Some(_) => inbox.last_words < self.node_memory.lap_bytes(inbox.index) / LINE_BYTES,
                 None => has_ended(inbox.index / LANES.len()),
             };
             if may_have_some && let Some(frame) = inbox.pop(&self.residents) {
@@ -459,7 +458,7 @@ impl Node {
             let senders = self.node_memory.word(self.me, Field::Senders, word).load(Relaxed);
             for index in ones(word, senders & !*known) {
                 let reader =
-                    Reader::new(self.node_memory.ring(self.me, index), self.node_memory.ring_bytes());
+                    Reader::new(self.node_memory.ring(self.me, index), self.node_memory.lap_bytes(index));
                 let preamble = self.node_memory.preamble(self.me, index);
                 self.inboxes.push(Inbox { reader, index, preamble, last_words: 0 });
             }

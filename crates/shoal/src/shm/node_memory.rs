@@ -17,7 +17,10 @@ use std::time::Duration;
 use rustix::fs::fstat;
 use shoal_os::Region;
 
-use super::limits::{ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, SHARED_RINGS, SMALLEST_RING_BYTES};
+use super::limits::{
+    ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, LARGEST_SHARED_RING_BYTES, SHARED_RINGS,
+    SMALLEST_RING_BYTES,
+};
 use super::shared_ring::{PREAMBLE_BYTES, Preamble};
 use super::staging::StagingPool;
 use super::store::{Lives, Store};
@@ -63,47 +66,88 @@ pub struct NodeMemory {
     body: Region,
     locals: usize,
     field_bytes: usize,
-    ring_bytes: usize,
-    /// How many rings each receiver has besides those of the pairs. Zero unless the node is dense.
-    shared_rings: usize,
+    rings: Rings,
+}
+
+/// The rings to one receiver: first one for each sender and lane, and then those that senders share.
+#[derive(Clone, Copy)]
+struct Rings {
+    pairs: usize,
+    pair_lap_bytes: usize,
+    /// These are zero unless the node is *dense*, which means that the pairs' rings would exceed the budget.
+    shared: usize,
+    shared_lap_bytes: usize,
+    preamble_bytes: usize,
+}
+
+impl Rings {
+    fn new(locals: usize) -> Self {
+        let laps = |largest| {
+            std::iter::successors(Some(largest), |bytes| Some(bytes / 2))
+                .take_while(|&bytes| bytes >= SMALLEST_RING_BYTES)
+        };
+        let pairs = LANES.len() * locals;
+        let fits = |&bytes: &usize| (locals - 1) * pairs * ring::footprint_bytes(bytes) <= ALL_RINGS_BYTES;
+        if let Some(pair_lap_bytes) = laps(LARGEST_RING_BYTES).find(fits) {
+            return Self { pairs, pair_lap_bytes, shared: 0, shared_lap_bytes: 0, preamble_bytes: 0 };
+        }
+        // Short frames touch only the start of the overhang.
+        let overhang_bytes = ring::payload_bytes(SMALLEST_RING_BYTES);
+        let fits = |&bytes: &usize| locals * SHARED_RINGS * (bytes + overhang_bytes) <= ALL_RINGS_BYTES;
+        Self {
+            pairs,
+            pair_lap_bytes: SMALLEST_RING_BYTES,
+            shared: SHARED_RINGS,
+            shared_lap_bytes: laps(LARGEST_SHARED_RING_BYTES).find(fits).unwrap_or(SMALLEST_RING_BYTES),
+            preamble_bytes: PREAMBLE_BYTES,
+        }
+    }
+
+    /// Where a ring starts, or its preamble if it has one.
+    fn offset(self, index: usize) -> usize {
+        let stride = |lap_bytes| self.preamble_bytes + ring::footprint_bytes(lap_bytes);
+        index.min(self.pairs) * stride(self.pair_lap_bytes)
+            + index.saturating_sub(self.pairs) * stride(self.shared_lap_bytes)
+    }
+
+    fn bytes(self) -> usize {
+        self.offset(self.pairs + self.shared)
+    }
 }
 
 impl NodeMemory {
     pub fn open(file: OwnedFd, locals: usize) -> io::Result<Self> {
-        let (ring_bytes, shared_rings) =
-            pair_ring_bytes(locals).map_or((SMALLEST_RING_BYTES, SHARED_RINGS), |bytes| (bytes, 0));
-        let rings = LANES.len() * locals + shared_rings;
-        let field_bytes = rings.div_ceil(8).next_multiple_of(APART_BYTES);
+        let rings = Rings::new(locals);
+        let field_bytes = (rings.pairs + rings.shared).div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
-        let rings_bytes = locals * rings * (preamble_bytes(shared_rings) + ring::footprint_bytes(ring_bytes));
-        let store = Store::open(file, slot_offset(locals), control_blocks_bytes + rings_bytes)?;
+        let store = Store::open(file, slot_offset(locals), control_blocks_bytes + locals * rings.bytes())?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self {
-            body: store.body.clone(),
-            store: Arc::new(store),
-            locals,
-            field_bytes,
-            ring_bytes,
-            shared_rings,
-        })
+        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, rings })
     }
 
     pub fn locals(&self) -> usize {
         self.locals
     }
 
+    /// The lap of a pair's ring.
+    #[inline]
     pub fn ring_bytes(&self) -> usize {
-        self.ring_bytes
+        self.rings.pair_lap_bytes
+    }
+
+    /// The lap of each receiver's ring number `index`.
+    pub fn lap_bytes(&self, index: usize) -> usize {
+        if index < self.rings.pairs { self.rings.pair_lap_bytes } else { self.rings.shared_lap_bytes }
     }
 
     /// How many rings to one receiver have one sender each. They come before the shared ones.
     pub fn pair_rings(&self) -> usize {
-        self.locals * LANES.len()
+        self.rings.pairs
     }
 
     /// How many rings there are to one receiver.
     pub fn rings(&self) -> usize {
-        self.pair_rings() + self.shared_rings
+        self.rings.pairs + self.rings.shared
     }
 
     pub fn leases(&self) -> Leases {
@@ -141,13 +185,12 @@ impl NodeMemory {
 
     /// Where one of the rings to `receiver` starts, or its preamble if it has one.
     fn ring_offset(&self, receiver: Local, index: usize) -> usize {
-        let stride = preamble_bytes(self.shared_rings) + ring::footprint_bytes(self.ring_bytes);
-        self.locals * FIELDS * self.field_bytes + (receiver * self.rings() + index) * stride
+        self.locals * FIELDS * self.field_bytes + receiver * self.rings.bytes() + self.rings.offset(index)
     }
 
     /// `None` unless the node is dense.
     pub fn preamble(&self, receiver: Local, index: usize) -> Option<Preamble> {
-        (self.shared_rings > 0)
+        (self.rings.shared > 0)
             .then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
     }
 
@@ -159,15 +202,15 @@ impl NodeMemory {
         if senders.load(Relaxed) & bit == 0 {
             senders.fetch_or(bit, Relaxed);
         }
-        ring::Writer::new(self.ring(receiver, index), self.ring_bytes)
+        ring::Writer::new(self.ring(receiver, index), self.lap_bytes(index))
     }
 
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
-        let offset = self.ring_offset(receiver, index) + preamble_bytes(self.shared_rings);
-        let ring = self.body.slice(offset, ring::footprint_bytes(self.ring_bytes));
+        let offset = self.ring_offset(receiver, index) + self.rings.preamble_bytes;
+        let ring = self.body.slice(offset, ring::footprint_bytes(self.lap_bytes(index)));
         // The smallest are those of a node with thousands of rings, of which many carry only a few short frames.
-        if self.ring_bytes > SMALLEST_RING_BYTES {
+        if self.ring_bytes() > SMALLEST_RING_BYTES {
             ring.populate();
         }
         ring
@@ -212,16 +255,4 @@ pub fn slots_in(file: impl AsFd) -> io::Result<Vec<Slot>> {
     let locals = Region::map(&file, 0, APART_BYTES)?.word(LOCALS_OFFSET).load(Relaxed) as usize;
     let head = Region::map(&file, 0, slot_offset(locals.min(room_for_slots)))?;
     Ok((0..locals.min(room_for_slots)).map(|owner| slot(&head, owner)).collect())
-}
-
-fn preamble_bytes(shared_rings: usize) -> usize {
-    if shared_rings > 0 { PREAMBLE_BYTES } else { 0 }
-}
-
-/// The largest size at which a ring for each pair and lane stays within the budget. If there is none, the node is *dense*.
-fn pair_ring_bytes(locals: usize) -> Option<usize> {
-    let rings = locals * (locals - 1) * LANES.len();
-    std::iter::successors(Some(LARGEST_RING_BYTES), |bytes| Some(bytes / 2))
-        .take_while(|&bytes| bytes >= SMALLEST_RING_BYTES)
-        .find(|&bytes| rings * ring::footprint_bytes(bytes) <= ALL_RINGS_BYTES)
 }

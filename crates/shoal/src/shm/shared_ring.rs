@@ -75,8 +75,9 @@ pub struct SharedWriter {
     receiver: Local,
     /// The index of the reserve ring, which also tells the receiver the sender and the lane.
     origin: usize,
+    /// Counts through the shared rings, for when the sender has to try another.
+    turn: usize,
     /// The ring that the sender used last.
-    index: usize,
     preamble: Preamble,
     writer: Writer,
     /// Where the sender's last frame in that ring ends.
@@ -93,7 +94,7 @@ impl SharedWriter {
         Self {
             receiver,
             origin,
-            index,
+            turn: origin,
             preamble: node_memory.preamble(receiver, index).expect("the node shares its rings"),
             writer: node_memory.open_ring(receiver, index),
             end: 0,
@@ -139,7 +140,8 @@ impl SharedWriter {
         Push::Done
     }
 
-    /// Moves to the first shared ring that takes the frame, or to the reserve if all are locked.
+    /// Tries the next shared ring that is not locked, or the reserve if all are. A sender with frames for hundreds of full
+    /// rings comes here for each in every pass, so it looks no further. A full ring will be emptied, and that wakes it.
     #[cold]
     fn push_elsewhere(
         &mut self,
@@ -148,23 +150,23 @@ impl SharedWriter {
         payload: &Region,
         start: usize,
     ) -> Push {
-        let (first, from, reserve) = (node_memory.pair_rings(), self.index, self.origin);
-        let mut try_ring = |index| {
+        for step in 0..=SHARED_RINGS {
+            self.turn += 1;
+            let index = if step < SHARED_RINGS {
+                node_memory.pair_rings() + self.turn % SHARED_RINGS
+            } else {
+                self.origin
+            };
             let mut moved = Self::on_ring(node_memory, self.receiver, self.origin, index);
-            let outcome = moved.push_here(header, payload, start, 1);
-            if outcome == Push::Done {
-                *self = moved;
-            }
-            outcome
-        };
-        let mut are_all_locked = true;
-        for step in 1..=SHARED_RINGS {
-            match try_ring(first + (from + step) % SHARED_RINGS) {
-                Push::Done => return Push::Done,
-                Push::Full => are_all_locked = false,
+            match moved.push_here(header, payload, start, 1) {
                 Push::Locked => {}
+                Push::Full => return Push::Full,
+                Push::Done => {
+                    *self = Self { turn: self.turn, ..moved };
+                    return Push::Done;
+                }
             }
         }
-        if are_all_locked { try_ring(reserve) } else { Push::Full }
+        unreachable!("nobody else locks the reserve")
     }
 }

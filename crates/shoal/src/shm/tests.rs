@@ -181,14 +181,14 @@ fn receive_with_senders(node: &mut Node) -> Vec<(usize, Vec<u8>)> {
 }
 
 #[test]
-fn rings_between_all_pairs_of_a_node_of_256_take_under_64_mib() {
+fn rings_between_all_pairs_of_a_node_of_256_leave_room_for_the_staging() {
     const RECEIVERS: usize = 4;
     let (mut nodes, file) = node::<64>(256);
     let before = resident_bytes(&file);
     let frame = vec![7; nodes[0].frame_bytes() - 100];
     for receiver in 0..RECEIVERS {
-        for sender in RECEIVERS..nodes.len() {
-            (0..4).for_each(|_| send(&mut nodes[sender], receiver, &frame));
+        for sender in &mut nodes[RECEIVERS..] {
+            (0..4).for_each(|_| send(sender, receiver, &frame));
         }
         let mut received = 0;
         while let count @ 1.. = receive(&mut nodes[receiver]).len() {
@@ -198,7 +198,7 @@ fn rings_between_all_pairs_of_a_node_of_256_take_under_64_mib() {
         assert_eq!(received, 4 * (nodes.len() - RECEIVERS));
     }
     // Sixty senders fill all the shared rings, so further ones would add nothing.
-    assert!((resident_bytes(&file) - before) / RECEIVERS * 256 < 64 << 20);
+    assert!((resident_bytes(&file) - before) / RECEIVERS * 256 < (240 << 20) - limits::STAGING_BYTES);
 }
 
 #[test]

@@ -176,7 +176,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// lead the collectives. Processes need not agree on them.
     fn gateway(&self, node: usize, other: usize) -> Option<Process> {
         let residents = self.cx.directory.residents(node).rev();
-        let (count, first) = (residents.len(), other % residents.len().min(GATEWAYS));
+        let (count, first) = (residents.len(), other.checked_rem(residents.len().min(GATEWAYS))?);
         residents.cycle().skip(first).take(count).find(|&peer| {
             !self.forgotten.get(peer)
                 && !self
