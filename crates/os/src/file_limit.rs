@@ -105,7 +105,9 @@ pub fn is_open(number: RawFd) -> bool {
 
 /// The limit is then never raised: another thread's `open` could pass it, and get a number that is too high for `select`.
 fn is_nearly_reached(limit: rlimit) -> bool {
-    is_open((limit.rlim_cur / 8 * 7) as RawFd)
+    let is_taken = |eighths| is_open((limit.rlim_cur / 8 * eighths) as RawFd);
+    // One high number alone may be the launcher's socket.
+    is_taken(7) && (is_taken(6) || is_taken(5))
 }
 
 /// None while another thread has it raised, and in a sandbox that forbids asking.
