@@ -223,7 +223,7 @@ impl Hierarchical {
             known = round.span();
         }
         if is_divided {
-            payload.work_on_share(builder, &mut steps);
+            payload.conclude_range(builder, &mut steps);
             node_barrier.hold(locals, locals, &mut steps);
         } else if leaders == 1 {
             payload.conclude(builder, &mut steps);

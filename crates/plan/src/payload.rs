@@ -84,7 +84,7 @@ pub(crate) trait Payload {
     fn conclude_share(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
 
     /// Takes the place of `conclude` in a [divided](is_divided) call.
-    fn work_on_share(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
+    fn conclude_range(&mut self, _: &mut PlanBuilder, _: &mut Vec<Step>) {}
 
     /// Stores the result.
     fn deliver(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>);
@@ -207,7 +207,7 @@ impl Payload for Gathered {
         (own.map_or(self.home, place), round.parts.iter().map(place).collect())
     }
 
-    fn work_on_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+    fn conclude_range(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
         let (bytes, in_order) = (builder.call.bytes, builder.shared(builder.wanted().len()));
         for rank in shares(builder).nth(builder.local).unwrap_or_default() {
             let from = self.place(builder.layout.sorted_rank_of(rank));
@@ -398,7 +398,7 @@ impl Payload for Reduced {
         self.merge_part(builder, share.clone(), result + share.start, steps);
     }
 
-    fn work_on_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
+    fn conclude_range(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
         let (bytes, mut operands) = (builder.call.bytes, std::mem::take(&mut self.operands));
         self.merger.arrange(&mut operands);
         let results = builder.ring(builder.locals, bytes);

@@ -211,9 +211,15 @@ impl Directory {
     }
 
     /// The processes of a node, in ascending order.
-    pub fn residents(&self, node: usize) -> impl DoubleEndedIterator<Item = Process> + ExactSizeIterator + Clone {
-        let arrived = self.vacancy(node).map(|vacancy| vacancy.get().map_or(0, |arrival| arrival.ports.len()));
-        (self.processes_before(node)..self.processes_before(node + 1)).take(arrived.unwrap_or(usize::MAX)).map(|index| self.sorted(index))
+    pub fn residents(
+        &self,
+        node: usize,
+    ) -> impl DoubleEndedIterator<Item = Process> + ExactSizeIterator + Clone {
+        let arrived =
+            self.vacancy(node).map(|vacancy| vacancy.get().map_or(0, |arrival| arrival.ports.len()));
+        (self.processes_before(node)..self.processes_before(node + 1))
+            .take(arrived.unwrap_or(usize::MAX))
+            .map(|index| self.sorted(index))
     }
 
     /// How many processes are on the nodes before `node`.
