@@ -7,6 +7,8 @@
 //! Each slab has a *slab index*, which is the same at both ends. The first few slabs need no credit. Each later slab is
 //! granted when the one a window before it has arrived, which bounds the queue at the receiver's switch port whoever
 //! the senders are. Slabs are dealt among a node's ranks, so no one core is its limit.
+//!
+//! Where few nodes all send to each other, [the slabs themselves are the grants](Stream::credited_by_data).
 
 use std::sync::Arc;
 
@@ -37,6 +39,9 @@ const SET_ASIDE_BYTES: usize = 2 << 20;
 
 /// How far packing may run ahead of the link, so that a rank that is briefly away stalls nobody.
 pub(crate) const RING_WINDOWS: usize = 2 * WIDEST_WINDOWS;
+
+/// With fewer rounds of credit, a node would often wait for a peer that is only a little behind.
+const LEAST_CREDIT_ROUNDS: usize = 2;
 
 /// The strands that a stream adds to a plan.
 pub(crate) const STREAM_STRANDS: usize = 3;
@@ -80,6 +85,8 @@ pub(crate) struct Stream {
     /// Whether [every rank](Self::carried_by_all) has a slab for every other node.
     is_carried_by_all: bool,
     posts_ahead: bool,
+    /// A slab [is the credit](Self::credited_by_data) for the one that goes the other way so many rounds later.
+    credit_rounds: Option<usize>,
     hold: Hold,
     /// The distances to this node's targets and from its sources, ascending.
     target_shifts: Arc<[usize]>,
@@ -121,6 +128,7 @@ impl Stream {
             spares_first_ranks: false,
             is_carried_by_all: false,
             posts_ahead: false,
+            credit_rounds: None,
             rotates: false,
             hold: Hold::default(),
             target_shifts: (1..nodes).filter(|shift| flows(node, (node + shift) % nodes)).collect(),
@@ -156,6 +164,14 @@ impl Stream {
     /// straight to its slot. The ring should be as deep as the widest window.
     pub fn posting_ahead(self) -> Self {
         Self { posts_ahead: true, ..self }
+    }
+
+    /// For a stream that [posts ahead](Self::posting_ahead) between all pairs of nodes, into a ring of `depth`. If half of that holds
+    /// a few rounds, a node sends a slab only once it has room for the one that comes back so many rounds later. The slab is then
+    /// that one's grant. Both take the same connection, so it is the acknowledgement too.
+    pub fn credited_by_data(self, depth: usize) -> Self {
+        let rounds = self.widest_slabs.min(depth / 2) / self.peers();
+        Self { credit_rounds: (rounds >= LEAST_CREDIT_ROUNDS).then_some(rounds), ..self }
     }
 
     /// Lets the slots of a ring of `depth` [serve as the copies](Hold) for sending again.
@@ -206,7 +222,11 @@ impl Stream {
     /// Keeps outgoing slabs in order, but for those of so many `writers`. Out of order, two nodes send to one at once.
     pub fn pace_behind(&self, slab: Slab, writers: usize) -> impl Iterator<Item = Step> {
         WIDENINGS.into_iter().filter_map(move |widening| {
-            let earlier = self.outgoing_at(slab.slab_index.checked_sub(widened(writers, widening))?);
+            // Among few nodes a burst goes round all the peers, so its order hardly matters.
+            let burst_slabs =
+                self.credit_rounds.map_or(0, |_| widened(self.window_slabs, widening) - self.window_slabs);
+            let earlier =
+                self.outgoing_at(slab.slab_index.checked_sub(widened(writers, widening).max(burst_slabs))?);
             Some(self.pace(earlier, self.first_strand, widening))
         })
     }
@@ -237,11 +257,18 @@ impl Stream {
             let (to, bytes) = (self.rank_on(slab.to, slab), slab_source.bytes(slab));
             let from = slab_source.load(slab, steps);
             if bytes > 0 {
-                if slab.slab_index >= self.window_slabs {
+                steps.extend(self.credited_by(slab_source, slab).map(|later| self.await_posted(later)));
+                if let Some(credit) = self.credit_for(slab_source, slab) {
+                    steps.push(self.await_received(credit));
+                } else if slab.slab_index >= self.window_slabs {
                     steps.extend([
                         Step::PostReceive { from: to, tag: self.grant_tag(), to: from, bytes: 0 },
                         AWAIT_RECEIVE,
                     ]);
+                }
+                if self.credit_rounds.is_some() {
+                    // All nodes keep step, so what has reached this one stands for what has reached the receiver.
+                    self.keep_window(slab, steps);
                 }
                 steps.push(Step::Send { to, tag: self.data_tag(), from, bytes });
             }
@@ -259,10 +286,7 @@ impl Stream {
                 self.post(slab_source, slab, steps);
             }
             if slab_source.bytes(slab) > 0 {
-                steps.extend(
-                    self.posts_ahead
-                        .then(|| await_one(self.local, self.first_strand + 2, slab.slab_index + 1)),
-                );
+                steps.extend(self.posts_ahead.then(|| self.await_posted(slab)));
                 steps.push(AWAIT_RECEIVE);
             }
             steps.push(Step::Signal { mark: slab.slab_index + 1 });
@@ -287,20 +311,51 @@ impl Stream {
                 self.post(slab_source, slab, steps);
                 steps.push(Step::Signal { mark: slab.slab_index + 1 });
             }
-            if slab.slab_index < self.window_slabs {
+            if slab.slab_index < self.window_slabs || self.credit_for(slab_source, slab).is_some() {
                 continue;
             }
-            let before = |slabs| self.incoming_up_to(slab.slab_index.checked_sub(slabs)?);
-            steps.extend(
-                before(self.widest_slabs(slab_source.bytes(slab))).map(|slab| self.await_received(slab)),
-            );
-            for widening in WIDENINGS {
-                let oldest = before(widened(self.window_slabs, widening));
-                steps.extend(oldest.map(|slab| self.pace(slab, self.first_strand + 1, widening)));
+            if self.credit_rounds.is_none() {
+                let oldest = self.incoming_before(slab, self.widest_slabs(slab_source.bytes(slab)));
+                steps.extend(oldest.map(|slab| self.await_received(slab)));
+                self.keep_window(slab, steps);
             }
             let to = self.rank_on(slab.from, slab);
             steps.push(Step::Send { to, tag: self.grant_tag(), from: Space::Shared.at(0), bytes: 0 });
         }
+    }
+
+    /// Holds a slab back until the incoming one that is a window before it has arrived.
+    fn keep_window(&self, slab: Slab, steps: &mut Vec<Step>) {
+        for widening in WIDENINGS {
+            let oldest = self.incoming_before(slab, widened(self.window_slabs, widening));
+            steps.extend(oldest.map(|slab| self.pace(slab, self.first_strand + 1, widening)));
+        }
+    }
+
+    /// The slab whose arrival grants this one, if there is such a slab.
+    fn credit_for(&self, slab_source: &dyn SlabSource, slab: Slab) -> Option<Slab> {
+        self.reverse(slab_source, slab, slab.round.checked_sub(self.credit_rounds?)?)
+    }
+
+    /// The slab that this one grants, if any.
+    fn credited_by(&self, slab_source: &dyn SlabSource, slab: Slab) -> Option<Slab> {
+        self.reverse(slab_source, slab, slab.round + self.credit_rounds?)
+    }
+
+    /// The slab of `round` that goes the other way, if one is sent.
+    fn reverse(&self, slab_source: &dyn SlabSource, slab: Slab, round: usize) -> Option<Slab> {
+        let slab_index = (round + 1) * self.peers() - 1 - slab.slab_index % self.peers();
+        let reverse = Slab { from: slab.to, to: slab.from, round, slab_index };
+        (round < self.rounds && slab_source.bytes(reverse) > 0).then_some(reverse)
+    }
+
+    fn await_posted(&self, slab: Slab) -> Step {
+        await_one(self.leader(self.node, slab), self.first_strand + 2, slab.slab_index + 1)
+    }
+
+    /// The last incoming slab that is at least so many `slabs` before this one.
+    fn incoming_before(&self, slab: Slab, slabs: usize) -> Option<Slab> {
+        self.incoming_up_to(slab.slab_index.checked_sub(slabs)?)
     }
 
     /// The widest window for slabs of `bytes`. Unless they are posted ahead, all but one for each leader may have to be copied aside.
@@ -340,7 +395,9 @@ impl Stream {
             0
         };
         let turn = if self.rotates { slab.round } else { slab.round % self.spread };
-        spared + (slab.slab_index % self.peers() * self.spread + turn) % (locals - spared)
+        let (peers, place) = (self.peers(), slab.slab_index % self.peers());
+        let place = if self.credit_rounds.is_some() && node == slab.to { peers - 1 - place } else { place };
+        spared + (place * self.spread + turn) % (locals - spared)
     }
 
     fn leads(&self, slab: Slab) -> bool {

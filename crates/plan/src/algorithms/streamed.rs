@@ -291,6 +291,7 @@ impl Remote {
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
         let depth = (RING_WINDOWS * window_slabs).min(shape.most_slots).min(stream.slab_count());
+        let stream = stream.credited_by_data(depth);
         let stream = match shape.is_packed {
             true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(depth),
             false => stream.carried_by_all(),

@@ -193,15 +193,7 @@ fn the_first_ranks_of_a_large_node_carry_no_slabs_of_a_transpose() {
     let case = Case::new(Layout::block(&[64, 13, 1, 24, 12]), Collective::Alltoall, 1536);
     let (_, plans) = case.candidates().find(|(name, _)| name == "streamed:copies=2").unwrap();
     case.check(&plans).unwrap();
-    let sends = |plan: &Plan| {
-        let mut steps = Vec::new();
-        plan.strands.iter().any(|strand| {
-            (0..strand.rounds()).any(|round| {
-                strand.write_round(round, &mut steps);
-                steps.iter().any(|step| matches!(step, Step::Send { .. }))
-            })
-        })
-    };
+    let sends = |plan| !sent_bytes(plan).is_empty();
     let first_sender = |node| case.layout.ranks_on(node).position(|rank| sends(&plans[rank])).unwrap();
     assert_eq!([0, 1, 2, 3, 4].map(first_sender), [8, 1, 0, 3, 0]);
 }
@@ -234,4 +226,34 @@ fn small_calls_are_exact_where_a_node_divides_the_work_on_scattered_ranks() {
             assert!(steps.len() < layout.size() / 4, "{} steps", steps.len());
         }
     }
+}
+
+#[test]
+fn among_few_nodes_a_long_transpose_is_exact_with_hardly_any_grants() {
+    let layouts = [Layout::block(&[1, 1]), Layout::block(&[4; 6]), Layout::cyclic(&[7, 1, 5, 3, 2, 6])];
+    for layout in layouts {
+        let (bytes, machine) = ((192 << 10) / layout.size(), narrow_machine(64 * layout.most_locals()));
+        let case = Case::new(layout, Collective::Alltoall, bytes).on(machine);
+        let (_, plans) = case.candidates().find(|(name, _)| name.starts_with("streamed")).unwrap();
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{case}\n{flaw}"));
+        let (grants, slabs): (Vec<_>, Vec<_>) =
+            plans.iter().flat_map(sent_bytes).partition(|&bytes| bytes == 0);
+        assert!(10 * grants.len() < slabs.len(), "{} grants for {} slabs", grants.len(), slabs.len());
+    }
+}
+
+/// The size of each message that a plan sends.
+fn sent_bytes(plan: &Plan) -> Vec<usize> {
+    let (mut steps, mut sizes) = (Vec::new(), Vec::new());
+    for strand in &plan.strands {
+        for round in 0..strand.rounds() {
+            strand.write_round(round, &mut steps);
+            for step in &steps {
+                if let Step::Send { bytes, .. } = *step {
+                    sizes.push(bytes);
+                }
+            }
+        }
+    }
+    sizes
 }
