@@ -459,6 +459,7 @@ impl<F: Fabric> Collectives<F> {
             worker.single_copy.settle(request);
             if lane == Lane::Bulk {
                 worker.release_buffers(request);
+                worker.pacing.lateness.note_end();
             }
             if lane_queue.proceed(worker, peer_table)? {
                 lane_queue.prepare(worker, peer_table, segment, lane)?;

@@ -26,6 +26,15 @@ pub const LEAD_WRITES: u64 = 2;
 /// More where frames are long, since those are written only early in a wait.
 pub const LONG_LEAD_WRITES: u64 = 8;
 
+/// A burst begins this long before the wait's usual end: the time to write a few short frames.
+pub const BURST_NS: u64 = 100_000;
+
+/// A rank sends in bursts if the program computes for at least this much of the usual time from one wait to the next.
+pub const BURST_COMPUTING_PERCENT: u64 = 50;
+
+/// A large call was late if the program stopped stepping, and waited for it for one part in this many of its time.
+pub const LATE_ONE_IN: u64 = 16;
+
 /// A wait has left the link dry if that is booked for at most this much of the computing which follows.
 pub const DRY_PERCENT: u64 = 80;
 

@@ -2,10 +2,12 @@
 //!
 //! Every core has a rank, and every step waits for the slowest. But each rank is idle while a step's messages are on
 //! their way. So a rank that waits for something else does its bulk work in slices that [fit into that wait](waits), and
-//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait.
+//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait. On a slow link it sends in
+//! [bursts](Pacing::is_bursting), which cross while the program computes.
 //!
 //! None of this orders anything, and [`Engine::progress`] ignores it. So a wrong prediction costs only time.
 
+mod lateness;
 mod limits;
 mod waits;
 
@@ -13,8 +15,9 @@ use std::time::Duration;
 
 use shoal_plan::{Lane, Machine, Step};
 
+use self::lateness::Lateness;
 use self::limits::{
-    BOOKED_PER_MILLE, CREDIT_WRITES, FRAMING_BYTES, LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS,
+    BOOKED_PER_MILLE, BURST_NS, CREDIT_WRITES, FRAMING_BYTES, LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS,
     PART_BYTES, PASS_BYTES, SHORT_HOP_NS, URGENT_FRAME_BYTES,
 };
 pub(crate) use self::waits::Stage;
@@ -36,6 +39,9 @@ pub(crate) struct Pacing {
     /// The size of the last large frame that was to be sent. The next read is taken to be as long.
     frame_bytes: usize,
     held_until_ns: Option<u64>,
+    /// Whether the last pass was in a step's wait.
+    has_just_waited: bool,
+    pub lateness: Lateness,
     speed: Speed,
     waits: Waits,
 }
@@ -80,8 +86,8 @@ pub(crate) struct Allowance {
     spent_bytes: usize,
     /// How much may be read from the bulk lane's connections, if that is limited.
     pub read_bytes: Option<usize>,
-    /// How far ahead the link may be booked.
-    lead_ns: u64,
+    /// How far ahead the link may be booked. `None` if nothing may be sent.
+    lead_ns: Option<u64>,
     /// Whether anything has been left for lack of time.
     is_exceeded: bool,
     /// If a send has been left because the link is booked too far ahead: by how much.
@@ -96,7 +102,7 @@ impl Default for Allowance {
             pass_bytes: usize::MAX,
             spent_bytes: 0,
             read_bytes: None,
-            lead_ns: u64::MAX,
+            lead_ns: Some(u64::MAX),
             is_exceeded: false,
             overbooked_ns: None,
         }
@@ -137,7 +143,11 @@ impl Pacing {
     /// it is written, or all the node's ranks would fill the same gap.
     pub fn may_send(&mut self, fabric: &mut impl Fabric, machine: &Machine, bytes: usize) -> bool {
         self.frame_bytes = bytes;
-        let excess_ns = self.book(fabric, machine, 0).saturating_sub(self.allowance.lead_ns);
+        let Some(lead_ns) = self.allowance.lead_ns else {
+            self.allowance.overbooked_ns = Some(BURST_NS);
+            return false;
+        };
+        let excess_ns = self.book(fabric, machine, 0).saturating_sub(lead_ns);
         if excess_ns > 0 {
             self.allowance.overbooked_ns = Some(excess_ns);
             return false;
@@ -157,6 +167,26 @@ impl Pacing {
     /// How far ahead the link must be booked to stay busy until this rank can send again.
     fn lead_ns(&self) -> u64 {
         self.waits.coming_absence_ns() + self.margin_ns()
+    }
+
+    /// Whether frames are kept for the end of the wait before the program computes. Sent earlier, they would be in the way of
+    /// the step's own messages at every station, and would use up a shaper's allowance. The link idles a little for it.
+    fn is_bursting(&self) -> bool {
+        self.has_short_frames() && self.waits.is_mostly_computing() && !self.lateness.was_late
+    }
+
+    fn lead_in_wait_ns(&self, now_ns: u64) -> Option<u64> {
+        if !self.waits.is_stepping(now_ns) {
+            Some(u64::MAX)
+        } else if !self.is_bursting() {
+            Some(self.lead_ns())
+        } else if !self.waits.is_before_computing() {
+            None
+        } else if now_ns < self.waits.burst_start_ns() {
+            Some(self.margin_ns())
+        } else {
+            Some(self.lead_ns())
+        }
     }
 
     fn margin_ns(&self) -> u64 {
@@ -190,9 +220,17 @@ impl<F: Fabric> Engine<F> {
     #[inline(never)]
     fn poll_in_wait(&mut self, sources: Sources) -> bool {
         self.worker.pacing.held_until_ns = None;
-        let Some(stage) = self.foreground() else { return self.poll_freely(sources) };
+        let Some(stage) = self.foreground() else {
+            let Worker { pacing, fabric, requests, .. } = &mut self.worker;
+            if requests.insisted == pacing.background {
+                pacing.lateness.note_wait(|| fabric.now().as_nanos() as u64);
+            }
+            return self.poll_freely(sources);
+        };
         let (now_ns, shares_bulk_lane) = (self.now_ns(), self.awaits_long_messages());
         let Worker { pacing, fabric, config, requests, .. } = &mut self.worker;
+        pacing.lateness.note_step(now_ns);
+        pacing.has_just_waited = true;
         let write_ns = pacing.speed.time_ns(pacing.frame_bytes);
         let has_short_frames = pacing.has_short_frames();
         let has_played_part = pacing.waits.note_pass(requests.next_serial, stage, now_ns);
@@ -208,14 +246,18 @@ impl<F: Fabric> Engine<F> {
             Room::Ns(time_ns) => pacing.speed.bytes_in(time_ns),
         };
         let may_read = has_short_frames || pacing.frame_bytes / 2 <= step_bytes;
-        let delay_ns = pacing.waits.longest_absence_ns() + pacing.margin_ns() + CREDIT_WRITES * write_ns;
+        let unused_wait_ns = if pacing.is_bursting() { pacing.waits.interval_ns() } else { 0 };
+        let delay_ns = pacing.waits.longest_absence_ns()
+            + unused_wait_ns
+            + pacing.margin_ns()
+            + CREDIT_WRITES * write_ns;
         pacing.widening = config.machine.widening(delay_ns as usize);
         let allowance = Allowance {
             step_bytes,
             part_bytes: if config.machine.hop_ns < SHORT_HOP_NS { PART_BYTES } else { usize::MAX },
             pass_bytes: PASS_BYTES,
             read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
-            lead_ns: if pacing.waits.is_stepping(now_ns) { pacing.lead_ns() } else { u64::MAX },
+            lead_ns: pacing.lead_in_wait_ns(now_ns),
             is_exceeded: !may_read,
             ..Allowance::default()
         };
@@ -227,7 +269,8 @@ impl<F: Fabric> Engine<F> {
         if !has_moved && !is_exceeded {
             waits.note_drained();
         }
-        let link_free_ns = overbooked_ns.map(|excess_ns| now_ns + excess_ns);
+        let burst_ns = Some(waits.burst_start_ns()).filter(|&start_ns| start_ns > now_ns).unwrap_or(u64::MAX);
+        let link_free_ns = overbooked_ns.map(|excess_ns| burst_ns.min(now_ns + excess_ns));
         *held_until_ns = is_exceeded.then_some(waits.overdue_ns).into_iter().chain(link_free_ns).min();
         has_moved
     }
@@ -238,10 +281,12 @@ impl<F: Fabric> Engine<F> {
         if !self.has_background() || !self.worker.pacing.waits.is_stepping(self.now_ns()) {
             return self.poll_freely(sources);
         }
-        let allowance = match sources {
-            // Housekeeping leaves the bulk work to the steps' waits.
-            Sources::All => Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() },
-            _ => Allowance { lead_ns: self.worker.pacing.lead_ns(), ..Allowance::default() },
+        // Housekeeping leaves the bulk work to the steps' waits, and so does a single test between two of them.
+        let allowance = if sources == Sources::All || std::mem::take(&mut self.worker.pacing.has_just_waited)
+        {
+            Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() }
+        } else {
+            Allowance { lead_ns: Some(self.worker.pacing.lead_ns()), ..Allowance::default() }
         };
         self.poll_within(allowance, sources).0
     }

@@ -12,8 +12,8 @@
 //! ranks then lose the same part of the step, and not each another part.
 
 use super::limits::{
-    CAUTION_PERCENT, DRY_PERCENT, HARMLESS_NS, HASTY_WAITS, LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS,
-    SHIFT_PERCENT, WAITS_BEFORE_SHIFTS,
+    BURST_COMPUTING_PERCENT, BURST_NS, CAUTION_PERCENT, DRY_PERCENT, HARMLESS_NS, HASTY_WAITS,
+    LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS, SHIFT_PERCENT, WAITS_BEFORE_SHIFTS,
 };
 
 /// What a blocked rank waits for.
@@ -156,6 +156,26 @@ impl Waits {
         self.waits_behind += 1;
         (self.requests, self.began_ns, self.shift_end_ns, self.has_played_part) =
             (requests, now_ns, 0, false);
+    }
+
+    /// Whether the program computes for long enough to send a [burst](super::Pacing::is_bursting) meanwhile.
+    pub fn is_mostly_computing(&self) -> bool {
+        self.longest_absence_ns >= BURST_NS.max(self.interval.mean_ns * BURST_COMPUTING_PERCENT / 100)
+    }
+
+    /// Whether the program will compute at length after this wait, or the wait has lasted too long to say.
+    pub fn is_before_computing(&self) -> bool {
+        2 * self.coming_absence_ns() >= self.longest_absence_ns
+            || self.last_pass_ns >= self.began_ns + LONGEST_GAP_NS / 2
+    }
+
+    /// When the present stage is about to end.
+    pub fn burst_start_ns(&self) -> u64 {
+        (self.stage_began_ns + self.expected.mean_ns).saturating_sub(BURST_NS)
+    }
+
+    pub fn interval_ns(&self) -> u64 {
+        self.interval.mean_ns
     }
 
     fn is_gathering(&self) -> bool {
