@@ -51,11 +51,19 @@ pub(super) const POLL: Duration = Duration::from_nanos(1_100);
 pub(super) const JITTER_PERCENT: u32 = 40;
 
 /// What a core loses to the timer of a shaper that has had to hold a packet back.
-pub(super) const SHAPER_TIMER: Duration = Duration::from_micros(28);
+pub(super) const SHAPER_TIMER: Duration = Duration::from_micros(10);
 
 /// The testbed's wire taking a packet from a node, and giving it one. That includes the node's TCP.
-const COLLECT: Price = Price::new(1_500, 190);
-const DELIVER: Price = Price::new(3_200, 270);
+const COLLECT: Price = Price::new(2_000, 140);
+const DELIVER: Price = Price::new(6_000, 380);
+
+/// What the kernel's TCP takes over a packet that has come in.
+const STACK: Duration = Duration::from_nanos(3_200);
+
+/// Linux gives a packet that has been read back to the core that made it, which frees so many at once. On the testbed that
+/// core is the wire's, and it carries nothing meanwhile.
+pub(super) const FREED_PACKETS: usize = 64;
+pub(super) const FREE: Price = Price::new(200, 90);
 
 /// The payload of one frame on the wire.
 pub(super) const SEGMENT_BYTES: usize = 8_948;
@@ -138,6 +146,6 @@ impl Hardware {
         if self.network == Network::Bridge {
             return Duration::ZERO;
         }
-        DELIVER.of(0).saturating_sub(self.interface_times(0, starts_frame)[1])
+        STACK.saturating_sub(self.interface_times(0, starts_frame)[1])
     }
 }

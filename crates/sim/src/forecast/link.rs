@@ -11,9 +11,9 @@ use std::time::Duration;
 use shoal_engine::Process;
 use shoal_plan::Lane;
 
-use super::Hardware;
-use super::hardware::SEGMENT_BYTES;
+use super::hardware::{FREE, FREED_PACKETS, SEGMENT_BYTES};
 use super::port::Arrival;
+use super::{Hardware, Network};
 
 /// The headers of Ethernet, IP and TCP.
 const FRAMING_BYTES: usize = 66;
@@ -60,12 +60,23 @@ pub struct Link {
     last_way: Way,
     port_free_at: Duration,
     express_free_at: Duration,
+    /// What it will take to free each of the packets that have come in lately.
+    unfreed: Vec<Duration>,
 }
 
 impl Link {
     pub fn new(hardware: Hardware) -> Self {
-        let (outgoing, paid_until, waiting, port_free_at, express_free_at) = Default::default();
-        Self { hardware, outgoing, paid_until, waiting, last_way: Way::In, port_free_at, express_free_at }
+        let (outgoing, paid_until, waiting, port_free_at, express_free_at, unfreed) = Default::default();
+        Self {
+            hardware,
+            outgoing,
+            paid_until,
+            waiting,
+            last_way: Way::In,
+            port_free_at,
+            express_free_at,
+            unfreed,
+        }
     }
 
     pub fn enqueue(&mut self, packet: Box<Packet>) {
@@ -109,7 +120,13 @@ impl Link {
         let (way, packet) =
             ways.into_iter().find_map(|way| Some((way, self.waiting[way as usize].pop_front()?)))?;
         self.last_way = way;
-        let time = self.hardware.interface_times(packet.bytes, packet.is_first)[way as usize];
+        let mut time = self.hardware.interface_times(packet.bytes, packet.is_first)[way as usize];
+        if self.hardware.network == Network::Testbed && way == Way::In && packet.bytes > 0 {
+            self.unfreed.push(FREE.of(packet.bytes));
+            if self.unfreed.len() == FREED_PACKETS {
+                time += self.unfreed.drain(..).sum();
+            }
+        }
         Some((way, packet, time))
     }
 
