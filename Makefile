@@ -2,7 +2,7 @@
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
-# make audit                hold the promises against 1,601 runs, most with faults, 209 of them as root; SEEDS=17 replays one
+# make audit                hold the promises against 1,691 runs, most with faults, 209 of them as root; SEEDS=17 replays one
 # make network-tests        faults that only the kernel's own TCP, ARP and firewall show, as root
 # make rdma-tests           the main job and its faults on verbs, between two emulated machines with soft-RoCE
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
@@ -35,7 +35,7 @@ PREFIX ?= /usr/local
 CARGO ?= cargo
 REPEATS ?= 5
 SKIP ?= --skip at_full_size
-SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 14000..14018 14500..14536 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
+SEEDS ?= 0..520 2000..2200 9000..9036 10000..10096 13000..13072 14000..14018 14500..14536 15000..15040 16000..16032 17000..17024 18000..18102 18500..18542 \
 	18800..18812 18900..18918 19000..19015 19100..19142 19300..19324 19400..19430 19500..19524 19700..19712 19800..19815 \
 	19900..19948 19950..19974 20000..20120 25000..25030 26000..26012 27000..27008 28000..28015 29000..29024
 CFLAGS ?= -std=c11 -O2 -Wall -Wextra
@@ -164,7 +164,10 @@ build/audit-workload: $(wildcard tests/audit/workload/*.[ch]) tests/network/stoc
 build/audit-player: $(wildcard tests/audit/player/*.[ch] tests/audit/workload/*.h) tests/network/stock_buffers.h all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -o $@
 
-audit: hydra build/audit-workload build/audit-player
+build/audit-storage: $(wildcard tests/audit/storage/*.c tests/audit/*/*.h) all
+	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -o $@
+
+audit: hydra build/audit-workload build/audit-player build/audit-storage
 	python3 tests/audit/audit.py $(SEEDS)
 
 build/network-trials: $(wildcard tests/network/*.[ch]) all
@@ -275,7 +278,7 @@ WITH_LONG := $(filter long-tests,$(MAKECMDGOALS))
 CHOSEN := $(if $(filter test,$(MAKECMDGOALS)),not ($(LONG)),none()) $(if $(WITH_LONG),| $(LONG))
 TEST_PROFILE := $(if $(WITH_LONG),test,quick)
 RUN_TESTS := $(NEXTEST) nextest run --locked --workspace --cargo-profile $(TEST_PROFILE)
-LONG_TEST_PROGRAMS := mpi4py $(addprefix build/,audit-workload audit-player fleet-trial network-trials scale-trial)
+LONG_TEST_PROGRAMS := mpi4py $(addprefix build/,audit-workload audit-player audit-storage fleet-trial network-trials scale-trial)
 CORES := $(shell nproc)
 
 test long-tests: chosen-tests

@@ -458,3 +458,23 @@ The 6 s have not been tried at thousands of ranks. In seed 17021, before and aft
 The whole audit was run once more at ce5bb3e, by somebody who wrote none of it: 1,062 runs and 23 million calls, with no violation. The slowest error took
 7.8 s, and the slowest agreement 12.0 s. Two changed tests were checked by readers who had not changed them. The test of replayed handshakes now gives the link's
 rate, since measuring it connected the pair that the test must see connect; it is as strict. The oracle on unconfirmed deaths now allows the 50 us in which no agent could act.
+
+## Files and windows
+
+No seed touched a file, and those from 9000 on use only gets, fences and one lock. Seeds 13000 to 13071 were written from the documents, by somebody who had
+not then read either chapter's code.
+
+**One model serves both.** A file or window is 96 cells, and a write gives some of them a rising stamp. A read must find the last stamp that was confirmed before it began, or
+all or part of a later one that had begun. That one rule catches lost, stale and misplaced data, overwritten holes, and a late write by a rank that wakes.
+A digest of the buffer, as the other programs record, could not say which outcomes a failed write allows.
+
+Each run has a tmpfs of its own, which the program fills with ballast. On a shared disk the time of `fsync` would count against the 10 s.
+So these runs show nothing about a loss of power, a quota or a parallel file system.
+
+| Runs (measured, at a load of 70 to 2,000) | Calls | Errors | Slowest error | Failed runs |
+|---|--:|--:|--:|---|
+| 72 | 78,693 | 4,222 | 8.07 s | 2, the scenario's mistake |
+| 72, after that was mended | 104,187 | 4,480 | 7.47 s | none |
+
+In those two, a timed kill came before the first write, so no call met the full disk, and `the_trouble_was_met` objected. The check is unchanged. The kill is now
+set off by a call of a later leg.

@@ -16,6 +16,7 @@ from types import SimpleNamespace
 import checks
 import machines
 import script_checks
+import storage_checks
 import team_checks
 from history import History
 from scenarios import FIRST_KERNEL_SEED, FIRST_TEAM_SEED, Scenario
@@ -30,6 +31,15 @@ RANK_BYTES = 100 << 20
 # How many ordinary ranks one counts for that transposes, or that is in all teams.
 HEAVY_WEIGHT = 4
 TRANSPOSE_BYTES = 48 << 20
+OWN_DISK = Path(__file__).resolve().parent / "storage/own_disk.sh"
+# The kinds of run: which program makes the record, what reads it, and which module judges it.
+WORKLOAD = SimpleNamespace(program="audit-workload", history=History, judge=checks)
+SCRIPT = SimpleNamespace(program="audit-player", history=script_checks.ScriptHistory, judge=script_checks)
+STORAGE = SimpleNamespace(program="audit-storage", history=storage_checks.StorageHistory, judge=storage_checks)
+
+
+def kind_of(scenario: Scenario) -> SimpleNamespace:
+    return SCRIPT if scenario.script else STORAGE if "stores" in scenario.settings else WORKLOAD
 
 
 def leftovers(directory):
@@ -49,7 +59,7 @@ def record(scenario, directory):
     """Runs the job, and adds its command, its output and how it ended to the ranks' records."""
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / ("audit-player" if scenario.script else "audit-workload"))
+    programs = str(BUILD / "prefix/bin/shoal"), str(BUILD / kind_of(scenario).program)
     if scenario.script:
         scenario.script.write(directory)
     network = rig.Network(scenario.nodes) if scenario.on_kernel else None
@@ -59,6 +69,8 @@ def record(scenario, directory):
         commands = [[str(BUILD / "mpich/bin/mpiexec.hydra"), *scenario.hydra, programs[1], str(directory)]]
     else:
         commands = list(machines.commands(scenario, *programs, directory)) or [scenario.command(*programs, str(directory))]
+    if scenario.settings.get("stores") == "files":
+        commands = [["unshare", "--map-root-user", "--mount", str(OWN_DISK), str(directory), *commands[0]]]
     assignments = "".join(f"{name}={value} " for name, value in scenario.environment.items())
     (directory / "command").write_text(" &\n".join(assignments + shlex.join(command) for command in commands) + "\n")
     with open(directory / "output", "a") as output:
@@ -87,9 +99,9 @@ def audit(seed, keep):
             return SimpleNamespace(seed=seed, counts={"runs with violations": 1}, error_s=0, crash_s=0, recovery_s=0)
     else:
         record(scenario, directory)
-    judge = script_checks if scenario.script else checks
-    history = (script_checks.ScriptHistory if scenario.script else History)(scenario, directory)
-    has_teams = seed >= FIRST_TEAM_SEED and not scenario.script
+    kind = kind_of(scenario)
+    judge, history = kind.judge, kind.history(scenario, directory)
+    has_teams = seed >= FIRST_TEAM_SEED and kind is WORKLOAD
     violations = checks.violations(history, judge.CHECKS + (team_checks.CHECKS if has_teams else []))
     calls = [call for group in history.groups.values() for call in group.calls]
     counts = {

@@ -6,6 +6,7 @@ import re
 from collections import defaultdict
 from dataclasses import dataclass, field
 from types import SimpleNamespace
+from typing import Any
 
 SIDE = -1
 # These must cost time and no error, so they are kept apart from the faults that may excuse one.
@@ -18,7 +19,8 @@ class Call(SimpleNamespace):
     """The members of an entry and its exit. `error` stays None if the call never returned."""
 
     error: int | None = None
-    text, result, exit_s, sequence = "", None, math.inf, None
+    result: Any = None
+    text, exit_s, sequence = "", math.inf, None
     pattern, sources, skew = None, None, 0  # Only the wide repertoire's collectives have these.
     cancelled_s = -math.inf
 

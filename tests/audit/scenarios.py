@@ -17,6 +17,7 @@ import recovery_scenarios
 import renewal_scenarios
 import scripted_scenarios
 import stall_scenarios
+import storage_scenarios
 
 # Any one node of these is a minority, even with one more rank.
 LAYOUTS = ["3x3", "4x2", "5x1", "4x4", "7x1", "8x3", "3,1,2,3", "1,4,2,3,2", "6x2", "5x3"]
@@ -34,6 +35,7 @@ FIRST_WEATHER_SEED, FIRST_KERNEL_SEED = 10000, 20000
 # The families of those and of later seeds, by the first seed of their range.
 LATER_FAMILIES = {
     FIRST_WEATHER_SEED: network_scenarios.EMULATED_FAMILIES,
+    13000: storage_scenarios.FAMILIES,
     14000: network_scenarios.DETOUR_FAMILIES,
     14500: renewal_scenarios.FAMILIES,
     15000: agent_scenarios.EMULATED_FAMILIES,

@@ -34,6 +34,16 @@ fn the_audit_objects_to_doctored_records_of_scripts() {
 }
 
 #[test]
+fn the_audit_objects_to_doctored_records_of_files_and_windows() {
+    passes(16, "python3 tests/audit/test_storage_checks.py");
+}
+
+#[test]
+fn files_and_windows_keep_their_promises_in_a_sample_of_the_audit() {
+    passes(16, "python3 tests/audit/audit.py 13001 13002 13007 13008");
+}
+
+#[test]
 fn the_promises_hold_in_a_sample_of_the_audit() {
     passes(16, "python3 tests/audit/audit.py 0..14 320..325 327 2002 2003 2007 9000..9003 14500..14503");
 }

@@ -1,6 +1,7 @@
 /* A call's buffers. Once guarded, each ends at a page that cannot be touched, inputs are read-only, and all vanish with the call. */
 #pragma once
 
+#include <stdbool.h>
 #include <sys/mman.h>
 
 #include "../workload/data.h"
