@@ -56,14 +56,18 @@ impl Flood {
     /// Every other rank sends a message of `bytes` for each of `tags`, in a scattered order of ranks.
     fn send(&mut self, tags: &[Tag], bytes: usize) {
         for sender in (1..SIZE).map(|turn| turn * 12_345 % SIZE) {
-            for (number, &tag) in tags.iter().enumerate() {
-                let data = Buffer { memory: memory(contents(sender, number, bytes)), bytes };
-                let request = self.engines[sender].send(WORLD, 0, tag, data, SendMode::Standard);
-                self.engines[sender].detach(request);
-            }
-            self.carry_from(sender);
+            self.send_from(sender, tags, bytes);
         }
         while self.carry_one_back() {}
+    }
+
+    fn send_from(&mut self, sender: Rank, tags: &[Tag], bytes: usize) {
+        for (number, &tag) in tags.iter().enumerate() {
+            let data = Buffer { memory: memory(contents(sender, number, bytes)), bytes };
+            let request = self.engines[sender].send(WORLD, 0, tag, data, SendMode::Standard);
+            self.engines[sender].detach(request);
+        }
+        self.carry_from(sender);
     }
 
     fn carry_from(&mut self, sender: Rank) {
@@ -171,4 +175,25 @@ fn it_does_so_when_it_wants_every_senders_last_message_first() {
     flood.received.fill(0);
     flood.receive(2 * (SIZE - 1), None, 8);
     flood.check();
+}
+
+/// Rank 64's credit is due while the receiver's window is full, and then its share of the reserve is recalled.
+#[test]
+fn credit_that_was_recalled_while_it_was_due_is_not_paid_for_ever() {
+    let mut flood = Flood::new();
+    for raised in [64, 65] {
+        flood.send_from(raised, &[1], 256);
+        flood.receive(1, None, 256);
+    }
+    while flood.carry_one_back() {}
+    for sender in 100..400 {
+        flood.send_from(sender, &[1], 8);
+        flood.receive(1, None, 8);
+    }
+    flood.received.fill(0);
+    flood.send_from(64, &[1; 2], 60_000);
+    flood.receive(2, None, 60_000);
+    flood.send_from(500, &[1], 8);
+    flood.send_from(501, &[1; 2], 8);
+    assert!((0..1000).any(|_| !flood.carry_one_back()), "the receiver never stops sending");
 }

@@ -95,6 +95,8 @@ impl<M: Clone> Incoming<M> {
         peer_table: &mut PeerTable,
         source: Rank,
     ) {
+        // It may be owed nothing any more, if its credit has been recalled.
+        self.unpaid.remove(source);
         let (bytes, allowance_bytes) = (self.take_owed_credit(source), self.allowance_bytes(source));
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
