@@ -25,8 +25,8 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;
 use super::limits::{
-    ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES, FORWARDED_BYTES, GATEWAYS,
-    PROMISING_VISITS, REGULAR_VISITS,
+    ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES, FORWARDED_BYTES,
+    GATEWAY_TIMEOUT, GATEWAYS, PROMISING_VISITS, REGULAR_VISITS,
 };
 use super::record::{BARE, OVERFLOWING, PREFIX_BYTES, Prefix, is_before};
 use super::state::{Channel, Wait};
@@ -177,12 +177,14 @@ impl<L: Link, C: Clock> Channels<L, C> {
     fn gateway(&self, node: usize, other: usize) -> Option<Process> {
         let residents = self.cx.directory.residents(node).rev();
         let (count, first) = (residents.len(), other.checked_rem(residents.len().min(GATEWAYS))?);
-        residents.cycle().skip(first).take(count).find(|&peer| {
-            !self.forgotten.get(peer)
-                && !self
-                    .channels
-                    .get(&Route { peer, lane: Lane::Small })
-                    .is_some_and(|it| it.watchdog.was_refused)
+        let is_failing = |it: &Channel<_>| {
+            it.watchdog.was_refused
+                || it.outbox.oldest_sent_at().is_some_and(|time| time + GATEWAY_TIMEOUT <= self.cx.running)
+        };
+        let living = residents.cycle().skip(first).take(count).filter(|&peer| !self.forgotten.get(peer));
+        // If a second fails too, the fault is more likely the link's, and each further try would leave a stuck channel.
+        living.take(2).find(|&peer| {
+            !self.channels.get(&Route { peer, lane: Lane::Small }).is_some_and(|it| is_failing(it))
         })
     }
 

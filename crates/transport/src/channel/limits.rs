@@ -259,6 +259,10 @@ pub const ENVELOPES_BYTES: usize = 4 << 20;
 /// A channel whose forwarded frames have had no acknowledgement for this long connects. It outlasts an [`IDLE_TICK`].
 pub const FORWARD_TIMEOUT: Duration = ms(1000);
 
+/// A gateway is passed over while it has left an envelope unacknowledged for this long. One that runs needs at most
+/// [`ACK_DELAY`] and an [`IDLE_TICK`].
+pub const GATEWAY_TIMEOUT: Duration = ms(2400);
+
 /// How many of a node's processes share the forwarding. Each has a connection to every process of its node that it serves.
 pub const GATEWAYS: usize = 32;
 

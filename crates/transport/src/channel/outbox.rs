@@ -222,6 +222,11 @@ impl Outbox {
         }
     }
 
+    /// When the oldest frame was sent.
+    pub fn oldest_sent_at(&self) -> Option<Duration> {
+        self.frames.front().map(|kept| kept.sent_at)
+    }
+
     /// The lengths of all the records.
     pub fn lengths(&self) -> impl Iterator<Item = usize> {
         self.frames.iter().map(Kept::bytes)

@@ -655,6 +655,9 @@ impl<S> Channel<S> {
 
     /// Asks the connect limits for leave to connect, and returns what the channel has to wait for.
     pub fn enter_connect_limits(&mut self, cx: &Context<impl Link, impl Clock>) -> Wait {
+        if cx.is_local(self.route.peer) {
+            return Wait::Nothing;
+        }
         let (nodes, now) = (cx.directory.nodes().len(), cx.clock.now());
         self.ticket = cx.connect_limit(self.route).enter(nodes, now);
         if self.ticket.is_none() {

@@ -96,6 +96,20 @@ fn a_gateway_that_stops_or_dies_with_envelopes_in_hand_costs_a_second() {
 }
 
 #[test]
+fn a_gateway_that_stays_stopped_is_passed_over() {
+    for gateway in [NEAR_GATEWAY, FAR_GATEWAY] {
+        let mut job = overflowing(0);
+        job.members[gateway].mode = Mode::Stopped;
+        for longest in [FORWARD_TIMEOUT + 2 * TICK, ms(5)] {
+            let sender = unconnected(&mut job);
+            job.send(sender, 0, 8);
+            job.deliver_within(longest);
+            job.run_for(ms(3000));
+        }
+    }
+}
+
+#[test]
 fn a_node_that_is_cut_off_is_reported_in_time_although_its_gateway_takes_the_frames() {
     for seed in seeds(3) {
         let mut job = overflowing(seed);
