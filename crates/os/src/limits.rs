@@ -174,3 +174,9 @@ pub const UPDATED_BYTES: usize = 1 << 10;
 pub const LEAST_LOWERED_LIMIT: u64 = 4096;
 /// See [`LEAST_LOWERED_LIMIT`].
 pub const LOWERED_ONE_IN: u64 = 16;
+
+/// A shape with at least so many parts may be packed by an index of its values.
+pub(crate) const INDEXED_PARTS: usize = 16;
+
+/// The most values for each part, on average, of a shape that has such an index. It is then no larger than the parts.
+pub(crate) const INDEXED_VALUES_PER_PART: usize = 12;

@@ -4,6 +4,7 @@
 //! time, so nothing that moves data needs to know the difference, or a second buffer.
 
 mod copy;
+mod index;
 mod overlap;
 mod remote;
 mod shape;
@@ -147,6 +148,11 @@ impl Region {
     }
 
     unsafe fn pack_runs(&self, offset: usize, mut to: *mut u8, bytes: usize) {
+        self.check(offset, bytes);
+        // SAFETY: the range is checked, and the caller vouches for `to`.
+        if self.scatter().is_some_and(|it| unsafe { it.copy_indexed::<true>(offset, to, bytes) }) {
+            return;
+        }
         self.each_run(
             offset,
             bytes,
@@ -170,6 +176,14 @@ impl Region {
 
     unsafe fn unpack_runs(&self, offset: usize, mut from: *const u8, bytes: usize) {
         self.check_writable(bytes);
+        self.check(offset, bytes);
+        // SAFETY: the range is checked and writable, and `from` is only read.
+        if self
+            .scatter()
+            .is_some_and(|it| unsafe { it.copy_indexed::<false>(offset, from.cast_mut(), bytes) })
+        {
+            return;
+        }
         self.each_run(
             offset,
             bytes,

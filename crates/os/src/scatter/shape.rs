@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use zerocopy::FromBytes;
 
+use super::index::LazyIndex;
 use super::overlap::bounds_of_part;
 use super::walk::{Local, Runs, walk};
 use crate::limits::{BUNDLED_PARTS, NESTING_DEPTH};
@@ -54,6 +55,7 @@ pub struct ShapeBuilder {
     has_copies: bool,
     /// The [bounds](Shape::bounds) of the finished shape, once they have been asked for.
     bounds: OnceLock<Range<usize>>,
+    lazy_index: LazyIndex,
 }
 
 impl Shape {
@@ -109,6 +111,10 @@ impl Shape {
         let bounds = self.0.bounds.get_or_init(|| unsafe { bounds_of_part(MIDDLE, &self.repeated(0, 1, 0)) });
         let shift = origin.wrapping_sub(MIDDLE);
         bounds.start.wrapping_add(shift)..bounds.end.wrapping_add(shift)
+    }
+
+    pub(super) fn lazy_index(&self) -> &LazyIndex {
+        &self.0.lazy_index
     }
 
     pub(super) fn list(&self) -> List {

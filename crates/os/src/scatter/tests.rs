@@ -347,3 +347,27 @@ fn doubles_that_lie_at_random_in_a_vast_array_are_found_to_be_apart() {
     });
     assert!(!input.may_overlap(&output), "a valid input would be copied");
 }
+
+#[test]
+fn an_irregular_shape_of_short_runs_is_packed_and_unpacked_alike_at_every_use() {
+    for (width, is_backwards) in [(8, false), (4, true), (6, false), (24, true)] {
+        let member = |index: usize| (index * index % 23, 1 + index % 3, 8, is_backwards, Model::Run(width));
+        let row = Model::List((0..60).map(member).collect());
+        let (shape, places, span) = row.build();
+        let places: Vec<_> = (0..3).flat_map(|unit| places.iter().map(move |at| unit * span + at)).collect();
+        let (memory, mut expected) = (Region::zeroed(3 * span), vec![0; 3 * span]);
+        // SAFETY: every place is within the memory, which lives as long.
+        let region = unsafe { Region::from_shape(memory.target(0, 0), 3, span as isize, &shape, true) };
+        for start in 0..50 {
+            let (part, bytes) = (region.slice(start, places.len() - start), places.len() - 3 * start);
+            let data: Vec<_> = (0..bytes).map(|index| (index % 251 + start) as u8).collect();
+            part.write(start, &data);
+            places[2 * start..].iter().zip(&data).for_each(|(&place, &byte)| expected[place] = byte);
+            assert_eq!(memory.to_vec(0, memory.len()), expected);
+            assert_eq!(part.to_vec(start, bytes), data);
+        }
+        // SAFETY: nothing is copied.
+        let has_index = unsafe { region.scatter().unwrap().copy_indexed::<true>(0, ptr::null_mut(), 0) };
+        assert_eq!(has_index, width != 6);
+    }
+}
