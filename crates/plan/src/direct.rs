@@ -74,6 +74,17 @@ impl Direct {
         sent: impl Fn(Rank) -> Range<usize>,
         received: impl Fn(Rank) -> Range<usize>,
     ) -> [Strand; DIRECT_STRANDS] {
+        self.credited_strands(builder, first_strand, |to| (sent(to), false), |from| (received(from), false))
+    }
+
+    /// Like [`strands`](Self::strands), where each block comes with whether it has credit already, and so needs no grant.
+    pub fn credited_strands(
+        self,
+        builder: &PlanBuilder,
+        first_strand: usize,
+        sent: impl Fn(Rank) -> (Range<usize>, bool),
+        received: impl Fn(Rank) -> (Range<usize>, bool),
+    ) -> [Strand; DIRECT_STRANDS] {
         let targets = targets(builder);
         let outgoing = Way::new(self, builder, first_strand, targets.iter().map(|&to| (to, sent(to))));
         let incoming =
@@ -103,6 +114,7 @@ struct Block {
     peer: Rank,
     /// Where it lies in the rank's buffer.
     range: Range<usize>,
+    needs_grants: bool,
     /// The pieces and the bytes of all earlier blocks.
     first_piece: usize,
     earlier_bytes: usize,
@@ -124,11 +136,18 @@ impl Way {
         shape: Direct,
         builder: &PlanBuilder,
         first_strand: usize,
-        ranges: impl Iterator<Item = (Rank, Range<usize>)>,
+        ranges: impl Iterator<Item = (Rank, (Range<usize>, bool))>,
     ) -> Arc<Self> {
         let (mut blocks, mut pieces, mut bytes) = (Vec::new(), 0, 0);
-        for (peer, range) in ranges.filter(|(_, range)| !range.is_empty()) {
-            blocks.push(Block { peer, range: range.clone(), first_piece: pieces, earlier_bytes: bytes });
+        for (peer, (range, has_credit)) in ranges.filter(|(_, (range, _))| !range.is_empty()) {
+            let needs_grants = !has_credit && range.len() > shape.ungranted_bytes;
+            blocks.push(Block {
+                peer,
+                range: range.clone(),
+                needs_grants,
+                first_piece: pieces,
+                earlier_bytes: bytes,
+            });
             pieces += range.len().div_ceil(shape.piece_bytes);
             bytes += range.len();
         }
@@ -166,7 +185,7 @@ impl Way {
         steps.extend(
             self.shape.start.filter(|_| piece == 0).map(|(strand, mark)| await_one(self.local, strand, mark)),
         );
-        if block.range.len() > self.shape.ungranted_bytes {
+        if block.needs_grants {
             steps.extend([
                 Step::PostReceive { from: block.peer, tag: self.tag(GRANT), to: from, bytes: 0 },
                 AWAIT_RECEIVE,
@@ -189,7 +208,7 @@ impl Way {
         let (to, local, strand) = (Space::Output.at(range.start), self.local, self.first_strand + RECEIVE);
         steps.push(Step::PostReceive { from: block.peer, tag: self.tag(RECEIVE), to, bytes: range.len() });
         steps.push(Step::Signal { mark: piece + 1 });
-        if block.range.len() > self.shape.ungranted_bytes {
+        if block.needs_grants {
             // A sender waits for its grants in turn. If a rank with much to receive held back first pieces too, it would keep
             // its senders from all their later receivers.
             let most_bytes =

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::count_table::{CountTable, LocalRuns, Run};
+use super::route::{LEAST_DIRECT_BYTES, Route, Tally, weight};
 use super::single_copy::{self, Reading, SingleCopy};
 use super::{DIRECT, Flow, Shape};
 use crate::builder::PlanBuilder;
@@ -19,6 +20,13 @@ use crate::{Call, Collective, Lane, Layout, Machine, Node, Plan, Rank};
 
 /// Takes the place of an offset, from a rank that does not expose its input.
 const NOT_EXPOSED: u64 = u64::MAX;
+
+/// Which end of a run a node is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum End {
+    Sending,
+    Receiving,
+}
 
 /// One rank's part in adding up the counts of its node.
 pub struct CountExchange {
@@ -62,7 +70,7 @@ impl CountExchange {
     /// This rank's entries, in one equal slice for each rank of the node to [add up](Self::add_up).
     pub fn entries(&self) -> Vec<u64> {
         let PlanBuilder { layout, rank, locals, .. } = &self.builder;
-        let mut entries = vec![0u64; self.target_entry(self.targets.end).next_multiple_of(*locals)];
+        let mut entries = vec![0u64; self.tally_entry(0)];
         let mut add = |entry: usize, word: u64| entries[entry] = entries[entry].wrapping_add(word);
         for node in self.sources.clone() {
             for (from, block) in layout.ranks_on(node).filter_map(|from| Some((from, self.received(from)?))) {
@@ -76,6 +84,10 @@ impl CountExchange {
                 add(self.target_entry(node) + 1, digest(*rank, to, block.len()));
             }
         }
+        if self.shape.has_tallies {
+            entries.extend(self.tally_entries());
+        }
+        entries.resize(entries.len().next_multiple_of(*locals), 0);
         entries
     }
 
@@ -112,24 +124,76 @@ impl CountExchange {
         let targets = (1..nodes).map(|shift| (node + shift) % nodes).filter(|to| self.targets.contains(to));
         let sources = (1..nodes).map(|shift| (node + nodes - shift) % nodes);
         let sources = sources.filter(|from| self.sources.contains(from));
-        let count_table = CountTable {
-            outgoing: targets.map(|target| self.outgoing(target, sums)).collect(),
-            incoming: sources.map(|source| self.incoming(source, sums)).collect(),
-            local,
-            single_copy,
-        };
+        let mut outgoing: Vec<_> = targets.map(|target| self.outgoing(target, sums)).collect();
+        let mut incoming: Vec<_> = sources.map(|source| self.incoming(source, sums)).collect();
+        let direct_targets = self.divert(&mut outgoing, End::Sending, sums);
+        let direct_sources = self.divert(&mut incoming, End::Receiving, sums);
+        let count_table = CountTable { outgoing, incoming, local, single_copy };
         let mut strands = super::strands(&mut builder, self.shape, count_table, &self.machine);
-        let counts = &builder.call.counts;
-        if (0..counts.blocks()).any(|block| counts.bytes(block) >= self.shape.least_direct_bytes) {
-            let direct = |peer, block: Option<_>| {
-                block.filter(|block| self.is_direct(peer, block)).unwrap_or_default()
+        if direct_targets.iter().chain(&direct_sources).any(Option::is_some) {
+            let direct = |runs: &[Option<usize>], peer, block: Option<Range<usize>>| {
+                // A run has the credit for its head, by whichever route it goes.
+                let has_credit =
+                    runs[builder.layout.node_of(peer)].map(|bytes| bytes <= self.shape.head_bytes);
+                block.zip(has_credit).unwrap_or_default()
             };
-            let (sent, received) = (|to| direct(to, self.sent(to)), |from| direct(from, self.received(from)));
+            let sent = |to| direct(&direct_targets, to, self.sent(to));
+            let received = |from| direct(&direct_sources, from, self.received(from));
             strands.extend(
-                Direct::new(&builder.layout, &self.machine).strands(&builder, DIRECT, sent, received),
+                Direct::new(&builder.layout, &self.machine)
+                    .credited_strands(&builder, DIRECT, sent, received),
             );
         }
         Ok(builder.plan(Lane::Bulk, strands))
+    }
+
+    /// Empties the runs that take the direct route. Returns how long they were, by the node at the other end.
+    fn divert(&self, runs: &mut [Run], end: End, sums: &[[u64; 2]]) -> Vec<Option<usize>> {
+        let mut direct = vec![None; self.builder.layout.nodes()];
+        for run in runs {
+            match self.route(run, end, sums) {
+                Route::Direct => {
+                    direct[run.peer] = Some(std::mem::take(&mut run.bytes));
+                    run.blocks.clear();
+                }
+                Route::Staged { spared } => run.spared[usize::from(end == End::Sending)] = spared,
+            }
+        }
+        direct
+    }
+
+    fn route(&self, &Run { peer, bytes, .. }: &Run, end: End, sums: &[[u64; 2]]) -> Route {
+        let PlanBuilder { ref layout, locals, .. } = self.builder;
+        if !self.shape.has_tallies {
+            // With one rank on each node a run is one block, and there is nobody to share its sending with.
+            let is_direct = self.flow == Flow::AllToAll
+                && layout.most_locals() == 1
+                && bytes >= LEAST_DIRECT_BYTES.min(self.shape.head_bytes + 1);
+            return if is_direct { Route::Direct } else { Route::Staged { spared: None } };
+        }
+        let [sent, received, squares, moment] =
+            std::array::from_fn(|word| sums[self.tally_entry(peer) + word][1]);
+        if end == End::Receiving {
+            let tally = Tally { bytes, blocks: received as usize, weight: [squares, moment] };
+            return tally.route(layout.locals(peer), locals);
+        }
+        let shares = layout.ranks_on(peer).map(|to| sums[self.share_entry(to)][1]);
+        let weights = shares.enumerate().map(|(local, bytes)| weight(local, bytes));
+        let weight = weights.fold([0; 2], |sum, weight| [sum[0] + weight[0], sum[1] + weight[1]]);
+        Tally { bytes, blocks: sent as usize, weight }.route(locals, layout.locals(peer))
+    }
+
+    /// What the node needs for its [tallies](Tally), from [`tally_entry`](Self::tally_entry) on.
+    fn tally_entries(&self) -> impl Iterator<Item = u64> {
+        let PlanBuilder { layout, local, .. } = &self.builder;
+        let bytes = |block: Option<Range<usize>>| block.map_or(0, |block| block.len() as u64);
+        let of_node = move |node| {
+            let sent = layout.ranks_on(node).filter(|&to| bytes(self.sent(to)) > 0).count();
+            let received = layout.ranks_on(node).map(|from| bytes(self.received(from))).filter(|&it| it > 0);
+            let [squares, moment] = weight(*local, received.clone().sum());
+            [sent as u64, received.count() as u64, squares, moment]
+        };
+        (0..layout.nodes()).flat_map(of_node).chain((0..layout.size()).map(move |to| bytes(self.sent(to))))
     }
 
     fn outgoing(&self, node: Node, sums: &[[u64; 2]]) -> Run {
@@ -217,14 +281,9 @@ impl CountExchange {
         blocks.map(move |block| if exposes { block.start as u64 } else { NOT_EXPOSED })
     }
 
-    /// Whether this rank's block for or from `peer` takes the direct route.
-    fn is_direct(&self, peer: Rank, block: &Range<usize>) -> bool {
-        block.len() >= self.shape.least_direct_bytes && self.builder.layout.node_of(peer) != self.builder.node
-    }
-
-    /// What a run has of this rank's block for or from `peer`: all or nothing.
+    /// What a run has of this rank's block for or from `peer`: all, unless that is this rank.
     fn staged(&self, peer: Rank, block: Range<usize>) -> Range<usize> {
-        if peer == self.builder.rank || self.is_direct(peer, &block) { 0..0 } else { block }
+        if peer == self.builder.rank { 0..0 } else { block }
     }
 
     /// Where this rank's block for `to` lies in its input, if it has one.
@@ -254,6 +313,16 @@ impl CountExchange {
     /// After the sources' digests come a count and a digest for each target.
     fn target_entry(&self, node: Node) -> usize {
         self.source_entry(self.sources.end) + 2 * (node - self.targets.start)
+    }
+
+    /// Then may come four words for each node: the blocks for it and from it, and the [weight] of what it sends.
+    fn tally_entry(&self, node: Node) -> usize {
+        self.target_entry(self.targets.end) + 4 * node
+    }
+
+    /// And after those, the bytes for each rank.
+    fn share_entry(&self, to: Rank) -> usize {
+        self.tally_entry(self.builder.layout.nodes()) + to
     }
 }
 

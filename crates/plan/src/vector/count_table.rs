@@ -23,6 +23,8 @@ pub(super) struct Run {
     pub peer: usize,
     pub bytes: usize,
     pub digest: u64,
+    /// The local ranks that carry none of its slabs, on this node and on the other.
+    pub spared: [Option<usize>; 2],
     /// Ascending, and none is empty.
     pub blocks: Vec<Block>,
 }

@@ -40,7 +40,7 @@ pub(super) fn strand(builder: &mut PlanBuilder, shape: Shape, outgoing: &[Run], 
 impl<'a> Head<'a> {
     fn new(builder: &mut PlanBuilder, shape: Shape, run: &'a Run) -> Self {
         let (bytes, leader) =
-            (run.bytes.min(shape.head_bytes), shape.leader(&builder.layout, builder.node, run.peer, 0));
+            (run.bytes.min(shape.head_bytes), shape.leader(&builder.layout, builder.node, run.peer, 0, None));
         Self { run, place: builder.shared(STAMP_BYTES + bytes), bytes, leader }
     }
 }
@@ -51,7 +51,7 @@ fn send(builder: &PlanBuilder, shape: Shape, heads: &[Head], steps: &mut Vec<Ste
     let mut mine = heads.iter().filter(|head| head.leader == builder.local).peekable();
     steps.extend(mine.peek().map(|_| builder.await_all(HEADS, PACKED)));
     for &Head { run, place, bytes, .. } in mine {
-        let to = shape.counterpart(builder, run.peer, 0);
+        let to = shape.counterpart(builder, run.peer, 0, None);
         steps.push(Step::Stamp { to: place, digest: run.digest });
         steps.push(Step::Send { to, tag: TAG, from: place, bytes: STAMP_BYTES + bytes });
     }
@@ -59,7 +59,7 @@ fn send(builder: &PlanBuilder, shape: Shape, heads: &[Head], steps: &mut Vec<Ste
 
 fn receive(builder: &PlanBuilder, shape: Shape, heads: &[Head], steps: &mut Vec<Step>) {
     let mine = heads.iter().filter(|head| head.leader == builder.local);
-    let mine = mine.map(|head| (head, shape.counterpart(builder, head.run.peer, 0)));
+    let mine = mine.map(|head| (head, shape.counterpart(builder, head.run.peer, 0, None)));
     for (head, from) in mine.clone() {
         steps.push(Step::PostReceive { from, tag: TAG, to: head.place, bytes: STAMP_BYTES + head.bytes });
     }

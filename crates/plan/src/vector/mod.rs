@@ -13,14 +13,14 @@
 //! [rest](stream) is streamed under credit, all runs in proportion. Blocks that stay [on the node](local) go
 //! through a ring for each sender meanwhile, or are read [directly](single_copy).
 //!
-//! A block that is large enough is in no run, and takes the [direct route](crate::direct). Both its ends know its size, so
-//! they choose alike.
+//! A run of few or large blocks is left empty, and they take the direct [route] instead.
 
 mod balance;
 mod count_exchange;
 mod count_table;
 mod heads;
 mod local;
+mod route;
 mod single_copy;
 mod stream;
 
@@ -42,9 +42,6 @@ const STREAM: usize = 2;
 const LOCAL: usize = STREAM + stream::STRANDS;
 const SINGLE_COPY: usize = LOCAL + 2;
 const DIRECT: usize = SINGLE_COPY + 2;
-
-/// A smaller block is packed and unpacked in less time than its own message, grant and acknowledgement take.
-const LEAST_DIRECT_BYTES: usize = 32 << 10;
 
 /// Who may send to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,8 +100,8 @@ struct Shape {
     spread: usize,
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
-    /// Blocks from this size on take the direct route.
-    least_direct_bytes: usize,
+    /// Whether nodes of several ranks tally their blocks, to choose a [route] for each run.
+    has_tallies: bool,
     /// Whether empty runs have no heads, so that a [balance] is needed.
     is_sparse: bool,
 }
@@ -116,15 +113,13 @@ impl Shape {
             (machine.slab_bytes().min(PACKED_SLAB_BYTES), machine.window_bytes());
         let writers = machine.writers();
         let head_bytes = (window_bytes / peers).max(HEAD_BYTES).min(UNCREDITED_BYTES / peers).min(slab_bytes);
-        let least_direct_bytes = match flow {
-            // A run is then one block, and there is nobody to share its sending with.
-            Flow::AllToAll if locals == 1 => LEAST_DIRECT_BYTES.min(head_bytes + 1),
-            Flow::AllToAll if machine.has_fast_link() && layout.size() <= DIRECT_PEERS => LEAST_DIRECT_BYTES,
-            _ => usize::MAX,
-        };
         Self {
             head_bytes,
-            least_direct_bytes,
+            has_tallies: flow == Flow::AllToAll
+                && locals > 1
+                && layout.nodes() > 1
+                && machine.has_fast_link()
+                && layout.size() <= DIRECT_PEERS,
             // A few empty heads, or one for each rank, are the cheapest barrier there is.
             is_sparse: flow == Flow::AllToAll && layout.nodes() > balance::RADIX.max(locals),
             slab_bytes,
@@ -136,20 +131,22 @@ impl Shape {
         }
     }
 
-    /// The rank of `node` that carries message `index` of a run to or from `peer`. The head is message 0.
-    fn leader(&self, layout: &Layout, node: Node, peer: Node, index: usize) -> usize {
+    /// The rank of `node` that carries message `index` of a run to or from `peer`. The head is message 0. It is never
+    /// the `spared` one.
+    fn leader(&self, layout: &Layout, node: Node, peer: Node, index: usize, spared: Option<usize>) -> usize {
         // The nearest nodes on either side tend to have the most data, so they get different ranks.
         let (ahead, behind) = (
             (peer + layout.nodes() - node) % layout.nodes(),
             (node + layout.nodes() - peer) % layout.nodes(),
         );
         let nearness = if ahead <= behind { 2 * ahead - 2 } else { 2 * behind - 1 };
-        (nearness + index % self.spread) % layout.locals(node)
+        let local = (nearness + index % self.spread) % (layout.locals(node) - usize::from(spared.is_some()));
+        local + usize::from(spared.is_some_and(|spared| local >= spared))
     }
 
     /// The rank at the other end of message `index` of a run.
-    fn counterpart(&self, builder: &PlanBuilder, peer: Node, index: usize) -> Rank {
-        builder.layout.rank_at(peer, self.leader(&builder.layout, peer, builder.node, index))
+    fn counterpart(&self, builder: &PlanBuilder, peer: Node, index: usize, spared: Option<usize>) -> Rank {
+        builder.layout.rank_at(peer, self.leader(&builder.layout, peer, builder.node, index, spared))
     }
 }
 

@@ -187,12 +187,14 @@ impl Way {
 
     fn leader(&self, slab_index: usize) -> usize {
         let Slab { run, index, .. } = self.slabs[slab_index];
-        self.shape.leader(&self.builder.layout, self.builder.node, self.runs[run].peer, index)
+        let Run { peer, spared: [spared, _], .. } = self.runs[run];
+        self.shape.leader(&self.builder.layout, self.builder.node, peer, index, spared)
     }
 
     fn counterpart(&self, slab_index: usize) -> Rank {
         let Slab { run, index, .. } = self.slabs[slab_index];
-        self.shape.counterpart(&self.builder, self.runs[run].peer, index)
+        let Run { peer, spared: [_, spared], .. } = self.runs[run];
+        self.shape.counterpart(&self.builder, peer, index, spared)
     }
 }
 
