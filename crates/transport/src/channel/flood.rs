@@ -3,6 +3,7 @@
 //! A write costs as much as twenty short sends without one. So once a process has sent many short frames to one peer
 //! with no pause, further ones wait in the outbox, and leave together. They leave when there are enough of them, with
 //! the next frame that ends the *burst*, or at the next poll. The service thread makes that if the caller does not.
+//! After a long burst, the next on that channel is coalesced almost from its start.
 //!
 //! A message that is taken in before its receive is posted is copied twice. So the engine may cut a pass short, and
 //! the next pass goes on where that stopped.
@@ -12,7 +13,10 @@ use std::time::Duration;
 
 use shoal_engine::wire::Header;
 
-use super::limits::{BURST_FRAMES, BURST_GAP, COALESCED_FRAME_BYTES, COALESCED_FRAMES, COALESCED_GAP};
+use super::limits::{
+    BURST_FRAMES, BURST_GAP, COALESCED_BYTES, COALESCED_FRAME_BYTES, COALESCED_GAP, FLOOD_BURST_FRAMES,
+};
+use super::record::PREFIX_BYTES;
 use super::{Channels, Route};
 use crate::link::{Clock, Link, Span};
 
@@ -21,13 +25,30 @@ use crate::link::{Clock, Link, Span};
 pub(super) struct Burst {
     route: Option<Route>,
     frames: usize,
+    /// The records that wait for the next write.
+    kept_bytes: usize,
+    /// The last channel that had a flood, unless it has had a short burst since.
+    flooded: Option<Route>,
     /// When the last send returned. The clock is read only from the second on.
     sent_at: Duration,
 }
 
 impl Burst {
     pub fn is_coalescing(&self) -> bool {
-        self.frames > BURST_FRAMES
+        self.frames > if self.flooded == self.route { FLOOD_BURST_FRAMES } else { BURST_FRAMES }
+    }
+
+    /// Ends the burst, and returns its channel if frames may be waiting there.
+    #[inline]
+    fn end(&mut self) -> Option<Route> {
+        let waiting = self.route.filter(|_| self.is_coalescing());
+        if self.frames > 2 * BURST_FRAMES {
+            self.flooded = self.route;
+        } else if self.flooded == self.route && (1..=BURST_FRAMES).contains(&self.frames) {
+            self.flooded = None;
+        }
+        (self.frames, self.kept_bytes) = (0, 0);
+        waiting
     }
 
     #[inline]
@@ -87,12 +108,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
         }
         self.burst.route = Some(route);
         self.burst.frames += usize::from(is_short);
-        let Some(place @ 1..) = self.burst.frames.checked_sub(BURST_FRAMES) else { return false };
+        if !self.burst.is_coalescing() {
+            return false;
+        }
+        self.burst.kept_bytes += PREFIX_BYTES + payload.bytes;
+        let is_enough = self.burst.kept_bytes >= COALESCED_BYTES;
+        if is_enough {
+            self.burst.kept_bytes = 0;
+        }
         let kept = self.update(route, |channel, cx| {
             cx.is_coalescing = true;
             channel.send(cx, header, payload, None);
             cx.is_coalescing = false;
-            if place.is_multiple_of(COALESCED_FRAMES) {
+            if is_enough {
                 channel.flush(cx);
             }
         });
@@ -102,9 +130,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     /// Writes what the burst has kept.
     #[inline]
     pub(super) fn end_burst(&mut self) {
-        if mem::take(&mut self.burst.frames) > BURST_FRAMES
-            && let Some(route) = self.burst.route
-        {
+        if let Some(route) = self.burst.end() {
             self.write_out(route);
         }
     }

@@ -186,6 +186,9 @@ pub const COUNTED_ABSENCE: Duration = ms(10);
 /// A frame goes as a datagram only within so many loss timeouts of the frame before.
 pub const RECENT_TIMEOUTS: u64 = 4;
 
+/// A message goes as a datagram only while its channel has fewer unacknowledged frames than this.
+pub const DIALOGUE_FRAMES: u32 = 8;
+
 /// A sender asks for an acknowledgement once so many of its datagrams have none. Their copies then fit one packet.
 pub const DATAGRAMS_PER_ACK: u32 = 16;
 
@@ -237,14 +240,16 @@ pub const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// After so many short messages in a row to one peer, further ones are coalesced. See journal/floods.md.
 pub const BURST_FRAMES: usize = 32;
+/// The same on a channel whose last burst was a flood: over twice as long as that.
+pub const FLOOD_BURST_FRAMES: usize = 2;
 /// The longest pause between two messages of a burst. A write costs about as much.
 pub const BURST_GAP: Duration = Duration::from_micros(5);
 /// The same once they are being coalesced, so that an interrupt does not end the burst.
 pub const COALESCED_GAP: Duration = Duration::from_micros(20);
 /// The largest message that is coalesced.
 pub const COALESCED_FRAME_BYTES: usize = 2 << 10;
-/// How many coalesced messages leave together.
-pub const COALESCED_FRAMES: usize = 32;
+/// Coalesced messages leave once their records come to this much.
+pub const COALESCED_BYTES: usize = 16 << 10;
 
 /// The most that a channel keeps while its frames are forwarded. More is worth a connection of its own.
 pub const FORWARDED_BYTES: usize = 16 << 10;

@@ -169,7 +169,7 @@ impl<S> Channel<S> {
             && self.connection.as_ref().is_some_and(|open| !open.has_unwritten_frames(&self.outbox))
     }
 
-    fn owes_ack(&self) -> bool {
+    pub fn owes_ack(&self) -> bool {
         self.connection.as_ref().is_some_and(|open| open.ack != self.received)
     }
 

@@ -1,4 +1,4 @@
-//! A short cut for the frames of small collectives: a datagram beside the connection.
+//! A short cut for the frames of small collectives and of halos: a datagram beside the connection.
 //!
 //! The datagram holds the very record that the connection would have carried. The connection passes over that record,
 //! and goes back for it if no acknowledgement has come when the [loss timer](super::loss_timer) runs out, or before it
@@ -13,7 +13,8 @@
 //!                <------------------- connection: MISSED
 //! ```
 //!
-//! No peer is more than one call ahead in a collective, so these datagrams need no congestion control. A connection
+//! No peer is more than one call ahead in a collective, and a message goes this way only in answer to a frame from its
+//! receiver. So these datagrams need no congestion control. A connection
 //! whose datagrams are often missed goes without them for a while. docs/design/channels.md has the rules.
 
 mod cipher;
@@ -27,8 +28,8 @@ pub(super) use self::cipher::Cipher;
 pub(crate) use self::cipher::job_tag;
 use super::connection::Connection;
 use super::limits::{
-    DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, EARLY_DATAGRAMS, TOLERATED_MISSES,
-    UNASKED_DATAGRAMS,
+    DATAGRAM_PAUSE, DATAGRAMS_PER_ACK, DATAGRAMS_PER_MISS, DIALOGUE_FRAMES, EARLY_DATAGRAMS,
+    TOLERATED_MISSES, UNASKED_DATAGRAMS,
 };
 use super::path::Path;
 use super::record::{ACK_NOW, DATAGRAM, Prefix, is_before};
@@ -87,8 +88,8 @@ impl<S> Channel<S> {
         payload: Span,
     ) -> bool {
         let suits = self.route.lane == Lane::Small
-            && header.is_collective()
-            && payload.bytes <= cipher::PAYLOAD_BYTES;
+            && payload.bytes <= cipher::PAYLOAD_BYTES
+            && (header.is_collective() || header.is_eager() && !cx.is_coalescing && self.is_in_dialogue());
         let is_ready = |open: &&mut Connection<S>| {
             suits
                 && !self.is_retiring
@@ -116,6 +117,13 @@ impl<S> Channel<S> {
         (open.ack, self.is_ack_due, self.ack_age) = (self.received, false, Duration::ZERO);
         cx.expects_datagram = true;
         true
+    }
+
+    /// Whether the peer's frames keep acknowledging this end's, as in a halo exchange. That bounds what is in flight.
+    fn is_in_dialogue(&self) -> bool {
+        let unacknowledged = self.outbox.end().wrapping_sub(self.outbox.first);
+        let follows_datagram = self.connection.as_ref().is_some_and(|open| open.datagrams.skipped > 0);
+        unacknowledged < DIALOGUE_FRAMES && (self.owes_ack() || follows_datagram)
     }
 
     /// Delivers a datagram's frame if it is the next. Whatever is dropped here comes by the connection.

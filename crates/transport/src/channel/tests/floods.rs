@@ -1,7 +1,7 @@
 //! Bursts of short messages, and passes that are cut short.
 
 use super::*;
-use crate::channel::limits::{BURST_FRAMES, BURST_GAP};
+use crate::channel::limits::{BURST_FRAMES, BURST_GAP, FLOOD_BURST_FRAMES};
 
 const FORTH: Route = Route { peer: 1, lane: Lane::Small };
 
@@ -79,4 +79,16 @@ fn a_pass_that_is_cut_short_hands_out_no_more_and_loses_nothing() {
     assert!(channels.next_arrival().is_none(), "housekeeping has taken a frame from a busy receiver");
     channels.gather();
     assert_eq!(std::iter::from_fn(|| channels.next_arrival()).count(), 3);
+}
+
+#[test]
+fn a_burst_is_coalesced_from_its_start_only_right_after_a_flood() {
+    let mut job = Job::connected_pair(0);
+    let mut writes = |messages| {
+        let writes = (0..messages).filter(|_| job.send_message(1400)).count();
+        job.deliver_within(ms(10));
+        writes
+    };
+    writes(300);
+    assert_eq!([writes(10), writes(10)], [FLOOD_BURST_FRAMES, 10]);
 }
