@@ -56,7 +56,7 @@ pub const SHARED_RECORD_BYTES: usize = 512;
 pub const CLAIMED_BYTES: usize = SMALLEST_RING_BYTES / 2;
 
 /// A payload of this size may be written round the cache.
-pub const LONG_PAYLOAD_BYTES: usize = 8 << 10;
+pub const LONG_PAYLOAD_BYTES: usize = 2 << 10;
 
 /// Of so many long payloads, one is timed with cached stores and one with uncached ones.
 pub const STORE_TRIAL_PERIOD: u32 = 64;
@@ -65,7 +65,7 @@ pub const STORE_TRIAL_PERIOD: u32 = 64;
 pub const UNCACHED_GAIN_PERCENT: u64 = 30;
 
 /// How much of a payload is fetched all at once, before it is copied.
-pub const PREFETCHED_BYTES: usize = 1 << 10;
+pub const PREFETCHED_BYTES: usize = 4 << 10;
 
 /// A process with at most so many rings prefetches them all at the start of each pass.
 pub const PREFETCHED_RINGS: usize = 32;
