@@ -15,6 +15,7 @@ use shoal_os::{Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
+use super::flood::{Flood, Source};
 use super::limits::LOSS_PASSES;
 use crate::control::{EventFd, HeartbeatThread};
 use crate::diagnose::crash_report::Leases;
@@ -37,6 +38,9 @@ pub struct RealFabric {
     is_threaded: bool,
     /// Passes since the network was last asked.
     local_passes: u32,
+    flood: Flood,
+    /// The source that has this pass to itself, if any has.
+    turn: Option<Source>,
 }
 
 /// What a thread can sleep on without holding the fabric.
@@ -76,6 +80,8 @@ impl RealFabric {
             view: None,
             is_threaded: false,
             local_passes: 0,
+            flood: Flood::default(),
+            turn: None,
         })
     }
 
@@ -480,6 +486,8 @@ impl Transport<Region> for RealFabric {
 
     #[inline]
     fn gather(&mut self, sources: Sources) {
+        self.turn = if sources == Sources::Network { self.flood.begin_pass() } else { None };
+        let sources = if self.turn == Some(Source::Node) { Sources::Node } else { sources };
         self.local_passes = self.local_passes.wrapping_add(1);
         // The neighbour that this process waits for may be waiting, by way of others, for a packet that it has lost.
         let may_have_lost = self.local_passes.is_multiple_of(LOSS_PASSES) && self.network.has_loss_timers();
@@ -501,10 +509,14 @@ impl Transport<Region> for RealFabric {
         if self.view.is_some() {
             return self.last_words_or_view();
         }
-        if let Some(frame) = self.node.next_frame() {
+        if self.turn != Some(Source::Network)
+            && let Some(frame) = self.node.next_frame()
+        {
+            self.flood.source = Source::Node;
             return Some(frame);
         }
         let event = self.network.next_event()?;
+        self.flood.source = Source::Network;
         if let Event::Frame { header, .. } | Event::Received(_, header) = &event {
             self.recorder.count_received(header.length());
         }
@@ -517,6 +529,7 @@ impl Transport<Region> for RealFabric {
 
     #[inline]
     fn cut_pass_short(&mut self) {
+        self.flood.cut_pass_short();
         self.node.cut_pass_short();
         self.network.cut_pass_short();
     }

@@ -12,6 +12,12 @@ pub const NETWORK_PASS_WEIGHT: u32 = 8;
 /// A waiter with unacknowledged frames looks at the network after so many passes over shared memory alone.
 pub const LOSS_PASSES: u32 = 128;
 
+/// A receiver is flooded once so many passes in a row have each completed all its requests.
+pub const FLOOD_PASSES: u32 = 8;
+
+/// For how many passes a flooded receiver keeps to its node or to the network.
+pub const FLOOD_TURN_PASSES: u32 = 64;
+
 /// Yields between two checks of whether the core is shared.
 pub const SAMPLE_YIELDS: u32 = 32;
 

@@ -9,6 +9,7 @@ mod backoff;
 pub mod ending;
 mod engine_guard;
 mod fabric;
+mod flood;
 mod home;
 mod housekeeping_timer;
 mod idle_memory;
