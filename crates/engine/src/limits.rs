@@ -78,6 +78,8 @@ pub(crate) const SPARING_ALLOWANCE_BYTES: usize = 512;
 pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_BYTES;
 /// With so many senders out of credit, a receiver returns half an allowance at a time, and not a quarter.
 pub(crate) const MANY_HOLDERS: usize = table(4, 2);
+/// It does the same for messages of which an allowance holds at least so many.
+pub(crate) const LAZY_MESSAGES: usize = 64;
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
 pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
 pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,9 +126,10 @@ pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
 pub(crate) const LEAST_NEAR_FRAGMENT_BYTES: usize = 16 << 10;
 /// A single copy is also faster for a longer message than this between two busy ranks, whose buffers leave the caches.
 pub(crate) const LONGEST_RING_BYTES: usize = 512 << 10;
-/// A single copy takes only so much at a time if it is summed, which is cheap while it is in the cache, or if its
-/// sender may come back to send the rest.
-pub(crate) const SUMMED_FETCH_BYTES: usize = 128 << 10;
+/// A single copy takes only so much at a time if its sender may come back to send the rest.
+pub(crate) const TENTATIVE_FETCH_BYTES: usize = 128 << 10;
+/// It takes so much if it is summed, which is cheap while it is in the cache.
+pub(crate) const SUMMED_FETCH_BYTES: usize = 1 << 20;
 /// How many of one sender's messages have their first fragments posted in the transport.
 pub(crate) const POSTED_TRANSFERS: usize = table(8, 2);
 /// What is read straight from another process between two polls, or copied in one go from a rank to itself.

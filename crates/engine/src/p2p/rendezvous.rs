@@ -31,7 +31,7 @@ use super::{Buffer, BufferGuard, Envelope, FIRST_OWN_TAG};
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
-    NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES,
+    NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES, TENTATIVE_FETCH_BYTES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
@@ -250,8 +250,11 @@ impl<M: Clone> Transfers<M> {
             peer_table.group.process(from),
             transfer.buffer.bytes <= LONGEST_RING_BYTES && is_ring_faster(worker, peer_table, from),
         );
-        let slice_bytes =
-            if is_ring_faster || transfer.guard.is_some() { SUMMED_FETCH_BYTES } else { FETCH_BYTES };
+        let slice_bytes = match transfer.guard {
+            _ if is_ring_faster => TENTATIVE_FETCH_BYTES,
+            Some(_) => SUMMED_FETCH_BYTES,
+            None => FETCH_BYTES,
+        };
         let (to, bytes) =
             (At(&transfer.buffer.memory, offset), slice_bytes.min(transfer.buffer.bytes - offset));
         let wants_fragments = is_ring_faster && (is_behind_fragments || worker.fabric.is_waiting(sender));

@@ -9,7 +9,8 @@ use super::{Incoming, Pattern};
 use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{
-    DEFERRED_BYTES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES,
+    SPARING_ALLOWANCE_BYTES,
 };
 use crate::wire::FromReceiver;
 use crate::worker::Worker;
@@ -28,7 +29,7 @@ impl<M: Clone> Incoming<M> {
     }
 
     /// Credit is returned once a quarter of the allowance is owed, or over half if the receiver `is_lazy`. One for which
-    /// many senders wait always is, since it is their bottleneck.
+    /// many senders wait always is, since it is their bottleneck. So is one whose messages are short for the allowance.
     #[inline(always)]
     pub(super) fn free_credit_lazily<F: Fabric<Region = M>>(
         &mut self,
@@ -45,6 +46,7 @@ impl<M: Clone> Incoming<M> {
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
         let allowance_bytes = first_bytes + inbox.raise_bytes as usize;
+        let is_lazy = is_lazy || (1..=allowance_bytes / LAZY_MESSAGES).contains(&(bytes as usize));
         let is_due =
             inbox.owed_bytes as usize >= if is_lazy { allowance_bytes / 2 + 1 } else { allowance_bytes / 4 };
         if is_due && !self.may_defer(source) {
