@@ -12,6 +12,7 @@ mod damage;
 mod deadlines;
 mod deadlocks;
 mod detours;
+mod dialogues;
 mod draining;
 mod exiting;
 mod extremes;

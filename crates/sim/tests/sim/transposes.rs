@@ -115,6 +115,55 @@ fn an_alltoallv_that_takes_both_routes_is_repaired() {
     assert_repaired(pairs_of_ranks(fast_machine(), None), &traffic, |rank| traffic.call(rank));
 }
 
+/// On three nodes of four: the first has a hot rank, the second gets short blocks, and the third a few longer ones.
+fn hot_rank() -> Traffic {
+    Traffic::new(Flow::AllToAll, 12, |from, to| match to {
+        2 => 150_001,
+        0..8 => 101,
+        _ => 20_001 * usize::from(from % 4 == to % 4),
+    })
+}
+
+fn nodes_of_four() -> Setup {
+    Setup { machine: fast_machine(), ..Setup::new(&Layout::block(&[4; 3]), 1) }
+}
+
+#[test]
+fn an_alltoallv_with_a_hot_rank_is_repaired() {
+    let traffic = hot_rank();
+    messages_of(Layout::block(&[4; 3]), &traffic);
+    assert_repaired(nodes_of_four(), &traffic, |rank| traffic.call(rank));
+}
+
+#[test]
+fn a_few_short_blocks_go_directly_and_need_no_grants() {
+    let traffic =
+        Traffic::new(Flow::AllToAll, 48, |from, to| if to == (from + 16) % 48 { 10_000 } else { 0 });
+    assert_eq!(messages_of(Layout::block(&[16; 3]), &traffic), 48 + 3 * 2);
+}
+
+#[test]
+fn nodes_that_choose_different_routes_for_their_counts_fail_the_call() {
+    for (from, to, bytes) in [(5, 2, 8), (5, 0, 900_000), (1, 6, 900_000), (1, 9, 0), (1, 10, 900_000)] {
+        for knower in [from, to] {
+            let (usual, mut odd, errors) = (hot_rank(), hot_rank(), Cell::new(0));
+            odd.bytes[from][to] = bytes;
+            let program = async |caller: Caller| {
+                let (world, rank) = (caller.world().await, caller.me());
+                let call = if rank == knower { &odd } else { &usual }.call(rank);
+                let input = vec![0; call.input_bytes(rank, 12)];
+                let outcome = caller.finish(caller.collective(world, call, &input)).await;
+                assert!(outcome.is_err() || rank != to);
+                let error = caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap_err();
+                errors.set(errors.get() + usize::from(error.kind == ErrorKind::Mismatch));
+                caller.run(Engine::finalize).await.unwrap();
+            };
+            Simulation::new(&nodes_of_four(), program).run(Duration::from_secs(600));
+            assert_eq!(errors.get(), 12);
+        }
+    }
+}
+
 fn ring(size: usize) -> Traffic {
     Traffic::new(Flow::AllToAll, size, |from, to| if to == (from + 1) % size { 100 } else { 0 })
 }
