@@ -214,6 +214,19 @@ impl<T> BiasedMutex<T> {
     }
 }
 
+/// The thread's control block, whose first word points to itself. Asking the C library would cost each lock a call.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn this_thread() -> usize {
+    let block;
+    // SAFETY: the ABI for thread-local storage gives every thread that word.
+    unsafe {
+        std::arch::asm!("mov {}, fs:0", out(reg) block, options(pure, readonly, nostack, preserves_flags))
+    };
+    block
+}
+
+#[cfg(not(target_arch = "x86_64"))]
 #[inline(always)]
 fn this_thread() -> usize {
     // SAFETY: it has no preconditions.

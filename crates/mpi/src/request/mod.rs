@@ -72,6 +72,10 @@ impl Mode for StatusOut<'_> {
 impl Mode for &Cell<Request> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
+        if action.as_short_send().is_some_and(|send| comm.try_send(send)) {
+            self.set(DONE);
+            return Ok(());
+        }
         // Started only once it has a handle: an error must not leave the engine with the buffers.
         let vacancy = REQUESTS.reserve()?;
         let raw = comm.start(action);

@@ -99,6 +99,12 @@ pub trait Act: Into<Action> {
     fn run_on(self, comm: &Comm) -> Result<Outcome> {
         comm.start_and_wait(self)
     }
+
+    /// Itself, if it is a send that is likely to [need no request](super::Comm::try_send).
+    #[inline(always)]
+    fn as_short_send(&self) -> Option<&Sending> {
+        None
+    }
 }
 
 impl Act for Action {

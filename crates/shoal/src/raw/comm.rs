@@ -103,6 +103,19 @@ impl Comm {
         locked.finish(visit, |engine| request.insist(engine))
     }
 
+    /// Makes a standard send if its message can leave at once, and returns whether it did.
+    #[inline(always)]
+    pub fn try_send(&self, send: &super::Sending) -> bool {
+        let mut locked = self.runtime.lock_engine();
+        let has_left =
+            locked.try_send(self.comm, send.to, send.tag, &super::action::whole(send.data.clone()));
+        if has_left {
+            locked.note(self.comm, send.call_kind(&locked, self.comm));
+        }
+        locked.end();
+        has_left
+    }
+
     /// Begins an action, which goes on while the caller computes.
     #[inline(always)]
     pub fn start(&self, action: impl Act) -> Request {

@@ -12,6 +12,9 @@ use super::{Act, Action, Request};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::RealEngine;
 
+/// Beside the copy of a longer message, making room for a request costs nothing.
+const SHORT_SEND_BYTES: usize = 4 << 10;
+
 /// An [`Action::Send`].
 #[expect(missing_docs, reason = "the fields' names say it all")]
 pub struct Sending {
@@ -33,6 +36,11 @@ impl Act for Sending {
     #[inline(always)]
     fn call_kind(&self, _: &RealEngine, _: CommId) -> CallKind {
         CallKind::Send { to: self.to, tag: self.tag, bytes: self.data.len() }
+    }
+
+    #[inline(always)]
+    fn as_short_send(&self) -> Option<&Sending> {
+        (self.mode == SendMode::Standard && self.data.len() <= SHORT_SEND_BYTES).then_some(self)
     }
 
     #[inline(always)]
