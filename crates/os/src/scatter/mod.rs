@@ -178,10 +178,8 @@ impl Region {
         self.check_writable(bytes);
         self.check(offset, bytes);
         // SAFETY: the range is checked and writable, and `from` is only read.
-        if self
-            .scatter()
-            .is_some_and(|it| unsafe { it.copy_indexed::<false>(offset, from.cast_mut(), bytes) })
-        {
+        let copy = |it: &Scatter| unsafe { it.copy_indexed::<false>(offset, from.cast_mut(), bytes) };
+        if self.scatter().is_some_and(copy) {
             return;
         }
         self.each_run(

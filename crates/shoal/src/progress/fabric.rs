@@ -486,7 +486,9 @@ impl Transport<Region> for RealFabric {
 
     #[inline]
     fn gather(&mut self, sources: Sources) {
-        self.turn = if sources == Sources::Network { self.flood.begin_pass() } else { None };
+        // Housekeeping does not end a flood.
+        let turn = if sources == Sources::All { None } else { self.flood.begin_pass() };
+        self.turn = turn.filter(|_| sources == Sources::Network);
         let sources = if self.turn == Some(Source::Node) { Sources::Node } else { sources };
         self.local_passes = self.local_passes.wrapping_add(1);
         // The neighbour that this process waits for may be waiting, by way of others, for a packet that it has lost.
