@@ -10,6 +10,9 @@ use crate::racy;
 const LINE_BYTES: usize = 64;
 /// Four lines are folded side by side, which hides the multiplier's latency.
 const ROUND_BYTES: usize = 4 * LINE_BYTES;
+/// The same where every other line is [summed by words](weave).
+const WOVEN_ROUND_BYTES: usize = 2 * ROUND_BYTES;
+const LEAST_WOVEN_BYTES: usize = 4 * WOVEN_ROUND_BYTES;
 /// How far ahead lines are asked for. The processor's own prefetcher stops at the end of each page.
 const PREFETCH_BYTES: usize = 2 << 10;
 
@@ -37,6 +40,8 @@ type Factors = [[i64; 2]; 4];
 
 const BY_ROUND: Factors = [factors(ROUND_BYTES); 4];
 const BY_LINE: Factors = [factors(LINE_BYTES); 4];
+const BY_WOVEN_ROUND: Factors = [factors(WOVEN_ROUND_BYTES); 4];
+const BY_PAIR: Factors = [factors(2 * LINE_BYTES); 4];
 const TO_END_OF_LINE: Factors = [factors(48), factors(32), factors(16), [0; 2]];
 
 /// A cache line in registers. Each method needs the processor's features for that width.
@@ -141,7 +146,68 @@ unsafe fn run_512<const MODE: u8>(sum: u32, from: *const u8, to: *mut u8, bytes:
 #[target_feature(enable = "avx2,vpclmulqdq")]
 unsafe fn run_256<const MODE: u8>(sum: u32, from: *const u8, to: *mut u8, bytes: usize) -> u32 {
     // SAFETY: the caller's promise.
-    unsafe { run::<[__m256i; 2], MODE>(sum, from, to, bytes) }
+    unsafe {
+        if MODE != DISCARD || bytes < LEAST_WOVEN_BYTES {
+            return run::<[__m256i; 2], MODE>(sum, from, to, bytes);
+        }
+        let start = from.addr().wrapping_neg() % LINE_BYTES;
+        let rounds = (bytes - start) / WOVEN_ROUND_BYTES;
+        let state =
+            weave::<[__m256i; 2]>(by_words::<MODE>(!sum, from, to, 0, start), from.add(start), rounds);
+        let end = start + rounds * WOVEN_ROUND_BYTES;
+        run::<[__m256i; 2], MODE>(!state, from.add(end), to, bytes - end)
+    }
+}
+
+/// Takes the CRC's state over `rounds`, of which there is at least one. A narrow multiplier is no faster than the CRC
+/// instruction, so the two take lines in turn. A line's CRC is added to the start of the next, which is folded.
+///
+/// # Safety
+/// As for [`run`].
+#[inline(always)]
+unsafe fn weave<L: Line>(mut state: u32, from: *const u8, rounds: usize) -> u32 {
+    // SAFETY: every access lies within the rounds.
+    unsafe {
+        let [by_round, by_pair] = [BY_WOVEN_ROUND, BY_PAIR].map(L::from_words);
+        let mut sums = [L::from_words([[0; 2]; 4]); 4];
+        for round in 0..rounds {
+            let pair = |index: usize| from.add(round * WOVEN_ROUND_BYTES + index * 2 * LINE_BYTES);
+            let mut states = [u64::from(std::mem::take(&mut state)), 0, 0, 0];
+            for word in 0..LINE_BYTES / size_of::<u64>() {
+                for (index, state) in states.iter_mut().enumerate() {
+                    *state = _mm_crc32_u64(*state, pair(index).cast::<u64>().add(word).read_unaligned());
+                }
+            }
+            for (index, sum) in sums.iter_mut().enumerate() {
+                for ahead in [PREFETCH_BYTES, PREFETCH_BYTES + LINE_BYTES] {
+                    _mm_prefetch::<_MM_HINT_T0>(pair(index).wrapping_add(ahead).cast());
+                }
+                let line = L::carry::<DISCARD>(pair(index).add(LINE_BYTES), std::ptr::null_mut());
+                let before = L::from_words([[states[index] as i64, 0], [0; 2], [0; 2], [0; 2]]);
+                *sum = sum.times(by_round).plus(line.plus(before));
+            }
+        }
+        let mut all = sums[0];
+        for &sum in &sums[1..] {
+            all = all.times(by_pair).plus(sum);
+        }
+        state_after(all)
+    }
+}
+
+/// The CRC's state at the end of a line into which all has been folded.
+///
+/// # Safety
+/// The processor must have the features.
+#[inline(always)]
+unsafe fn state_after<L: Line>(all: L) -> u32 {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let [first, second, third, _] = all.times(L::from_words(TO_END_OF_LINE)).quarters();
+        let end = _mm_xor_si128(_mm_xor_si128(first, second), _mm_xor_si128(third, all.quarters()[3]));
+        let state = _mm_crc32_u64(0, _mm_extract_epi64::<0>(end) as u64);
+        _mm_crc32_u64(state, _mm_extract_epi64::<1>(end) as u64) as u32
+    }
 }
 
 /// # Safety
@@ -185,11 +251,7 @@ unsafe fn run<L: Line, const MODE: u8>(sum: u32, from: *const u8, to: *mut u8, b
         if MODE == STORE_UNCACHED {
             _mm_sfence();
         }
-        let [first, second, third, _] = all.times(L::from_words(TO_END_OF_LINE)).quarters();
-        let end = _mm_xor_si128(_mm_xor_si128(first, second), _mm_xor_si128(third, all.quarters()[3]));
-        let state = _mm_crc32_u64(0, _mm_extract_epi64::<0>(end) as u64);
-        let state = _mm_crc32_u64(state, _mm_extract_epi64::<1>(end) as u64);
-        !by_words::<MODE>(state as u32, from, to, at, bytes)
+        !by_words::<MODE>(state_after(all), from, to, at, bytes)
     }
 }
 
@@ -243,6 +305,18 @@ mod tests {
                 let sum = unsafe { run(0, data.as_ptr(), copy.as_mut_ptr(), bytes) };
                 assert_eq!((sum, &copy[..]), (crc_fast::crc32_iscsi(&data[..bytes]), &data[..bytes]));
             }
+        }
+    }
+
+    #[test]
+    fn the_woven_sum_agrees_with_the_library() {
+        let data: Vec<_> = (0..6000u32).map(|index| (index * index % 251) as u8).collect();
+        for end in (LEAST_WOVEN_BYTES..data.len()).filter(|_| kernel::<DISCARD>().is_some()) {
+            let (before, rest) = data[..end].split_at(end % 71);
+            let before = crc_fast::crc32_iscsi(before);
+            // SAFETY: nothing is stored, and the processor has the features.
+            let sum = unsafe { run_256::<DISCARD>(before, rest.as_ptr(), std::ptr::null_mut(), rest.len()) };
+            assert_eq!(sum, crc_fast::crc32_iscsi(&data[..end]));
         }
     }
 }
