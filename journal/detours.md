@@ -43,10 +43,22 @@ Those tests first allowed 5 s, and now allow the promised 10.
 
 ## What got worse
 
-- `transpose_on_slowed_link_false_alarm` (32 hosts, one port of 2 Mbit/s) failed in 3 jobs of 6, at a load of over 500. It used to hold. The transposes changed at the same time, and the cause is not known.
 - `in_a_row::when_the_only_rank_whose_data_is_damaged_stops_before_it_says_so` passed, and is now a known issue. It needed the lists of failing links.
 - Damage to one of a node's several processes is found only once data waits.
 - A node whose data is all damaged, and the only link of a job of two nodes, may be reported as "cut off". The text used to say "damaged" or "broken".
+
+## Detours from a link that is only full
+
+A transpose among 32 hosts, with one port slowed to 2 Mbit/s, took a link for broken in 7 jobs of 12, where 0.1.0 did in none of 9.
+Each job took 23 to 57 detours into that same port. A relay's flows do not yield, its tunnel closes after 1.6 s of silence, and a channel that has lost its connection has no excuse.
+
+A channel whose standbys open behind a long queue now searches only after 5.1 s of unexcused stall. Excused time used to count towards a search, and no longer does.
+Trying the direct path beside each relay, as a control, was not built, since this was enough.
+
+Of 12 jobs on real TCP, 10 finished, with 0 to 2 detours each. The other two failed in the first transpose, before the port was slowed, with 256 ranks on four cores of a machine at a load of 550.
+Their processes lacked a core for 2 s at a time, and took 12 and over 100 detours. A relay is worse than the direct path there too, since its progress needs three processes to run, and not just two kernels. That is not mended.
+
+In simulation, a bad link into a full port now has its way round. Before, it was reported as broken.
 
 ## The tests that were replaced
 

@@ -40,6 +40,11 @@ In a fresh clone, pinned to two cores of a loaded machine at a high priority, `m
 345 for the test programs, 129 to build nextest unoptimised, 195 for 302 simulated tests and 269 for 577 others.
 One of those needed mpi4py, and has become a long test.
 
+## Two ranks to a core
+
+The real processes had grown to 567 s. We guessed that large jobs left gaps, and logged 1,550 turns on a loaded machine. The guess was wrong: 94% of the locks were held, mostly by ranks that slept
+through a timeout. So each core now has two locks. Running the simulations beside these tests at idle priority was not tried, since ranks that yield would hand them their cores.
+
 ## What failed
 
 `a_call_made_at_once_after_a_rejected_one_does_not_stand_in_for_it` failed in both runs of CI. The scheduler is not the cause: its case

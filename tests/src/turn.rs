@@ -1,8 +1,8 @@
 //! Tests run in parallel, but their jobs take turns, since a fault test holds the library to a time.
 //!
-//! Each core has a lock file. A job locks one for each of its processes, or all that there are. So jobs run side by
-//! side only while no process need share a core, and a crowded job runs alone. The files belong to the machine: every
-//! checkout and every user locks the same ones.
+//! Each core has two lock files, since a test's processes mostly sleep. A job locks one for each of its processes. One that
+//! has a process for every core locks them all, and so runs alone. The files belong to the machine: every checkout and
+//! every user locks the same ones.
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -28,12 +28,13 @@ impl Turn {
         // A container's quota may be less than the cores that it can see.
         let quota = thread::available_parallelism().map_or(1, usize::from);
         let cores: Vec<_> = allowed_cores().take(quota).collect();
-        let wanted = processes.min(cores.len());
+        let places: Vec<_> = cores.iter().flat_map(|core| [core.clone(), format!("{core}-second")]).collect();
+        let wanted = if processes < cores.len() { processes } else { places.len() };
         let door = lock_file("door");
         loop {
             // One at a time, or two jobs could each keep the other from its last cores.
             door.lock().expect("files can be locked");
-            let free = cores.iter().map(|core| lock_file(core)).filter(|file| file.try_lock().is_ok());
+            let free = places.iter().map(|place| lock_file(place)).filter(|file| file.try_lock().is_ok());
             let locks: Vec<_> = free.take(wanted).collect();
             let enough = (locks.len() == wanted).then_some(locks);
             door.unlock().expect("it is locked");
