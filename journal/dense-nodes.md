@@ -17,3 +17,16 @@ A sender whose frames have been read moves to another, and if all 11 are locked,
 
 **What failed.** The first build hung on 192 ranks, with all tests of the rings passing. When a view arrives, a process first takes the frames of those that have ended, and did not give back their room, since nobody
 would write there again. In a shared ring others do, and they slept for ever beside an empty ring that looked full.
+
+It then had 19 rings of 8 KiB for each receiver, and a sender that found its ring full searched all the others. That took 46 MiB on 192 ranks, but on 256 twelve rounds were not done in 40 s, where they had taken 14 to 24.
+Now the rings are as deep as the budget allows, up to 32 KiB, and a sender tries only one other in a pass.
+
+**Measured** with `local_pairs 3000` of [growth.c](../tests/programs/growth.c): all pairs trade 3,000 bytes. One run each, on 16 cores at a load of about 400, so the times say little.
+
+| Ranks | Shared memory before, MiB | Now | Processor seconds before | Now | A round before, ms | Now |
+|--:|--:|--:|--:|--:|--:|--:|
+| 66 | 55 | 27 | 2.6 | 2.6 | 15 | 13 |
+| 192 | 467 | 81 | 16.8 | 14.5 | 57 | 74 |
+| 256 | 847 | 109 | 39.6 | 35.5 | 199 | 219 |
+
+**Not measured:** what the lock costs a halo when each rank has a core. It is one atomic operation a message, which also waits for the stores of the message before.

@@ -19,3 +19,28 @@ A job in which no table fills, such as the main job, never forwards. [The design
 72 s for 32,767 at the 1.1 ms a hop of the real run. More credit would pass the budget. So each match now [prefetches](../crates/engine/src/p2p/receive/prefetch.rs) the next announced messages, up to 128 KiB.
 
 **What failed.** At first an acknowledgement could stay unwritten until the next poll. Every message arrived, but no channel was ever empty, so no neighbour became a regular.
+A gateway that stayed stopped cost a second for every exchange, so a silent one is now passed over.
+
+A soak with small tables then found an older fault. A receiver whose window for credit was full, and who recalled a sender's credit meanwhile, paid that sender nothing, again and again, for ever.
+
+## What each change gains
+
+**Measured** with [growth.c](../tests/programs/growth.c), one run each, on 16 cores at a load of 200 to 500. So connections and processor time count, and wall time does not.
+Connections are those of the whole job: start-up, and 12 rounds, or 5 on 16x64.
+
+| Forwarding; each rank sends rank 0 256 bytes | Connections before | Now | Rank 0's processor time a message before, us | Now |
+|---|--:|--:|--:|--:|
+| 8x6, 72 files | 401 | 86 | 154 | 25 |
+| 12x32, 256 files | 3,976 | 661 | 146 | 17 |
+| 16x64, 1,024 files | 3,810 | 2,263 | 152 | 22 |
+
+| Columns of one rank a node | Connections before | Now | The job's processor seconds before | Now |
+|---|--:|--:|--:|--:|
+| Forwarding: 32x3, 72 files, 1,000 bytes a pair | 23,378 | 2,957 | 21 | 13 |
+| The same with 48,000 bytes, where only the grants are forwarded | 77,368 | 45,099 | 54 | 52 |
+
+**Blocks of over 16 KiB still take a connection each.** Forwarding them would copy each byte three times, and all of a node's columns reach one gateway at once. On 64x6 with 128 files,
+some channels then waited for seconds and took needless detours, before this change and after it. The cure is more sockets. Most systems have a hard limit far above the soft 1,024, and the library
+[keeps its sockets there](descriptors.md), so they no longer count against the soft limit. With a hard limit of 4,096, that job opened 13,087 connections for its 12,096 pairs, in place of 37,217, and took no detour.
+
+**Prefetching,** simulated with 32,768 engines: receiving from each rank in turn waits for 113 round trips, in place of one for each.

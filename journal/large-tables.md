@@ -25,3 +25,11 @@ If ranks are placed at random, the last step of an ordered sum combines a value 
 | **The node's ranks each take an aligned range, and meet once more** | Chosen. It is made of ordinary steps, and a rank's part grows with the nodes |
 
 The first version also divided the work at the root of a tree, which needs the result before its last round. The checker caught the wrong sum.
+
+## Start-up was left alone
+
+A rank's processor time in `MPI_Init` was 17 ms on 100x1, and 59 on 800x1 (measured once, at a load of about 400). A profile of the larger run has 38% in heartbeats, which go on for as long as the crowded machine
+takes to start everybody. Much of the rest is each node's leader getting every node's record from the launcher, one round trip each.
+
+That is one rank's work on each node, and grows with the nodes. At 1,024x192 it is about 3,000 gets. One node could pack all records into fewer values, but at that size they fill their values already.
+So that would help only jobs of small nodes, and cost every job a barrier.
