@@ -14,7 +14,7 @@ from history import STOPS, Fault, History
 
 PROMISED_S = 10
 SHRINK_S = 30
-START_BAR_S, STEPPING_BAR_S = 10, 20
+START_BAR_S, STEPPING_BAR_S, FLOOD_BAR_S = 10, 20, 10
 HARMLESS_PAUSE_S = 2
 AT_ONCE_S = 2  # A rank may share its core with dozens.
 CLOCKS_S = 0.1
@@ -291,6 +291,12 @@ def quick_start(history):
         yield f"the start took {starts_s[0]} s" if starts_s else "there is no record of the phase init"
 
 
+def quick_floods(history: History) -> list[str]:
+    """Rank 0 receives each flood within 10 s"""
+    times_s = [found for line in history.phases for found in re.findall(r"senders=.* took_s=(\S+)", line)]
+    return [f"a flood took {took_s} s" for took_s in times_s if float(took_s) >= FLOOD_BAR_S]
+
+
 def faults_fall_in_transposes(history):
     """Each fault fell in the middle of a transpose, for most survivors"""
     for recovery in recoveries(history):
@@ -309,7 +315,7 @@ def stepping_again(history):
 
 
 # What a run at full size must show, beyond the promises.
-BARS = [quick_start, faults_fall_in_transposes, stepping_again]
+BARS = [quick_start, quick_floods, faults_fall_in_transposes, stepping_again]
 
 
 def print_recoveries(history):

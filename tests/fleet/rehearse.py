@@ -25,7 +25,7 @@ SCENARIOS = {
     "mute": ("mute", {2}, "cut:from=2", "heal"),
     "deaf": ("deaf", {2}, "cut:to=2", "heal"),
 }
-CALM = ["init", "steps=200,10", "sum", "overlap=1M,120", "halos", "pencils", "flood=2,32"]
+CALM = ["init", "steps=200,10", "sum", "overlap=1M,120", "halos", "pencils", "flood=2,32", "flood=1,256"]
 # One after the other, each with time to recover from the last. Nodes 1 and 2 are neighbours, to try the judge's roster.
 THREE = [SCENARIOS["freeze"], ("loss", {2}, "kill:node=2", None), ("partition", {0, 3}, "cut:node=0,3", None)]
 APART_S = 21

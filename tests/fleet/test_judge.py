@@ -175,6 +175,10 @@ class Doctored(unittest.TestCase):
         self.history.phases.append("phase 1 init exact ranks=10 after_last_launch_s=10.20")
         self.assert_broken(judge.quick_start)
 
+    def test_a_slow_flood(self) -> None:
+        self.history.phases.append("phase 2 flood exact senders=9 messages=9 bytes=256 took_s=10.200")
+        self.assert_broken(judge.quick_floods)
+
     def test_a_hang(self):
         self.history.done.remove(SURVIVOR)
         self.assert_broken(judge.healthy_ranks_finish)
