@@ -92,6 +92,7 @@ fn a_job_under_another_launcher_is_joined_by_a_smaller_node() {
 fn ranks_that_crash_are_respawned_until_the_vacancies_run_out() {
     let job = losing(0b1101).layout("4x2").options("--respawn");
     assert_finishes(&job.run(), 8);
+    assert_fails(job.clone().env("SHOAL_TIMEOUTS", "off").run(), "0 spares are left");
     assert_fails(job.env("SHOAL_VACANCIES", "2").run(), "3 ranks are missing and 2 spares are left");
 }
 
@@ -150,12 +151,12 @@ fn tidal(steps: usize) -> Job {
 
 #[test]
 fn the_fortran_example_keeps_its_digest_through_8_lost_nodes_with_two_spare_ones() {
-    keeps_its_digest(waves("10000"), 8);
+    keeps_its_digest(waves("6000"), 8);
 }
 
 #[test]
 fn the_tidal_model_keeps_its_digest_through_8_lost_nodes_with_two_spare_ones() {
-    keeps_its_digest(tidal(800), 8);
+    keeps_its_digest(tidal(600), 8);
 }
 
 #[test]

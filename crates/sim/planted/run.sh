@@ -6,6 +6,7 @@ set -eu
 
 SEEDS=1000
 FIRST_WITH_OVERLAPS=4000000000000
+FIRST_WITH_JOINS=9500000000000
 
 here=$(cd "$(dirname "$0")" && pwd)
 root=$here/../../..
@@ -27,7 +28,8 @@ build() {
 
 soak() {
     "$scratch/target/debug/soak" --seeds $SEEDS > "$scratch/$1.log" &&
-        "$scratch/target/debug/soak" --seeds $SEEDS --first $FIRST_WITH_OVERLAPS > "$scratch/$1.log"
+        "$scratch/target/debug/soak" --seeds $SEEDS --first $FIRST_WITH_OVERLAPS > "$scratch/$1.log" &&
+        "$scratch/target/debug/soak" --seeds $SEEDS --first $FIRST_WITH_JOINS > "$scratch/$1.log"
 }
 
 races() {

@@ -34,11 +34,14 @@ impl<F: Fabric> Worker<F> {
 }
 
 impl<F: Fabric> Engine<F> {
-    /// How many more nodes may join and bring spares for `comm`. None can if it has lost a rank of another program.
+    /// How many more nodes may join and bring spares for `comm`. None can if it has lost a rank of another program,
+    /// or if the job has no timeouts and so holds no votes.
     pub fn vacancies(&self, comm: CommId) -> usize {
         let (Worker { config, view, .. }, comm) = (&self.worker, &self.comms[&comm]);
         let mut lost = comm.failed.iter().map(|&rank| comm.peer_table.group.process(rank));
-        if lost.any(|process| config.other_programs.iter().any(|run| run.contains(&process))) {
+        if !config.timeouts
+            || lost.any(|process| config.other_programs.iter().any(|run| run.contains(&process)))
+        {
             return 0;
         }
         config.vacancies.saturating_sub(view.failure_log.eviction_state.admitted.len())

@@ -155,7 +155,9 @@ impl Ticket {
         let room = self.records.iter().map(|record| record.residents.len()).max().unwrap_or(0);
         let rails = self.records[0].interfaces.len();
         let program = self.records.iter().flat_map(Record::programs).max().and_then(|(_, program)| program);
-        if own.residents.len() > room {
+        if !settings.timeouts {
+            Err("it holds no votes, since SHOAL_TIMEOUTS is off".into())
+        } else if own.residents.len() > room {
             Err(format!("its largest node has {room} processes, so a new one can have no more"))
         } else if own.interfaces.len() != rails {
             Err(format!(

@@ -89,6 +89,10 @@ impl Link for Tcp {
 
     /// The kernel picks another port each time, and so another path where there are several.
     fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Watched> {
+        // A newcomer may call before this process has heard where it listens.
+        if !self.directory.exists(peer) {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
         let (directory, address) = (&self.directory, self.directory.address(peer));
         let (source, address) = match connect {
             Connect::OnRail(rail) if directory.rails() > 1 => {
