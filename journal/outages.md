@@ -34,5 +34,6 @@ Seeds from 9000000000000 on cut the network into racks, often in the middle of a
 
 ## A needless error of finalize
 A program that rode out an outage by repeating an agree got an error from `MPI_Finalize`. The agree's frames were stuck, and any stuck frame counted against any send that the communicator had ever made.
-Looking only at stuck frames of messages is not enough, since an acknowledgement may wait for a second. So the error for an eager message is now dropped if its frame is acknowledged later,
-and finalizing waits up to 5 s for that. A receiver that refuses the frame already fails its own finalize. It does not for part of a long message, so there the sender's error stays.
+Looking only at stuck frames of messages is not enough, since an acknowledgement may wait for a second. So the error is now dropped if those frames are acknowledged later,
+and finalizing waits up to 5 s for that. A receiver that refuses one fails its own finalize, now also for part of a long message.
+On real processes, with a cut 0.3 or 1.5 s after a ring of messages, 4 and 2 of 8 ranks had the error before, and none after.

@@ -1,7 +1,7 @@
 //! The errors of requests that nobody collects, kept so that a flush or finalizing can return them.
 
 use crate::error::Cause;
-use crate::{CommId, Error, ErrorKind, Process};
+use crate::{CommId, Error, ErrorKind, Fabric, Process};
 
 /// Why the program cannot wait for a request, and so never sees its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,4 +104,9 @@ impl Losses {
         loss.error.failure().filter(|failure| failure.cause == Cause::Departed)?;
         self.abandoned.iter().find(|&&(comm, _)| comm == loss.comm).map(|&(_, culprit)| culprit)
     }
+}
+
+/// Whether `receiver` may lack some data of the messages that have left for it on `comm`.
+pub(crate) fn has_unacknowledged_messages(fabric: &impl Fabric, comm: CommId, receiver: Process) -> bool {
+    fabric.is_unacknowledged(receiver, &|header| header.comm() == comm && header.carries_message())
 }

@@ -9,7 +9,7 @@ use crate::comm::CommState;
 use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
 use crate::limits::DELIVERY_WAIT;
-use crate::wire::Header;
+use crate::losses::has_unacknowledged_messages;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
@@ -65,8 +65,7 @@ impl<F: Fabric> Engine<F> {
     fn awaits_delivery(&mut self) -> bool {
         let Worker { requests, fabric, failed, .. } = &mut self.worker;
         let awaited = requests.losses.drop_delivered(|comm, receiver| {
-            let is_message = |header: &Header| header.comm() == comm && header.is_eager();
-            !failed.contains_key(&receiver) && !fabric.is_unacknowledged(receiver, &is_message)
+            !failed.contains_key(&receiver) && !has_unacknowledged_messages(fabric, comm, receiver)
         });
         if awaited.iter().all(|&it| self.worker.failed.contains_key(&it) || self.is_silent(it)) {
             return false;

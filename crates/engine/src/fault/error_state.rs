@@ -7,7 +7,7 @@ use crate::comm::Comm;
 use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::REPORTED_ERRORS;
-use crate::losses::Unattended;
+use crate::losses::{Unattended, has_unacknowledged_messages};
 use crate::wire::Header;
 use crate::worker::{Fate, Worker};
 use crate::{CommId, Fabric, Process};
@@ -251,14 +251,14 @@ impl<F: Fabric> Comm<F> {
             && self.error_state.recoveries == worker.recoveries
     }
 
-    /// A frame has come on a broken channel. If it is a whole message, its sender takes that for delivered, and only
+    /// A frame has come on a broken channel. If it is of a message, its sender may take that for delivered, and then only
     /// this process knows of the loss.
     #[cold]
     pub(crate) fn keep_error_of_refused_frame(&self, worker: &mut Worker<F>, from: Rank, header: &Header) {
         if let Some(failure) = self.peer_table.broken(from)
             && self.counts_lost_messages(worker, failure)
             && !self.peer_table.is_revoked
-            && header.is_eager()
+            && header.carries_message()
         {
             let error = self.peer_table.error(worker, failure, &format!("a send from rank {from}"));
             worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);
@@ -266,26 +266,19 @@ impl<F: Fabric> Comm<F> {
     }
 
     /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if their frames are stuck.
-    /// Of whole messages that arrive after all, the receiver [answers for](Self::keep_error_of_refused_frame) any that it refuses.
+    /// Of those that arrive after all, the receiver [answers for](Self::keep_error_of_refused_frame) any that it refuses.
     fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         if !self.counts_lost_messages(worker, failure) || self.peer_table.posted_frames == 0 {
             return;
         }
         let (id, process) = (self.peer_table.id, self.peer_table.group.process(peer));
-        let is_stuck = |is_of_kind: fn(&Header) -> bool| {
-            worker.fabric.is_stuck(process)
-                && worker
-                    .fabric
-                    .is_unacknowledged(process, &|header| header.comm() == id && is_of_kind(header))
-        };
-        let is_lost = self.outgoing.has_copies_for(peer) || is_stuck(Header::is_part_of_message);
-        if is_lost || is_stuck(Header::is_eager) {
-            let error = self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
-            if is_lost {
-                worker.requests.losses.keep(id, Unattended::Completed, &error);
-            } else {
-                worker.requests.losses.keep_until_delivered(id, process, error);
-            }
+        let error =
+            |worker: &Worker<F>| self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
+        if self.outgoing.has_copies_for(peer) {
+            worker.requests.losses.keep(id, Unattended::Completed, &error(worker));
+        } else if worker.fabric.is_stuck(process) && has_unacknowledged_messages(&worker.fabric, id, process)
+        {
+            worker.requests.losses.keep_until_delivered(id, process, error(worker));
         }
     }
 

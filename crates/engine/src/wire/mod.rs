@@ -81,11 +81,13 @@ impl Header {
         matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Eager { .. })))
     }
 
-    /// Whether the frame has some of a long message's data.
-    pub(crate) fn is_part_of_message(&self) -> bool {
+    /// Whether the frame has a point-to-point message, or some of its data.
+    pub(crate) fn carries_message(&self) -> bool {
         matches!(
             Frame::decode(self),
-            Some(Frame::Sender(FromSender::Head { .. } | FromSender::Fragment { .. }))
+            Some(Frame::Sender(
+                FromSender::Eager { .. } | FromSender::Head { .. } | FromSender::Fragment { .. }
+            ))
         )
     }
 

@@ -95,13 +95,15 @@ fn a_completed_send_that_a_broken_link_has_lost_fails_it_unless_the_sender_recov
 /// Each rank sends to the next: long before the outage, too late to be acknowledged, or in it.
 #[test]
 fn an_outage_that_a_repeated_agree_has_ridden_out_fails_it_only_if_a_message_was_lost() {
-    for (sent_at_ms, is_lost) in [(0, false), (2900, false), (3100, true)] {
+    for (sent_at_ms, bytes, is_lost) in
+        [(0, 8, false), (2900, 8, false), (2900, 300_000, false), (3100, 8, true)]
+    {
         let work = async |caller: &Caller| {
             let world = caller.world().await;
             caller.compute(Duration::from_millis(sent_at_ms)).await;
-            let send = caller.send(world, (caller.me() + 1) % 3, 0, vec![0; 8], SendMode::Standard);
+            let receive = caller.receive(world, Some((caller.me() + 2) % 3), Some(0), bytes);
+            let send = caller.send(world, (caller.me() + 1) % 3, 0, vec![0; bytes], SendMode::Standard);
             caller.finish(send).await.unwrap();
-            let receive = caller.receive(world, Some((caller.me() + 2) % 3), Some(0), 8);
             assert_eq!(caller.finish(receive).await.is_err(), is_lost);
             caller.compute(4 * SECOND).await;
             while caller.run(|engine| engine.agree(world, 1)).await.is_err() {}
