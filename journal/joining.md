@@ -34,3 +34,15 @@ a shared one anyway. Newcomers add their own addresses to it, since after 100 fa
 - A respawned process is a node of its own, but on the host of its old neighbours. Partners that are chosen by node number could put both copies of an image on one host. So they are chosen by the nodes' names.
 - A launcher's numbers are no longer the job's, so the list of excused ranks means nothing to it. In an open job it hears only that the job has finished, and excuses whoever did not finalize.
 - A newcomer that lacks `SHOAL_CHECKPOINT_DIR` would end the whole loop once it had a rank, and one whose `MPI_Init` fails would abort the job. The first is refused before it applies, and the second exits alone.
+
+## What was run
+
+| Trial | Result |
+|---|---|
+| `make hundred-faults`: 8 nodes of 2 and two spare nodes, on loopback TCP. 96 nodes are killed and 4 paused, each replaced by a launcher of its own | Both digests held, in one run each: the Fortran example through 49 recoveries, and the tidal model through 46 |
+| Stepping again after a crash, on 16x1 with 48 MiB a rank (measured, two runs each) | 0.39 and 0.32 s with `--respawn` and no spare. 0.40 and 0.29 s with an idle spare |
+| The simulator's seeds from 9500000000000 on | 1,215 of 1,215 passed |
+| The history check's seeds from 14500 on | 30 of 30 passed |
+
+Two failures were the tests' own. The history check's program first waited for spares on the wrong class of error. And the storm killed only one process of a paused node,
+so that node's launcher waited for the other. In the tidal run those four were killed by hand, after the model had finished.

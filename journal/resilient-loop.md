@@ -46,6 +46,9 @@ The floor is the time on the wire: at 2,500 Mbit/s, 4.8% with 3 ranks a node and
 | 3x4, the same | 7.3% (one run). It misses the aim of 5%, and only sending fewer bytes could meet it |
 | 4x4, TCP over a bridge with no limit | 1.6% (one run) |
 
+With the image captured between the commit's two collectives, the testbed gave 4.4% on 4x3 and 6.4% on 3x4, which is the wire's floor (one run each, with CUBIC and bound ranks).
+Compressing, or sending only changed blocks, was not built. Either would flatter this benchmark, whose state is all zeroes, while a step of a model changes nearly every word.
+
 ## Recovery
 
 On 64 nodes of one rank, over loopback TCP on 16 cores, with 48 MiB a rank: stepping again 0.74 and 0.70 s after a crash, and 8.0 s after a pause.
