@@ -482,11 +482,27 @@ static void left_out(void) {
     size--;
 }
 
+/* Rank 0 goes to recover, while the others wait for it in a collective write. */
+static void revoked(void) {
+    MPI_Comm survivors;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_File file = open_file("tide", NEW);
+    OK(MPIX_Comm_agree(WORLD, &(int){1}));
+    if (rank == 0)
+        MPIX_Comm_revoke(WORLD);
+    else
+        EXPECT(MPIX_ERR_REVOKED, MPI_File_write_all(file, "stale", 5, MPI_CHAR, IGNORE));
+    OK(MPIX_Comm_shrink(WORLD, &survivors));
+    OK(MPI_File_write_at(file, 0, "fresh", 5, MPI_CHAR, IGNORE));
+    EXPECT(MPIX_ERR_REVOKED, MPI_File_close(&file));
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(life), CASE(mistakes), CASE(shared_pointer), CASE(atomic), CASE(external32),
                                  CASE(closed_stream), CASE(many_holes), CASE(many_holes_fill_the_disk),
                                  CASE(illegal_views), CASE(unclosed), CASE(user_operation), CASE(several_machines),
                                  CASE(nonblocking), CASE(sparse), CASE(many_runs), CASE(full_disk), CASE(short_write),
-                                 CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes)};
+                                 CASE(lost_aggregator), CASE(lost_lock_holder), CASE(left_out), CASE(unchecked), CASE(probes),
+                                 CASE(revoked)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -18,6 +18,7 @@ typedef enum { CREATED, ALLOCATED, DYNAMIC, FLAVOURS } Flavour;
 
 /* The one window that is open. Displacements count bytes, and each rank's part starts at its entry of `starts`. */
 static MPI_Win window;
+static MPI_Comm parent = WORLD;
 static Flavour flavour;
 static char *own;
 static size_t own_bytes;
@@ -36,11 +37,11 @@ static void open_window(size_t bytes) {
     MPI_Aint start = 0;
     own_bytes = bytes;
     if (flavour == ALLOCATED) {
-        MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, WORLD, &own, &window);
+        MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, parent, &own, &window);
     } else if (flavour == CREATED) {
-        MPI_Win_create(own = map(bytes), bytes, 1, MPI_INFO_NULL, WORLD, &window);
+        MPI_Win_create(own = map(bytes), bytes, 1, MPI_INFO_NULL, parent, &window);
     } else {
-        MPI_Win_create_dynamic(MPI_INFO_NULL, WORLD, &window);
+        MPI_Win_create_dynamic(MPI_INFO_NULL, parent, &window);
         MPI_Win_attach(window, own = map(bytes), bytes / 2);
         MPI_Win_attach(window, own + bytes / 2, bytes - bytes / 2);
         MPI_Get_address(own, &start);
@@ -398,8 +399,107 @@ static void freed_early(void) {
     close_window();
 }
 
+/* Rank 0 revokes the window's communicator, while each of four others waits for it in another way. */
+static void revoked(void) {
+    for (flavour = 0; flavour < FLAVOURS; flavour++) {
+        MPI_Comm_dup(WORLD, &parent);
+        open_window(8);
+        MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+        if (rank == 0)
+            MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window);
+        if (rank == 4)
+            MPI_Win_post(group_of(0), 0, window), MPI_Comm_free(&parent);
+        MPI_Barrier(WORLD);
+        if (rank == 0)
+            usleep(20000), MPIX_Comm_revoke(parent);
+        EXPECT(MPIX_ERR_REVOKED, rank == 0   ? MPI_Win_flush(1, window)
+                                 : rank == 1 ? MPI_Win_fence(0, window)
+                                 : rank == 2 ? MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window)
+                                 : rank == 3 ? MPI_Win_start(group_of(0), 0, window)
+                                             : MPI_Win_wait(window));
+        MPI_Barrier(WORLD);
+        close_window();
+    }
+}
+
+/* The last rank keeps storing in memory that rank 0 gets and puts. MPI allows that, and each byte is then an old or a new one. */
+static void racing(void) {
+    enum { BYTES = 1 << 20 };
+    static char got[BYTES];
+    int last = size - 1;
+    open_window(BYTES + 1);
+    MPI_Win_lock_all(0, window);
+    memset(own, 1, BYTES);
+    MPI_Barrier(WORLD);
+    for (int round = 0; rank == last && !((volatile char *)own)[BYTES]; round++)
+        memset(own, 1 + round % 100, BYTES);
+    for (int round = 0; rank == 0 && round < 100; round++) {
+        int bytes = BYTES >> round % 10;
+        memset(got, 0, bytes);
+        MPI_Get(got, bytes, MPI_BYTE, last, 0, bytes, MPI_BYTE, window);
+        MPI_Win_flush(last, window);
+        CHECK(!memchr(got, 0, bytes), "round %d", round);
+        MPI_Put(got, bytes, MPI_BYTE, last, 0, bytes, MPI_BYTE, window);
+        MPI_Win_flush(last, window);
+    }
+    if (rank == 0)
+        MPI_Put("!", 1, MPI_BYTE, last, BYTES, 1, MPI_BYTE, window);
+    MPI_Win_unlock_all(window);
+    close_window();
+}
+
+typedef enum { NO_CALL, FINALIZES, FAILS_AND_CALLS, FREES_WINDOW, HANDLERS } Handler;
+
+/* All handlers but the last reuse the window's memory, as an allocator would. */
+static void handle_exit(void) {
+    Handler handler = argument % HANDLERS;
+    if (handler != FREES_WINDOW)
+        fill(own, own_bytes, UNWRITTEN);
+    if (handler == FAILS_AND_CALLS)
+        MPI_Iprobe(0, 0, WORLD, &(int){0}, MPI_STATUS_IGNORE);
+    usleep(200000);
+    if (handler == FREES_WINDOW)
+        close_window();
+    if (handler == FINALIZES || handler == FREES_WINDOW)
+        MPI_Finalize();
+    printf("untouched: %d\n", handler == FREES_WINDOW || is_filled(own, own_bytes, UNWRITTEN));
+}
+
+/* Rank 0 exits, while rank 1 keeps putting and getting the same `argument / HANDLERS` bytes. */
+static void exiting(void) {
+    int bytes = argument / HANDLERS, is_served = argument % HANDLERS == FREES_WINDOW, error = MPI_SUCCESS;
+    char *got = map(bytes);
+    open_window(2 * bytes);
+    fill(own, bytes, 1);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    if (rank == 1)
+        MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+    MPI_Barrier(WORLD);
+    if (rank == 0) {
+        usleep(20000);
+        atexit(handle_exit);
+        exit(argument % HANDLERS == FAILS_AND_CALLS ? 3 : 0);
+    }
+    for (double end = MPI_Wtime() + (is_served ? 0.4 : 10); !error && MPI_Wtime() < end;) {
+        if ((error = MPI_Get(got, bytes, MPI_BYTE, 0, 0, bytes, MPI_BYTE, window)) || (error = MPI_Win_flush(0, window)))
+            break;
+        CHECK(is_filled(got, bytes, 1), "a get has read reused memory");
+        if (bytes % 2 && !(error = MPI_Put(got, bytes, MPI_BYTE, 0, bytes, bytes, MPI_BYTE, window)))
+            error = MPI_Win_flush(0, window);
+    }
+    EXPECT(is_served ? MPI_SUCCESS : MPIX_ERR_PROC_FAILED, error);
+    puts("accessed: rightly");
+    MPI_Win_unlock(0, window);
+    close_window();
+    MPI_Finalize();
+    exit(0);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(transfers), CASE(requests),  CASE(counters), CASE(outside),        CASE(mistakes),
-                                 CASE(flood),     CASE(computing), CASE(fault),    CASE(freed_in_epoch), CASE(freed_early)};
+                                 CASE(flood),     CASE(computing), CASE(fault),    CASE(freed_in_epoch), CASE(freed_early),
+                                 CASE(revoked),   CASE(racing),    CASE(exiting)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -46,7 +46,7 @@ static void meet_fate(void) {
             kill(pids[victim], setting("SIGNAL", SIGKILL));
 }
 
-static void take_step(MPI_Comm grid, MPI_Comm row) {
+static void take_step(MPI_Comm grid, MPI_Comm row, MPI_Win window) {
     char outgoing[HALO_BYTES], incoming[HALO_BYTES];
     int halo_bytes = has_twist("unconfirmed") ? 8 : HALO_BYTES; /* that twist needs a slow link */
     int west, east, echo = -1, least = -1;
@@ -56,6 +56,11 @@ static void take_step(MPI_Comm grid, MPI_Comm row) {
     MPI_Irecv(&echo, 1, MPI_INT, 0, 0, MPI_COMM_SELF, &requests[0]);
     MPI_Irecv(incoming, halo_bytes, MPI_BYTE, west, 0, grid, &requests[1]);
     meet_fate();
+    /* The odd rank of each row waits only for the even one, which a fault takes out of the pass. */
+    if (window != MPI_WIN_NULL && rank % 2 == 0)
+        MPI_Sendrecv(NULL, 0, MPI_INT, (rank + 2) % size, 2, NULL, 0, MPI_INT, (rank + size - 2) % size, 2, grid, MPI_STATUS_IGNORE);
+    if (window != MPI_WIN_NULL)
+        MPI_Win_fence(0, window);
     MPI_Isend(outgoing, halo_bytes, MPI_BYTE, east, 0, grid, &requests[2]);
     MPI_Iallreduce(&step, &least, 1, MPI_INT, MPI_MIN, row, &requests[3]);
     MPI_Waitall(3, requests + 1, MPI_STATUSES_IGNORE);
@@ -94,6 +99,9 @@ static int model(void *context) {
     MPI_File file = MPI_FILE_NULL;
     if (getenv("OUTPUT"))
         MPI_File_open(WORLD, getenv("OUTPUT"), MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+    MPI_Win window = MPI_WIN_NULL;
+    if (has_twist("fences"))
+        MPI_Win_create(&step, sizeof step, 1, MPI_INFO_NULL, row, &window);
     while (step < STEPS) {
         MPI_Request writing;
         int note = step;
@@ -102,7 +110,7 @@ static int model(void *context) {
         /* Rank 3 comes late, so the others' writes are pending if it is lost. */
         if (file != MPI_FILE_NULL && rank != 3)
             MPI_File_iwrite_at_all(file, step * size + rank, &note, 1, MPI_BYTE, &writing);
-        take_step(grid, row);
+        take_step(grid, row, window);
         if (file != MPI_FILE_NULL && rank == 3)
             MPI_File_iwrite_at_all(file, note * size + rank, &note, 1, MPI_BYTE, &writing);
         if (file != MPI_FILE_NULL)
@@ -115,6 +123,8 @@ static int model(void *context) {
         if (has_twist("waits"))
             MPIX_Checkpoint_wait();
     }
+    if (window != MPI_WIN_NULL)
+        MPI_Win_free(&window);
     return file == MPI_FILE_NULL ? MPI_SUCCESS : MPI_File_close(&file);
 }
 

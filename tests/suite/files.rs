@@ -206,3 +206,10 @@ fn a_rank_that_was_left_out_changes_no_file() {
     assert_eq!(job.run().value("refused:"), "1");
     assert_eq!(std::fs::read(folder.path().join("tide")).unwrap(), b"fresh");
 }
+
+#[test]
+fn revoking_a_communicator_ends_only_the_collective_calls_of_its_files() {
+    let (job, folder) = job("revoked", "2,1");
+    job.run().assert_passed();
+    assert_eq!(std::fs::read(folder.path().join("tide")).unwrap(), b"fresh");
+}

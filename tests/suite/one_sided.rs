@@ -82,3 +82,26 @@ fn nobody_waits_for_a_rank_that_is_freeing_the_window() {
     passes_on("2,1", "block", "one_sided", "freed_in_epoch");
     passes_on("2,1", "block", "one_sided", "freed_early");
 }
+
+#[test]
+fn revoking_a_communicator_ends_the_waits_of_its_windows() {
+    passes_on("3,2", "block", "one_sided", "revoked");
+}
+
+#[test]
+fn an_access_may_race_with_the_stores_of_its_target() {
+    passes_on("2x1", "block", "one_sided", "racing");
+}
+
+#[test]
+fn a_rank_that_exits_serves_no_memory_that_its_handlers_may_have_freed() {
+    const HANDLERS: usize = 4;
+    let program = Program::test("one_sided");
+    // With an odd number of bytes there are puts too.
+    for (layout, bytes) in [("1x2", 100_000), ("1x2", 9), ("2x1", 300_001)] {
+        for handler in 0..HANDLERS {
+            let run = program.job(&format!("exiting {}", bytes * HANDLERS + handler)).layout(layout).run();
+            assert_eq!([run.value("accessed:"), run.value("untouched:")], ["rightly", "1"], "{bytes}, {handler}");
+        }
+    }
+}

@@ -47,6 +47,11 @@ fn ranks_that_wait_on_derived_communicators_all_go_back_to_the_last_checkpoint()
 }
 
 #[test]
+fn ranks_that_wait_in_a_window_go_back_too() {
+    finishes_from(losing(&[2], 35).env("TWIST", "fences"), 30);
+}
+
+#[test]
 fn before_the_first_commit_arrays_get_their_first_values_back() {
     finishes_from(losing(&[5], 7), 0);
 }

@@ -59,6 +59,8 @@ pub(crate) struct Comm<F: Fabric> {
     pub origins: Vec<Origin>,
     /// Set if this is a [shadow communicator](crate::comm::shadow).
     pub parent: Option<CommId>,
+    /// For a window or a file, which no program can revoke: the communicator that it was made from.
+    pub revoked_with: Option<CommId>,
     /// How many tasks are under way, and how many of them are from-group creations.
     pub tasks: usize,
     pub creates_from_group: usize,
@@ -91,6 +93,7 @@ impl<F: Fabric> Comm<F> {
             state: CommState::InUse,
             origins: Vec::new(),
             parent: None,
+            revoked_with: None,
             tasks: 0,
             creates_from_group: 0,
             has_failed_create_from_group: false,

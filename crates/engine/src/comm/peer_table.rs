@@ -82,6 +82,8 @@ pub(crate) struct PeerTable {
     pub posted_frames: u64,
     pub taken_frames: u64,
     pub is_revoked: bool,
+    /// Set for a window, whose program may store in memory while an access moves it.
+    pub has_volatile_data: bool,
     /// Whether the caller knows of the revocation. Until then collectives fail with the class of the first cause, so
     /// that it does not depend on how soon another member revokes.
     pub is_forewarned: Cell<bool>,
@@ -98,6 +100,7 @@ impl PeerTable {
             posted_frames: 0,
             taken_frames: 0,
             is_revoked: false,
+            has_volatile_data: false,
             is_forewarned: Cell::new(false),
         }
     }
@@ -225,6 +228,9 @@ impl PeerTable {
         if to == self.rank {
             let payload = (worker.keep(payload, bytes).memory, 0);
             return worker.loopback.push_back(Event::Frame { from: process, lane, header, payload });
+        }
+        if self.has_volatile_data && bytes > 0 && frame.is_unguarded_message() && worker.is_remote(process) {
+            return worker.send_snapshot(process, lane, header, payload, bytes);
         }
         worker.send_frame(process, lane, header, payload, lifetime);
     }

@@ -4,6 +4,7 @@
 //! start several in different orders. Whatever closes a shadow closes its parent, and the other way round. Only the
 //! parent announces it, so thousands of shadows make no more news than one.
 
+use crate::comm::CommState;
 use crate::comm::create::Continuation;
 use crate::wire::signature::Signature;
 use crate::{CommId, Engine, Fabric, Request};
@@ -27,6 +28,12 @@ impl<F: Fabric> Engine<F> {
         }
     }
 
+    /// Has a revocation of `parent` revoke `comm` too. Unlike a shadow, it shares no other error.
+    pub fn revoke_with(&mut self, comm: CommId, parent: CommId) {
+        self.worker.has_new_comm_error |= self.comms[&parent].peer_table.is_revoked;
+        self.with_comm(comm, |comm, _| comm.revoked_with = Some(parent));
+    }
+
     #[inline(always)]
     pub(crate) fn share_new_comm_errors(&mut self) {
         if self.worker.has_new_comm_error {
@@ -43,6 +50,12 @@ impl<F: Fabric> Engine<F> {
             if let (Some(comm_error), Some(comm)) = (comm_error, self.comms.get_mut(&to)) {
                 comm.raise(&mut self.worker, comm_error);
             }
+        }
+        let revocation = |parent| self.comms.get(&parent)?.error_state.comm_error.filter(|it| it.revoked);
+        let in_use = self.comms.iter().filter(|(_, comm)| comm.state != CommState::Retired);
+        let revoked: Vec<_> = in_use.filter_map(|(&id, comm)| Some((id, revocation(comm.revoked_with?)?))).collect();
+        for (id, comm_error) in revoked {
+            self.comms.get_mut(&id).expect("it was just listed").raise(&mut self.worker, comm_error);
         }
         self.worker.has_new_comm_error = false;
         self.leave_stalled_quick_votes();

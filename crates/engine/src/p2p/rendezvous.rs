@@ -95,7 +95,11 @@ impl<M> Transfer<M> {
         let (source, offset) = (self.envelope.source, self.stored_bytes);
         let bytes = fragment_bytes(worker, peer_table, source).min(self.buffer.bytes - offset);
         let from = peer_table.group.process(source);
+        // A store in a window, between the arrival and the checksum, would look like damage.
+        let is_put =
+            peer_table.has_volatile_data && self.envelope.tag == crate::WindowMessage::Data as crate::Tag;
         if bytes >= POSTED_RECEIVE_BYTES
+            && !is_put
             && worker.is_remote(from)
             && !worker.fabric.is_scattered(&self.buffer.memory)
         {

@@ -31,6 +31,9 @@ pub trait Server<M>: Send {
     /// Carries out a batch, without blocking. Returns the last command's result or the memory for its data, which may be
     /// empty. `None` means that a command reached outside the window.
     fn serve(&mut self, origin: Rank, batch: At<M>, bytes: usize) -> Option<Buffer<M>>;
+
+    /// Whether the program owns that part, and so may free it as it exits.
+    fn is_programs_memory(&self) -> bool;
 }
 
 /// What a message on a window's communicator is for. Each has a tag of its own.
@@ -82,11 +85,17 @@ pub(crate) struct Window<M> {
     origin: Origin<M>,
     /// Whether this member only serves the others, until they are ready to free the window too.
     is_freeing: bool,
+    /// Whether the program may have freed this member's part, so that the next batch fails the window.
+    is_withdrawn: bool,
 }
 
 impl<M> Window<M> {
     pub fn note_failure(&self) {
         self.status.has_failed.store(true, Relaxed);
+    }
+
+    fn serves_programs_memory(&self) -> bool {
+        !self.is_withdrawn && self.server.as_ref().is_some_and(|server| server.is_programs_memory())
     }
 
     pub fn has_work(&self) -> bool {
@@ -106,12 +115,14 @@ impl<F: Fabric> Engine<F> {
             status.has_failed.store(comm.error_state.comm_error.is_some(), Relaxed);
             worker.served_windows += usize::from(server.is_some());
             worker.remote_windows += usize::from(comm.peer_table.layout().nodes() > 1);
+            comm.peer_table.has_volatile_data = true;
             comm.window = Some(Box::new(Window {
                 status,
                 server,
                 arriving: VecDeque::new(),
                 origin: Origin::new(),
                 is_freeing: false,
+                is_withdrawn: false,
             }));
         });
     }
@@ -134,6 +145,24 @@ impl<F: Fabric> Engine<F> {
     #[inline]
     pub fn serves_windows(&self) -> bool {
         self.worker.served_windows > 0
+    }
+
+    /// Whether other ranks can reach memory that the program owns.
+    pub fn serves_programs_memory(&self) -> bool {
+        self.serves_windows() && self.comms.values().flat_map(|comm| &comm.window).any(|it| it.serves_programs_memory())
+    }
+
+    /// Keeps all windows off the program's memory, since it is exiting. A window fails only if an access needs that memory.
+    pub fn withdraw_windows(&mut self) {
+        for comm in self.comms.values_mut() {
+            let Some(window) = &mut comm.window else { continue };
+            window.is_withdrawn |= window.serves_programs_memory();
+            let is_serving = !window.arriving.is_empty() || comm.outgoing.readers().next().is_some();
+            if window.is_withdrawn && is_serving || window.origin.has_pending(&self.worker.requests) {
+                comm.close(&mut self.worker, comm.peer_table.blame(comm.peer_table.rank, Cause::Exited));
+            }
+        }
+        self.share_new_comm_errors();
     }
 
     /// Says that this member will send no more signals. Whoever waits for one gets an error.

@@ -9,6 +9,7 @@ use shoal_plan::{Lane, Rank};
 use super::{Window, WindowMessage, empty};
 use crate::comm::Comm;
 use crate::limits::{BATCH_BYTES, OUTSTANDING_ACCESSES, UNCONFIRMED_BYTES};
+use crate::request::Requests;
 use crate::wire::{Frame, HEADER_BYTES, RmaFrame};
 use crate::worker::Worker;
 use crate::{At, Buffer, CommId, Engine, Fabric, Request};
@@ -37,6 +38,11 @@ pub(super) struct Origin<M> {
 impl<M> Origin<M> {
     pub fn new() -> Self {
         Self { batch: None, unconfirmed: BTreeSet::new(), outstanding: VecDeque::new(), sent_bytes: 0 }
+    }
+
+    /// Whether an access may still use its buffers.
+    pub fn has_pending(&self, requests: &Requests) -> bool {
+        self.outstanding.iter().any(|it| requests.pending_in(it.1).is_some())
     }
 
     pub fn has_batch(&self) -> bool {

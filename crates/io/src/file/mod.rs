@@ -49,7 +49,7 @@ struct State {
 impl File {
     /// Collective. Rank 0 goes first, and alone creates the file. A rank whose arguments are invalid gives the error.
     pub fn open(parent: &Comm, arguments: Result<(&Path, Mode, Hints)>) -> Result<Self> {
-        let comm = parent.duplicate_as(Purpose::File.signature())?;
+        let comm = parent.duplicate_hidden(Purpose::File.signature())?;
         let mode = arguments.as_ref().ok().map(|(_, mode, _)| *mode);
         let consensus = Consensus::new(&comm, ("open", mode));
         let (path, mode, hints) = consensus.check(arguments)?;

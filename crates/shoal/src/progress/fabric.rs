@@ -169,7 +169,7 @@ impl RealFabric {
     }
 
     /// What it takes to read the memory of a process of this node, unless single copy is off.
-    pub(crate) fn peer(&self, process: Process) -> Option<shoal_os::Peer> {
+    pub(crate) fn peer(&self, process: Process) -> Option<(shoal_os::Peer, Withdrawal)> {
         self.node.peer(process)
     }
 

@@ -19,6 +19,9 @@
 //! | otherwise | go on, since a send's receiver will notice from its buffer guard if its buffer was freed |
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
+//!
+//! A window in the program's memory brings a standstill too, but has no copy. It is served again only if the status is 0 and the
+//! call that ends the standstill is a handler's own, and not `MPI_Finalize`. Otherwise any access to that memory fails the window.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicI32;
@@ -44,6 +47,7 @@ pub(super) struct Standstill {
     exposure: Exposure,
     is_vouched_for: bool,
     is_finalizing: bool,
+    status: u8,
 }
 
 impl Standstill {
@@ -52,6 +56,10 @@ impl Standstill {
         let Exposure { uncopied, is_any_in_doubt, is_a_collective_in_doubt, has_uncopied_receives, .. } =
             &self.exposure;
         uncopied.is_empty() && !is_any_in_doubt && !is_a_collective_in_doubt && !has_uncopied_receives
+    }
+
+    fn may_serve_windows(&self) -> bool {
+        self.status == 0 && !self.is_finalizing && is_exiting_thread()
     }
 
     fn may_go_on(&self) -> bool {
@@ -179,6 +187,7 @@ pub(super) fn renew_warning() {
 fn on_exit(status: u8) {
     let Some((runtime, withdrawal)) = RUNTIME.get() else { return };
     let Some(runtime) = runtime.upgrade() else { return };
+    withdrawal.begin_exit();
     // The lock may be this very thread's, if a signal handler has called `exit`. Then nobody will drive the engine again.
     let Some(mut state) = runtime.lock.enter_within(LAST_WORDS_TIME) else { return withdrawal.withdraw() };
     let state = &mut *state;
@@ -187,17 +196,18 @@ fn on_exit(status: u8) {
     let is_repeated = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
     if let Some(standstill) = &mut state.standstill {
         // The first warning could only guess the status.
-        standstill.is_vouched_for = status == 0;
-    } else if !state.is_stopped && state.engine.has_pending_requests() {
+        (standstill.is_vouched_for, standstill.status) = (status == 0, status);
+    } else if !state.is_stopped && (state.engine.has_pending_requests() || state.engine.serves_programs_memory()) {
         // A signal handler may have called `exit` from inside `malloc`.
         let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));
         let is_vouched_for = status == 0 || is_repeated;
-        state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false });
+        state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false, status });
         // A handler may join a thread that is in a call, which has nobody else to drive the engine for it now.
         state.wake_parked();
     }
     if status == 0
         && exit::is_status_known()
+        && !state.engine.serves_programs_memory()
         && state.standstill.as_ref().is_some_and(Standstill::is_needless)
     {
         state.go_on();
@@ -215,7 +225,11 @@ impl State {
 
     #[cold]
     fn go_on(&mut self) {
-        if self.standstill.take().is_some_and(|it| it.may_go_on()) {
+        let Some(standstill) = self.standstill.take() else { return };
+        if !standstill.may_serve_windows() {
+            self.engine.withdraw_windows();
+        }
+        if standstill.may_go_on() {
             self.engine.renew_exposed();
         } else {
             self.engine.close_unfinished_comms();
@@ -227,6 +241,7 @@ impl State {
     /// Must come before the engine is used to end the process. The others will hear of that.
     pub(super) fn end_standstill_for_good(&mut self) {
         if self.standstill.take().is_some() {
+            self.engine.withdraw_windows();
             self.engine.abandon_requests();
         }
     }

@@ -83,6 +83,13 @@ impl Comm {
         Ok(self.adopt(self.run_as(signature, |engine| engine.duplicate_as(self.comm, signature))?))
     }
 
+    /// Makes the duplicate that a window or a file keeps to itself. Revoking this communicator revokes that one too.
+    pub fn duplicate_hidden(&self, signature: Signature) -> Result<Self> {
+        let duplicate = self.duplicate_as(signature)?;
+        self.runtime.with(|engine| engine.revoke_with(duplicate.comm, self.comm));
+        Ok(duplicate)
+    }
+
     /// Makes a communicator for each colour, ordered by key and then by rank. The parts of an
     /// intercommunicator have two groups as well, so a colour that only one group gives makes none.
     pub fn split(&self, colour: Option<u32>, key: i64) -> Result<Option<Self>> {

@@ -205,8 +205,10 @@ impl Node {
         self.single_copy.expose(&self.node_memory, memory, offset)
     }
 
-    pub fn peer(&self, process: Process) -> Option<shoal_os::Peer> {
-        self.single_copy.peer(&self.node_memory, self.local(process)?)
+    pub fn peer(&self, process: Process) -> Option<(shoal_os::Peer, Withdrawal)> {
+        let exposer = self.local(process)?;
+        let withdrawal = Withdrawal { node_memory: self.node_memory.clone(), exposer };
+        Some((self.single_copy.peer(&self.node_memory, exposer)?, withdrawal))
     }
 
     /// Shows the readers of exposed buffers whether a caller is waiting.

@@ -19,6 +19,7 @@ use super::node_memory::{Field, Local, NodeMemory};
 const EPOCH: usize = 0;
 const TOKEN: usize = 1;
 const TOKEN_ADDRESS: usize = 2;
+const IS_EXITING: usize = 3;
 
 /// Withdraws a process's exposed buffers without needing the engine.
 pub struct Withdrawal {
@@ -30,6 +31,17 @@ impl Withdrawal {
     /// No read that ends after this is accepted.
     pub fn withdraw(&self) {
         raise_epoch(&self.node_memory, self.exposer);
+    }
+
+    /// Ends single copies from the process's windows, which outlast epochs.
+    pub fn begin_exit(&self) {
+        self.node_memory.word(self.exposer, Field::SingleCopy, IS_EXITING).store(1, Relaxed);
+        // Pairs with the fence in `Neighbour::fetch`: whoever reads what an exit handler has written sees this.
+        fence(SeqCst);
+    }
+
+    pub fn is_exiting(&self) -> bool {
+        self.node_memory.word(self.exposer, Field::SingleCopy, IS_EXITING).load(Relaxed) != 0
     }
 }
 

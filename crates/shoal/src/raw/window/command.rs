@@ -14,8 +14,6 @@ pub enum Verb {
     Put,
     /// Names memory, which the engine then sends, or receives data into.
     Locate,
-    /// Like `Locate`, but the result is a copy.
-    Copy,
     /// Applies a rule.
     Accumulate,
     /// Like `Accumulate`, and the result is the former values.

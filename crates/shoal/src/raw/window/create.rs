@@ -62,7 +62,7 @@ impl Window {
         (0..layout.nodes()).try_for_each(|node| plan(node).map(drop))?;
         let (offsets, bytes) = plan(node)?;
 
-        let comm = parent.duplicate_as(signature)?;
+        let comm = parent.duplicate_hidden(signature)?;
         let key =
             (local == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_segment(bytes, locals)));
         let key = parent.share(signature, key.unwrap_or(0))?[layout.rank_at(node, 0)];

@@ -6,13 +6,15 @@ use std::sync::atomic::{AtomicBool, fence};
 use shoal_os::{Peer, Region};
 use shoal_plan::Rank;
 
+use crate::shm::Withdrawal;
+
 /// A rank of this node, which may be this one.
 pub struct Neighbour {
     pub rank: Rank,
     /// Its part, if this process has that mapped.
     pub part: Option<Region>,
     /// Its process, if single copy is on.
-    peer: Option<Peer>,
+    peer: Option<(Peer, Withdrawal)>,
     /// A word in shared memory with the [name](Region::name) of its part, for as long as that may be read by single copy.
     name: Region,
     is_unreadable: AtomicBool,
@@ -21,7 +23,7 @@ pub struct Neighbour {
 impl Neighbour {
     pub const NAME_BYTES: usize = size_of::<u64>();
 
-    pub fn new(rank: Rank, part: Option<Region>, peer: Option<Peer>, name: Region) -> Self {
+    pub fn new(rank: Rank, part: Option<Region>, peer: Option<(Peer, Withdrawal)>, name: Region) -> Self {
         Self { rank, part, peer, name, is_unreadable: AtomicBool::new(false) }
     }
 
@@ -42,13 +44,13 @@ impl Neighbour {
     /// Puts have no such way, since nothing could stop one from a paused rank after the window had been freed.
     pub fn fetch(&self, offset: usize, space: &Region) -> bool {
         let name = self.name.word(0).load(Relaxed);
-        let Some(peer) = self.peer.filter(|_| name != 0 && !self.is_unreadable.load(Relaxed)) else {
+        let Some((peer, withdrawal)) = self.peer.as_ref().filter(|_| name != 0 && !self.is_unreadable.load(Relaxed)) else {
             return false;
         };
-        let was_read = space.fetch(0, space.len(), (peer, name), offset).is_ok();
+        let was_read = space.fetch(0, space.len(), (*peer, name), offset).is_ok();
         self.is_unreadable.store(!was_read, Relaxed);
         // Pairs with the fence in `withdraw`.
         fence(SeqCst);
-        was_read && self.name.word(0).load(Relaxed) == name
+        was_read && self.name.word(0).load(Relaxed) == name && !withdrawal.is_exiting()
     }
 }

@@ -35,6 +35,10 @@ impl Server<Region> for Target {
         }
         Some(whole(result))
     }
+
+    fn is_programs_memory(&self) -> bool {
+        !self.is_shared
+    }
 }
 
 impl Target {
@@ -44,7 +48,6 @@ impl Target {
         match command.verb {
             Verb::Put => batch.take(memory.len()).copy_to(0, &memory, 0, memory.len()),
             Verb::Locate => return Some(memory),
-            Verb::Copy => return Some(memory.snapshot()),
             Verb::Accumulate | Verb::GetAccumulate => return Some(self.accumulate(&command, batch, &memory)),
             Verb::LockShared => return Some(self.try_lock(origin, Access::Shared, batch.read())),
             Verb::LockExclusive => return Some(self.try_lock(origin, Access::Exclusive, batch.read())),

@@ -14,10 +14,6 @@ use crate::datatype::Typemap;
 use crate::raw::action::whole;
 use crate::raw::{Request, Result};
 
-/// A get from another node is answered from a copy up to this size. So it may race with stores, as one that polls does, and
-/// still fit its checksum.
-const COPIED_BYTES: usize = 64 << 10;
-
 /// From this size on, a get inside a node is a single copy. Below it, a round trip costs less than the system call.
 const SINGLE_COPY_BYTES: usize = 16 << 10;
 
@@ -156,8 +152,7 @@ impl Window {
         if is_long_run && neighbour.is_some_and(|it| it.fetch(span.origin as usize, space)) {
             return Ok(());
         }
-        let is_copied = span.bytes <= COPIED_BYTES && neighbour.is_none();
-        let command = Command::new(if is_copied { Verb::Copy } else { Verb::Locate });
+        let command = Command::new(Verb::Locate);
         self.send_pieces(span, command, |range| (Default::default(), Sequel::Reply(whole(cut(space, range)))))
     }
 
@@ -186,7 +181,7 @@ impl Window {
         let (operand_bytes, element_bytes) =
             (self.operand_bytes(span.target), usize::from(command.element_bytes));
         let most_bytes =
-            if matches!(command.verb, Verb::Locate | Verb::Copy) { span.bytes } else { operand_bytes };
+            if command.verb == Verb::Locate { span.bytes } else { operand_bytes };
         let most_stretches = operand_bytes / 2 / size_of::<Stretch>();
         let (mut done, mut tried_bytes, mut list) = (0, most_bytes, Vec::new());
         while done < span.bytes {
