@@ -61,6 +61,33 @@ class Routes(JobTest):
         self.assert_each_interface_carries_its_share(shares_subnet=True)
 
 
+class Defaults(JobTest):
+    """The launcher's own choice of an address is kept from the ranks, as under Slurm."""
+
+    def run_beside_docker(self, setting: str) -> None:
+        class Unadvised(Job):
+            def command(self, host: int, trial: str) -> list[str]:
+                words = super().command(host, trial)
+                start = words.index("--") + 1
+                return [*words[:start], "env", f"SHOAL_ADDRESS={setting}", *words[start:]]
+
+        def prepare(network: rig.Network) -> None:
+            for host in network.hosts:
+                # Addresses are listed in the order of their devices, and loopback is the first.
+                network.ip(host, "address add 172.17.0.1/16 dev lo")
+
+        self.outcome = rig.isolated(lambda: Unadvised(2, 1, "transposes 1", prepare).meet(None, 60))
+
+    def test_a_first_address_that_leads_nowhere_is_passed_over(self) -> None:
+        for setting in "", "10.0.0.0/8":
+            self.run_beside_docker(setting)
+            self.assertEqual([event.error for event in self.events("outcome")], [0] * 2, self.outcome.output)
+
+    def test_a_failure_at_start_up_names_the_addresses(self) -> None:
+        self.run_beside_docker("172.17.0.0/16")
+        self.assertRegex(self.outcome.output, r"MPI_Init.*host1 \(172.17.0.1\).*SHOAL_ADDRESS")
+
+
 class Refusals(JobTest):
     def assert_refused(self, before_launch, words):
         self.run_job(2, 2, "legs", before_launch=before_launch)

@@ -122,3 +122,17 @@ fn the_manual_and_the_completions_are_installed() {
     Moved::to("moved")
         .shell(&format!("cd \"$PREFIX/share\"; for file in {files}; do grep -q doctor $file; done"));
 }
+
+/// RHEL 8 has glibc 2.28. A newer glibc keeps each function's first version beside its latest.
+#[test]
+fn every_function_that_is_imported_from_glibc_was_in_version_2_28() {
+    let script = r#"
+        objdump -T $(ldd "$PREFIX/bin/shoal" | grep -o '/[^ ]*') |
+            awk 'NF > 1 && $(NF - 1) ~ /GLIBC_2\.(1?[0-9]|2[0-8])([.)]|$)/ { print $NF }' > old
+        # These were linked statically before 2.33.
+        printf '%s\n' stat64 fstat64 lstat64 fstatat64 >> old
+        nm -D "$PREFIX/bin/shoal" "$PREFIX"/lib/*.so.1 | sed -n 's/^ *U \(.*\)@GLIBC.*/\1/p' > imported
+        grep -qx malloc imported
+        grep -vxFf old imported || true"#;
+    assert_eq!(Moved::to("tree").shell(script), "");
+}

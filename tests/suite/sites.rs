@@ -28,6 +28,13 @@ fn under_slurm_one_of_two_nodes_outlives_the_crash_of_all_the_others_ranks() {
 }
 
 #[test]
+fn a_nodes_crash_is_confirmed_on_a_kernel_without_pidfd_open() {
+    let old_kernel = Program::test("without_pidfd");
+    let run = shielded(SIGKILL).run_under_slurm(&format!("{SRUN} {}", old_kernel.path().display()));
+    assert_eq!(run.assert_passed_with_status(128 + SIGKILL), 2);
+}
+
+#[test]
 fn under_hydra_a_shield_lets_ranks_outlive_a_crash_on_their_host() {
     assert_two_went_on(&shielded(SIGKILL).run_under_tolerant_hydra(4));
     assert_two_went_on(&shielded(SIGSEGV).run_under_tolerant_hydra(4));

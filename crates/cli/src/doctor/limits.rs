@@ -22,3 +22,6 @@ pub const QUEUED_BYTES_PER_NODE: usize = 1 << 10;
 
 /// A limit on the size of files that is enough for 400 ranks on a node, and 100,000 in the job.
 pub const LEAST_FILE_MIB: usize = 2;
+
+/// A higher limit on open files gives a rank no more connections.
+pub const MOST_USEFUL_FILES: usize = 8192;

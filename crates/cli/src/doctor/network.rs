@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::path::Path;
 use std::{fs, io};
 
+use rustix::process::{Resource, getrlimit};
 use shoal::control::RECEIVE_QUEUE_BYTES;
 use shoal::directory::Interface;
 use shoal::init::settings::{Settings, Transport};
@@ -12,7 +13,7 @@ use shoal::init::{
 };
 use shoal::net::{Endpoint, SocketOptions, Unavailable, accept_queues};
 
-use super::limits::{ECHO_TIMEOUT, QUEUED_BYTES_PER_NODE};
+use super::limits::{ECHO_TIMEOUT, MOST_USEFUL_FILES, QUEUED_BYTES_PER_NODE};
 use super::{Finding, qdisc};
 use crate::launch::capacity::number;
 
@@ -57,6 +58,7 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         buffers(ranks, nodes),
     ];
     if is_networked {
+        findings.extend([neighbours(nodes * chosen.len()), connections(nodes)]);
         findings.extend(chosen.iter().map(|it| qdisc::examine(name(it.ip))));
     }
     findings
@@ -168,4 +170,23 @@ fn transport(setting: &Transport, interface: &Interface) -> Finding {
         Some(Unavailable::Failed(..)) => "run this again with FI_LOG_LEVEL=warn, for libfabric's own account",
     };
     Finding::new("transport", found).problem_if(is_demanded, remedy).warning_if(true, remedy)
+}
+
+/// A full ARP table loses packets to any further address, which looks like a cut link.
+fn neighbours(addresses: usize) -> Finding {
+    let Some(most) = number(Path::new("/proc/sys/net/ipv4/neigh/default/gc_thresh3")) else {
+        return Finding::new("ARP table", "its limit is hidden from this process");
+    };
+    let enough = (2 * addresses).next_power_of_two();
+    let remedy = format!("sysctl -w net.ipv4.neigh.default.gc_thresh{{2,3}}={enough}, unless routers lie between most nodes");
+    Finding::new("ARP table", format!("the job has {addresses} addresses, and the table holds {most}"))
+        .warning_if(2 * addresses > most, remedy)
+}
+
+/// In a transpose a rank may talk to every node on both lanes. It gives half of its files to that, and else has to reconnect.
+fn connections(nodes: usize) -> Finding {
+    let allowed = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let wanted = (2 * 2 * nodes).min(MOST_USEFUL_FILES);
+    Finding::new("connections", format!("{wanted} files keep all open, and `ulimit -n` allows {allowed}"))
+        .warning_if(wanted as u64 > allowed, format!("ulimit -Sn {}", wanted.next_power_of_two()))
 }

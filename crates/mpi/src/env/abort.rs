@@ -78,8 +78,8 @@ pub fn end(error: &Error, status: c_int) -> ! {
 /// waits here.
 fn is_first_error() -> bool {
     static FIRST_THREAD: AtomicI32 = AtomicI32::new(0);
-    // SAFETY: it has no preconditions.
-    let me = unsafe { libc::gettid() };
+    // SAFETY: it has no preconditions. glibc has a function for it only from 2.30 on.
+    let me = unsafe { libc::syscall(libc::SYS_gettid) } as i32;
     match FIRST_THREAD.compare_exchange(0, me, Ordering::Relaxed, Ordering::Relaxed) {
         Ok(_) => true,
         Err(first) if first == me => false,

@@ -1,17 +1,15 @@
 //! Choosing the interfaces on which a node's processes listen, and checking that the system can do as the settings ask.
 
-use std::net::Ipv4Addr;
 use std::{fs, io};
 
 use if_addrs::IfAddr;
 
-use super::StartupError;
-use crate::directory::Interface;
+use super::{StartupError, default_interface};
+use crate::directory::{Interface, Node};
 use crate::init::settings::Address;
 use crate::net::SocketOptions;
 
-/// The interfaces of this machine that a setting stands for. An empty one stands for the first IPv4 address that is up
-/// and not loopback, or else for loopback.
+/// The interfaces of this machine that a setting stands for. An empty one stands for the fastest.
 pub fn choose_interfaces(setting: &[Address]) -> Result<Vec<Interface>, StartupError> {
     // A container may hide the interfaces, and one address needs no knowledge of them.
     let usable = if let [Address::Ip(_)] = setting { Vec::new() } else { usable_interfaces()? };
@@ -48,14 +46,21 @@ pub fn check_congestion(options: &SocketOptions) -> Result<(), StartupError> {
 
 fn choose_among(setting: &[Address], usable: &[(String, Interface)]) -> Result<Vec<Interface>, StartupError> {
     if setting.is_empty() {
-        let first = usable.iter().map(|(_, it)| it.ip).find(|ip| ip.is_ipv4() && !ip.is_loopback());
-        return Ok(vec![first.unwrap_or(Ipv4Addr::LOCALHOST.into()).into()]);
+        return Ok(vec![default_interface::candidates(usable).swap_remove(0).0]);
     }
     let mut chosen = Vec::<(String, Interface)>::new();
     for address in setting {
         let (name, interface) = match address {
             Address::Ip(ip) => {
                 usable.iter().find(|(_, it)| it.ip == *ip).cloned().unwrap_or((String::new(), (*ip).into()))
+            }
+            Address::Subnet(subnet) => {
+                let inside = usable.iter().filter(|(_, it)| subnet.is_neighbour(it.ip));
+                let unused = inside.min_by_key(|(_, it)| chosen.iter().any(|(_, other)| other.ip == it.ip));
+                unused.cloned().ok_or_else(|| StartupError::NoSubnet {
+                    subnet: format!("{}/{}", subnet.ip, subnet.prefix_bits),
+                    own: list_addresses(&Vec::from_iter(usable.iter().map(|(_, it)| it.clone()))),
+                })?
             }
             Address::Interface(name) => {
                 let named = usable.iter().filter(|(other, _)| other == name);
@@ -98,6 +103,11 @@ pub fn list_addresses(interfaces: &[Interface]) -> String {
     interfaces.iter().map(|interface| interface.ip.to_string()).collect::<Vec<_>>().join(",")
 }
 
+/// A node's name and addresses.
+pub(super) fn describe(node: &Node) -> String {
+    format!("{} ({})", node.name, list_addresses(&node.interfaces))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,6 +127,14 @@ mod tests {
         let choose = |name| choose_interfaces(&addresses(name).unwrap());
         assert_eq!(list_addresses(&choose("lo").unwrap()), "127.0.0.1");
         assert!(matches!(choose("lo,none0"), Err(StartupError::NoInterface(_))));
+    }
+
+    #[test]
+    fn a_subnet_stands_for_its_first_address_that_is_not_listed_yet() {
+        assert_eq!(devices("10.0.0.2/31,10.0.0.2/31").unwrap(), [Some("a".into()), Some("b".into())]);
+        let error = devices("10.9.0.0/16").unwrap_err().to_string();
+        assert!(error.contains("10.9.0.0/16") && error.contains("10.0.1.1"), "{error}");
+        assert_eq!(["10.0.0.0/33", "eth0/8", "10.0.0.0/"].map(addresses), [None, None, None]);
     }
 
     #[test]

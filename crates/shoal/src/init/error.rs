@@ -34,6 +34,8 @@ pub enum StartupError {
     OtherTerms { name: &'static str, first: String, own: String, rank: usize, node: String },
     #[error("SHOAL_ADDRESS names `{0}`, but no interface of that name is up and has an address")]
     NoInterface(String),
+    #[error("SHOAL_ADDRESS names the subnet {subnet}, but this machine has only {own}")]
+    NoSubnet { subnet: String, own: String },
     #[error("SHOAL_ADDRESS names {0} twice")]
     RepeatedAddress(IpAddr),
     #[error(
@@ -53,7 +55,7 @@ pub enum StartupError {
     TwoAddresses(String, String),
     #[error(
         "UDP does not pass between all nodes: {node} has not heard from {unheard} in {} s; unless a node is cut \
-         off, let the firewall pass UDP between the nodes, on {ports}",
+         off or SHOAL_ADDRESS should name another network, let the firewall pass UDP between the nodes, on {ports}",
         .waited.as_secs()
     )]
     UdpBlocked { node: String, unheard: String, waited: Duration, ports: String },

@@ -49,5 +49,8 @@ pub const REPORTER_TIMEOUT: Duration = Duration::from_secs(8);
 /// once.
 pub const NODE_MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 
+/// How often it looks for a crash, where the kernel will not tell it of one.
+pub const NODE_MONITOR_POLL: Duration = Duration::from_millis(50);
+
 /// How much of its executable a process reads at once, to hash it.
 pub const EXECUTABLE_CHUNK_BYTES: u64 = 64 << 10;

@@ -19,6 +19,7 @@
 mod address;
 pub mod calibration;
 mod cores;
+mod default_interface;
 mod descriptors;
 mod error;
 mod foreign;
@@ -147,10 +148,14 @@ fn join_under(
     check_congestion(&settings.sockets)?;
     let loopback = IpAddr::from(Ipv4Addr::LOCALHOST);
     let is_open = settings.join_directory.is_some();
-    let interfaces =
-        if size > 1 || is_open { choose_interfaces(&settings.addresses)? } else { vec![loopback.into()] };
+    let (mut interfaces, speeds_mbit) = match (&settings.addresses[..], &ticket) {
+        _ if size == 1 && !is_open => (vec![loopback.into()], Vec::new()),
+        ([], None) => default_interface::candidates(&usable_interfaces()?).into_iter().unzip(),
+        ([], Some(ticket)) => (vec![default_interface::of_newcomer(&usable_interfaces()?, &ticket.records)], Vec::new()),
+        (given, _) => (choose_interfaces(given)?, Vec::new()),
+    };
     let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
-    let endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
+    let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
     let program = match pmi.as_deref_mut() {
@@ -172,6 +177,7 @@ fn join_under(
     let mut record = Record {
         name: label.clone().unwrap_or_else(host_name),
         interfaces: interfaces.clone(),
+        speeds_mbit,
         agent_port: 0,
         cores: Cores::default(),
         may_fetch: false,
@@ -216,6 +222,10 @@ fn join_under(
     let machine =
         ticket.map(|ticket| calibration::decode(&ticket.machine).ok_or(StartupError::Damaged)).transpose()?;
     let directory = Arc::new(directory);
+    let chosen = directory.nodes()[directory.node_of(me)].ip();
+    if let Some(place) = interfaces.iter().position(|it| it.ip == chosen && settings.addresses.is_empty()) {
+        (interfaces, endpoints) = (vec![interfaces.swap_remove(place)], vec![endpoints.swap_remove(place)]);
+    }
     check_interfaces(&directory, me, &interfaces)?;
     let endpoint = Endpoint::on_rail(endpoints, directory.rail(me));
     let node_name = &directory.nodes()[directory.node_of(me)].name;
@@ -264,7 +274,9 @@ fn start_as_leader(
     let is_whole_launch = own.residents.len() == pmi.size();
     let modex = match ticket {
         None => {
-            modex::write(&records::collect(pmi)?, pmi.size(), settings, Writer::Founder(pmi.rank()), secret)?
+            let mut records = records::collect(pmi)?;
+            default_interface::settle(&mut records);
+            modex::write(&records, pmi.size(), settings, Writer::Founder(pmi.rank()), secret)?
         }
         Some(ticket) if is_whole_launch => ticket.present(&own, settings, leader.deadline)?,
         Some(_) => {

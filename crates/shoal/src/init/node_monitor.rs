@@ -8,15 +8,16 @@
 use std::os::fd::{AsRawFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::{env, fs, io};
+use std::{env, fs, io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, pidfd_open, test_kill_process};
 use shoal_os::launch::keep_from_children;
 use shoal_os::process::with_signals_blocked;
 
 use super::handover;
-use super::limits::NODE_MONITOR_INTERVAL;
+use super::limits::{NODE_MONITOR_INTERVAL, NODE_MONITOR_POLL};
 
 /// Starts a node monitor, with whatever `hand_over` has sent on the socket that it is given.
 pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Result<()> {
@@ -71,11 +72,16 @@ pub fn attend() -> io::Result<()> {
     node.announce_end()
 }
 
-/// Also true of a process that cannot be watched.
 fn has_ended_soon(pid: u32) -> bool {
-    let Some(Ok(process)) = Pid::from_raw(pid.cast_signed()).map(|pid| pidfd_open(pid, PidfdFlags::empty()))
-    else {
-        return true;
+    let Some(pid) = Pid::from_raw(pid.cast_signed()) else { return true };
+    let process = match pidfd_open(pid, PidfdFlags::empty()) {
+        Ok(process) => process,
+        Err(Errno::SRCH) => return true,
+        // Kernels before 5.3 lack the call, and some containers forbid it.
+        Err(_) => {
+            thread::sleep(NODE_MONITOR_POLL);
+            return test_kill_process(pid) == Err(Errno::SRCH);
+        }
     };
     poll(&mut [PollFd::new(&process, PollFlags::IN)], Timespec::try_from(NODE_MONITOR_INTERVAL).ok().as_ref())
         == Ok(1)

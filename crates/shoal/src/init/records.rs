@@ -37,10 +37,12 @@ pub struct Resident {
 }
 
 /// A node, as its node leader describes it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
     pub name: String,
     pub interfaces: Vec<Interface>,
+    /// The speed of each, if they are only [candidates](super::default_interface).
+    pub speeds_mbit: Vec<u32>,
     pub agent_port: u16,
     pub cores: Cores,
     /// Whether the node leader could read the memory of all residents.

@@ -9,7 +9,7 @@ use std::os::fd::RawFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use crate::directory::Directory;
+use crate::directory::{Directory, Interface};
 use crate::init::calibration::Given;
 use crate::net::SocketOptions;
 
@@ -90,6 +90,8 @@ pub enum Join {
 pub enum Address {
     /// This address.
     Ip(IpAddr),
+    /// The machine's address in the subnet of this one.
+    Subnet(Interface),
     /// The address of the network interface with this name.
     Interface(String),
 }
@@ -134,8 +136,8 @@ pub struct Setting {
 pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_ADDRESS",
-        takes: "an IP address or the name of a network interface, or a list of up to 16 such as eth0,eth1",
-        default: "the first IPv4 address that is up and not loopback",
+        takes: "an IP address, a subnet such as 10.1.0.0/16, the name of a network interface, or a list of up to 16 such as eth0,eth1",
+        default: "the fastest IPv4 network that all nodes are on",
         about: "Where processes listen for other nodes. Those of a node take the entries in turn. Give every node as many.",
         apply: |settings, text| addresses(text).map(|addresses| settings.addresses = addresses),
     },
@@ -475,13 +477,18 @@ fn misspelt(name: &str) -> String {
     }
 }
 
-/// Reads IP addresses or names of interfaces, with commas between them.
+/// Reads IP addresses, subnets or names of interfaces, with commas between them.
 pub fn addresses(text: &str) -> Option<Vec<Address>> {
     let addresses = text.split(',').map(|entry| address(entry.trim())).collect::<Option<Vec<_>>>()?;
     (addresses.len() <= Directory::MOST_RAILS).then_some(addresses)
 }
 
 fn address(text: &str) -> Option<Address> {
+    if let Some((ip, bits)) = text.split_once('/') {
+        let whole = Interface::from(ip.parse::<IpAddr>().ok()?);
+        let prefix_bits = bits.parse().ok().filter(|&bits| bits <= whole.prefix_bits)?;
+        return Some(Address::Subnet(Interface { prefix_bits, ..whole }));
+    }
     match text.parse::<IpAddr>() {
         // Other nodes are told the address, and could do nothing with a wildcard.
         Ok(ip) => (!ip.is_unspecified()).then_some(Address::Ip(ip)),

@@ -7,6 +7,7 @@ use std::{mem, thread};
 use shoal_engine::Process;
 
 use super::StartupError;
+use super::address::describe;
 use super::limits::{UDP_HEAD_START, UDP_LONGEST_STEP, UDP_MOST_CREDIT, UDP_PAUSES, UDP_TIMEOUT};
 use crate::directory::Directory;
 use crate::init::settings::Settings;
@@ -33,7 +34,7 @@ pub fn check_udp(
                     .find(|&other| directory.node_of(other) != node && engine.is_silent(other))
             });
             if silent.is_some() || waited >= UDP_TIMEOUT {
-                let name = |node: usize| directory.nodes()[node].name.clone();
+                let name = |node: usize| describe(&directory.nodes()[node]);
                 let unheard = silent.map_or("every other".into(), |other| name(directory.node_of(other)));
                 let ports = match &settings.ports {
                     Some(ports) => format!("ports {}-{}", ports.start(), ports.end()),

@@ -39,8 +39,8 @@ const MACHINE_KEY: &str = "shoal-machine";
 /// Why the processes could not agree on a machine.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum CalibrationError {
-    #[error("cannot measure the links at start-up: {0}")]
-    Link(#[from] Failure),
+    #[error("cannot measure the links at start-up: {0}{1}")]
+    Link(Failure, String),
     #[error(transparent)]
     Launcher(#[from] shoal_pmi::Error),
     #[error(transparent)]
@@ -75,6 +75,16 @@ impl Echoes {
         }
     }
 
+    /// What follows a failure. These are the job's first messages, so a wrong network is likelier than a fault.
+    fn advice(&self, directory: &Directory) -> String {
+        if self.far.is_none() {
+            return String::new();
+        }
+        let describe = |process| init::address::describe(&directory.nodes()[directory.node_of(process)]);
+        let nodes: Vec<_> = [Some(0), self.far, self.farther].into_iter().flatten().map(describe).collect();
+        format!("; if {} cannot reach each other, set SHOAL_ADDRESS to another network", nodes.join(" and "))
+    }
+
     fn all(&self) -> BTreeSet<Process> {
         let paired = self.pairs.iter().flat_map(|&(from, to)| [from, to]);
         [self.near, self.far, self.farther].into_iter().flatten().chain(paired).collect()
@@ -98,15 +108,16 @@ pub(crate) fn calibrate(
         launcher.fence()?;
     }
     let start = Instant::now();
+    let with_advice = |failure| CalibrationError::Link(failure, echoes.advice(directory));
     if launcher.rank() == 0 {
-        let machine = measure(runtime, &echoes, given)?;
+        let machine = measure(runtime, &echoes, given).map_err(with_advice)?;
         for process in echoes.all() {
-            Echo::dismiss(runtime, process)?;
+            Echo::dismiss(runtime, process).map_err(with_advice)?;
         }
         launcher.put(MACHINE_KEY, &given::encode(machine))?;
         init::Ticket::issue(launcher, settings, given::encode(machine))?;
     } else if echoes.all().contains(&launcher.rank()) {
-        echo::serve(runtime)?;
+        echo::serve(runtime).map_err(with_advice)?;
     }
     if launcher.rank() == 0 || echoes.all().contains(&launcher.rank()) {
         runtime.with(|engine| engine.fabric().tidy());
