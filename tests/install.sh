@@ -18,7 +18,10 @@ need() {
 for target; do
     case $target in
         test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin ;;
-        long-tests) need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables ;;
+        long-tests)
+            need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables
+            # Slurm's plugin loads it by its name for linking. It brings hwloc.
+            pkg-config --exists pmix 2> /dev/null || missing="$missing libpmix-dev" ;;
         rdma-tests)
             need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 nft:nftables fi_info:libfabric-bin
             [ -e /usr/share/doc/busybox-static ] || missing="$missing busybox-static"

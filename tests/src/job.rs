@@ -136,6 +136,13 @@ impl Job {
         self.finish(&mut self.hydra(ranks), ranks)
     }
 
+    /// Runs under Open MPI's launcher, with options that are split at spaces.
+    pub fn run_under_open_mpi(&self, options: &str, ranks: usize) -> Run {
+        let mut mpirun = Command::new(built("openmpi/bin/mpirun", "make open-mpi"));
+        let options = format!("--allow-run-as-root --oversubscribe --bind-to none {options} -n {ranks}");
+        self.finish(mpirun.args(words(&options)).arg(&self.program), ranks)
+    }
+
     /// Starts under `shoal run`, and returns once the job has printed `cue`.
     pub fn start(&self, cue: &str) -> Running {
         Running::start(self.complete(&mut self.shoal()), cue, self.timeout, self.turn(self.ranks()))

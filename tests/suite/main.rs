@@ -33,6 +33,7 @@ mod objects;
 mod one_sided;
 mod partial;
 mod parting;
+mod pmix;
 mod recovery;
 mod reductions;
 mod replay;

@@ -28,6 +28,9 @@ pub enum Error {
         "PMI_RANK is {0} and PMI_SIZE is {1}; the rank must be below the size, and that at most {PROCESSES}"
     )]
     Misplaced(usize, usize),
+    /// The PMIx library is missing, or one of its calls failed.
+    #[error(transparent)]
+    Pmix(io::Error),
     /// The socket failed.
     #[error("cannot reach the launcher: {0}")]
     Io(#[from] io::Error),
@@ -46,8 +49,12 @@ pub trait Bootstrap: AsFd + Send {
     fn value_bytes(&self) -> usize;
     /// Stores a value, which all can get after the next fence. Neither text may hold a space or `=`.
     fn put(&mut self, key: &str, value: &str) -> Result<(), Error>;
-    /// Fetches a value that was put before an earlier fence.
-    fn get(&mut self, key: &str) -> Result<String, Error>;
+    /// Fetches a value that `owner` put before an earlier fence. In PMI-1 a key has one value, whoever put it.
+    fn get(&mut self, owner: usize, key: &str) -> Result<String, Error>;
+    /// Whether [`get`](Self::get) must be given the right owner.
+    fn needs_owners(&self) -> bool {
+        false
+    }
     /// Which of the job's programs this process runs, if the launcher numbers them.
     fn program(&mut self) -> Result<Option<usize>, Error>;
     /// Waits for every process.
@@ -60,20 +67,26 @@ pub trait Bootstrap: AsFd + Send {
     fn enter_fence(&mut self) -> Result<(), Error>;
     /// The second half of a fence.
     fn leave_fence(&mut self) -> Result<(), Error>;
-    /// A fence for a process that is about to end, and goes on after `patience` whoever is missing.
-    fn last_fence(&mut self, patience: Duration);
+    /// Says that there will be no more puts, gets or fences but the last.
+    fn end_startup(&mut self) -> Result<(), Error> {
+        Ok(())
+    }
+    /// A fence for a process that is about to end, and goes on after `patience` whoever is missing. Only PMI-1 has it.
+    fn last_fence(&mut self, _patience: Duration) {}
     /// Tells the launcher that this process will end in good order. A launcher that has gone need not know.
     ///
     /// Returns the socket if the launcher would still take its closing for a failure, as Hydra does with `-disable-auto-cleanup`.
     fn finalize(self: Box<Self>) -> Option<Checked>;
     /// The number of the process `mpiexec.hydra`, on its own host, if that is the launcher.
-    fn hydra_pid(&self) -> Option<u32>;
+    fn hydra_pid(&self) -> Option<u32> {
+        None
+    }
     /// As [`finalize`](Self::finalize), and adds that the job goes on without this process. Only `shoal run` knows this.
-    fn withdraw(self: Box<Self>);
+    fn withdraw(self: Box<Self>) {}
     /// Says that the job has finished without these processes, in ascending order. Only `shoal run` knows this.
-    fn excuse(&mut self, processes: &[usize]);
+    fn excuse(&mut self, _processes: &[usize]) {}
     /// Says that the job has failed, however its processes exit, but ends none of them. Only `shoal run` knows this.
-    fn fail(&mut self);
+    fn fail(&mut self) {}
     /// Asks the launcher, if it is still there, to end the whole job with `code`.
     fn abort(&mut self, code: i32);
     /// Gives the launcher a moment to act on an abort. One that sees its last process end need not read any further.

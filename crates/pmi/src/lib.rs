@@ -1,8 +1,9 @@
-//! How ranks talk to the launcher that started them. Start-up sees only [`Bootstrap`], and each protocol has a folder.
+//! How ranks talk to the launcher that started them. Start-up sees only [`Bootstrap`], and each protocol has a module.
 
 mod bootstrap;
 pub mod limits;
 pub mod pmi1;
+pub mod pmix;
 
 pub use bootstrap::{Bootstrap, Error};
 

@@ -21,3 +21,6 @@ pub const PROCESSES: usize = 1 << 24;
 
 /// How long a rank that is leaving waits for a launcher, which may be dead or cut off.
 pub const FAREWELL: Duration = Duration::from_secs(2);
+
+/// PMIx sets no limit. This holds the record of the largest node.
+pub(crate) const PMIX_VALUE_BYTES: usize = 1 << 17;

@@ -43,8 +43,8 @@ fn the_longest_value_comes_back_whole() {
     let value = "v".repeat(client.value_bytes());
     client.put("key", &value).unwrap();
     client.fence().unwrap();
-    assert_eq!(client.get("key").unwrap(), value);
-    assert_eq!(client.get("other").unwrap_err().to_string(), "the launcher refused: no such key");
+    assert_eq!(client.get(0, "key").unwrap(), value);
+    assert_eq!(client.get(0, "other").unwrap_err().to_string(), "the launcher refused: no such key");
 }
 
 #[test]

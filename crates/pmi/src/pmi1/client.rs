@@ -153,7 +153,7 @@ impl Bootstrap for Client {
         self.ask(&format!("put kvsname={} key={key} value={value}", self.store), "put_result").map(drop)
     }
 
-    fn get(&mut self, key: &str) -> Result<String, Error> {
+    fn get(&mut self, _owner: usize, key: &str) -> Result<String, Error> {
         let reply = self.ask(&format!("get kvsname={} key={key}", self.store), "get_result")?;
         field(&reply, "value").map(str::to_owned)
     }

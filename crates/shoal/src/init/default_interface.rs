@@ -62,13 +62,6 @@ pub fn settle(records: &mut [Record]) {
     }
 }
 
-/// For a node that joins a running job: its candidate in a subnet that the `founders` use, or else its fastest.
-pub fn of_newcomer(usable: &[(String, Interface)], founders: &[Record]) -> Interface {
-    let is_shared = |own: &Interface| founders.iter().flat_map(|it| &it.interfaces).any(|it| own.is_neighbour(it.ip));
-    let mut candidates = candidates(usable);
-    candidates.swap_remove(candidates.iter().position(|(it, _)| is_shared(it)).unwrap_or(0)).0
-}
-
 /// Nodes that list just the same addresses are one machine.
 fn clashing_addresses(records: &[Record]) -> FxHashSet<IpAddr> {
     let (mut owners, mut clashing) = (FxHashMap::default(), FxHashSet::default());

@@ -19,6 +19,10 @@ pub enum StartupError {
     Descriptor { variable: &'static str, cause: io::Error },
     #[error("{0}")]
     ForeignLauncher(ForeignTask),
+    #[error(
+        "cannot reach {launcher} by PMIx ({cause}); put its libpmix.so.2 on LD_LIBRARY_PATH, or use `srun --mpi=pmi2`"
+    )]
+    NoPmix { launcher: &'static str, cause: shoal_pmi::Error },
     #[error(transparent)]
     Launcher(shoal_pmi::Error),
     #[error(

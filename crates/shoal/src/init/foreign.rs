@@ -1,4 +1,4 @@
-//! Recognising launchers that Shoal cannot talk to.
+//! Recognising launchers that offer no PMI-1. Unless they serve PMIx, Shoal cannot talk to them.
 //!
 //! A process that is offered no PMI-1 is a job of one. That is right when it was started by hand, and wrong when it is
 //! one of N tasks: each would do the whole computation as rank 0, write the same files, and report success.
@@ -50,6 +50,8 @@ pub struct ForeignTask {
     pub launcher: &'static str,
     /// The task's number, if the launcher gives it.
     pub rank: Option<u64>,
+    /// How many tasks there are, likewise.
+    pub size: Option<u64>,
     evidence: String,
     remedy: &'static str,
 }
@@ -69,7 +71,7 @@ impl ForeignTask {
                 _ => return None,
             };
             let evidence = format!("{variable}={value}");
-            Some(Self { launcher: launcher.name, rank, evidence, remedy: launcher.remedy })
+            Some(Self { launcher: launcher.name, rank, size: size.map(|(_, size)| size), evidence, remedy: launcher.remedy })
         })
     }
 }
@@ -79,7 +81,7 @@ impl fmt::Display for ForeignTask {
         let Self { launcher, evidence, remedy, .. } = self;
         write!(
             formatter,
-            "{launcher} started this process ({evidence}) without PMI-1, so each task would be a job of one rank; \
+            "{launcher} started this process ({evidence}) without PMI-1 or PMIx, so each task would be a job of one rank; \
              {remedy}, or put Shoal's `mpiexec -n 1` before the program if that is what you want"
         )
     }

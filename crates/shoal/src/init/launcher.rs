@@ -5,7 +5,7 @@ use std::time::Instant;
 use std::{env, process, thread};
 
 use shoal_os::launch;
-use shoal_pmi::Bootstrap;
+use shoal_pmi::{Bootstrap, pmix};
 use shoal_pmi::pmi1::Client;
 
 use super::limits::{COMPLAINT_TIMEOUT, DEFERENCE};
@@ -13,8 +13,8 @@ use super::{ForeignTask, StartupError};
 
 const COMPLAINT_KEY: &str = "shoal-bad-setting";
 
-/// Opens a session with the launcher that the environment names, if it names one. A launcher that offers no
-/// PMI-1 is an error, unless it has started just this process.
+/// Opens a session with the launcher that the environment names, if it names one. A launcher that offers neither
+/// PMI-1 nor PMIx is an error, unless it has started just this process.
 pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupError> {
     let client = if env::var_os("PMI_FD").is_some() {
         let socket = launch::inherited(number("PMI_FD")?)
@@ -23,11 +23,24 @@ pub fn find(deadline: Instant) -> Result<Option<Box<dyn Bootstrap>>, StartupErro
     } else if let Ok(address) = env::var("PMI_PORT") {
         Client::connect(&address, number("PMI_ID")?, deadline)?
     } else {
-        return ForeignTask::from_env().map_or(Ok(None), |task| Err(StartupError::ForeignLauncher(task)));
+        return ForeignTask::from_env().map(|task| find_pmix(task, deadline)).transpose();
     };
     // Hydra tells the survivors of a failure with this signal, which would kill them.
     launch::ignore_unless_handled(rustix::process::Signal::USR1);
     Ok(Some(Box::new(client)))
+}
+
+fn find_pmix(task: ForeignTask, deadline: Instant) -> Result<Box<dyn Bootstrap>, StartupError> {
+    if env::var_os("PMIX_NAMESPACE").is_none() {
+        return Err(StartupError::ForeignLauncher(task));
+    }
+    let client = pmix::Client::connect(deadline);
+    let client = client.map_err(|cause| StartupError::NoPmix { launcher: task.launcher, cause })?;
+    // The server may be that of an outer launcher, which knows nothing of this task's siblings.
+    if task.size.is_some_and(|size| size != client.size() as u64) || task.rank.is_some_and(|rank| rank != client.rank() as u64) {
+        return Err(StartupError::ForeignLauncher(task));
+    }
+    Ok(Box::new(client))
 }
 
 /// Comes before a complaint about the settings, which every process probably shares. If rank 0 has one too, the
@@ -38,7 +51,7 @@ pub fn defer_to_rank_0() {
         // Hydra would take an unfinished session for a crash, and might drop the complaint.
         let _ = pmi.put(COMPLAINT_KEY, "1").and_then(|()| pmi.fence());
         pmi.finalize();
-    } else if pmi.fence().is_ok() && pmi.get(COMPLAINT_KEY).is_ok_and(|value| value == "1") {
+    } else if pmi.fence().is_ok() && pmi.get(0, COMPLAINT_KEY).is_ok_and(|value| value == "1") {
         pmi.finalize();
         thread::sleep(DEFERENCE);
         process::exit(1);

@@ -151,7 +151,6 @@ fn join_under(
     let (mut interfaces, speeds_mbit) = match (&settings.addresses[..], &ticket) {
         _ if size == 1 && !is_open => (vec![loopback.into()], Vec::new()),
         ([], None) => default_interface::candidates(&usable_interfaces()?).into_iter().unzip(),
-        ([], Some(ticket)) => (vec![default_interface::of_newcomer(&usable_interfaces()?, &ticket.records)], Vec::new()),
         (given, _) => (choose_interfaces(given)?, Vec::new()),
     };
     let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
@@ -196,7 +195,7 @@ fn join_under(
                         Role::NodeLeader(leader) => {
                             start_as_leader(pmi, &leader, record, settings, &secret, ticket.as_ref())?
                         }
-                        Role::Follower(follower) => start_as_follower(pmi, &follower)?,
+                        Role::Follower(follower, leader) => start_as_follower(pmi, &follower, leader)?,
                     };
                 (secret, outcome)
             }
@@ -308,8 +307,10 @@ fn hand_over(settings: &Settings, secret: &Secret, modex: &File, control: &Contr
 fn start_as_follower(
     pmi: &mut dyn Bootstrap,
     follower: &Follower,
+    leader: Process,
 ) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     pmi.fence()?;
+    records::name_leader(pmi, leader)?;
     pmi.fence()?;
     let [modex, segment, control @ ..] = follower.fetch()?;
     pmi.fence()?;

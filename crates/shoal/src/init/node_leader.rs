@@ -20,6 +20,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Timeout};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use shoal_engine::Process;
 use shoal_pmi::Bootstrap;
 
 use super::StartupError;
@@ -30,10 +31,12 @@ use crate::directory::{MacTag, Secret};
 
 pub enum Role {
     NodeLeader(NodeLeader),
-    Follower(Follower),
+    /// With its node leader.
+    Follower(Follower, Process),
 }
 
 pub struct NodeLeader {
+    me: Process,
     listener: OwnedFd,
     secret: Secret,
     pub deadline: Instant,
@@ -59,8 +62,10 @@ pub fn attend(secret: &Secret, label: &str, me: Resident, deadline: Instant) -> 
     let listener = datagram_socket()?;
     shoal_os::socket::require_tag(&listener, 0, &knock_tag)?;
     match net::bind(&listener, &follower.place) {
-        Ok(()) => Ok(Role::NodeLeader(NodeLeader { listener, secret: secret.clone(), deadline })),
-        Err(Errno::ADDRINUSE) => follower.visit().map(|_| Role::Follower(follower)),
+        Ok(()) => {
+            Ok(Role::NodeLeader(NodeLeader { me: me.process, listener, secret: secret.clone(), deadline }))
+        }
+        Err(Errno::ADDRINUSE) => follower.visit().map(|(leader, _)| Role::Follower(follower, leader)),
         Err(errno) => Err(errno.into()),
     }
 }
@@ -101,9 +106,8 @@ impl NodeLeader {
         let mut hello = [0; HELLO_BYTES];
         let (bytes, _) = net::recv(connection, &mut hello, RecvFlags::DONTWAIT).ok()?;
         let follower = open_hello(&self.secret, &hello[..bytes])?;
-        send_with_files(connection, &answer_tag(&self.secret), gifts, SendFlags::DONTWAIT)
-            .ok()
-            .map(|()| follower)
+        let answer = [&answer_tag(&self.secret)[..], &self.me.to_le_bytes()].concat();
+        send_with_files(connection, &answer, gifts, SendFlags::DONTWAIT).ok().map(|()| follower)
     }
 }
 
@@ -111,10 +115,10 @@ impl Follower {
     /// Visits the node leader once it has the gifts.
     pub fn fetch(&self) -> Result<[OwnedFd; PASSED_FILES], StartupError> {
         // The kernel drops descriptors that the receiver has no room for.
-        self.visit()?.try_into().map_err(|_| Errno::MFILE.into())
+        self.visit()?.1.try_into().map_err(|_| Errno::MFILE.into())
     }
 
-    fn visit(&self) -> Result<Vec<OwnedFd>, StartupError> {
+    fn visit(&self) -> Result<(Process, Vec<OwnedFd>), StartupError> {
         while Instant::now() < self.deadline {
             match self.knock() {
                 Ok(line) => {
@@ -154,9 +158,11 @@ fn datagram_socket() -> Result<OwnedFd, Errno> {
     net::socket_with(AddressFamily::UNIX, SocketType::DGRAM, SocketFlags::CLOEXEC, None)
 }
 
-/// The files that the leader passes. `None` if the node leader hung up without an answer.
-fn receive_gifts(socket: &OwnedFd) -> Option<Vec<OwnedFd>> {
-    receive_with_files(socket, &mut [0]).map(|(_, gifts)| gifts)
+/// The node leader, and the files that it passes. `None` if it hung up without an answer.
+fn receive_gifts(socket: &OwnedFd) -> Option<(Process, Vec<OwnedFd>)> {
+    let mut answer = [0; size_of::<MacTag>() + size_of::<Process>()];
+    let (_, gifts) = receive_with_files(socket, &mut answer)?;
+    Some((Process::from_le_bytes(*answer.last_chunk()?), gifts))
 }
 
 /// Waits until one of `sockets` has something to say, and returns the index of the first that has.
@@ -186,7 +192,7 @@ mod tests {
     fn new_leader(secret: &Secret, label: &str) -> NodeLeader {
         match attend(secret, label, ME, Instant::now() + Duration::from_secs(60)).unwrap() {
             Role::NodeLeader(leader) => leader,
-            Role::Follower(_) => panic!("nobody else was there"),
+            Role::Follower(..) => panic!("nobody else was there"),
         }
     }
 

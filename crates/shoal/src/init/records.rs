@@ -1,7 +1,8 @@
 //! What goes through the launcher's store: the job's secret, and one record for each node.
 //!
 //! Nobody knows the nodes in advance, so a record's key is its node's lowest process. A reader starts at
-//! process 0, and goes on to the lowest that no record so far has listed.
+//! process 0, and goes on to the lowest that no record so far has listed. Under PMIx a reader must also know who has put a
+//! record, so each follower that may be its node's lowest names its node leader.
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use crate::directory::{Arrival, Interface, Node, Secret};
 const SECRET_KEY: &str = "shoal-secret";
 /// Parts the secret from rank 0's terms. It is not in the encoding's alphabet.
 const BEFORE_TERMS: char = '.';
+const LEADER_KEY: &str = "shoal-leader";
 const HELLO_PURPOSE: &str = "start-up hello";
 
 /// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
@@ -114,7 +116,7 @@ pub fn share_secret(pmi: &mut dyn Bootstrap, terms: &str) -> Result<(Secret, Str
 
 /// What [`share_secret`] has shared.
 pub fn get_secret(pmi: &mut dyn Bootstrap) -> Result<(Secret, String), StartupError> {
-    let value = pmi.get(SECRET_KEY)?;
+    let value = pmi.get(0, SECRET_KEY)?;
     let (secret, terms) = value.split_once(BEFORE_TERMS).unwrap_or((&value, ""));
     let [secret, terms] = [secret, terms].map(|text| BASE64.decode(text).map_err(|_| Damaged));
     let secret = Secret::from_bytes(secret?.try_into().map_err(|_| Damaged)?);
@@ -128,6 +130,14 @@ pub fn publish(pmi: &mut dyn Bootstrap, record: &Record) -> Result<(), StartupEr
         let end = text.len().min(start + part_bytes);
         let mark = if end < text.len() { CONTINUED } else { "" };
         pmi.put(&key(record.residents[0].process, part), &[&text[start..end], mark].concat())?;
+    }
+    Ok(())
+}
+
+/// A follower's part in publishing the record.
+pub fn name_leader(pmi: &mut dyn Bootstrap, leader: Process) -> Result<(), StartupError> {
+    if pmi.needs_owners() && pmi.rank() < leader {
+        pmi.put(LEADER_KEY, &leader.to_string())?;
     }
     Ok(())
 }
@@ -149,9 +159,10 @@ pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
 }
 
 fn get(pmi: &mut dyn Bootstrap, lowest: Process) -> Result<Record, StartupError> {
-    let mut text = String::new();
+    let named = pmi.needs_owners().then(|| pmi.get(lowest, LEADER_KEY).ok()?.parse().ok());
+    let (leader, mut text) = (named.flatten().unwrap_or(lowest), String::new());
     for part in 0.. {
-        let value = pmi.get(&key(lowest, part))?;
+        let value = pmi.get(leader, &key(lowest, part))?;
         text += value.trim_end_matches(CONTINUED);
         if !value.ends_with(CONTINUED) {
             break;

@@ -71,7 +71,7 @@ pub fn compare(
     let reporter = pmi
         .put(DISSENT_KEY, &rank.to_string())
         .and_then(|()| pmi.fence())
-        .and_then(|()| pmi.get(DISSENT_KEY));
+        .and_then(|()| pmi.get(rank, DISSENT_KEY));
     if reporter.is_ok_and(|reporter| reporter != rank.to_string()) {
         leave_to_reporter();
     }

@@ -39,7 +39,7 @@ pub struct Ticket {
     vacancies: usize,
     /// The machine's parameters, as the launcher's store has them.
     pub machine: String,
-    pub(super) records: Vec<Record>,
+    records: Vec<Record>,
 }
 
 impl Ticket {

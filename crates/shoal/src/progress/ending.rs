@@ -59,7 +59,7 @@ enum Launcher {
     /// exit by themselves, and the abort is only for any that cannot.
     Slurm,
     /// Hydra kills all ranks as soon as one exits unannounced, and mixes their statuses. So it must hear of an abort
-    /// first. Also for a job with no launcher.
+    /// first. Also for Open MPI's `mpirun`, and a job with no launcher.
     Other,
 }
 
@@ -69,6 +69,7 @@ impl Launcher {
         match pmi.store() {
             store if store.starts_with(STORE_PREFIX) => Self::Shoal,
             store if job_prefix.is_ok_and(|prefix| store.starts_with(&prefix)) => Self::Slurm,
+            store if store.starts_with("slurm.pmix.") => Self::Slurm,
             _ => Self::Other,
         }
     }

@@ -41,7 +41,7 @@ impl Job {
         let settings =
             Settings::from_env().inspect_err(|_| init::defer_to_rank_0()).map_err(Error::startup)?;
         let joined = init::join(&settings);
-        if let Err(init::StartupError::ForeignLauncher(_)) = joined {
+        if let Err(init::StartupError::ForeignLauncher(_) | init::StartupError::NoPmix { .. }) = joined {
             ending::note_foreign_launcher();
         }
         let joined = joined.map_err(Error::startup)?;
