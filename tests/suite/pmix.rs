@@ -27,7 +27,9 @@ fn the_survivors_of_a_killed_rank_go_on() {
 fn an_abort_ends_every_task_even_one_that_is_stopped() {
     let job = Program::test("slurm").job("aborted");
     let under_open_mpi = |options| job.run_under_open_mpi(options, 12);
-    for run in [job.run_under_slurm(SRUN), under_open_mpi(""), under_open_mpi("--runtime-options recoverable")] {
+    for run in
+        [job.run_under_slurm(SRUN), under_open_mpi(""), under_open_mpi("--runtime-options recoverable")]
+    {
         assert!(matches!(run.status.code(), Some(7 | KILLED)), "{run}");
         assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
     }
@@ -37,7 +39,8 @@ fn an_abort_ends_every_task_even_one_that_is_stopped() {
 fn a_library_that_cannot_be_loaded_is_one_line() {
     let folder = tempfile::tempdir().unwrap();
     std::fs::write(folder.path().join("libpmix.so.2"), "").unwrap();
-    let job = Program::test("collectives").job("ragged 100").env("PMIX_NAMESPACE", "job").env("PMIX_RANK", "1");
+    let job =
+        Program::test("collectives").job("ragged 100").env("PMIX_NAMESPACE", "job").env("PMIX_RANK", "1");
     let run = job.env("LD_LIBRARY_PATH", folder.path().to_str().unwrap()).run_alone();
     assert!(!run.status.success() && run.stdout.is_empty() && run.stderr.lines().count() == 1, "{run}");
     assert!(run.stderr.contains("libpmix.so.2") && run.stderr.contains("--mpi=pmi2"), "{run}");

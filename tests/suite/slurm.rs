@@ -80,10 +80,26 @@ fn srun_without_pmi_is_refused_unless_each_task_asks_to_be_a_job() {
 }
 
 #[test]
-fn mpirun_refuses_to_put_a_job_on_one_node_of_an_allocation() {
-    let job = Program::test("collectives").job("ragged 100");
-    let run = job.run_under_slurm("salloc --nodes=2 build/prefix/bin/mpirun -n 8");
-    assert!(run.status.code() == Some(2) && run.stderr.contains("several nodes"), "{run}");
+fn mpiexec_in_a_batch_script_spreads_one_job_over_the_allocation() {
+    let script = tempfile::NamedTempFile::new().unwrap();
+    let lines = r#"#!/bin/sh -e
+        PATH=$PWD/build/prefix/bin:$PATH
+        mpiexec "$1" nodes 0
+        mpiexec -n 12 --map-by node "$1" nodes 1
+        mpiexec "$1" killed_rank 6 || echo "status $?"
+        HWLOC_SYNTHETIC='package:2 pu:2' mpiexec -l --report-bindings --map-by ppr:1:socket \
+            -n 3 true : -env WHO server -wdir /usr sh -c 'echo $WHO on $SLURMD_NODENAME in $PWD'
+        mpiexec --layout 2x2 true || echo "refused $?""#;
+    std::fs::write(&script, lines).unwrap();
+    let run = case("")
+        .run_under_slurm(&format!("sbatch --nodes=3 --ntasks-per-node=4 {}", script.path().display()));
+    let passes = [" of 12 passed", " of 11 passed"].map(|words| run.stdout.matches(words).count());
+    assert!(run.status.success() && passes == [24, 11], "{run}");
+    assert_eq!([run.value("3:"), run.value("refused")], ["server on n1 in /usr", "2"]);
+    assert!(
+        run.stderr.lines().any(|line| line.contains("rank 3 ") && line.ends_with("processor 2-3")),
+        "{run}"
+    );
 }
 
 fn resilient(victims: &str) -> Job {

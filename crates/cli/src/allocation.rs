@@ -41,8 +41,7 @@ pub struct SeveralNodes {
 impl SeveralNodes {
     pub fn from_env() -> Option<Self> {
         // `srun --nodes=1 mpirun` has chosen one node of the allocation.
-        let is_users_step = number("SLURM_STEP_ID").is_some_and(|step| step < SLURM_SPECIAL_STEPS);
-        if is_users_step && number("SLURM_STEP_NUM_NODES") == Some(1) {
+        if is_users_step() && number("SLURM_STEP_NUM_NODES") == Some(1) {
             return None;
         }
         let counted = NODE_COUNTS.into_iter().find(|&variable| number(variable) > Some(1));
@@ -71,6 +70,11 @@ impl fmt::Display for SeveralNodes {
     }
 }
 
+/// Whether `srun` has started this process.
+pub fn is_users_step() -> bool {
+    number("SLURM_STEP_ID").is_some_and(|step| step < SLURM_SPECIAL_STEPS)
+}
+
 /// How many tasks the allocation is for, if there is one.
 pub fn tasks() -> Option<usize> {
     let counted = TASK_COUNTS.into_iter().find_map(number);
@@ -96,6 +100,6 @@ fn text(variable: &str) -> String {
     env::var(variable).unwrap_or_default()
 }
 
-fn number(variable: &str) -> Option<usize> {
+pub fn number(variable: &str) -> Option<usize> {
     text(variable).parse().ok()
 }

@@ -2,6 +2,7 @@
 
 mod allocation;
 mod bench;
+mod binding;
 mod case;
 mod cluster;
 mod doctor;
@@ -14,6 +15,7 @@ mod print;
 mod run;
 mod shape;
 mod share;
+mod srun;
 mod status;
 mod units;
 
@@ -72,6 +74,9 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
     let name = words.first().and_then(|path| Path::new(path).file_name());
     if name.is_some_and(|name| name == "mpiexec" || name == "mpirun") {
         return mpiexec::run(words);
+    }
+    if words.get(1).is_some_and(|word| word == "task") {
+        return mpiexec::run_as_task(words.split_off(1));
     }
     if words.get(1).is_some_and(|word| word == "run") {
         run::respell_np(&mut words[2..]);

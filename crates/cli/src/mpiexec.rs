@@ -10,11 +10,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::vec::IntoIter;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::CommandFactory;
 
 use crate::allocation::{self, SeveralNodes};
 use crate::launch::{self, FAULTS_HELP, Program};
 use crate::run::{self, Setup, warn};
+use crate::srun::{self, Spread};
 
 pub const HELP: &str = "\
 As mpiexec or mpirun, it also takes these, with one dash or two:
@@ -24,9 +24,10 @@ As mpiexec or mpirun, it also takes these, with one dash or two:
   -env NAME VALUE       Set a variable for the program, as does -x NAME=VALUE; -genv sets it for all programs
   -host HOST[:RANKS]    Only this machine can be named; see --machines for several
   : PROGRAM ...         Another program, with its own -n, -wdir, -env and -x, whose ranks come next
-These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -use-hwthread-cpus, -envall, -genvall,
--bind-to none, -map-by slot, -rank-by slot. Other values of the last three, and -mca, are ignored with a warning.
-In a batch job of several nodes, it refuses to start several ranks unless -host or --machines is given.";
+These ask for what Shoal does anyway: -oversubscribe, -allow-run-as-root, -envall, -genvall, -rank-by slot.
+Other values of -rank-by, and -mca, are ignored with a warning.
+In a Slurm allocation of several nodes, it has srun start the ranks. In one of another batch system, it refuses to
+start several ranks. With -host or --machines it does neither.";
 
 /// Run an MPI program. This is `shoal run`, with the flags of other launchers as well
 #[derive(clap::Parser)]
@@ -50,6 +51,9 @@ struct Translation {
     environment: Vec<(OsString, OsString)>,
     /// Whether `-host` has chosen this machine.
     names_host: bool,
+    /// Whether `-map-by node` deals the ranks to the nodes in turn.
+    is_cyclic: bool,
+    may_oversubscribe: bool,
     /// Held back until the command line is known to be good, so that a mistake gets one line.
     warnings: Vec<String>,
 }
@@ -61,39 +65,56 @@ struct Section {
     ranks: Option<usize>,
     /// What `-host` has room for, which stands in for a missing `-n`.
     slots: Option<usize>,
-    /// A flag from which another launcher would work out a missing `-n`, by the machine's sockets or cores.
-    implies_ranks: Option<String>,
 }
 
 /// Runs the job of a whole command line, and returns its exit status.
-pub fn run(mut words: Vec<OsString>) -> Result<u8> {
-    let mut translation = translate(words.split_off(1))?;
-    let parse = |options: &[OsString]| crate::parse::<Options>([&words, options].concat());
-    let Options { setup } = parse(&translation.options)?;
-    ensure!(!translation.programs[0].words.is_empty(), "name the PROGRAM to run; see --help");
+pub fn run(words: Vec<OsString>) -> Result<u8> {
+    let (mut translation, setup) = read(&words)?;
+    // A script's serial steps are often started with `-n 1`.
+    let needs_all_nodes = setup.leaves_hosts_open() && translation.ranks != Some(1);
+    if let Some(allocation) = SeveralNodes::from_env().filter(|_| needs_all_nodes) {
+        ensure!(srun::can_start_step(), "{allocation}; to use only this one, add `-host localhost`");
+        translation.warnings.iter().for_each(warn);
+        setup.binding.warn_of_unknown_words();
+        let Translation { ranks, ranks_per_node, is_cyclic, may_oversubscribe, .. } = translation;
+        return srun::hand_over(
+            &setup,
+            Spread { ranks, ranks_per_node, is_cyclic, may_oversubscribe },
+            &words[1..],
+        );
+    }
     let cluster = translation.cluster(&setup)?;
-    let Options { mut setup } = parse(&[translation.options, cluster].concat())?;
-
-    setup.is_host_chosen = translation.names_host;
-    if let Some(allocation) = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open()) {
-        // A script's serial steps are often started with `-n 1`.
-        ensure!(translation.ranks == Some(1), "{allocation}; to use only this one, add `-host localhost`");
+    translation.options.extend(cluster);
+    let setup = translation.setup(&words[0])?;
+    if translation.is_cyclic && setup.has_layout() {
+        translation
+            .warnings
+            .push("ignoring `--map-by node`: --place orders the ranks of emulated nodes".into());
     }
     translation.warnings.iter().for_each(warn);
     run::start(setup, translation.programs)
 }
 
+/// Becomes one rank of a command line that was [handed over](srun).
+pub fn run_as_task(words: Vec<OsString>) -> Result<u8> {
+    let (translation, setup) = read(&words)?;
+    srun::become_rank(&setup, &translation.programs)
+}
+
+fn read(words: &[OsString]) -> Result<(Translation, Setup)> {
+    let translation = translate(words[1..].to_vec())?;
+    let setup = translation.setup(&words[0])?;
+    ensure!(!translation.programs[0].words.is_empty(), "name the PROGRAM to run; see --help");
+    Ok((translation, setup))
+}
+
 fn translate(words: Vec<OsString>) -> Result<Translation> {
     let mut translation = Translation::default();
-    let sections: Vec<_> = words.split(|word| word == ":").collect();
+    let sections: Vec<_> = words.split(|word| word == ":" || word == srun::COLON).collect();
     for &section in &sections {
         let first_rank = translation.ranks.unwrap_or(0);
-        let Section { program, ranks, slots, implies_ranks } =
-            translation.read_section(Vec::from(section).into_iter())?;
+        let Section { program, ranks, slots } = translation.read_section(Vec::from(section).into_iter())?;
         ensure!(sections.len() == 1 || !program.words.is_empty(), "a colon needs a program on each side");
-        if let (None, Some(flag)) = (ranks, implies_ranks) {
-            bail!("Shoal cannot count ranks by `{flag}`; give their number with -n");
-        }
         translation.programs.push(Program { first_rank, ..program });
         let ranks = ranks.or(slots).or((sections.len() > 1).then_some(1));
         translation.ranks = ranks.map(|ranks| first_rank + ranks);
@@ -154,20 +175,25 @@ impl Translation {
                 self.names_host = true;
             }
             "hostfile" | "machinefile" | "f" => bail!("{ONLY_HERE}"),
-            "oversubscribe" | "allow-run-as-root" | "use-hwthread-cpus" | "envall" | "genvall" => {}
-            "bind-to" => self.ignore_unless("none", flag, &value()?, UNBOUND),
-            "rank-by" => self.ignore_unless("slot", flag, &value()?, "--place orders the ranks"),
-            "map-by" => self.read_mapping(flag, &value()?.to_string_lossy(), section)?,
+            "oversubscribe" => self.may_oversubscribe = true,
+            "allow-run-as-root" | "envall" | "genvall" => {}
+            "rank-by" => match value()? {
+                order if order.eq_ignore_ascii_case("slot") => {}
+                order => self
+                    .warnings
+                    .push(format!("ignoring `{flag} {}`: --place orders the ranks", order.display())),
+            },
+            "map-by" => self.read_mapping(flag, value()?)?,
             "mca" => {
                 let setting = format!("{flag} {} {}", value()?.display(), value()?.display());
                 self.warnings.push(format!("ignoring `{setting}`: it is a setting of Open MPI's"));
             }
-            "h" | "V" => self.options.push(flag.into()),
+            "h" | "V" | "l" => self.options.push(flag.into()),
             name @ ("help" | "version") => self.options.push(format!("--{name}").into()),
-            // All the other options of `shoal run` take a value.
-            name if Options::command().get_arguments().any(|option| option.get_long() == Some(name)) => {
-                self.options.extend([format!("--{name}").into(), value()?]);
+            name if run::takes_value(name) == Some(true) => {
+                self.options.extend([format!("--{name}").into(), value()?])
             }
+            name if run::takes_value(name) == Some(false) => self.options.push(format!("--{name}").into()),
             // Clap refuses it, and may know what was meant.
             _ if flag.starts_with("--") => self.options.push(flag.into()),
             _ => bail!("Shoal has no option {flag}; see --help"),
@@ -175,35 +201,24 @@ impl Translation {
         Ok(())
     }
 
-    fn ignore_unless(&mut self, honoured: &str, flag: &str, value: &OsStr, reason: &str) {
-        if !value.eq_ignore_ascii_case(honoured) {
-            self.warnings.push(format!("ignoring `{flag} {}`: {reason}", value.display()));
+    /// Takes what a mapping says about nodes. The rest is about [binding](crate::binding).
+    fn read_mapping(&mut self, flag: &str, mapping: OsString) -> Result<()> {
+        let lowered = mapping.to_string_lossy().to_lowercase();
+        let words: Vec<_> = lowered.split([':', ',']).collect();
+        if let ["ppr", ranks, "node", ..] = words[..] {
+            set_once(flag, &mut self.ranks_per_node, count(flag, ranks.into())?)?;
         }
+        self.is_cyclic |= words[0] == "node";
+        self.may_oversubscribe |= words.contains(&"oversubscribe");
+        self.options.extend(["--map-by".into(), mapping]);
+        Ok(())
     }
 
-    /// Open MPI's `POLICY[:MODIFIER]...`, where a policy may be `ppr:RANKS:RESOURCE`.
-    fn read_mapping(&mut self, flag: &str, mapping: &str, section: &mut Section) -> Result<()> {
-        let lowered = mapping.to_lowercase();
-        let parts: Vec<_> = lowered.split([':', ',']).collect();
-        let rest = match parts[..] {
-            ["ppr", ranks, "node", ref modifiers @ ..] => {
-                set_once(flag, &mut self.ranks_per_node, count(flag, ranks.into())?)?;
-                modifiers
-            }
-            ["ppr", ..] => {
-                section.implies_ranks = Some(format!("{flag} {mapping}"));
-                &parts
-            }
-            _ => &parts,
-        };
-        let ignored: Vec<_> =
-            rest.iter().filter(|part| !["", "slot", "oversubscribe"].contains(part)).collect();
-        if ignored.len() == parts.len() {
-            self.warnings.push(format!("ignoring `{flag} {mapping}`: {UNBOUND}"));
-        } else if let Some(part) = ignored.first() {
-            self.warnings.push(format!("ignoring `{part}` in `{flag} {mapping}`: {UNBOUND}"));
-        }
-        Ok(())
+    fn setup(&self, command: &OsString) -> Result<Setup> {
+        let Options { mut setup } =
+            crate::parse([command].into_iter().chain(&self.options).cloned().collect())?;
+        setup.is_host_chosen = self.names_host;
+        Ok(setup)
     }
 
     /// The options that give the number of ranks and their nodes, beside those in `setup`.
@@ -212,6 +227,9 @@ impl Translation {
             self.ranks_per_node.is_none() || !setup.has_layout(),
             "-ppn and --layout both say how many ranks a node has; leave out one of them"
         );
+        if self.ranks.is_none() && !setup.has_layout() {
+            self.ranks = setup.binding.ranks_per_machine()?;
+        }
         let option = |name: &str, value: String| vec![name.into(), value.into()];
         Ok(match (self.ranks, self.ranks_per_node) {
             (Some(ranks), Some(each)) if each < ranks => {
@@ -234,7 +252,6 @@ impl Translation {
 }
 
 const ONLY_HERE: &str = "Shoal starts nothing on other hosts: run it on each with --machines, or use srun";
-const UNBOUND: &str = "Shoal does not yet place ranks on cores";
 
 fn set_once<T: PartialEq>(flag: &str, place: &mut Option<T>, value: T) -> Result<()> {
     ensure!(

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::fs;
 use std::io::{self, Write};
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shoal::emulation::Conditions;
@@ -13,9 +14,10 @@ use shoal::init::settings::{Join, Settings};
 use shoal_plan::Layout;
 
 use crate::allocation::SeveralNodes;
+use crate::binding::Binding;
 use crate::cluster::Cluster;
 use crate::joining::{self, Joining};
-use crate::launch::{self, Departure, FAULTS_HELP, Fault, Job, Machines, Program, Site};
+use crate::launch::{self, Departure, FAULTS_HELP, Fault, Job, Label, Machines, Program, Site};
 use crate::outputs::Outputs;
 use crate::units;
 
@@ -58,14 +60,29 @@ pub struct Setup {
     /// Start this many more processes, on nodes of their own, to replace ranks that fail. With --machines,
     /// keep back this many of the last machines' processes instead
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
-    spares: u32,
+    pub spares: u32,
 
     /// Inject a fault, such as kill:rank=3@2s; may be repeated
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<Fault>,
 
     #[command(flatten)]
-    outputs: Outputs,
+    pub outputs: Outputs,
+
+    #[command(flatten)]
+    pub binding: Binding,
+
+    /// Begin each line of output with its rank, as in `[3] `
+    #[arg(short = 'l', long)]
+    prepend_rank: bool,
+
+    /// Begin each line of output with its rank and stream, as in `[1,3]<stdout>: `
+    #[arg(long)]
+    tag_output: bool,
+
+    /// End the job with status 110 after so many seconds, or after a time such as 2h
+    #[arg(long, value_name = "TIME", value_parser = timeout)]
+    pub timeout: Option<Duration>,
 
     #[command(flatten)]
     joining: Joining,
@@ -81,6 +98,21 @@ pub struct Setup {
 impl Setup {
     pub fn has_layout(&self) -> bool {
         self.cluster.layout.is_some()
+    }
+
+    pub fn label(&self) -> Option<Label> {
+        self.tag_output.then_some(Label::RankAndStream).or(self.prepend_rank.then_some(Label::Rank))
+    }
+
+    /// Refuses the options that emulate a cluster.
+    pub fn check_for_real_nodes(&self) -> Result<()> {
+        let shapes_links =
+            self.cluster.link() != Conditions::default() || self.loss_ppm.is_some() || self.packets.is_some();
+        ensure!(
+            !self.has_layout() && !shapes_links && self.faults.is_empty(),
+            "this allocation has several nodes, but --layout, --fault and the options of links are for one; add `-host localhost`"
+        );
+        Ok(Settings::from_env().map(drop)?)
     }
 
     /// Whether nothing says which machines the job is to run on, so that the user may expect more than this one.
@@ -99,6 +131,10 @@ impl From<Cluster> for Setup {
             faults: Vec::new(),
             outputs: Outputs::default(),
             joining: Joining::default(),
+            binding: Binding::default(),
+            prepend_rank: false,
+            tag_output: false,
+            timeout: None,
             machines: None,
             is_host_chosen: false,
         }
@@ -125,7 +161,8 @@ pub fn warn(text: impl Display) {
 /// Runs a job of these programs, and returns its exit status.
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
-    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, joining, machines, .. } = setup;
+    let label = setup.label();
+    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, joining, binding, timeout, machines, .. } = setup;
     let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.
@@ -163,7 +200,13 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
         fault.check(&site.layout).with_context(|| format!("--fault {fault}"))?;
     }
     let link = Conditions { loss_ppm: loss_ppm.unwrap_or(0), packets_per_second: packets, ..cluster.link() };
+    let own: Vec<_> = (0..site.layout.size()).filter(|&rank| site.holds(rank)).collect();
+    binding.warn_of_unknown_words();
+    let processors = binding.plan(own.len(), |local| Some(own[local]));
     let job = Job {
+        bindings: own.into_iter().zip(processors).collect(),
+        label,
+        time_limit: timeout,
         programs,
         site,
         spares,
@@ -220,6 +263,19 @@ fn with_spares(ranks: &Layout, spares: usize) -> Layout {
     Layout::new((0..ranks.size()).map(|rank| ranks.node_of(rank)).chain(spare_nodes))
 }
 
+fn timeout(text: &str) -> Result<Duration, String> {
+    let time = text
+        .parse::<u32>()
+        .map_or_else(|_| units::duration(text), |seconds| Ok(Duration::from_secs(seconds.into())))?;
+    if time.is_zero() { Err("give a time above zero, or leave the option out".into()) } else { Ok(time) }
+}
+
+/// Whether the option with this long name takes a value. `None` if there is no such option.
+pub fn takes_value(name: &str) -> Option<bool> {
+    let command = <Setup as clap::Args>::augment_args(clap::Command::new(""));
+    command.get_arguments().find(|it| it.get_long() == Some(name)).map(|it| it.get_action().takes_values())
+}
+
 /// Turns the customary `-np` into `--np`, which clap can read. The program's own arguments are left alone.
 pub fn respell_np(words: &mut [OsString]) {
     let mut words = words.iter_mut();
@@ -229,7 +285,7 @@ pub fn respell_np(words: &mut [OsString]) {
         }
         match word.as_encoded_bytes() {
             b"--" => return,
-            b"--join" | b"--respawn" => {}
+            [b'-', b'-', name @ ..] if takes_value(&String::from_utf8_lossy(name)) == Some(false) => {}
             option @ (b"-n" | [b'-', b'-', ..]) if !option.contains(&b'=') => drop(words.next()),
             [b'-', ..] => {}
             _ => return,

@@ -57,7 +57,12 @@ fn the_arp_table_and_the_limit_on_files_are_held_against_the_whole_job() {
     assert_finds("ulimit -Sn 1024;", "--layout 256x1 --one-node", 1, ["connections", "ok", ""]);
     // Only the machine's first network namespace has the limit.
     let is_shown = Path::new("/proc/sys/net/ipv4/neigh/default").exists();
-    assert_finds("", large, 1, if is_shown { ["ARP table", "warning", "=131072"] } else { ["ARP table", "ok", ""] });
+    assert_finds(
+        "",
+        large,
+        1,
+        if is_shown { ["ARP table", "warning", "=131072"] } else { ["ARP table", "ok", ""] },
+    );
 }
 
 #[test]

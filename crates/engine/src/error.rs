@@ -277,9 +277,10 @@ impl Finding {
                 ErrorKind::ProcessFailed,
                 format!("{culprit} finalized or freed the group without taking part, or never got it"),
             ),
-            Cause::Exited => {
-                (ErrorKind::ProcessFailed, format!("{culprit} called exit with a request pending or a window in use"))
-            }
+            Cause::Exited => (
+                ErrorKind::ProcessFailed,
+                format!("{culprit} called exit with a request pending or a window in use"),
+            ),
             Cause::Unmade { blamed } => {
                 let blame = blamed.filter(|&process| process < config.nodes.len()).map(|process| {
                     format!(

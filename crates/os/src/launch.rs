@@ -88,6 +88,14 @@ pub fn start_unblocked(command: &mut Command) {
     };
 }
 
+/// Has the child start on these processors, so that its first pages and threads are there too.
+pub fn start_bound(command: &mut Command, processors: &[usize]) {
+    let mut set = rustix::thread::CpuSet::new();
+    processors.iter().for_each(|&processor| set.set(processor));
+    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &set)?)) };
+}
+
 /// Has the kernel kill the child when the thread that spawns it ends, however it ends.
 pub fn die_with_parent(command: &mut Command) {
     let parent = getpid();

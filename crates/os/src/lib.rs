@@ -11,6 +11,7 @@ pub mod descriptor;
 pub mod exit;
 mod file_limit;
 mod hints;
+pub mod hwloc;
 pub mod jump;
 pub mod launch;
 pub mod libfabric;

@@ -95,7 +95,10 @@ impl Session {
         // SAFETY: no list of processes means the whole job.
         unsafe {
             self.check("PMIx_Commit", (self.functions.PMIx_Commit)())?;
-            self.check("PMIx_Fence", (self.functions.PMIx_Fence)(ptr::null(), 0, &Info::flag("pmix.collect"), 1))
+            self.check(
+                "PMIx_Fence",
+                (self.functions.PMIx_Fence)(ptr::null(), 0, &Info::flag("pmix.collect"), 1),
+            )
         }
     }
 
@@ -104,7 +107,13 @@ impl Session {
         let (owner, name, mut value) = (Process { rank, ..self.me }, CString::new(key)?, ptr::null_mut());
         // SAFETY: on success there is a value whose kind says what its union holds. It and its text are the caller's to free.
         unsafe {
-            let status = (self.functions.PMIx_Get)(&owner, name.as_ptr(), &Info::flag("pmix.immediate"), 1, &mut value);
+            let status = (self.functions.PMIx_Get)(
+                &owner,
+                name.as_ptr(),
+                &Info::flag("pmix.immediate"),
+                1,
+                &mut value,
+            );
             self.check(&format!("PMIx_Get of {key}"), status)?;
             let data = &raw const (*value).data;
             let text = match (*value).kind {
@@ -124,7 +133,9 @@ impl Session {
     /// Asks the launcher to end the whole job.
     pub fn abort(&self, status: i32) -> io::Result<()> {
         // SAFETY: no list of processes means the whole job.
-        self.check("PMIx_Abort", unsafe { (self.functions.PMIx_Abort)(status, c"MPI_Abort".as_ptr(), ptr::null(), 0) })
+        self.check("PMIx_Abort", unsafe {
+            (self.functions.PMIx_Abort)(status, c"MPI_Abort".as_ptr(), ptr::null(), 0)
+        })
     }
 
     /// Disconnects, and ends the library's thread. Any later call fails.

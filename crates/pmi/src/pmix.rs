@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, io, iter, thread};
 
 use shoal_os::descriptor::Checked;
@@ -102,7 +102,9 @@ impl Bootstrap for Client {
     }
 
     fn program(&mut self) -> Result<Option<usize>, Error> {
-        self.call(|session| Ok(session.get(session.rank(), "pmix.appnum").ok().and_then(|it| it.parse().ok())))
+        self.call(|session| {
+            Ok(session.get(session.rank(), "pmix.appnum").ok().and_then(|it| it.parse().ok()))
+        })
     }
 
     fn enter_fence(&mut self) -> Result<(), Error> {
@@ -155,6 +157,9 @@ fn launchers_library() -> Option<PathBuf> {
     iter::successors(Some("self".to_owned()), parent).find_map(|process| {
         let maps = fs::read_to_string(format!("/proc/{process}/maps")).ok()?;
         let mut files = maps.lines().filter_map(|line| Some(PathBuf::from(&line[line.find('/')?..])));
-        files.find(|file| file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(LIBRARY.as_bytes())) && file.exists())
+        files.find(|file| {
+            file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(LIBRARY.as_bytes()))
+                && file.exists()
+        })
     })
 }

@@ -178,7 +178,9 @@ fn neighbours(addresses: usize) -> Finding {
         return Finding::new("ARP table", "its limit is hidden from this process");
     };
     let enough = (2 * addresses).next_power_of_two();
-    let remedy = format!("sysctl -w net.ipv4.neigh.default.gc_thresh{{2,3}}={enough}, unless routers lie between most nodes");
+    let remedy = format!(
+        "sysctl -w net.ipv4.neigh.default.gc_thresh{{2,3}}={enough}, unless routers lie between most nodes"
+    );
     Finding::new("ARP table", format!("the job has {addresses} addresses, and the table holds {most}"))
         .warning_if(2 * addresses > most, remedy)
 }

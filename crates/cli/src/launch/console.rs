@@ -31,10 +31,30 @@ enum Item {
     Event(Event),
 }
 
+/// What each line of a rank's output begins with.
+#[derive(Clone, Copy)]
+pub enum Label {
+    /// As Hydra writes it.
+    Rank,
+    /// As Open MPI writes it.
+    RankAndStream,
+}
+
+impl Label {
+    fn apply(self, rank: Rank, stream: Stream, bytes: &[u8], continues_line: bool) -> Vec<u8> {
+        let label = match self {
+            Self::Rank => format!("[{rank}] "),
+            Self::RankAndStream => format!("[1,{rank}]<{}>: ", ["stdout", "stderr"][stream as usize]),
+        };
+        let parts = bytes.split_inclusive(|&byte| byte == b'\n').flat_map(|line| [label.as_bytes(), line]);
+        parts.skip(continues_line.into()).flatten().copied().collect()
+    }
+}
+
 /// Starts the thread that writes.
-pub fn open(events: Sender<Event>) -> io::Result<()> {
+pub fn open(events: Sender<Event>, label: Option<Label>) -> io::Result<()> {
     let (queue, items) = mpsc::channel();
-    thread_with_stack(STACK_BYTES).spawn(move || write_each(items, &events))?;
+    thread_with_stack(STACK_BYTES).spawn(move || write_each(items, &events, label))?;
     QUEUE.get_or_init(|| queue);
     Ok(())
 }
@@ -63,13 +83,16 @@ fn enqueue(item: Item) {
     let _ = QUEUE.get().expect("the console is opened before a job starts").send(item);
 }
 
-fn write_each(items: Receiver<Item>, events: &Sender<Event>) {
+fn write_each(items: Receiver<Item>, events: &Sender<Event>, label: Option<Label>) {
     // For each stream, the rank that has left it in the middle of a line.
     let mut unfinished = [None; 2];
     let mut has_failed = false;
     for item in items {
         let event = match item {
-            Item::Text(author, stream, bytes) => {
+            Item::Text(author, stream, mut bytes) => {
+                if let (Some(label), Some(rank)) = (label, author) {
+                    bytes = label.apply(rank, stream, &bytes, unfinished[stream as usize] == author);
+                }
                 let outcome = write(author, stream, &bytes, &mut unfinished[stream as usize]);
                 // If a line of the launcher's own is lost, there is nowhere left to report that.
                 let error = outcome.err().filter(|_| author.is_some());

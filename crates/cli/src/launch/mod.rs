@@ -35,13 +35,17 @@ mod site;
 mod supervisor;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use shoal::emulation::{Conditions, EmulatedNetwork};
 use shoal_os::process::explain_no_thread;
+use shoal_plan::Rank;
 
 pub use self::capacity::check_threads;
+pub use self::console::Label;
 pub use self::fault::{FAULTS_HELP, Fault};
 pub use self::guard::guard;
 use self::injector::Injector;
@@ -52,6 +56,7 @@ use self::proxies::Proxies;
 pub use self::proxy::keep;
 pub use self::site::Site;
 use self::supervisor::Supervisor;
+use crate::binding::Processors;
 
 /// What to run, and what to do to it.
 pub struct Job {
@@ -70,7 +75,11 @@ pub struct Job {
     /// Whether a rank that stays stopped during start-up fails the job.
     pub timeouts: bool,
     /// How long the ranks may wait for a network that is down.
-    pub outage_deadline: std::time::Duration,
+    pub outage_deadline: Duration,
+    /// Those of this machine's ranks, unless they are unbound.
+    pub bindings: BTreeMap<Rank, Processors>,
+    pub label: Option<Label>,
+    pub time_limit: Option<Duration>,
 }
 
 /// Runs this machine's part of a job to its end, and returns its exit status.
@@ -78,7 +87,9 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let shares = capacity::divide(&job.site)?;
     let emulated_network = job.emulated_network().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
-    signals::relay(events.clone()).and_then(|()| console::open(events.clone())).map_err(explain_no_thread)?;
+    signals::relay(events.clone())
+        .and_then(|()| console::open(events.clone(), job.label))
+        .map_err(explain_no_thread)?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let proxies = Proxies::hire(job, shares, listening, emulated_network.as_ref(), &events)
         .context("cannot start the job")?;

@@ -26,6 +26,9 @@ use super::rank_table::{RankTable, State};
 use super::wire::{Ending, Order, Pace, Pairs, Report};
 use super::{Job, signals};
 
+/// The status of a job that has reached `--timeout`. It is Open MPI's, and the number of `ETIMEDOUT`.
+const TIMED_OUT: u8 = 110;
+
 pub enum Event {
     Report(Report),
     /// A proxy's stream has ended, after all that it had to say or not.
@@ -70,6 +73,8 @@ pub struct Supervisor<'job> {
     request_to_end: Option<(i32, Instant)>,
     /// When to say that ranks have outlived that signal.
     reminder: Option<Instant>,
+    /// When `--timeout` ends the job.
+    time_limit: Option<Instant>,
     /// How the proxies have been told to finish.
     pace: Option<Pace>,
     /// When whatever still runs is to be killed.
@@ -117,6 +122,7 @@ impl<'job> Supervisor<'job> {
             stranded_for: None,
             request_to_end: None,
             reminder: None,
+            time_limit: job.time_limit.and_then(|time| Instant::now().checked_add(time)),
             pace: None,
             loss: None,
             has_lost_reader: false,
@@ -146,6 +152,9 @@ impl<'job> Supervisor<'job> {
                 time_while(self.rank_table.are_only_stranded_left(self.job.spares), &mut self.stranded_for);
             }
             self.remind();
+            if self.time_limit.take_if(|time| *time <= Instant::now()).is_some() && !self.has_finished() {
+                self.fail("the job has reached its --timeout; ending it", TIMED_OUT);
+            }
             self.finish_if_over();
         }
         self.await_recovery(inbox);
@@ -184,7 +193,7 @@ impl<'job> Supervisor<'job> {
             .then(|| Instant::now() + TICK);
         let curfew = self.curfew.filter(|_| self.pace < Some(Pace::Hasty));
         let fault = self.injector.next_due().filter(|_| self.pace.is_none());
-        [tick, curfew, fault, self.reminder].into_iter().flatten().min()
+        [tick, curfew, fault, self.reminder, self.time_limit].into_iter().flatten().min()
     }
 
     fn has_finished(&self) -> bool {

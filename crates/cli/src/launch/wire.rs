@@ -28,6 +28,7 @@ pub struct Assignment {
     pub ranks: Vec<(Rank, Node)>,
     /// The names of their nodes.
     pub names: BTreeMap<Node, String>,
+    pub bindings: BTreeMap<Rank, crate::binding::Processors>,
 }
 
 /// Any later message to a proxy. The end of the stream orders it to kill everything at once.

@@ -1,5 +1,6 @@
 //! `shoal run` with plain programs, and the library's start-up with real processes.
 
+mod binding;
 mod cleanup;
 mod containers;
 mod faults;

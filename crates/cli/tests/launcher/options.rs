@@ -127,10 +127,10 @@ fn flags_that_ask_for_what_happens_anyway_draw_no_warning() {
 #[test]
 fn a_flag_that_has_no_effect_is_named_and_the_job_runs() {
     for (flags, warning) in [
-        ("--bind-to core", "`--bind-to core`"),
-        ("--map-by slot:PE=2", "`pe=2`"),
-        ("--map-by=socket", "`--map-by socket`"),
-        ("--map-by ppr:1:socket", "`--map-by ppr:1:socket`"),
+        ("--bind-to board", "`--bind-to board`"),
+        ("--map-by slot:PE=0", "`pe=0`"),
+        ("--map-by=seq", "`--map-by seq`"),
+        ("--map-by node -ppn 1", "`--map-by node`"),
         ("-rank-by node", "`-rank-by node`"),
         ("--mca btl tcp", "`--mca btl tcp`"),
         ("-x NO_SUCH_VARIABLE", "NO_SUCH_VARIABLE"),
@@ -152,12 +152,12 @@ fn a_flag_that_would_change_the_job_and_cannot_is_refused() {
         ("-wdir / -wdir /usr", "contradicts"),
         ("-ppn 1 true : -ppn 2", "contradicts"),
         ("-n 4 -ppn 4 --layout 2x2", "leave out one"),
-        ("--map-by ppr:2:socket", "with -n"),
         ("--oversubscribe=false", "takes no value"),
         ("-env SHOAL_NODE mine", "the launcher sets it"),
         ("-host localhost:many", "a number of ranks"),
-        ("--tag-output", "--tag-output"),
-        ("-prepend-rank", "no option -prepend-rank"),
+        ("--timestamp-output", "--timestamp-output"),
+        ("-prepend-pattern", "no option -prepend-pattern"),
+        ("--timeout 0", "above zero"),
         ("--layuot 2x2", "--layout"),
         ("--ports 10000-10099", "--machines"),
     ] {
@@ -171,6 +171,7 @@ fn a_missing_count_comes_from_the_hosts_the_mapping_or_the_allocation() {
     assert_eq!(ranks(&mut mpiexec("-host localhost:2,localhost echo", "")), 3);
     assert_eq!(ranks(&mut mpiexec("--map-by ppr:3:node echo", "")), 3);
     assert_eq!(ranks(mpiexec("echo", "").envs([("SLURM_JOB_NUM_NODES", "1"), ("SLURM_NTASKS", "3")])), 3);
+    assert_eq!(ranks(mpiexec("--map-by ppr:2:socket echo", "").env("HWLOC_SYNTHETIC", "package:3 pu:2")), 6);
     run(&mut mpiexec("true", "")).assert_one_line(0, "no -n");
 }
 
@@ -213,4 +214,25 @@ fn an_absurd_count_or_a_missing_directory_is_named() {
     mpiexec("-ppn 1 -n 4294967295 true").assert_one_line(2, "4294967295 processes need");
     mpiexec("-n 1 -wdir /nonexistent true").assert_one_line(2, "-wdir /nonexistent: No such file");
     mpiexec("-n 1 -wdir /dev/null true").assert_one_line(2, "-wdir /dev/null: Not a directory");
+}
+
+#[test]
+fn each_line_can_be_labelled_with_its_rank() {
+    let script = "printf 'a\\nb'; echo c >&2";
+    assert_eq!(
+        run(&mut mpiexec("-l -n 2 SCRIPT", script)).sorted_lines(),
+        ["[0] a", "[0] b", "[1] a", "[1] b"]
+    );
+    let tagged = run(&mut shell("--tag-output -np 1", script));
+    assert_eq!(
+        (&*tagged.output, &*tagged.errors),
+        ("[1,0]<stdout>: a\n[1,0]<stdout>: b", "[1,0]<stderr>: c\n")
+    );
+    assert_eq!(run(&mut shell("-l", "head -c 3000000 /dev/zero")).output.len(), "[0] ".len() + 3_000_000);
+}
+
+#[test]
+fn a_timeout_ends_only_a_job_that_reaches_it() {
+    run(&mut mpiexec("-timeout 1 -n 2 sleep 1000", "")).assert_one_line(110, "--timeout");
+    assert_eq!(run(&mut mpiexec("--timeout 1h -n 2 true", "")).status, 0);
 }

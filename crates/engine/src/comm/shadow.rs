@@ -53,7 +53,8 @@ impl<F: Fabric> Engine<F> {
         }
         let revocation = |parent| self.comms.get(&parent)?.error_state.comm_error.filter(|it| it.revoked);
         let in_use = self.comms.iter().filter(|(_, comm)| comm.state != CommState::Retired);
-        let revoked: Vec<_> = in_use.filter_map(|(&id, comm)| Some((id, revocation(comm.revoked_with?)?))).collect();
+        let revoked: Vec<_> =
+            in_use.filter_map(|(&id, comm)| Some((id, revocation(comm.revoked_with?)?))).collect();
         for (id, comm_error) in revoked {
             self.comms.get_mut(&id).expect("it was just listed").raise(&mut self.worker, comm_error);
         }

@@ -149,7 +149,8 @@ impl<F: Fabric> Engine<F> {
 
     /// Whether other ranks can reach memory that the program owns.
     pub fn serves_programs_memory(&self) -> bool {
-        self.serves_windows() && self.comms.values().flat_map(|comm| &comm.window).any(|it| it.serves_programs_memory())
+        self.serves_windows()
+            && self.comms.values().flat_map(|comm| &comm.window).any(|it| it.serves_programs_memory())
     }
 
     /// Keeps all windows off the program's memory, since it is exiting. A window fails only if an access needs that memory.

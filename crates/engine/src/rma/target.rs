@@ -5,8 +5,8 @@ use shoal_plan::{Lane, Rank};
 use super::{WindowMessage, empty};
 use crate::comm::Comm;
 use crate::error::{Cause, Failure};
-use crate::range_set::RangeSet;
 use crate::in_place::Lifetime;
+use crate::range_set::RangeSet;
 use crate::wire::{Frame, FromSender, Header, RmaFrame};
 use crate::worker::Worker;
 use crate::{At, Fabric, Process};
@@ -108,7 +108,14 @@ impl Frame {
 impl<F: Fabric> Worker<F> {
     /// Sends a frame from a copy. A store between its checksum and its sending would otherwise look like a damaged link.
     #[inline(never)]
-    pub fn send_snapshot(&mut self, to: Process, lane: Lane, header: Header, payload: At<F::Region>, bytes: usize) {
+    pub fn send_snapshot(
+        &mut self,
+        to: Process,
+        lane: Lane,
+        header: Header,
+        payload: At<F::Region>,
+        bytes: usize,
+    ) {
         let copy = self.keep(payload, bytes);
         self.send_frame(to, lane, header, At(&copy.memory, 0), Lifetime::Call);
         self.recycle(copy);

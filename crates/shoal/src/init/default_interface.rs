@@ -32,7 +32,10 @@ pub fn candidates(usable: &[(String, Interface)]) -> Vec<(Interface, u32)> {
 /// `docker0`, has 0, and a card that does not tell has 1.
 fn speed_mbit(device: &Path) -> u32 {
     if device.join("device").exists() {
-        return fs::read_to_string(device.join("speed")).ok().and_then(|it| it.trim().parse().ok()).unwrap_or(1);
+        return fs::read_to_string(device.join("speed"))
+            .ok()
+            .and_then(|it| it.trim().parse().ok())
+            .unwrap_or(1);
     }
     let entries = fs::read_dir(device).into_iter().flatten().flatten();
     let lower = entries.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"lower_"));
@@ -85,8 +88,10 @@ mod tests {
     /// Each candidate is the last two bytes of an address in a /24, and a speed.
     fn chosen(nodes: &[&[(u8, u8, u32)]]) -> String {
         let record = |candidates: &&[(u8, u8, u32)]| {
-            let interface = |subnet, host| Interface { ip: [10, 0, subnet, host].into(), prefix_bits: 24, device: None };
-            let (interfaces, speeds_mbit) = candidates.iter().map(|&(a, b, speed)| (interface(a, b), speed)).unzip();
+            let interface =
+                |subnet, host| Interface { ip: [10, 0, subnet, host].into(), prefix_bits: 24, device: None };
+            let (interfaces, speeds_mbit) =
+                candidates.iter().map(|&(a, b, speed)| (interface(a, b), speed)).unzip();
             Record { interfaces, speeds_mbit, ..Record::default() }
         };
         let mut records: Vec<_> = nodes.iter().map(record).collect();
@@ -114,13 +119,18 @@ mod tests {
     fn a_virtual_device_is_as_fast_as_the_card_under_it() {
         let root = tempfile::tempdir().unwrap();
         let path = |name: &str| root.path().join(name);
-        for (name, speed) in [("card", "1000\n"), ("virtio", "-1\n"), ("bridge", "10000\n"), ("docker", "10000\n")] {
+        for (name, speed) in
+            [("card", "1000\n"), ("virtio", "-1\n"), ("bridge", "10000\n"), ("docker", "10000\n")]
+        {
             fs::create_dir(path(name)).unwrap();
             fs::write(path(name).join("speed"), speed).unwrap();
         }
         for link in ["card/device", "virtio/device", "bridge/lower_card"] {
             symlink(path("card"), path(link)).unwrap();
         }
-        assert_eq!(["card", "virtio", "bridge", "docker"].map(|name| speed_mbit(&path(name))), [1000, 1, 1000, 0]);
+        assert_eq!(
+            ["card", "virtio", "bridge", "docker"].map(|name| speed_mbit(&path(name))),
+            [1000, 1, 1000, 0]
+        );
     }
 }

@@ -71,7 +71,13 @@ impl ForeignTask {
                 _ => return None,
             };
             let evidence = format!("{variable}={value}");
-            Some(Self { launcher: launcher.name, rank, size: size.map(|(_, size)| size), evidence, remedy: launcher.remedy })
+            Some(Self {
+                launcher: launcher.name,
+                rank,
+                size: size.map(|(_, size)| size),
+                evidence,
+                remedy: launcher.remedy,
+            })
         })
     }
 }

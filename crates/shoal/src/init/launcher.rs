@@ -5,8 +5,8 @@ use std::time::Instant;
 use std::{env, process, thread};
 
 use shoal_os::launch;
-use shoal_pmi::{Bootstrap, pmix};
 use shoal_pmi::pmi1::Client;
+use shoal_pmi::{Bootstrap, pmix};
 
 use super::limits::{COMPLAINT_TIMEOUT, DEFERENCE};
 use super::{ForeignTask, StartupError};
@@ -37,7 +37,9 @@ fn find_pmix(task: ForeignTask, deadline: Instant) -> Result<Box<dyn Bootstrap>,
     let client = pmix::Client::connect(deadline);
     let client = client.map_err(|cause| StartupError::NoPmix { launcher: task.launcher, cause })?;
     // The server may be that of an outer launcher, which knows nothing of this task's siblings.
-    if task.size.is_some_and(|size| size != client.size() as u64) || task.rank.is_some_and(|rank| rank != client.rank() as u64) {
+    if task.size.is_some_and(|size| size != client.size() as u64)
+        || task.rank.is_some_and(|rank| rank != client.rank() as u64)
+    {
         return Err(StartupError::ForeignLauncher(task));
     }
     Ok(Box::new(client))

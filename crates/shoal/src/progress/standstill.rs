@@ -197,7 +197,9 @@ fn on_exit(status: u8) {
     if let Some(standstill) = &mut state.standstill {
         // The first warning could only guess the status.
         (standstill.is_vouched_for, standstill.status) = (status == 0, status);
-    } else if !state.is_stopped && (state.engine.has_pending_requests() || state.engine.serves_programs_memory()) {
+    } else if !state.is_stopped
+        && (state.engine.has_pending_requests() || state.engine.serves_programs_memory())
+    {
         // A signal handler may have called `exit` from inside `malloc`.
         let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));
         let is_vouched_for = status == 0 || is_repeated;

@@ -68,6 +68,9 @@ impl ChildRank {
             .stdout(their_output)
             .stderr(their_errors)
             .process_group(Pid::as_raw(group));
+        if let Some(processors) = assignment.bindings.get(&rank) {
+            shoal_os::launch::start_bound(&mut command, processors);
+        }
         shoal_os::launch::die_with_parent(&mut command);
         shoal_os::launch::start_unblocked(&mut command);
         let pid = Pid::from_child(&command.spawn()?);

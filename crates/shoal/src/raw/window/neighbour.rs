@@ -44,7 +44,9 @@ impl Neighbour {
     /// Puts have no such way, since nothing could stop one from a paused rank after the window had been freed.
     pub fn fetch(&self, offset: usize, space: &Region) -> bool {
         let name = self.name.word(0).load(Relaxed);
-        let Some((peer, withdrawal)) = self.peer.as_ref().filter(|_| name != 0 && !self.is_unreadable.load(Relaxed)) else {
+        let Some((peer, withdrawal)) =
+            self.peer.as_ref().filter(|_| name != 0 && !self.is_unreadable.load(Relaxed))
+        else {
             return false;
         };
         let was_read = space.fetch(0, space.len(), (*peer, name), offset).is_ok();

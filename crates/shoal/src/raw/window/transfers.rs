@@ -180,8 +180,7 @@ impl Window {
     ) -> Result<()> {
         let (operand_bytes, element_bytes) =
             (self.operand_bytes(span.target), usize::from(command.element_bytes));
-        let most_bytes =
-            if command.verb == Verb::Locate { span.bytes } else { operand_bytes };
+        let most_bytes = if command.verb == Verb::Locate { span.bytes } else { operand_bytes };
         let most_stretches = operand_bytes / 2 / size_of::<Stretch>();
         let (mut done, mut tried_bytes, mut list) = (0, most_bytes, Vec::new());
         while done < span.bytes {
