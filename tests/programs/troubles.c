@@ -34,6 +34,16 @@ static void late(void) {
     }
 }
 
+/* Nothing is wrong until the test stops the even ranks. */
+static void stoppable(void) {
+    int pids[size];
+    MPI_Gather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, 0, WORLD);
+    for (int even = 0; rank == 0 && even < size; even += 2)
+        printf("stop %d\n", pids[even]);
+    for (announce();; usleep(1000))
+        step(WORLD);
+}
+
 /* The culprit is in a collective of the odd ranks, who are all in one of the world. */
 static void crossed(void) {
     MPI_Comm half;
@@ -141,6 +151,6 @@ static void bereaved(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(endless_loop), CASE(late), CASE(crossed), CASE(unfinished), CASE(halos),
                           CASE(only_steps), CASE(only_sums), CASE(only_halos), CASE(only_transposes), CASE(bereaved),
-                          CASE(deadlocked), CASE(late_halos)};
+                          CASE(deadlocked), CASE(late_halos), CASE(stoppable)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -25,7 +25,7 @@ impl Running {
         let launcher = command.stdin(Stdio::null()).stdout(stdout).stderr(stderr).spawn();
         let mut job = Self { launcher: launcher.expect("the launcher starts"), log, _turn: turn };
         let deadline = Instant::now() + timeout;
-        while let printed = fs::read_to_string(&job.log).unwrap_or_default()
+        while let printed = job.printed()
             && !printed.contains(cue)
         {
             let is_running = job.launcher.try_wait().is_ok_and(|status| status.is_none());
@@ -39,7 +39,12 @@ impl Running {
     pub fn end_with(mut self, signal: Signal) -> (ExitStatus, String) {
         kill_process(Pid::from_child(&self.launcher), signal).expect("the launcher is our child");
         let status = self.launcher.wait().expect("the launcher is our child");
-        (status, fs::read_to_string(&self.log).unwrap_or_default())
+        (status, self.printed())
+    }
+
+    /// All that the job has printed so far.
+    pub fn printed(&self) -> String {
+        fs::read_to_string(&self.log).unwrap_or_default()
     }
 
     /// The launcher's.

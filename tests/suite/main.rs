@@ -7,6 +7,7 @@ mod communicators;
 mod costs;
 mod datatypes;
 mod deadlines;
+mod debugging;
 mod doubt;
 mod emulation;
 mod endings;

@@ -38,6 +38,7 @@ enum Command {
     Run(Box<run::Options>),
     Doctor(doctor::Options),
     Status(status::Options),
+    SuspendTimeouts(status::suspension::Options),
     Explain(explain::Options),
     Bench(bench::Options),
     /// Looks after some processes on behalf of `shoal run`
@@ -85,6 +86,7 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
         Command::Run(options) => run::run(*options),
         Command::Doctor(options) => doctor::doctor(&options),
         Command::Status(options) => status::status(&options).map(|()| 0),
+        Command::SuspendTimeouts(options) => status::suspension::suspend(&options).map(|()| 0),
         Command::Explain(options) => explain::explain(&options).map(|()| 0),
         Command::Bench(options) => bench::bench(options),
         Command::Keep => launch::keep().map(|()| 0),

@@ -616,6 +616,11 @@ impl<F: Fabric> Engine<F> {
             || self.active_comms.all(&self.comms).any(|comm| comm.collectives.expects_network())
     }
 
+    /// Changes [`JobConfig::timeouts`]. Whatever is overdue fails as soon as they are on again.
+    pub fn set_timeouts(&mut self, are_on: bool) {
+        self.worker.config.timeouts = are_on;
+    }
+
     /// Whether anything needs [`progress`](Self::progress) while the caller is away.
     #[inline]
     pub fn is_busy(&self) -> bool {

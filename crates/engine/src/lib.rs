@@ -36,6 +36,7 @@ pub use coll::{Awaited, Invocation, Operator, Upcall, UserFunction};
 pub use comm::create::Expected;
 pub use comm::group::{CommId, Group};
 pub use comm::standing::Standing;
+pub use comm::unmatched::{NearMiss, Unmatched};
 pub use engine::{DeferredGuards, Engine};
 pub use error::{Error, ErrorKind};
 pub use fabric::{

@@ -36,6 +36,9 @@ pub const ALLOCATION_ALIGNMENT_BYTES: usize = 64;
 /// `MPI_Abort` would wait for ever for the call that it has interrupted.
 pub const ENDING_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long an ending process looks for the address of its call, and then for the line.
+pub const LINE_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// How long an ending process lets the job's report take. That has shorter limits of its own.
 pub const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -2,6 +2,7 @@
 
 mod activity;
 mod ask;
+mod deadlock;
 mod find;
 mod groups;
 mod limits;
@@ -12,6 +13,7 @@ mod recorded;
 mod sample;
 mod screen;
 mod stragglers;
+pub mod suspension;
 mod verdict;
 mod words;
 
@@ -70,6 +72,7 @@ struct Status {
 
 #[derive(Serialize)]
 struct Findings {
+    deadlock: Vec<deadlock::Waiter>,
     groups: Vec<Group>,
     ranks: Vec<Activity>,
     stragglers: Vec<Straggler>,
@@ -78,12 +81,23 @@ struct Findings {
 }
 
 pub fn status(options: &Options) -> Result<()> {
-    match &find::jobs(options.pid)?[..] {
-        [] if options.pid.is_some() => bail!("that process is in no job that has finished starting"),
-        [] => bail!("you have no job on this machine that has finished starting"),
+    match &started_jobs(options.pid)?[..] {
         [job] => watch(job, options),
         jobs => list(jobs, options),
     }
+}
+
+/// There is at least one.
+fn started_jobs(pid: Option<u32>) -> Result<Vec<Job>> {
+    match find::jobs(pid)? {
+        jobs if !jobs.is_empty() => Ok(jobs),
+        _ if pid.is_some() => bail!("that process is in no job that has finished starting"),
+        _ => bail!("you have no job on this machine that has finished starting"),
+    }
+}
+
+fn has_bit(bits: &[u8], number: usize) -> bool {
+    bits.get(number / 8).is_some_and(|byte| byte >> (number % 8) & 1 == 1)
 }
 
 fn list(jobs: &[Job], options: &Options) -> Result<()> {
@@ -129,8 +143,10 @@ fn look(job: &Job, asker: &mut Asker, sampler: &mut Sampler) -> Status {
     let (directory, last) = (&job.overview.directory, &samples[samples.len() - 1]);
     let mut with_the_failed = Sample { sightings: last.sightings.clone(), ..*last };
     sampler.find_failed_nodes(asker, &mut with_the_failed);
+    let groups = groups::of(last, asker);
     let findings = Findings {
-        groups: groups::of(last, asker),
+        deadlock: deadlock::of(last, &groups, asker),
+        groups,
         ranks: activity::of(&with_the_failed, directory.processes()),
         stragglers: stragglers::of(&samples),
         lossy_link: losses::of(&samples, directory),

@@ -31,8 +31,14 @@ fn verdict_on(name: &str) -> String {
     let stragglers = stragglers::of(&(0..ranks[0].len()).map(sample).collect::<Vec<_>>());
     let node = directory::Node::new("node0".into(), [127, 0, 0, 1].into(), 0);
     let listings = ranks.iter().map(|_| Listing { pid: 100, node: 0, port: 0 }).collect();
-    let findings =
-        Findings { groups: Vec::new(), ranks: Vec::new(), stragglers, nodes: Vec::new(), lossy_link: None };
+    let findings = Findings {
+        deadlock: Vec::new(),
+        groups: Vec::new(),
+        ranks: Vec::new(),
+        stragglers,
+        nodes: Vec::new(),
+        lossy_link: None,
+    };
     verdict::of(&findings, &Directory::new(vec![node], listings))
 }
 

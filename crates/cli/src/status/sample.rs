@@ -73,8 +73,7 @@ impl Sampler {
         let Some(witness) = heard.first().filter(|_| !silent.is_empty()) else { return };
         let answer = asker.ask(&[(witness.node, Question::FailedNodes)]).pop().flatten();
         let Some(Answer::FailedNodes(bits)) = answer else { return };
-        let has_failed =
-            |page: &&Page| bits.get(page.node / 8).is_some_and(|byte| byte >> (page.node % 8) & 1 == 1);
+        let has_failed = |page: &&Page| super::has_bit(&bits, page.node);
         for &rank in silent.into_iter().filter(has_failed).flat_map(|page| &page.ranks) {
             sample.sightings[rank] = Some(Sighting { health: Health::Gone, ..Sighting::default() });
         }

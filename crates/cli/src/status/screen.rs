@@ -4,6 +4,7 @@ use shoal::directory::Directory;
 use shoal_report::units::rate;
 
 use super::activity::Activity;
+use super::deadlock::Waiter;
 use super::groups::Group;
 use super::limits::SHOWN_ROWS;
 use super::nodes::Node;
@@ -29,9 +30,12 @@ pub fn draw(status: &Status, directory: &Directory) -> String {
     let over = if nodes.len() > 1 { format!(", over {transport}") } else { String::new() };
     lines
         .extend(section("Job", [format!("{program}, {} on {on}{over}", counted(*size, "rank"))].into_iter()));
+    lines.extend(section("Cycle", findings.deadlock.iter().map(|it| waiter(it, directory))));
     lines.extend(section("Groups", groups.iter().map(group)));
     lines.extend(section("Ranks", ranks.iter().map(activity)));
-    lines.extend(section("Late", stragglers));
+    if findings.deadlock.is_empty() {
+        lines.extend(section("Late", stragglers));
+    }
     if nodes.len() > 1 {
         lines.extend(section("Nodes", nodes.iter().map(node)));
     }
@@ -44,6 +48,20 @@ fn section(title: &str, rows: impl ExactSizeIterator<Item = String>) -> Vec<Stri
     let more = rows.len().checked_sub(SHOWN_ROWS + 1).map(|more| format!("and {} more", more + 1));
     let titles = [title].into_iter().chain(std::iter::repeat(""));
     titles.zip(rows.take(SHOWN_ROWS).chain(more)).map(|(title, row)| format!("{title:8}{row}")).collect()
+}
+
+fn waiter(Waiter { rank, call, place, near_miss }: &Waiter, directory: &Directory) -> String {
+    let place = place.as_ref().map_or(String::new(), |place| format!(" at {place}"));
+    let near_miss = near_miss.as_ref().map_or(String::new(), |it| {
+        let comm = if it.is_on_other_comm { " on another communicator" } else { "" };
+        format!(
+            "; unreceived: {} from rank {} with tag {}{comm}",
+            counted(it.bytes, "byte"),
+            it.sender,
+            it.tag
+        )
+    });
+    format!("{} waits in {call}{place}{near_miss}", located(&Ranks(vec![*rank]), directory))
 }
 
 fn group(Group { ranks, collective, waiting_s, absent }: &Group) -> String {
@@ -98,6 +116,7 @@ mod tests {
             absent: activity::of(&sample, (first..32_768).step_by(128)),
         };
         let findings = Findings {
+            deadlock: Vec::new(),
             groups: (0..64).map(group).collect(),
             ranks: activity::of(&sample, 0..32_768),
             stragglers: (0..9000).map(|rank| Straggler { rank, late_s: 0.005 }).collect(),

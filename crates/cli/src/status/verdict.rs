@@ -11,8 +11,15 @@ use super::losses::LossyLink;
 use super::nodes::Node;
 use super::words::{Ranks, time};
 
-/// The first of these that applies: each may well be the cause of those after it.
 pub fn of(findings: &Findings, directory: &Directory) -> String {
+    let mut cycle: Vec<_> = findings.deadlock.iter().map(|waiter| waiter.rank).collect();
+    cycle.sort_unstable();
+    let deadlock = if cycle.is_empty() { String::new() } else { format!("; DEADLOCK of {}", Ranks(cycle)) };
+    main_finding(findings, directory) + &deadlock
+}
+
+/// The first of these that applies: each may well be the cause of those after it.
+fn main_finding(findings: &Findings, directory: &Directory) -> String {
     let doing = |activity: &Activity| format!("{}{}", located(&activity.ranks, directory), doing(activity));
     (absence(findings, directory))
         .or_else(|| idle(findings, State::Silent).map(|activity| format!("SILENT: {}", doing(activity))))
@@ -167,6 +174,7 @@ mod tests {
         let ranks = activity::of(&sample, 0..6);
         of(
             &Findings {
+                deadlock: Vec::new(),
                 groups: vec![group],
                 ranks,
                 stragglers: Vec::new(),

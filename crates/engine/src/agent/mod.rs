@@ -203,6 +203,11 @@ impl Agent {
         Some(agent)
     }
 
+    /// Changes [`AgentConfig::timeouts`].
+    pub fn set_timeouts(&mut self, are_on: bool) {
+        self.job.timeouts = are_on;
+    }
+
     /// All that a successor needs. It holds Paxos promises, so it must be committed before a run's actions
     /// are taken.
     pub fn save(&self) -> Vec<u8> {

@@ -8,6 +8,7 @@ mod messages;
 pub(crate) mod peer_table;
 pub(crate) mod shadow;
 pub(crate) mod standing;
+pub(crate) mod unmatched;
 
 use shoal_plan::{Lane, Rank};
 

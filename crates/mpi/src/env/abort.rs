@@ -1,9 +1,11 @@
 //! Ending the job for an abort or a fatal error: the diagnosis first, whatever state the program is in.
 
+use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::Duration;
 
+use shoal::diagnose::CallSite;
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::raw::Complaint;
 use shoal_os::exit::{self, Outcome};
@@ -12,7 +14,7 @@ use crate::abi::*;
 use crate::comm;
 use crate::env::init;
 use crate::error::{Cause, Error};
-use crate::limits::{ENDING_TIMEOUT, REPORT_TIMEOUT};
+use crate::limits::{ENDING_TIMEOUT, LINE_TIMEOUT, REPORT_TIMEOUT};
 
 #[global_allocator]
 static HEAP: exit::Heap = exit::Heap;
@@ -45,6 +47,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
         ending::leave(status)
     };
+    let has_reported = Cell::new(false);
     let complain = || {
         let failure = error.failure();
         let place = if failure.is_none() { format!(" on node {}", job.node_name()) } else { String::new() };
@@ -53,7 +56,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         if error.cause() == Cause::Exclusion {
             job.complain_as_outcast(&complaint);
         } else {
-            job.complain(&complaint);
+            has_reported.set(job.complain(&complaint));
         }
     };
     // Asking for the machine takes the engine's lock, and so shows whether that can be had.
@@ -65,6 +68,10 @@ pub fn end(error: &Error, status: c_int) -> ! {
         exit::begin(status);
         succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
     }
+    // Where a rank was when another failed says little, and the 10 s may be nearly over.
+    if has_reported.get() && error.class() != MPIX_ERR_PROC_FAILED {
+        report_line(world.rank());
+    }
     if let Some(failure) = error.failure().filter(|_| error.cause() == Cause::Exclusion) {
         succeeds(REPORT_TIMEOUT, &|| job.exit_left_out(failure, status));
     } else if has_engine {
@@ -72,6 +79,17 @@ pub fn end(error: &Error, status: c_int) -> ! {
     }
     // Without the engine this process cannot tell whether it still belongs to the job. The others will see it die.
     ending::leave(status)
+}
+
+/// Adds the call's file and line to the report, if the program has debug information.
+fn report_line(rank: usize) {
+    // SAFETY: as in `succeeds`.
+    let Some(site) = unsafe { exit::last_call_site(LINE_TIMEOUT) }.map(CallSite::from) else { return };
+    succeeds(LINE_TIMEOUT, &|| {
+        if let Some(line) = site.line() {
+            shoal::progress::report(&format!("rank {rank} made that call at {line}"));
+        }
+    });
 }
 
 /// False for a signal handler that has interrupted this thread's own ending. Any other thread has nothing to add, and

@@ -22,6 +22,7 @@ mod finish {
         false
     }
 }
+mod call_site;
 pub(crate) mod fortran;
 mod halt;
 mod heap;
@@ -42,6 +43,7 @@ use std::sync::{Once, OnceLock};
 
 pub use self::activity::{has_called_exit, is_in_signal_handler};
 pub use self::attempt::{Outcome, haltable_attempt, is_in_attempt};
+pub use self::call_site::{call_site, last_call_site};
 pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};

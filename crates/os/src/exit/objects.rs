@@ -188,6 +188,15 @@ impl Object<'_> {
         path.rsplit(|&byte| byte == b'/').next().is_some_and(|name| name.starts_with(start.as_bytes()))
     }
 
+    /// The loader has no name for the executable.
+    pub fn file(&self) -> Option<std::path::PathBuf> {
+        // SAFETY: as above.
+        match unsafe { CStr::from_ptr(self.0.dlpi_name) }.to_str().ok()? {
+            "" => std::env::current_exe().ok(),
+            name => std::path::absolute(name).ok(),
+        }
+    }
+
     /// From its first address to its last.
     pub fn span(&self) -> Range<usize> {
         let loaded = self.segments(libc::PT_LOAD);

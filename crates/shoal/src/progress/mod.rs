@@ -43,7 +43,7 @@ pub use self::limits::PINNED_NICE;
 use self::limits::{GOODBYE_AFTER_REPORT_TIME, GOODBYE_TIME, HANDLER_TIMEOUT, LOOK_INTERVAL, YIELD_TIME};
 use self::lock::Lock;
 use self::state::State;
-pub(crate) use self::state::report;
+pub use self::state::report;
 use crate::control::{AgentSetup, HeartbeatThread, NodeControl};
 use crate::diagnose::crash_report::Collector;
 use crate::diagnose::messages;
@@ -318,6 +318,14 @@ impl Runtime {
         thread::park();
         let mut state = self.lock.enter();
         state.parked.retain(|thread| thread.id() != me.id());
+        if let Some(question) = state.sleepers_question.take() {
+            // This takes the loader's lock, whose holder may want the engine's.
+            State::leave(state);
+            let site = shoal_os::exit::call_site().map(Into::into);
+            state = self.lock.enter();
+            let State { engine, queues, .. } = &mut *state;
+            crate::diagnose::status::answer_from_call(engine, queues, &question, site);
+        }
         state
     }
 

@@ -22,7 +22,6 @@ use super::lock::Lock;
 use super::policy::ProgressPolicy;
 use super::state::{State, announce_sleep};
 use super::{ending, report};
-use crate::diagnose::status::answer_questions;
 
 /// What Rust's own runtime exits with after a panic.
 const PANIC_STATUS: i32 = 101;
@@ -129,7 +128,7 @@ impl Service {
         }
         loop {
             let has_moved = self.drive(state);
-            answer_questions(&mut state.engine, &mut state.queues);
+            state.answer_questions();
             let now = Instant::now();
             let is_stirred = has_moved || state.is_tick_due(now);
             if is_stirred {

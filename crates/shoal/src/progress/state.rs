@@ -22,7 +22,7 @@ use super::lock::Lock;
 use super::standstill::{self, Copies, Standstill};
 use super::warnings;
 use crate::control::ControlQueues;
-use crate::diagnose::status::answer_questions;
+use crate::diagnose::status::{ControlMessage, answer_questions};
 use crate::shm::Futex;
 
 pub struct State {
@@ -39,6 +39,8 @@ pub struct State {
     pub is_stopped: bool,
     /// Set while the program is exiting with requests pending.
     pub(super) standstill: Option<Standstill>,
+    /// What `shoal status` has asked of the next thread to wake.
+    pub(super) sleepers_question: Option<Box<ControlMessage>>,
     pub(super) copies: Copies,
     /// When membership must next be checked, on the coarse monotonic clock.
     pub next_membership_check: Timespec,
@@ -71,6 +73,7 @@ impl State {
             is_dismissed: false,
             is_stopped: false,
             standstill: None,
+            sleepers_question: None,
             copies: Copies::default(),
             next_membership_check: Timespec::default(),
             next_doubtful_wait: Timespec::default(),
@@ -228,7 +231,16 @@ impl State {
         if has_moved || self.is_tick_due(now) {
             self.tick(now);
         }
-        answer_questions(&mut self.engine, &mut self.queues);
+        self.answer_questions();
+    }
+
+    #[inline]
+    pub fn answer_questions(&mut self) {
+        if let Some(question) = answer_questions(&mut self.engine, &mut self.queues, !self.parked.is_empty())
+        {
+            self.sleepers_question = Some(question.into());
+            self.unpark_all();
+        }
     }
 
     /// A caller returns to its own work.

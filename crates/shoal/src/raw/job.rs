@@ -300,8 +300,9 @@ impl Job {
     }
 
     /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).
-    pub fn complain(&self, complaint: &Complaint) {
-        crash_report::hold(&self.runtime, complaint, false);
+    /// Returns whether it was on this one.
+    pub fn complain(&self, complaint: &Complaint) -> bool {
+        crash_report::hold(&self.runtime, complaint, false)
     }
 
     /// Like [`complain`](Self::complain), for a process that is about to end alone.

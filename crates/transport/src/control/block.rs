@@ -38,6 +38,8 @@ const IS_RUNG: usize = CLOCK_ORIGIN + 8;
 const TAKEOVERS: usize = IS_RUNG + 8;
 /// Every pass of every rank reads this, so it lies apart from all that changes often.
 const VIEW: usize = 2 * LINE_BYTES;
+/// Until when the job's owner has suspended its timeouts, in milliseconds on the node's clock.
+const SUSPENSION: usize = 3 * LINE_BYTES;
 /// The futex on which heartbeat threads sleep.
 const NEWS: usize = 4 * LINE_BYTES;
 const PROCESSES: usize = 5 * LINE_BYTES;
@@ -89,6 +91,16 @@ impl Block {
     /// The node's monotonic clock, which starts near zero.
     pub fn now(&self) -> Duration {
         read_clock(ClockId::Monotonic).saturating_sub(self.clock_origin())
+    }
+
+    pub fn suspend_timeouts(&self, time: Duration) {
+        self.word(SUSPENSION)
+            .store(self.now().saturating_add(time).as_millis().try_into().unwrap_or(u64::MAX), Relaxed);
+    }
+
+    pub fn are_timeouts_suspended(&self) -> bool {
+        let until_ms = self.word(SUSPENSION).load(Relaxed);
+        until_ms > 0 && self.now() < Duration::from_millis(until_ms)
     }
 
     /// What a process's heartbeat thread [holds](life::hold).

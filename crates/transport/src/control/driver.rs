@@ -80,6 +80,7 @@ impl<'a> Driver<'a> {
                 self.agent.read_report(local, &report);
             }
         }
+        self.agent.set_timeouts(self.control.has_timeouts());
         let actions = self.agent.tick(now, &vitals);
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
@@ -133,6 +134,11 @@ impl Driver<'_> {
     /// The node's agent.
     pub fn agent(&self) -> &Agent {
         &self.agent
+    }
+
+    /// Turns the timeouts of the node's agent and processes off, for this long from now.
+    pub fn suspend_timeouts(&self, time: Duration) {
+        self.control.files.block.suspend_timeouts(time);
     }
 
     /// Writes to the holder on another node.

@@ -54,6 +54,11 @@ impl ControlQueues {
         self.control.files.block.collect(self.local, MessageQueue::In, &mut self.seen)
     }
 
+    /// Whether the job has timeouts, and its owner has not suspended them.
+    pub fn has_timeouts(&self) -> bool {
+        self.control.has_timeouts()
+    }
+
     /// Answers the job's owner, by the node's socket.
     pub fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
         self.control.answer_owner(address, message);
@@ -61,6 +66,10 @@ impl ControlQueues {
 }
 
 impl NodeControl {
+    pub(super) fn has_timeouts(&self) -> bool {
+        self.setup.timeouts && !self.files.block.are_timeouts_suspended()
+    }
+
     /// Sends straight to the job's owner, who is not on the emulated switch.
     pub(super) fn answer_owner(&self, address: SocketAddr, message: &[u8]) {
         self.answer(Kind::Owner, address, message);

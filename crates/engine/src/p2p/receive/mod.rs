@@ -433,6 +433,11 @@ impl<M: Clone> Incoming<M> {
         self.find(pattern).is_some()
     }
 
+    /// The first such message.
+    pub fn peek(&self, pattern: Pattern) -> Option<Envelope> {
+        self.find(pattern).map(|key| self.unexpected.envelope(key))
+    }
+
     pub fn has_work(&self) -> bool {
         !self.exposers.is_empty() || self.awaits_window()
     }

@@ -685,6 +685,14 @@ impl<M: Clone> Outgoing<M> {
         })
     }
 
+    /// The program's sends that have not completed, with their receivers and tags.
+    pub fn programs_sends(&self) -> impl Iterator<Item = (Request, Rank, Tag)> {
+        self.outboxes.values().flat_map(|outbox| {
+            let pending = outbox.messages().filter(|it| !it.buffered && it.tag < super::FIRST_OWN_TAG);
+            pending.map(|it| (it.request, outbox.to, it.tag))
+        })
+    }
+
     /// How many messages to a receiver have been numbered.
     pub fn messages_sent(&self, to: Rank) -> u64 {
         self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)

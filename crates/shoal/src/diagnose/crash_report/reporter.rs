@@ -16,15 +16,15 @@ use crate::diagnose::messages::{Delivery, Request, ask};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, Runtime, report as print};
 
-/// Returns once the complaint, or another's in its place, has been printed. The job may well end first.
+/// Returns once the complaint, or another's in its place, has been printed, and says whether it was this one. The job may well end first.
 ///
 /// A process that `is_outcast` ends alone, so it shares a report only with others like it on its node.
-pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
+pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) -> bool {
     // Leases are held by processes, so threads take turns. None that comes second has anything to add.
     static HAS_BEEN_HELD: Mutex<bool> = Mutex::new(false);
-    let Ok(mut has_been_held) = HAS_BEEN_HELD.lock() else { return };
+    let Ok(mut has_been_held) = HAS_BEEN_HELD.lock() else { return false };
     if std::mem::replace(&mut *has_been_held, true) {
-        return;
+        return false;
     }
     // An evicted process must not take the floor, which would silence the others' next report.
     let mut locked = runtime.lock_engine();
@@ -32,10 +32,13 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) {
     let (mut reporter, was_evicted) = (Reporter::new(&mut locked, complaint), locked.is_excluded());
     locked.end();
     if !is_outcast && !was_evicted {
-        reporter.speak(complaint.headline);
-    } else if reporter.leases.take(Right::Outcast, reporter.me, TERM) {
+        return reporter.speak(complaint.headline);
+    }
+    let is_first = reporter.leases.take(Right::Outcast, reporter.me, TERM);
+    if is_first {
         print(complaint.headline);
     }
+    is_first
 }
 
 struct Reporter {
@@ -60,14 +63,16 @@ impl Reporter {
         Self { me, plea, leases: fabric.leases(), queues: fabric.heartbeat().queues() }
     }
 
-    fn speak(&mut self, headline: &str) {
+    fn speak(&mut self, headline: &str) -> bool {
         let findings = self.await_findings().unwrap_or_default();
-        if self.leases.take(Right::Said, self.me, SAID_TIME) {
+        let is_first = self.leases.take(Right::Said, self.me, SAID_TIME);
+        if is_first {
             print(&format!("{headline}{findings}"));
             let accept = |delivery| matches!(delivery, Delivery::Announced).then_some(());
             // Wait for the reply, since this process may be the agent, and is about to exit.
             ask(&mut self.queues, &Request::Announce, self.plea.leisure * ROUND_TIME, accept);
         }
+        is_first
     }
 
     fn await_findings(&mut self) -> Option<String> {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use shoal_engine::Process;
 
-use super::limits::{LISTED_COMMS, PAGE_PROCESSES, RECENTLY};
-use super::{Answer, CommId, ControlMessage, Health, Mark, Query, Question, Sighting};
+use super::limits::{LISTED_COMMS, LISTED_MESSAGES, PAGE_PROCESSES, RECENTLY};
+use super::{Answer, CommId, ControlMessage, Health, Mark, Query, Question, Sighting, Waits};
 use crate::control::{ControlQueues, Driver};
+use crate::diagnose::CallSite;
 use crate::diagnose::messages::{Delivery, deliveries, encode};
 use crate::diagnose::recorder::{CallKind, History, Record, Slot};
 use crate::progress::RealEngine;
@@ -22,6 +23,10 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
         }
         Question::Paths { ping } => Answer::Paths(holder.paths(ping)),
         Question::FailedNodes => Answer::FailedNodes(bits(holder.agent().failed_nodes())),
+        Question::SuspendTimeouts(time) => {
+            holder.suspend_timeouts(time);
+            Answer::FailedNodes(bits(holder.agent().failed_nodes()))
+        }
         Question::For(process, _) => {
             if let Ok(local) = residents.binary_search(&process) {
                 holder.deliver(local, &encode(&Delivery::Question(message)));
@@ -32,16 +37,53 @@ pub fn answer_for_node(holder: &mut Driver, slots: &[Slot], residents: &[Process
     holder.answer_owner(message.reply_to, &encode(&(message.serial, answer)));
 }
 
-/// A process's part.
+/// A process's part. If it `has_sleeper`, it may return a question for that thread to [answer](answer_from_call).
 #[inline]
-pub fn answer_questions(engine: &mut RealEngine, queues: &mut ControlQueues) {
+pub fn answer_questions(
+    engine: &mut RealEngine,
+    queues: &mut ControlQueues,
+    has_sleeper: bool,
+) -> Option<ControlMessage> {
+    let mut for_sleeper = None;
     for delivery in deliveries(queues) {
-        if let Delivery::Question(ControlMessage { serial, reply_to, question: Question::For(_, query) }) =
-            delivery
-        {
-            queues.answer_owner(reply_to, &encode(&(serial, answer(engine, query))));
+        let Delivery::Question(message) = delivery else { continue };
+        match message.question {
+            Question::For(_, Query::Waits { wants_site: true }) if has_sleeper => for_sleeper = Some(message),
+            Question::For(_, query) => {
+                queues.answer_owner(message.reply_to, &encode(&(message.serial, answer(engine, query))))
+            }
+            _ => {}
         }
     }
+    for_sleeper
+}
+
+/// The part of a thread that was asleep in a call, which it made at `site`.
+pub fn answer_from_call(
+    engine: &mut RealEngine,
+    queues: &ControlQueues,
+    message: &ControlMessage,
+    site: Option<CallSite>,
+) {
+    let answer = Answer::Waits(waits(engine).map(|waits| Waits { site, ..waits }));
+    queues.answer_owner(message.reply_to, &encode(&(message.serial, answer)));
+}
+
+fn waits(engine: &mut RealEngine) -> Option<Waits> {
+    let history = engine.fabric().recorder().history()?;
+    let (call, most) = (history.current()?, LISTED_MESSAGES + 1);
+    let mut unmatched = match call.call_kind {
+        // The record has only one request of a list, so any that is pending may be meant.
+        CallKind::Wait { .. } => engine.unmatched(|_| true, most)?,
+        _ => engine.unmatched(|request| request >= call.first_request, most)?,
+    };
+    if let CallKind::Probe { from, tag } = call.call_kind {
+        unmatched.extend(engine.unmatched_probe(call.comm, from, tag));
+    }
+    if unmatched.len() > LISTED_MESSAGES {
+        unmatched.clear();
+    }
+    Some(Waits { for_ns: nanoseconds(history.read.saturating_sub(call.entered)), unmatched, site: None })
 }
 
 #[cold]
@@ -54,6 +96,7 @@ fn answer(engine: &mut RealEngine, query: Query) -> Answer {
         Query::Standings(comms) => Answer::Standings(
             comms.into_iter().take(LISTED_COMMS).filter_map(|comm| engine.standing(comm)).collect(),
         ),
+        Query::Waits { .. } => Answer::Waits(waits(engine)),
         Query::Group(comm) => Answer::Group(members(engine, comm)),
     }
 }

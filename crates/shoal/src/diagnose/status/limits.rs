@@ -10,3 +10,6 @@ pub const LISTED_COMMS: usize = 16;
 
 /// A process that has entered or left a call this recently is running, and the kernel need not be asked.
 pub const RECENTLY: Duration = Duration::from_millis(100);
+
+/// The most sends and receives that one answer lists. A halo in three dimensions has 52.
+pub const LISTED_MESSAGES: usize = 64;

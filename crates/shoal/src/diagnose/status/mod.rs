@@ -1,7 +1,7 @@
 //! What a job's owner may ask of it while it runs. `shoal status` does the asking.
 //!
 //! The owner reads a [`JobOverview`] of the job from any one process, which the kernel allows nobody else. It holds a key
-//! that is good for questions and for nothing more. A question is one datagram to a node's agent, and its answer is
+//! that is good for questions and for suspending timeouts. A question is one datagram to a node's agent, and its answer is
 //! another. Answering changes nothing that the program can see, so a question may be lost, repeated or late.
 
 mod answer;
@@ -11,12 +11,13 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use shoal_engine::Process;
-pub use shoal_engine::{CommId, Standing};
+pub use shoal_engine::{CommId, NearMiss, Standing, Unmatched};
 use shoal_plan::Node;
 use shoal_report::links::Path;
 
-pub(crate) use self::answer::{answer_for_node, answer_questions};
+pub(crate) use self::answer::{answer_for_node, answer_from_call, answer_questions};
 use crate::control::{Keys, Kind, OWNER};
+use crate::diagnose::CallSite;
 use crate::diagnose::messages::encode;
 use crate::diagnose::recorder::{CallKind, Signature};
 pub use crate::init::{JobOverview, MODEX_NAME};
@@ -45,6 +46,8 @@ pub enum Question {
     },
     /// On which nodes have all processes failed?
     FailedNodes,
+    /// The same, after turning your timeouts off for this long.
+    SuspendTimeouts(std::time::Duration),
     /// Pass this on to one of your processes.
     For(Process, Query),
 }
@@ -61,6 +64,11 @@ pub enum Query {
     Standings(Vec<CommId>),
     /// Who is in this communicator?
     Group(CommId),
+    /// What does your current call wait for?
+    Waits {
+        /// Whether to wake the thread that is in it, which alone can tell where it was called from.
+        wants_site: bool,
+    },
 }
 
 /// The answer to a [`Question`].
@@ -77,6 +85,19 @@ pub enum Answer {
     FailedNodes(Vec<u8>),
     /// The paths that the node has timed lately.
     Paths(Vec<Path>),
+    /// `None` if the process is in no call, or has data on its way.
+    Waits(Option<Waits>),
+}
+
+/// What a call waits for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waits {
+    /// How long it has waited.
+    pub for_ns: u64,
+    /// Empty if there are none, or more than [`limits::LISTED_MESSAGES`].
+    pub unmatched: Vec<Unmatched>,
+    /// Where it was made, if that was asked and is known.
+    pub site: Option<CallSite>,
 }
 
 /// One process at one moment, as its node's agent sees it.

@@ -1,0 +1,53 @@
+//! `shoal suspend-timeouts`: letting a debugger stop the ranks of a running job.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use shoal::diagnose::status::{Answer, Question};
+use shoal_plan::Node;
+
+use super::ask::Asker;
+use crate::{print, units};
+
+/// Suspend a running job's timeouts, so that a debugger can stop its ranks
+///
+/// For that time the job behaves as with SHOAL_TIMEOUTS=off: silence is no failure, and no deadline applies. A rank that is
+/// still stopped at the end is reported at once. Run it as the job's owner, on any machine where the job has a process.
+#[derive(clap::Args)]
+pub struct Options {
+    /// For how long from now, such as 20m. It replaces an earlier suspension, so 0s ends that
+    #[arg(value_parser = units::duration)]
+    time: Duration,
+    /// The process id of one of the job's ranks, or of the shoal run or mpiexec above it. Needed only if you have several jobs here
+    pid: Option<u32>,
+}
+
+pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
+    let jobs = super::started_jobs(pid)?;
+    let [job] = &jobs[..] else {
+        bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
+    };
+    let (mut asker, nodes) = (Asker::new(&job.overview)?, job.overview.directory.nodes());
+    let mut tell_all = |time| {
+        asker.ask(&Vec::from_iter((0..nodes.len()).map(|node| (node, Question::SuspendTimeouts(time)))))
+    };
+    let answers = tell_all(time);
+    let has_failed = |node: Node| {
+        let says_so =
+            |answer: &Answer| matches!(answer, Answer::FailedNodes(bits) if super::has_bit(bits, node));
+        answers.iter().flatten().any(says_so)
+    };
+    if let Some(silent) =
+        (0..nodes.len()).find(|&node| answers[node].is_none() && !has_failed(node) && !time.is_zero())
+    {
+        // That node would go on accusing others, which would not defend themselves.
+        tell_all(Duration::ZERO);
+        bail!("{} does not answer, so the timeouts are in force", nodes[silent].name);
+    }
+    Ok(print::line(&match time.is_zero() {
+        true => format!("The timeouts of {} are in force.", job.program),
+        false => {
+            format!("The timeouts of {} are suspended for {}.", job.program, humantime::format_duration(time))
+        }
+    })?)
+}

@@ -1,0 +1,89 @@
+//! Deadlocks and fatal errors name their lines, and a debugger can stop a rank.
+
+use std::process::Command;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use shoal_tests::{Job, Program, Running, built};
+
+use crate::output;
+
+fn mistake(case: &str) -> Job {
+    Program::fortran("mistaken", "-g tests/programs/mistaken.c").job(case)
+}
+
+fn line(comment: &str) -> String {
+    let mut lines = include_str!("../programs/mistaken.c").lines();
+    format!("mistaken.c:{}", 1 + lines.position(|line| line.ends_with(&format!("/* {comment} */"))).unwrap())
+}
+
+fn shoal(words: &str, job: &Running) -> String {
+    output(Command::new(built("prefix/bin/shoal", "make")).args(words.split(' ')).arg(job.pid().to_string()))
+}
+
+#[track_caller]
+fn status_has(job: Job, parts: &[&str]) {
+    let screen = shoal("status", &job.start("troubled"));
+    assert!(parts.iter().all(|part| screen.contains(part)), "{parts:?} are not all in\n{screen}");
+}
+
+#[test]
+fn a_cycle_of_three_is_found_among_1024_ranks() {
+    let row = format!("receive from rank 900 (tag 7) at {}\n", line("cycle"));
+    status_has(mistake("three_in_a_cycle").layout("16x64"), &["DEADLOCK of ranks 5,613,900\n", &row]);
+}
+
+#[test]
+fn a_cycle_of_sends_is_given_in_the_worlds_ranks() {
+    let row = format!("send to rank 2 (tag 7) at {}\n        rank 2 ", line("send"));
+    status_has(
+        mistake("all_send_first").layout("2,1"),
+        &["DEADLOCK of ranks 0-2\n", "Cycle   rank 0 ", &row],
+    );
+}
+
+#[test]
+fn a_wrong_tag_is_shown_beside_the_message_that_it_missed() {
+    let waiter = format!(
+        "receive from rank 1 (tag 8) at {}; unreceived: 80 bytes from rank 1 with tag 7\n",
+        line("tag")
+    );
+    status_has(
+        mistake("wrong_tag").layout("2x2"),
+        &["Cycle   rank 2 ", &waiter, &format!("barrier #2 at {}", line("barrier"))],
+    );
+}
+
+#[test]
+fn a_fatal_error_names_its_line_in_c_and_fortran() {
+    let run = mistake("wrong_rank").layout("2x2").run();
+    assert!(run.stderr.contains(&format!("rank 2 made that call at {}\n", line("rank"))), "{run}");
+    let run = Program::fortran("wrong_rank", "-g tests/fortran/wrong_rank.f90").job("").layout("2x2").run();
+    assert_eq!(run.stderr.matches("made that call at wrong_rank.f90:5\n").count(), 1, "{run}");
+}
+
+/// Rank 0 has a neighbour, and rank 2 is a whole node.
+#[test]
+fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {
+    let job = Program::test("troubles")
+        .job("stoppable")
+        .layout("2,1,1")
+        .out_of_turn(Duration::from_secs(60))
+        .start("troubled");
+    let signal = |signal| {
+        let printed = job.printed();
+        let pids =
+            printed.lines().filter_map(|line| Pid::from_raw(line.strip_prefix("stop ")?.parse().ok()?));
+        assert_eq!(pids.filter(|&pid| kill_process(pid, signal).is_ok()).count(), 2, "{printed}");
+    };
+    assert!(shoal("suspend-timeouts 16s", &job).contains("suspended for 16s"));
+    signal(Signal::STOP);
+    sleep(Duration::from_secs(11));
+    signal(Signal::CONT);
+    sleep(Duration::from_secs(6));
+    assert!(!job.printed().contains("failed"), "{}", job.printed());
+    signal(Signal::STOP);
+    sleep(Duration::from_secs(10));
+    assert!(job.printed().contains("paused or cut off"), "{}", job.printed());
+}
