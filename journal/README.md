@@ -64,6 +64,9 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Starting
 - [startup](startup.md): ranks that reach the same local socket are a node, which publishes one record.
 - [wrong-launchers](wrong-launchers.md): no job of one by accident, no flag dropped in silence, and three errors that misled.
+- [pmix](pmix.md): a rank is connected only during start-up and in an abort, and `mpiexec` hands over to `srun`.
+- [binding](binding.md): by default, only a job that leaves no room for another is bound.
+- [default-interface](default-interface.md): it is chosen from all nodes' addresses.
 - [machines](machines.md): launchers form a tree, and after start-up none depends on another.
 - [exit-status](exit-status.md): ranks tell the launcher whom the job finished without, or that it failed.
 - [identities](identities.md): a job is known by a required name, and a job with spares runs one program.
@@ -91,6 +94,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [recorder](recorder.md): each rank keeps its last calls in shared memory, and a failed job makes one report.
 - [status](status.md): the tool takes a key from a process of the job, and asks one rank of each node.
 - [report](report.md): the shortest time of any rank is the moving, and the rest is waiting.
+- [call-sites](call-sites.md): deadlocks and errors name their lines, and calls pay nothing for it.
 - [doctor](doctor.md): it calls the launcher's own sums, and runs a real job; plans are drawn by logical clocks.
 
 ## Checking

@@ -53,4 +53,8 @@ Medians of three on a quiet machine, with direct links and bound ranks. Each cel
 - A rank in `MPI_Win_free` still serves, so it never said that it had left, and `MPI_Win_start` waited for its post until the deadline. Hence the frame `Freeing`.
 - The first test of a computing target let the service thread take over before it timed anything, and passed. Gets made right after a barrier all took over 1 ms.
   The test now times both. It needs free cores: at a load of ten threads to a core it fails.
+- A long get beside the target's own stores, which MPI allows, failed after 7.7 s as "keeps arriving damaged": the checksum and the send read the window at different times.
+  Each frame is now sent from a copy, and no put is read from a socket straight into a window. Copying whole gets, as short ones were, would have let each origin pin a megabyte at its target.
+- A rank in its exit handlers served gets from memory that they had reused. Moving windows onto copies, as requests are, would hide puts from a handler that reads its window. So such an access fails.
+- Nothing could end a wait in a window for a rank that had gone to recover. Revoking a communicator now revokes its windows and files. The resilient loop had always revoked both.
 - OpenCoarrays reads the buffer of one get before it unlocks. Making short gets block would hide that, at a round trip for each get, so its test is [left out](../tests/upstream/excused.txt).

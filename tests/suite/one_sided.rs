@@ -101,11 +101,7 @@ fn a_rank_that_exits_serves_no_memory_that_its_handlers_may_have_freed() {
     for (layout, bytes) in [("1x2", 100_000), ("1x2", 9), ("2x1", 300_001)] {
         for handler in 0..HANDLERS {
             let run = program.job(&format!("exiting {}", bytes * HANDLERS + handler)).layout(layout).run();
-            assert_eq!(
-                [run.value("accessed:"), run.value("untouched:")],
-                ["rightly", "1"],
-                "{bytes}, {handler}"
-            );
+            assert!(run.stdout.contains("accessed: rightly") && run.stdout.contains("untouched: 1"), "{run}");
         }
     }
 }

@@ -95,7 +95,7 @@ fn mpiexec_in_a_batch_script_spreads_one_job_over_the_allocation() {
         .run_under_slurm(&format!("sbatch --nodes=3 --ntasks-per-node=4 {}", script.path().display()));
     let passes = [" of 12 passed", " of 11 passed"].map(|words| run.stdout.matches(words).count());
     assert!(run.status.success() && passes == [24, 11], "{run}");
-    assert_eq!([run.value("3:"), run.value("refused")], ["server on n1 in /usr", "2"]);
+    assert!(run.stdout.ends_with("3: server on n1 in /usr\nrefused 2\n"), "{run}");
     assert!(
         run.stderr.lines().any(|line| line.contains("rank 3 ") && line.ends_with("processor 2-3")),
         "{run}"

@@ -51,18 +51,10 @@ fn a_layout_beyond_any_machine_fails_unless_this_is_one_node_of_it() {
 }
 
 #[test]
-fn the_arp_table_and_the_limit_on_files_are_held_against_the_whole_job() {
+fn the_limit_on_files_is_held_against_the_whole_job() {
     let large = "--layout 60000x1 --one-node";
     assert_finds("ulimit -Sn 1024;", large, 1, ["connections", "warning", "ulimit -Sn 8192"]);
     assert_finds("ulimit -Sn 1024;", "--layout 256x1 --one-node", 1, ["connections", "ok", ""]);
-    // Only the machine's first network namespace has the limit.
-    let is_shown = Path::new("/proc/sys/net/ipv4/neigh/default").exists();
-    assert_finds(
-        "",
-        large,
-        1,
-        if is_shown { ["ARP table", "warning", "=131072"] } else { ["ARP table", "ok", ""] },
-    );
 }
 
 #[test]

@@ -121,6 +121,8 @@ fn examine(here: &[usize], options: &Options) -> Vec<Finding> {
     let (ranks, nodes) = (here.iter().sum(), options.layout.0.len());
     let read = Settings::from_env();
     let settings = read.clone().unwrap_or_default();
+    // This comes first, since the launcher's sums raise the soft limit on open files.
+    let network = network::examine(&settings, ranks, nodes, options.one_node);
     let mut findings = vec![
         match read {
             Ok(settings) => spelling(&settings),
@@ -136,7 +138,7 @@ fn examine(here: &[usize], options: &Options) -> Vec<Finding> {
         room::cores(ranks),
         room::priority(),
     ];
-    findings.extend(network::examine(&settings, ranks, nodes, options.one_node));
+    findings.extend(network);
     findings.extend(trial::run(&settings));
     findings
 }

@@ -58,7 +58,8 @@ pub fn examine(settings: &Settings, ranks: usize, nodes: usize, is_one_node: boo
         buffers(ranks, nodes),
     ];
     if is_networked {
-        findings.extend([neighbours(nodes * chosen.len()), connections(nodes)]);
+        let arp_entries = number(Path::new("/proc/sys/net/ipv4/neigh/default/gc_thresh3"));
+        findings.extend([neighbours(nodes * chosen.len(), arp_entries), connections(nodes)]);
         findings.extend(chosen.iter().map(|it| qdisc::examine(name(it.ip))));
     }
     findings
@@ -173,8 +174,8 @@ fn transport(setting: &Transport, interface: &Interface) -> Finding {
 }
 
 /// A full ARP table loses packets to any further address, which looks like a cut link.
-fn neighbours(addresses: usize) -> Finding {
-    let Some(most) = number(Path::new("/proc/sys/net/ipv4/neigh/default/gc_thresh3")) else {
+fn neighbours(addresses: usize, most: Option<usize>) -> Finding {
+    let Some(most) = most else {
         return Finding::new("ARP table", "its limit is hidden from this process");
     };
     let enough = (2 * addresses).next_power_of_two();
@@ -191,4 +192,13 @@ fn connections(nodes: usize) -> Finding {
     let wanted = (2 * 2 * nodes).min(MOST_USEFUL_FILES);
     Finding::new("connections", format!("{wanted} files keep all open, and `ulimit -n` allows {allowed}"))
         .warning_if(wanted as u64 > allowed, format!("ulimit -Sn {}", wanted.next_power_of_two()))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_usual_arp_table_is_too_small_for_a_thousand_nodes() {
+        assert!(super::neighbours(512, Some(1024)).remedies.is_empty());
+        assert!(super::neighbours(1000, Some(1024)).remedies[0].contains("gc_thresh{2,3}=2048"));
+    }
 }
