@@ -15,6 +15,8 @@ The first version got each node's record from that node's lowest process, since 
 tests under Slurm. The record is put by the node leader, which is whoever came first, and PMI-1 had never asked who that was. Now each follower below its leader puts the leader's number.
 Having readers try every process instead would cost a call for each rank of the job.
 
+In an abort, every rank at first connected again and called `PMIx_Abort`. With 12 ranks and `recoverable`, Open MPI's launcher then hung in one run. Now only the rank that began the abort calls it.
+
 ## `mpiexec` in an allocation
 
 It becomes `srun --mpi=pmi2`, which needs no library. Each task is `shoal task` with the whole command line, so colons, variables and binding use the same code as on one machine.

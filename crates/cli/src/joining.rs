@@ -16,7 +16,7 @@ pub struct Joining {
 
     /// Start no job, but join the running job of --join-dir as one node of spares
     #[arg(long, conflicts_with_all = ["machines", "spares", "loss_ppm", "packets"])]
-    join: bool,
+    pub join: bool,
 
     /// When a process crashes or is left out, start a new one on its node, which joins as a spare
     #[arg(long)]

@@ -85,7 +85,7 @@ pub struct Setup {
     pub timeout: Option<Duration>,
 
     #[command(flatten)]
-    joining: Joining,
+    pub joining: Joining,
 
     #[command(flatten)]
     machines: Option<Machines>,
@@ -109,15 +109,15 @@ impl Setup {
         let shapes_links =
             self.cluster.link() != Conditions::default() || self.loss_ppm.is_some() || self.packets.is_some();
         ensure!(
-            !self.has_layout() && !shapes_links && self.faults.is_empty(),
-            "this allocation has several nodes, but --layout, --fault and the options of links are for one; add `-host localhost`"
+            !self.has_layout() && !shapes_links && self.faults.is_empty() && !self.joining.respawn,
+            "this allocation has several nodes, but --layout, --fault, --respawn and the options of links are for one; add `-host localhost`"
         );
-        Ok(Settings::from_env().map(drop)?)
+        Ok(())
     }
 
     /// Whether nothing says which machines the job is to run on, so that the user may expect more than this one.
     pub fn leaves_hosts_open(&self) -> bool {
-        self.machines.is_none() && !self.is_host_chosen
+        self.machines.is_none() && !self.is_host_chosen && !self.joining.join
     }
 }
 
@@ -162,7 +162,19 @@ pub fn warn(text: impl Display) {
 pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let unused_nodes = SeveralNodes::from_env().filter(|_| setup.leaves_hosts_open());
     let label = setup.label();
-    let Setup { cluster, loss_ppm, packets, spares, faults, outputs, joining, binding, timeout, machines, .. } = setup;
+    let Setup {
+        cluster,
+        loss_ppm,
+        packets,
+        spares,
+        faults,
+        outputs,
+        joining,
+        binding,
+        timeout,
+        machines,
+        ..
+    } = setup;
     let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.

@@ -9,8 +9,10 @@ use std::process::Command;
 use std::{env, iter};
 
 use anyhow::{Context, Result};
+use shoal::init::settings::Settings;
 
 use crate::allocation::{self, number};
+use crate::joining;
 use crate::launch::Program;
 use crate::run::Setup;
 
@@ -47,8 +49,10 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     let ranks_per_node = spread.ranks_per_node.or(setup.binding.ranks_per_machine()?);
     let filling = || Some(ranks_per_node? * number("SLURM_JOB_NUM_NODES")?);
     let tasks = spread.ranks.map(|ranks| ranks + setup.spares as usize).or_else(filling);
+    let mut settings = Settings::from_env()?;
+    setup.joining.apply(&mut settings, true)?;
     let mut srun = Command::new("srun");
-    srun.args(FLAGS).envs(setup.outputs.environment()?);
+    srun.args(FLAGS).envs(setup.outputs.environment()?).envs(joining::environment(&settings));
     srun.args(tasks.map(|tasks| format!("--ntasks={tasks}")));
     if let (Some(tasks), Some(each)) = (tasks, ranks_per_node) {
         srun.args([format!("--ntasks-per-node={each}"), format!("--nodes={}", tasks.div_ceil(each))]);

@@ -51,8 +51,8 @@ pub trait Bootstrap: AsFd + Send {
     fn put(&mut self, key: &str, value: &str) -> Result<(), Error>;
     /// Fetches a value that `owner` put before an earlier fence. In PMI-1 a key has one value, whoever put it.
     fn get(&mut self, owner: usize, key: &str) -> Result<String, Error>;
-    /// Whether [`get`](Self::get) must be given the right owner.
-    fn needs_owners(&self) -> bool {
+    /// Whether this is PMIx, whose [`get`](Self::get) must be given the right owner.
+    fn is_pmix(&self) -> bool {
         false
     }
     /// Which of the job's programs this process runs, if the launcher numbers them.

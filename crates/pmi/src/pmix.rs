@@ -97,7 +97,7 @@ impl Bootstrap for Client {
         self.call(move |session| session.get(owner as u32, &key))
     }
 
-    fn needs_owners(&self) -> bool {
+    fn is_pmix(&self) -> bool {
         true
     }
 

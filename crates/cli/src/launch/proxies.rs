@@ -55,8 +55,15 @@ impl Proxies {
             let names = nodes.iter().map(|&node| (node, job.site.names[node].clone())).collect();
             let (size, has_other_machines) =
                 (layout.size(), job.is_open || job.site.own.len() < layout.nodes());
-            let assignment =
-                Assignment { programs, store, size, has_other_machines, ranks: ranks.collect(), names, bindings: job.bindings.clone() };
+            let assignment = Assignment {
+                programs,
+                store,
+                size,
+                has_other_machines,
+                ranks: ranks.collect(),
+                names,
+                bindings: job.bindings.clone(),
+            };
             wire::send(&stream, &assignment)?;
 
             let (stream, events, node) = (Arc::new(stream), events.clone(), nodes[0]);

@@ -47,7 +47,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
         ending::leave(status)
     };
-    let has_reported = Cell::new(false);
+    let may_add_line = Cell::new(false);
     let complain = || {
         let failure = error.failure();
         let place = if failure.is_none() { format!(" on node {}", job.node_name()) } else { String::new() };
@@ -56,7 +56,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         if error.cause() == Cause::Exclusion {
             job.complain_as_outcast(&complaint);
         } else {
-            has_reported.set(job.complain(&complaint));
+            may_add_line.set(job.complain(&complaint));
         }
     };
     // Asking for the machine takes the engine's lock, and so shows whether that can be had.
@@ -68,8 +68,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         exit::begin(status);
         succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
     }
-    // Where a rank was when another failed says little, and the 10 s may be nearly over.
-    if has_reported.get() && error.class() != MPIX_ERR_PROC_FAILED {
+    if may_add_line.get() {
         report_line(world.rank());
     }
     if let Some(failure) = error.failure().filter(|_| error.cause() == Cause::Exclusion) {

@@ -136,7 +136,7 @@ pub fn publish(pmi: &mut dyn Bootstrap, record: &Record) -> Result<(), StartupEr
 
 /// A follower's part in publishing the record.
 pub fn name_leader(pmi: &mut dyn Bootstrap, leader: Process) -> Result<(), StartupError> {
-    if pmi.needs_owners() && pmi.rank() < leader {
+    if pmi.is_pmix() && pmi.rank() < leader {
         pmi.put(LEADER_KEY, &leader.to_string())?;
     }
     Ok(())
@@ -159,7 +159,7 @@ pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
 }
 
 fn get(pmi: &mut dyn Bootstrap, lowest: Process) -> Result<Record, StartupError> {
-    let named = pmi.needs_owners().then(|| pmi.get(lowest, LEADER_KEY).ok()?.parse().ok());
+    let named = pmi.is_pmix().then(|| pmi.get(lowest, LEADER_KEY).ok()?.parse().ok());
     let (leader, mut text) = (named.flatten().unwrap_or(lowest), String::new());
     for part in 0.. {
         let value = pmi.get(leader, &key(lowest, part))?;

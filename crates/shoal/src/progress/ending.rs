@@ -56,10 +56,10 @@ enum Launcher {
     /// machines, each machine's launcher hears of an abort from its own ranks.
     Shoal,
     /// Slurm answers an abort by killing the tasks, and then reports their 137 and not the code. So the tasks
-    /// exit by themselves, and the abort is only for any that cannot.
+    /// exit by themselves, and the abort is only for any that cannot. Also for any other launcher that serves PMIx.
     Slurm,
     /// Hydra kills all ranks as soon as one exits unannounced, and mixes their statuses. So it must hear of an abort
-    /// first. Also for Open MPI's `mpirun`, and a job with no launcher.
+    /// first. Also for a job with no launcher.
     Other,
 }
 
@@ -69,7 +69,7 @@ impl Launcher {
         match pmi.store() {
             store if store.starts_with(STORE_PREFIX) => Self::Shoal,
             store if job_prefix.is_ok_and(|prefix| store.starts_with(&prefix)) => Self::Slurm,
-            store if store.starts_with("slurm.pmix.") => Self::Slurm,
+            _ if pmi.is_pmix() => Self::Slurm,
             _ => Self::Other,
         }
     }

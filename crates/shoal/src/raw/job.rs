@@ -68,6 +68,7 @@ impl Job {
             });
             calibrated.transpose().map_err(Error::startup)?;
         }
+        runtime.with_launcher(|pmi| pmi.end_startup()).transpose().map_err(Error::startup)?;
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
@@ -300,7 +301,7 @@ impl Job {
     }
 
     /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).
-    /// Returns whether it was on this one.
+    /// Returns whether it was on this one, and there is time to add to it.
     pub fn complain(&self, complaint: &Complaint) -> bool {
         crash_report::hold(&self.runtime, complaint, false)
     }

@@ -16,7 +16,8 @@ use crate::diagnose::messages::{Delivery, Request, ask};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, Runtime, report as print};
 
-/// Returns once the complaint, or another's in its place, has been printed, and says whether it was this one. The job may well end first.
+/// Returns once the complaint, or another's in its place, has been printed. The job may well end first.
+/// True if it was this one, and there is time to add to it.
 ///
 /// A process that `is_outcast` ends alone, so it shares a report only with others like it on its node.
 pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) -> bool {
@@ -32,7 +33,7 @@ pub fn hold(runtime: &Runtime, complaint: &Complaint, is_outcast: bool) -> bool 
     let (mut reporter, was_evicted) = (Reporter::new(&mut locked, complaint), locked.is_excluded());
     locked.end();
     if !is_outcast && !was_evicted {
-        return reporter.speak(complaint.headline);
+        return reporter.speak(complaint.headline) && reporter.plea.leisure == LEISURE;
     }
     let is_first = reporter.leases.take(Right::Outcast, reporter.me, TERM);
     if is_first {

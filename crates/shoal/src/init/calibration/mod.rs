@@ -125,7 +125,6 @@ pub(crate) fn calibrate(
     init::check_udp(runtime, directory, launcher.rank(), settings, start)?;
     init::conclude(launcher)?;
     let text = launcher.get(0, MACHINE_KEY)?;
-    launcher.end_startup()?;
     let machine = given::decode(&text).ok_or(CalibrationError::Garbled(text))?;
     runtime.set_machine(machine, directory);
     Ok(())

@@ -1,0 +1,14 @@
+# Binding: by default, only a job that leaves no room for another is bound
+
+`--bind-to` was ignored. With `OMP_PROC_BIND`, each rank's OpenMP then put its threads on the first cores that it was allowed, so four ranks shared two cores.
+
+| Default | Verdict |
+|---|---|
+| A core or a NUMA domain for each rank, as Open MPI has it | Every launcher starts at the first core, so small jobs pile up there while the rest of the machine idles |
+| Never bind | Wrong with `OMP_PROC_BIND`, and lets a rank drift away from its memory |
+| Have launchers lock the cores that they take | State that jobs and users share, for a case that `taskset` covers |
+| Equal shares of all cores, if OpenMP binds or the job takes over half of a machine with several NUMA domains | Chosen. Two such jobs would share cores anyway, and no core is left out |
+
+On one NUMA domain, [homes](quiet-ranks.md) already part the ranks, and an unbound rank's service thread can use a free core.
+The machine at hand has one domain. So the rule for several is tested only on hwloc's synthetic topologies, and its gain has not been measured.
+For the same reason, shared memory is placed only by first touch, and a node's fan-in does not follow its sockets.
