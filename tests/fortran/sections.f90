@@ -26,6 +26,7 @@ program sections
   call components
   call derived_type
   call reductions
+  call long_reductions
   call persistent
   call packing
   call assumed(mine, mine(2, :, :), 'tide')
@@ -43,6 +44,20 @@ contains
   subroutine clear
     got = -1
     expected = -1
+  end subroutine
+
+  ! These are too long to be copied, and the two sections interleave.
+  subroutine long_reductions
+    integer, parameter :: n = 70000
+    integer, allocatable :: both(:, :)
+    integer :: i
+    both = reshape([(i, i = 1, 3 * n)], [3, n])
+    call MPI_Allreduce(both(1, :), both(3, n:1:-1), n - 1, int, MPI_SUM, world)
+    call MPI_Scan(MPI_IN_PLACE, both(1, :), n, int, MPI_SUM, world)
+    do i = 1, n
+      if (both(1, i) /= (rank + 1) * (3 * i - 2) .or. both(2, i) /= 3 * i - 1) error stop 'long scan'
+      if (both(3, n + 1 - i) /= merge(3, ranks * (3 * i - 2), i == n)) error stop 'long allreduce'
+    end do
   end subroutine
 
   subroutine halo_faces

@@ -80,7 +80,9 @@ impl Body {
         }
         let stages = procedure.takes_descriptors() && procedure.has("Datatype");
         if stages {
-            body.before += &format!("let mut sections = Sections::new({});", procedure.is_nonblocking());
+            let is_reduction = procedure.has("Op") && procedure.has("Comm");
+            body.before +=
+                &format!("let mut sections = Sections::new({}, {is_reduction});", procedure.is_nonblocking());
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));

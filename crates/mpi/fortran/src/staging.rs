@@ -3,7 +3,7 @@
 //! A long or nonblocking message of a predefined type gets a datatype that describes the section. That cannot serve a reduction, whose two
 //! buffers share a datatype, nor displacements or a derived type, which count as if there were no gaps. For those a
 //! blocking call works on a contiguous copy. A call that makes a request must not, since the request may be started,
-//! completed or freed anywhere: it passes a [section address](crate::section_address).
+//! completed or freed anywhere: it passes a [section address](crate::section_address). So does a long reduction.
 
 use std::ffi::c_int;
 use std::ptr;
@@ -14,6 +14,9 @@ use crate::{Ref, c, section_address};
 
 /// A blocking call copies a section of up to this size, which takes less than the 3 us of making a datatype.
 const MOST_COPIED_BYTES: usize = 16 << 10;
+
+/// A blocking reduction copies a section of up to this size. Longer copies are fresh memory, and take four times as long as the call.
+const MOST_COPIED_OPERAND_BYTES: usize = 256 << 10;
 
 /// A section, and its elements end to end.
 struct Staged {
@@ -88,13 +91,14 @@ unsafe fn gather(section: &Section, run_bytes: usize) -> Vec<u8> {
 /// What one call has made for its buffers.
 pub struct Sections {
     makes_request: bool,
+    is_reduction: bool,
     copies: Vec<Staged>,
     datatypes: Vec<Handle>,
 }
 
 impl Sections {
-    pub fn new(makes_request: bool) -> Self {
-        Self { makes_request, copies: Vec::new(), datatypes: Vec::new() }
+    pub fn new(makes_request: bool, is_reduction: bool) -> Self {
+        Self { makes_request, is_reduction, copies: Vec::new(), datatypes: Vec::new() }
     }
 
     /// The address for C to use.
@@ -102,7 +106,7 @@ impl Sections {
         // SAFETY: the caller's contract.
         unsafe {
             let Some(section) = Section::with_gaps(descriptor) else { return section::first(descriptor) };
-            if self.makes_request {
+            if self.makes_request || self.is_reduction && section.bytes() > MOST_COPIED_OPERAND_BYTES {
                 let datatype =
                     self.keep(section.datatype(section.first.expose_provenance() as isize, section.bytes()));
                 return ptr::without_provenance_mut(section_address::encode(datatype));
