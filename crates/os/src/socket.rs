@@ -76,6 +76,12 @@ pub fn limit_rate(socket: impl AsFd, rate: Option<u64>) -> io::Result<()> {
     set_option(socket, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, rate)
 }
 
+/// Lowers a TCP socket's least retransmission timeout from 200 ms. It needs Linux 6.15, and at least two clock ticks.
+pub fn set_least_retransmission_timeout(socket: impl AsFd, timeout: std::time::Duration) -> io::Result<()> {
+    const TCP_RTO_MIN_US: i32 = 45;
+    set_option(socket, libc::IPPROTO_TCP, TCP_RTO_MIN_US, timeout.as_micros() as i32)
+}
+
 /// Has a TCP socket that is bound to port zero take its port only when it connects, as an unbound one does.
 pub fn choose_port_on_connect(socket: impl AsFd) -> io::Result<()> {
     set_option(socket, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, 1i32)

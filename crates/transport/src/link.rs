@@ -161,6 +161,8 @@ pub trait Link {
     fn lost_packets(&mut self, _stream: &mut Self::Stream) -> u32 {
         0
     }
+    /// Has a stream send a lost packet again after as little as `timeout`, if it can.
+    fn hasten_resending(&mut self, _stream: &mut Self::Stream, _timeout: Duration) {}
     /// Limits the bytes that a stream sends in a second, those already written included, or lifts that limit.
     fn limit_rate(&mut self, _stream: &mut Self::Stream, _rate: Option<u64>) {}
     /// The largest packet that this process's interface now sends, if that is known. Asking may cost system calls.

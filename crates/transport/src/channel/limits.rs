@@ -165,6 +165,10 @@ pub const LOSS_ROUND_TRIPS: u32 = 4;
 /// The least loss timeout. Ranks are often this much apart for no fault of the network.
 pub const LEAST_LOSS_TIMEOUT: Duration = Duration::from_micros(400);
 
+/// The kernel's own least timeout on a short connection that has lost packets. Losses shrink its congestion window, so
+/// if a probe or a repair is lost too, no further probe can leave.
+pub const LOSSY_RESEND_TIMEOUT: Duration = ms(12);
+
 /// The bulk lane's loss timeout is so many times as long, since its frames stand in queues.
 pub const BULK_LOSS_FACTOR: u32 = 8;
 

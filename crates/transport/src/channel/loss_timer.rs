@@ -17,7 +17,7 @@ use shoal_plan::Lane;
 
 use super::limits::{
     BULK_LOSS_FACTOR, COUNTED_ABSENCE, LEAST_LOSS_TIMEOUT, LONGEST_PROBED_ROUND_TRIP, LOSS_BACKOFF,
-    LOSS_PROBES, LOSS_ROUND_TRIPS, POLL_GAP, RECENT_TIMEOUTS,
+    LOSS_PROBES, LOSS_ROUND_TRIPS, LOSSY_RESEND_TIMEOUT, POLL_GAP, RECENT_TIMEOUTS,
 };
 use super::state::Channel;
 use super::{Channels, Context, Route};
@@ -121,6 +121,9 @@ impl LossTimer {
         {
             self.lost_packets += packets;
             cx.note_losses(route.peer, packets);
+            if timeout.is_some_and(|timeout| timeout < LOSSY_RESEND_TIMEOUT) {
+                cx.link.hasten_resending(stream, LOSSY_RESEND_TIMEOUT);
+            }
         }
     }
 

@@ -569,6 +569,12 @@ impl<L: Link> Link for Emulated<L> {
         if let Stream::Plain(stream) = stream { self.inner.lost_packets(stream) } else { 0 }
     }
 
+    fn hasten_resending(&mut self, stream: &mut Self::Stream, timeout: Duration) {
+        if let Stream::Plain(stream) = stream {
+            self.inner.hasten_resending(stream, timeout);
+        }
+    }
+
     fn limit_rate(&mut self, stream: &mut Self::Stream, rate: Option<u64>) {
         if let Stream::Plain(stream) = stream {
             self.inner.limit_rate(stream, rate);

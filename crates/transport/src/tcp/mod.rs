@@ -204,6 +204,11 @@ impl Link for Tcp {
         stream.socket().ok().and_then(shoal_os::socket::tcp_state).map_or(0, |state| state.lost_packets)
     }
 
+    fn hasten_resending(&mut self, stream: &mut Watched, timeout: Duration) {
+        let _ =
+            stream.socket().and_then(|it| shoal_os::socket::set_least_retransmission_timeout(it, timeout));
+    }
+
     fn limit_rate(&mut self, stream: &mut Watched, rate: Option<u64>) {
         let _ = stream.socket().and_then(|socket| shoal_os::socket::limit_rate(socket, rate));
     }
