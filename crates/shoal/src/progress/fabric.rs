@@ -164,8 +164,19 @@ impl RealFabric {
 
     /// How this process waits for the result of the call with this name, if it is in a poll group.
     #[inline(always)]
-    pub(super) fn lookout(&self, call: u32) -> Option<Lookout<'_>> {
-        self.node.lookout(call)
+    pub(super) fn lookout(&self, call: u32, fills_node: bool) -> Option<Lookout<'_>> {
+        self.node.lookout(call, fills_node)
+    }
+
+    /// Which of the job's cores this process should share with its lookout.
+    pub(super) fn shared_core(&self) -> Option<usize> {
+        self.node.shared_core()
+    }
+
+    /// How many processes this node has.
+    #[inline(always)]
+    pub(super) fn node_processes(&self) -> usize {
+        self.node.node_memory().locals()
     }
 
     /// What it takes to read the memory of a process of this node, unless single copy is off.

@@ -17,18 +17,34 @@ impl Home {
     /// Moves this thread there, and leaves it as free as it was.
     #[cold]
     pub fn go(self) {
-        let (Ok(allowed), mut one) = (sched_getaffinity(None), CpuSet::new()) else { return };
-        if let Some(core) = self.core(&allowed).filter(|&core| core != sched_getcpu()) {
-            one.set(core);
-            let _ = sched_setaffinity(None, &one).and_then(|()| sched_setaffinity(None, &allowed));
-        }
+        move_to(|allowed| self.core(allowed));
     }
 
     /// `None` if there are too few cores, or so many that the kernel knows better which to use.
     fn core(self, allowed: &CpuSet) -> Option<usize> {
         let is_filled = (self.locals..2 * self.locals).contains(&(allowed.count() as usize));
-        is_filled.then(|| (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(self.local))?
+        is_filled.then(|| nth_core(allowed, self.local))?
     }
+}
+
+/// Moves this thread to the allowed core with this number, counted round and round. Returns that core.
+#[cold]
+pub fn move_to_shared_core(number: usize) -> Option<usize> {
+    move_to(|allowed| nth_core(allowed, number.checked_rem(allowed.count() as usize)?))
+}
+
+fn move_to(choose: impl FnOnce(&CpuSet) -> Option<usize>) -> Option<usize> {
+    let (allowed, mut one) = (sched_getaffinity(None).ok()?, CpuSet::new());
+    let core = choose(&allowed)?;
+    if core != sched_getcpu() {
+        one.set(core);
+        let _ = sched_setaffinity(None, &one).and_then(|()| sched_setaffinity(None, &allowed));
+    }
+    Some(core)
+}
+
+fn nth_core(allowed: &CpuSet, index: usize) -> Option<usize> {
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).nth(index)
 }
 
 #[cfg(test)]

@@ -38,6 +38,12 @@ pub const CROWDED_SHORT_WAIT_TIME: Duration = Duration::from_millis(4);
 /// How often a member of a poll group sleeps on the short path before it leaves that.
 pub const SHORT_WAIT_SLEEPS: u32 = 2;
 
+/// After a sleep that no lookout has ended, a rank sleeps only behind one that has arrived, for so many calls.
+pub const DOUBTFUL_CALLS: u32 = 32;
+
+/// A rank on a shared core moves back to its lookout's after so many calls within one slow beat.
+pub const REJOIN_CALLS: u32 = 12;
+
 /// How often a caller on the short path looks at counters before it looks for frames and views too.
 pub const BLIND_LOOKS: u32 = 64;
 

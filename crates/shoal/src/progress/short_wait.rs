@@ -6,17 +6,54 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::thread;
 
+use rustix::thread::sched_getcpu;
 use rustix::time::{ClockId, clock_gettime};
 use shoal_engine::{Awaited, CommId, Invocation, Request, Signature, Sources};
 
 use super::EngineGuard;
 use super::backoff::Backoff;
 use super::fabric::RealFabric;
+use super::home::move_to_shared_core;
 use super::limits::{
-    BLIND_LOOKS, CROWDED_SHORT_WAIT_TIME, SHORT_SLEEP_TIME, SHORT_WAIT_SLEEPS, SHORT_WAIT_TIME, SLOW_BEAT_NS,
+    BLIND_LOOKS, CROWDED_SHORT_WAIT_TIME, DOUBTFUL_CALLS, REJOIN_CALLS, SHORT_SLEEP_TIME, SHORT_WAIT_SLEEPS,
+    SHORT_WAIT_TIME, SLOW_BEAT_NS,
 };
 use super::state::State;
 use crate::diagnose::recorder::Ticket;
+use crate::shm::Rest;
+
+/// What a process remembers from one call on the short path to the next.
+#[derive(Default)]
+pub struct ShortCalls {
+    /// The beat at which it last saw to the housekeeping, and its calls since.
+    beat: i64,
+    calls_in_beat: u32,
+    /// Where it last met the ranks that share its lookout.
+    shared_core: Option<usize>,
+    /// For so many more calls it does not count on the others to arrive soon.
+    doubtful_calls: u32,
+}
+
+impl ShortCalls {
+    /// Returns whether the housekeeping is due.
+    #[inline(always)]
+    fn count_call(&mut self) -> bool {
+        let beat = slow_beat_now();
+        self.calls_in_beat =
+            if std::mem::replace(&mut self.beat, beat) == beat { self.calls_in_beat + 1 } else { 1 };
+        self.doubtful_calls = self.doubtful_calls.saturating_sub(1);
+        self.calls_in_beat == 1
+    }
+
+    /// The kernel scatters the ranks that share a lookout, and each wake-up then interrupts another core. Those that
+    /// compute at length are left where it puts them.
+    #[inline(always)]
+    fn rejoin_group(&mut self, fabric: &RealFabric) {
+        if self.calls_in_beat.is_multiple_of(REJOIN_CALLS) && self.shared_core != Some(sched_getcpu()) {
+            self.shared_core = fabric.shared_core().and_then(move_to_shared_core);
+        }
+    }
+}
 
 /// One call's waiting.
 struct ShortWait<'a> {
@@ -24,6 +61,9 @@ struct ShortWait<'a> {
     ticket: &'a mut Ticket,
     /// By which the members of a poll group know that they are in the same call.
     name: u32,
+    /// Whether all processes of the node take part.
+    fills_node: bool,
+    doubtful_calls: &'a mut u32,
     looks: u32,
     sleeps: u32,
 }
@@ -33,14 +73,23 @@ impl ShortWait<'_> {
     fn rest(&mut self, fabric: &mut RealFabric, awaited: Awaited) -> ControlFlow<(), Option<Sources>> {
         fabric.recorder().wait(self.ticket);
         let mut longest = SHORT_WAIT_TIME;
-        if let Some(lookout) = fabric.lookout(self.name) {
+        if let Some(lookout) = fabric.lookout(self.name, self.fills_node) {
             longest = CROWDED_SHORT_WAIT_TIME;
             if self.sleeps == SHORT_WAIT_SLEEPS {
                 return Break(());
-            } else if awaited == Awaited::Result && lookout.sleep_or_watch(SHORT_SLEEP_TIME) {
-                self.sleeps += 1;
-                return Continue(None);
-            } else if awaited != Awaited::Result && self.looks == 0 {
+            } else if awaited == Awaited::Result {
+                match lookout.rest(self.fills_node && *self.doubtful_calls == 0, SHORT_SLEEP_TIME) {
+                    Rest::Polling => {}
+                    Rest::Woken => {
+                        self.sleeps += 1;
+                        return Continue(None);
+                    }
+                    Rest::TimedOut => {
+                        *self.doubtful_calls = DOUBTFUL_CALLS;
+                        return Break(());
+                    }
+                }
+            } else if self.looks == 0 {
                 lookout.relieve();
             }
         }
@@ -57,21 +106,29 @@ impl ShortWait<'_> {
 }
 
 impl EngineGuard<'_> {
-    /// See [`Engine::blocking_collective`](shoal_engine::Engine::blocking_collective).
+    /// See [`Engine::blocking_collective`](shoal_engine::Engine::blocking_collective). The communicator has `locals`
+    /// members on this node.
     #[inline(always)]
     pub(crate) fn run_collective(
         &mut self,
         comm: CommId,
+        locals: usize,
         signature: Signature,
         invocation: Invocation<RealFabric>,
         ticket: &mut Ticket,
     ) -> Option<Request> {
-        let (State { engine, backoff, slow_beat, .. }, lock) = (&mut *self.state, &self.runtime.lock);
-        let beat = slow_beat_now();
-        let is_round_due = std::mem::replace(slow_beat, beat) != beat;
+        let (State { engine, backoff, short_calls, .. }, lock) = (&mut *self.state, &self.runtime.lock);
+        let is_round_due = short_calls.count_call();
         let name = comm.to_bits().wrapping_mul(1 << 12 | 1).wrapping_add(signature.number()) as u32;
+        let fabric = &*engine.fabric();
+        let fills_node = locals == fabric.node_processes();
+        if let Some(lookout) = fabric.lookout(name, fills_node) {
+            short_calls.rejoin_group(fabric);
+            lookout.arrive();
+        }
         backoff.renew();
-        let mut wait = ShortWait { backoff, ticket, name, looks: 0, sleeps: 0 };
+        let doubtful_calls = &mut short_calls.doubtful_calls;
+        let mut wait = ShortWait { backoff, ticket, name, fills_node, doubtful_calls, looks: 0, sleeps: 0 };
         let request = engine.blocking_collective(
             comm,
             signature,
@@ -85,7 +142,7 @@ impl EngineGuard<'_> {
                 false => wait.rest(fabric, awaited),
             },
         );
-        if let Some(lookout) = engine.fabric().lookout(name) {
+        if let Some(lookout) = engine.fabric().lookout(name, fills_node) {
             lookout.leave();
         }
         if is_round_due {

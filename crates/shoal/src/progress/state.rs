@@ -19,6 +19,7 @@ use super::limits::{
     WINDOW_TAKEOVER_TIME,
 };
 use super::lock::Lock;
+use super::short_wait::ShortCalls;
 use super::standstill::{self, Copies, Standstill};
 use super::warnings;
 use crate::control::ControlQueues;
@@ -52,8 +53,7 @@ pub struct State {
     /// housekeeping too.
     passes: u32,
     next_round: Instant,
-    /// The beat at which the [short path](super::short_wait) last saw to the housekeeping.
-    pub(super) slow_beat: i64,
+    pub(super) short_calls: ShortCalls,
     /// The first hand-over since any thread last made a pass.
     pub(super) undriven_since: Option<Instant>,
     futex: Futex,
@@ -79,7 +79,7 @@ impl State {
             next_doubtful_wait: Timespec::default(),
             is_dozing: true,
             passes: 0,
-            slow_beat: 0,
+            short_calls: ShortCalls::default(),
             idle_memory: IdleMemory::default(),
             next_round: Instant::now(),
             undriven_since: None,

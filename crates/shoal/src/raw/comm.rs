@@ -28,13 +28,16 @@ pub struct Comm {
     rank: Rank,
     side: Range<Rank>,
     peers: Range<Rank>,
+    /// How many members are on this node.
+    locals: usize,
 }
 
 impl Comm {
     pub(super) fn new(runtime: Arc<Runtime>, comm: CommId) -> Self {
         let (rank, group) = runtime.with(|engine| (engine.rank(comm), engine.group(comm).clone()));
         let (side, peers) = (group.side_of(rank), group.peers_of(rank));
-        Self { runtime, comm, group, rank: rank - side.start, side, peers }
+        let locals = group.layout().locals(group.layout().node_of(rank));
+        Self { runtime, comm, group, rank: rank - side.start, side, peers, locals }
     }
 
     /// This process's rank.
@@ -86,7 +89,7 @@ impl Comm {
         let request = Request(if may_outlast_main() {
             Some(guarded_collective(&mut locked, self.comm, invocation))
         } else {
-            locked.run_collective(self.comm, signature, invocation, &mut visit.ticket)
+            locked.run_collective(self.comm, self.locals, signature, invocation, &mut visit.ticket)
         });
         locked.finish_request(visit, request)
     }

@@ -27,7 +27,7 @@ use shoal_plan::Lane;
 
 pub(crate) use self::doorbell::Doorbell;
 pub use self::futex::Futex;
-pub(crate) use self::lookout::Lookout;
+pub(crate) use self::lookout::{Lookout, Rest};
 pub(crate) use self::node::Node;
 pub(crate) use self::node_memory::slots_in;
 pub(crate) use self::single_copy::Withdrawal;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -17,6 +18,7 @@ use super::bitmap::{self, ones};
 use super::doorbell::Doorbell;
 use super::futex::{self, Futex};
 use super::limits::{COUNTER_POLLS, LINE_BYTES, LOCKED_OUT_SLEEP, PREFETCHED_RINGS, UNFENCED_ADDRESSEES};
+use super::lookout::{LARGEST_GROUP, Lookout};
 use super::node_memory::{Field, Local, NodeMemory};
 use super::poll_group::{self, PollGroup};
 use super::ring::{self, Reader, Writer};
@@ -32,6 +34,8 @@ pub struct Node {
     node_memory: NodeMemory,
     doorbell: Arc<Doorbell>,
     poll_group: PollGroup,
+    /// Where there are poll groups: this process's core, counted through the job, and the node's processes on it.
+    shared_core: Option<(usize, Range<Local>)>,
     single_copy: SingleCopy,
     residents: Vec<Process>,
     me: Local,
@@ -122,6 +126,7 @@ impl Node {
         Ok(Self {
             doorbell: Arc::new(Doorbell::new(secret, node, me)?),
             poll_group: PollGroup::new(me, 1),
+            shared_core: None,
             single_copy: SingleCopy::new(&node_memory, me, pids, single_copy)?,
             outboxes: (0..node_memory.pair_rings()).map(|_| None).collect(),
             congested: Vec::new(),
@@ -400,6 +405,15 @@ impl Node {
         if poll_group::is_scheduled_apart(directory.pid(neighbour)) {
             self.poll_group = PollGroup::new(self.me, crowding);
         }
+        if self.poll_group.is_formed() {
+            let node = directory.node_of(neighbour);
+            let place =
+                self.me + (0..directory.size()).filter(|&other| directory.node_of(other) < node).count();
+            let size = crowding.min(LARGEST_GROUP);
+            let end = self.me + size - place % size;
+            self.shared_core =
+                Some((place / crowding, end.saturating_sub(size)..end.min(self.residents.len())));
+        }
     }
 
     #[inline]
@@ -408,8 +422,20 @@ impl Node {
     }
 
     #[inline(always)]
-    pub fn lookout(&self, call: u32) -> Option<super::Lookout<'_>> {
-        self.poll_group.lookout(&self.node_memory, call)
+    pub fn lookout(&self, call: u32, fills_node: bool) -> Option<Lookout<'_>> {
+        let (_, group) = self.shared_core.as_ref()?;
+        // A call of only some members would wipe out the count of those that have arrived in a call of all.
+        let futex = self.node_memory.futex(
+            group.start,
+            Field::PollGroup,
+            poll_group::LOOKOUTS + usize::from(fills_node),
+        );
+        Some(Lookout::new(futex, group, self.me, call))
+    }
+
+    /// Which of the job's cores this process should share with its lookout.
+    pub fn shared_core(&self) -> Option<usize> {
+        self.shared_core.as_ref().map(|(core, _)| *core)
     }
 
     pub fn withdrawal(&self) -> Withdrawal {

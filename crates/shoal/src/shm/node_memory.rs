@@ -174,6 +174,7 @@ impl NodeMemory {
     }
 
     /// One futex of a field in `owner`'s control block.
+    #[inline]
     pub fn futex(&self, owner: Local, field: Field, index: usize) -> &AtomicU32 {
         self.body.futex(self.field_offset(owner, field) + index * size_of::<u32>())
     }

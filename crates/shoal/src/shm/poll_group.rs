@@ -16,15 +16,14 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use super::bitmap;
 use super::limits::SMALLEST_POLL_GROUP;
-use super::lookout::Lookout;
 use super::node_memory::{Field, Local, NodeMemory};
 
 /// The words of [`Field::PollGroup`], in the control block of a poll group's first member: the poller's
 /// number plus one, and a bit for each member that it is to wake.
 const POLLER: usize = 0;
 const ORDERS: usize = 1;
-/// The futex that follows those words.
-const LOOKOUT: usize = 4;
+/// The first of two [futexes](super::lookout) that follow those words.
+pub const LOOKOUTS: usize = 4;
 
 /// One process's place in its poll group.
 pub struct PollGroup {
@@ -62,15 +61,6 @@ impl PollGroup {
 
     fn word<'a>(&self, node_memory: &'a NodeMemory, member: Local, index: usize) -> &'a AtomicU64 {
         node_memory.word(member - member % self.size, Field::PollGroup, index)
-    }
-
-    /// The group's means of waiting for the result of the call with this name.
-    #[inline(always)]
-    pub fn lookout<'a>(&self, node_memory: &'a NodeMemory, call: u32) -> Option<Lookout<'a>> {
-        let member = self.me & (self.size - 1);
-        self.is_formed().then(|| {
-            Lookout::new(node_memory.futex(self.me - member, Field::PollGroup, LOOKOUT), member, call)
-        })
     }
 
     /// Whether this process is the poller, or has just become it.
