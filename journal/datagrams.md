@@ -66,7 +66,21 @@ Two runs of 4x8 with datagrams gave no result within their 12 and 20 s, in spell
 ## Under loss
 
 `forecast` on 4x3 with one host's link losing packets both ways: a step alone took 592 us with no loss, 694 at 0.1% and 1,307 at 1% (one run each, on a busy machine). That is 85% and 45% of the steps, against aims of 90% and half.
-On 6x4, in a very noisy spell, 0.1% took it from 623 us to 1,777. Both are from before ranks that wait for their own node, or sleep, ran their loss timers. **It has not been timed since.**
+On 6x4, in a very noisy spell, 0.1% took it from 623 us to 1,777. Both are from before ranks that wait for their own node, or sleep, ran their loss timers.
+
+Later, on 6x4 and 32 quiet cores, with a firewall rule dropping one host's packets both ways. Mean steps in us, and the share of the steps without loss:
+
+| | No loss, before and after | 0.1% | 1% | Longest step at 1%, ms |
+|---|---|---|---|--:|
+| The allreduce alone, 873ffc2 | 92, 96 | 102 (92%) | 159 (59%) | 5 |
+| The same with the [short path](short-path.md) | 88, 89 | 95 (93%) | 156 (57%) | 4 |
+| | 84, 84 | 92 (91%) | 151 (56%) | 18 |
+| With computing and halos, 873ffc2 | 600, 575 | 611 (96%) | 1,533 (38%) | 623 |
+| The same with the short path and `TCP_RTO_MIN_US` | 597, 571 | 562 | 825 (71%) | 24 |
+| | 557 | 561 (99%) | 800 (70%) | |
+
+At 1%, a few stalls of 200 ms or more took half of the time. Their number fits the loss of a probe or of a repair, once the congestion window is too small for another probe.
+So a small lane's connection that has lost packets now lowers the kernel's timeout to 12 ms. Kernels before 6.15 cannot, and keep those stalls.
 
 ## What went wrong
 

@@ -23,4 +23,17 @@ With the third mend alone, 512x64 chose one round of 511 peers, for the allreduc
 one size, and a trial of the transpose takes seconds.
 
 The link's rate is still measured, and varied by 1.6 times on one layout. `crates/plan/tests/choosing.rs` holds the main job's plans over a range of three times.
-Twenty starts on each layout have not been timed against forced plans.
+
+## Twenty starts
+
+The median step of each start, in us, emulated on 32 quiet cores. Each plan was forced twice.
+
+| | Quickest | Median | Slowest | The best forced plan | The next best | Slowest, over the best plan's mean |
+|---|--:|--:|--:|---|---|--:|
+| 2x16 direct | 12.3 | 14.7 | 17.8 | 14.8, 14.0 | | 1.24 |
+| 4x8 direct | 15.4 | 18.3 | 22.4 | 19.8, 18.1 | 31.9, 28.6 | 1.18 |
+| 8x4 direct | 33.3 | 36.4 | 40.9 | 38.0, 34.6 | 40.6, 43.1 | 1.13 |
+| 8x3 | 92.1 | 95.1 | 121.4 | 100.2, 95.7 | 112.5, 111.8 | 1.24 |
+
+**The aim of 1.15 holds on one layout of four.** The choice is probably not the cause: 2x16 has only one exchange to choose, and spreads as widely.
+On 8x3 the second slowest start took 100.1. We did not record each start's plan.
