@@ -1,5 +1,7 @@
 # make                      build, and stage an installed tree in build/prefix
 # make install PREFIX=DIR   copy that tree to DIR; it can be moved afterwards
+# make wheel, make deb      the same tree as a Python wheel or a Debian package, in build/packages
+# make package-tests        build and run the tidal model from each of those, from the module and from a git URL
 # make demo                 the tidal model on two emulated clusters
 # make demo-faults          the same model, through the loss of two nodes
 # make audit                hold the promises against 1,691 runs, most with faults, 209 of them as root; SEEDS=17 replays one
@@ -47,6 +49,7 @@ GFORTRAN ?= gfortran
 STAGE := build/prefix
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 RELEASE := $(TARGET)/release
+RELEASED := shoal-cli shoal-mpi shoal-fortran
 
 # Copies a file unless it is unchanged, and by renaming, so that running jobs keep the one that they have.
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
@@ -93,6 +96,12 @@ define install_tree
 	@$(RELEASE)/shoal share "$(1)/share"
 endef
 
+# What an installation has beyond the staged tree.
+define install_extras
+	@install -D -m 644 packaging/modulefile "$(1)/share/modulefiles/shoal/$(VERSION)"
+	@cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$(1)/share/doc/shoal"
+endef
+
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean
 .PHONY: hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
@@ -101,7 +110,7 @@ all: fortran
 	$(call install_tree,$(STAGE))
 
 release:
-	$(CARGO) build --release --locked -p shoal-cli -p shoal-mpi -p shoal-fortran
+	$(CARGO) build --release --locked $(RELEASED:%=-p %)
 	@mkdir -p build/fortran
 	@$(RELEASE)/mpi-header > build/mpi.h
 	@$(RELEASE)/mpi-fortran-source build/fortran
@@ -126,7 +135,34 @@ build/fortran/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT)
 
 install: fortran
 	$(call install_tree,$(DESTDIR)$(PREFIX))
+	$(call install_extras,$(DESTDIR)$(PREFIX))
 	@echo "Shoal is installed in $(DESTDIR)$(PREFIX)"
+
+.PHONY: wheel deb package-tests
+build/wheel/tree build/deb/shoal-mpi/tree: fortran
+	@rm -rf $(@D)
+	$(call install_tree,$@)
+	$(call install_extras,$@)
+	strip --strip-debug $@/bin/shoal $@/lib/libmpi_abi.so.1
+	python3 packaging/licences.py '$(CARGO)' $(RELEASED) > $@/share/doc/shoal/THIRD-PARTY-LICENSES
+
+# The build has make fill build/wheel/tree. Then auditwheel tags the wheel with the oldest glibc that it runs on.
+wheel: build/wheel-tools/installed
+	rm -rf build/untagged build/packages/*.whl
+	$(<D)/bin/python -m build --wheel --outdir build/untagged
+	PATH="$(abspath $(<D))/bin:$$PATH" auditwheel repair --wheel-dir build/packages build/untagged/*.whl
+
+deb: build/deb/shoal-mpi/tree
+	tests/install.sh deb
+	cp -R packaging/debian $(<D)
+	printf 'shoal-mpi (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' \
+		$(VERSION) "$$(sed -n 's/^Maintainer: //p' $(<D)/debian/control)" "$$(date -R)" > $(<D)/debian/changelog
+	cd $(<D) && DEB_BUILD_OPTIONS=noautodbgsym dpkg-buildpackage --build=binary --no-sign
+	mkdir -p build/packages && rm -f build/packages/*.deb && mv build/deb/*.deb build/packages
+
+package-tests: wheel deb hydra
+	tests/install.sh package-tests
+	python3 tests/packages/test_packages.py --verbose
 
 calls:
 	@mkdir -p build
@@ -350,6 +386,8 @@ planted:
 	@CARGO=$(CARGO) crates/sim/planted/run.sh $(BUGS)
 
 build/linters/installed: tests/lint/requirements.txt
+build/wheel-tools/installed: packaging/requirements.txt
+build/linters/installed build/wheel-tools/installed:
 	python3 -m venv $(@D)
 	$(@D)/bin/pip install --quiet --disable-pip-version-check --requirement $<
 	@touch $@

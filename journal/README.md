@@ -15,6 +15,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [fast-links](fast-links.md): where the cores set the pace, every rank sends its own blocks.
 - [transposes](transposes.md): three routes, slabs that stay in their slots, and staging memory that belongs to the node.
 - [families](families.md): the ring and the chain share one conveyor; flat algorithms stay as yardsticks.
+- [packages](packages.md): a wheel and a Debian package hold the tree that `make install` makes.
 - [partial-collectives](partial-collectives.md): gathers, scatters and scans reuse the relay and the collation.
 - [uneven](uneven.md): calls whose counts only the two ends know have one algorithm.
 - [neighbourhoods](neighbourhoods.md): they are exchanges of messages, and not plans.

@@ -26,11 +26,13 @@ for target; do
             need qemu-system-x86_64:qemu-system-x86 depmod:kmod rdma:iproute2 nft:nftables fi_info:libfabric-bin
             [ -e /usr/share/doc/busybox-static ] || missing="$missing busybox-static"
             [ -e /etc/libibverbs.d/rxe.driver ] || missing="$missing ibverbs-providers" ;;
+        deb) need dh:debhelper dpkg-buildpackage:build-essential ;;
+        package-tests) need modulecmd:environment-modules strace:strace gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf ;;
         lint) need shellcheck:shellcheck ;;
         io-tests)
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests, lint, io-tests and rdma-tests" >&2; exit 2 ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, package-tests, io-tests and rdma-tests" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

@@ -21,7 +21,7 @@ PATIENCE_S = 300
 # Commands that are not run here, each with the file and the name of what covers it.
 COVERED_ELSEWHERE = {
     "make test": (".ci/run", "make test"),
-    "MPI4PY_BUILD_MPICC=$HOME/shoal/bin/mpicc pip install --no-binary mpi4py mpi4py": ("Makefile", "mpi4py-tests"),
+    "pip install --force-reinstall --no-cache-dir --no-binary mpi4py mpi4py": ("Makefile", "package-tests"),
 }
 
 

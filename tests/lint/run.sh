@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 PATH=$PWD/build/linters/bin:$PATH
-FOLDERS=(.ci bench crates examples tests)
+FOLDERS=(.ci bench crates examples packaging tests)
 
 # sources EXTENSION INTERPRETER: the files that have the extension, or whose first line names the interpreter.
 sources() {

@@ -31,7 +31,7 @@ pub(super) fn summon(hand_over: impl FnOnce(RawFd) -> io::Result<()>) -> io::Res
     with_signals_blocked(|| command.spawn())?.wait().map(drop)
 }
 
-/// `PREFIX/bin/shoal`, if this code is in a library in `PREFIX/lib`.
+/// `PREFIX/bin/shoal`, if this code is in a library in `PREFIX/lib`. The wheel has a copy in `PREFIX/lib/shoal` too.
 fn shoal_command() -> Option<PathBuf> {
     let here = (shoal_command as fn() -> _) as usize;
     let maps = fs::read("/proc/self/maps").ok()?;
@@ -41,7 +41,8 @@ fn shoal_command() -> Option<PathBuf> {
         let holds_this_code = (start?..end?).contains(&here);
         let file = Path::new(&line[line.find('/').filter(|_| holds_this_code)?..]);
         let is_library = file.file_name()?.as_encoded_bytes().starts_with(b"libmpi_abi.so");
-        Some(file.parent()?.parent()?.join("bin/shoal")).filter(|_| is_library)
+        let prefix = file.ancestors().nth(if file.parent()?.ends_with("lib/shoal") { 3 } else { 2 })?;
+        is_library.then(|| prefix.join("bin/shoal"))
     })
 }
 

@@ -1,0 +1,20 @@
+# Packages
+
+A site had to have Rust to try Shoal. The wheel and the Debian package both hold the tree that `make install` makes, so there is one list of files.
+The options here were argued, and not built twice.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What builds the wheel | Hatchling, with a hook that runs `make`. A git URL then works with pip too | maturin, which knows Cargo's outputs but not the headers, wrappers and Fortran modules |
+| Where the wheel's files go | The top of the environment, as with MPICH's wheel. CMake and mpi4py find them there | A Python package with entry points, which would start Python for every compilation |
+| The wheel's tag | What auditwheel finds in the binaries | `manylinux_2_28` by hand. The code uses only functions of glibc 2.28, but the linker picks their newest versions |
+| Where the Debian package's files go | `/usr/lib/shoal`, with a module file | Debian's alternatives for `mpicc`. They would also change what Debian's own HDF5 and FFTW, which are built for Open MPI, get linked with |
+| mpi4py | Built from source by one command | A dependency of the wheel. pip would take mpi4py's own wheel, which has no module for the standard ABI |
+
+## A wheel has no symbolic links
+
+The tree has about twenty. Those that only the linker follows became linker scripts, and `mpiexec` and `mpirun` became two lines of bash.
+The loader needs a real file in `lib/shoal`, so the wheel has the library twice.
+
+That would have cost a promise in silence. Under Hydra or Slurm the library starts `../bin/shoal` to confirm a node's death, and from `lib/shoal`
+there is no such file. A node whose ranks all crashed would then only have been silent. The library now knows both places, and the packages' test looks for that process.
