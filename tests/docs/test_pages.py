@@ -139,7 +139,7 @@ class Text(unittest.TestCase):
                 with self.subTest(page=page.name, quotation=quotation):
                     if target := re.match(r"make ([a-z][\w-]*)", quotation):
                         self.assertIn(target[1], targets)
-                    if tool := re.match(r"shoal ([a-z]+)", quotation):
+                    if tool := re.match(r"shoal ([a-z][a-z-]*)", quotation):
                         options = re.findall(r"--[\w-]+", shoal(tool[1], "--help"))
                         self.assertLessEqual(set(re.findall(r"--\w[\w-]*", quotation)), set(options))
 
