@@ -17,7 +17,7 @@ from pathlib import Path
 REPOSITORY = Path(__file__).resolve().parents[2]
 KERNEL = REPOSITORY / "build/guest-kernel"
 MODULES = ["virtio_pci", "virtio_net", "9pnet_virtio", "9p", "crc32_generic", "rdma_rxe", "rdma_ucm", "nf_tables"]
-MEMORY_MIB, CORES = 3072, 4
+MEMORY_MIB, CORES = 4096, 4
 # Only there to end a hang.
 TIMEOUT_S = 900
 

@@ -24,7 +24,7 @@ const HEADERS_BYTES: usize = 256;
 /// For the small lane, and for the bulk lane.
 pub const LANES: [LaneLimits; 2] = [
     LaneLimits { message_bytes: (16 << 10) + HEADERS_BYTES, receives: 16, send_bytes: 260 << 10 },
-    LaneLimits { message_bytes: (64 << 10) + HEADERS_BYTES, receives: 8, send_bytes: 516 << 10 },
+    LaneLimits { message_bytes: (128 << 10) + HEADERS_BYTES, receives: 6, send_bytes: 772 << 10 },
 ];
 
 /// All the memory that Shoal registers in a process.
