@@ -11,6 +11,8 @@ import guests
 PRELUDE = """
 umask 077
 echo 'known only to two guests' > /run/secret
+# On a busy machine a guest's link can measure 1 Mbit/s, and a transpose that is planned for that takes minutes.
+export SHOAL_MACHINE=link=50mbit
 packets() { cat /sys/class/infiniband/rxe0/ports/1/hw_counters/rcvd_pkts; }
 job() {
     name=$1 ranks=$((GUEST ? $3 : $2)) before=$(packets)
@@ -23,6 +25,7 @@ job() {
 """
 # Of 4 KiB each: what one leg's transpose brings to each guest of a job of 3 and 2 ranks.
 LEG_PACKETS = 3 * 2 * 400_000 // 4096
+BLOCK_ROCE = "nft 'table ip wall { chain input { type filter hook input priority 0; iif eth0 udp dport 4791 drop; }; }'"
 
 
 def run(script: str) -> dict[str, str]:
@@ -53,7 +56,7 @@ class Verbs(unittest.TestCase):
         self.assert_passed_by_rdma(output, survivors, legs=3)
 
     def test_the_default_is_rdma_and_gives_the_digest_of_tcp(self) -> None:
-        outputs = run("job rdma 3 2 main_job; SHOAL_TRANSPORT=tcp job tcp 3 2 main_job")
+        outputs = run("unset SHOAL_MACHINE; job rdma 3 2 main_job; SHOAL_TRANSPORT=tcp job tcp 3 2 main_job")
         self.assert_passed_by_rdma(outputs["rdma"], 5, legs=3)
         self.assert_passed(outputs["tcp"], 5)
         self.assertLess(max(numbers("packets", outputs["tcp"])), LEG_PACKETS / 10)
@@ -69,10 +72,15 @@ class Verbs(unittest.TestCase):
         self.assert_recovers("ip link set eth0 down; (sleep 25; ip link set eth0 up) > /dev/null 2>&1 &", survivors=3)
 
     def test_a_broken_rdma_path_falls_back_to_tcp(self) -> None:
-        fault = "nft 'table ip wall { chain input { type filter hook input priority 0; udp dport 4791 drop; }; }'"
-        output = run(f"FAULT={shlex.quote(fault)} job fault 3 2 main_job")["fault"]
+        output = run(f"FAULT={shlex.quote(BLOCK_ROCE)} job fault 3 2 main_job")["fault"]
         self.assert_passed(output, 5)
         self.assertIn("RDMA is stuck on the link between nodes guest0 and guest1, so data now goes by TCP", output)
+
+    def test_adapters_that_do_not_reach_each_other_mean_tcp_and_one_line(self) -> None:
+        output = run(f"[ $GUEST = 0 ] || {BLOCK_ROCE}; job blocked 3 2 main_job")["blocked"]
+        self.assert_passed(output, 5)
+        self.assertRegex(output, "the job uses TCP, because .* test messages by RDMA do not pass")
+        self.assertEqual(output.count("TCP"), 1)
 
     def test_poisoned_buffers_and_children(self) -> None:
         outputs = run("job poison 3 2 poisoned_buffers 3; job children 3 2 children 3")
@@ -80,8 +88,8 @@ class Verbs(unittest.TestCase):
         self.assert_passed_by_rdma(outputs["children"], 5, legs=6)
 
     def test_too_low_a_limit_on_locked_memory_means_tcp_and_one_line(self) -> None:
-        limited = "WRAPPER='setpriv --bounding-set -ipc_lock prlimit --memlock={}'"
-        outputs = run(f"{limited.format(8 << 20)} job enough 1 1 main_job; [ $GUEST = 0 ] || {limited.format(65536)}; job low 3 2 main_job")
+        enough, low = (f"WRAPPER='setpriv --bounding-set -ipc_lock prlimit --memlock={size}'" for size in (8 << 20, 64 << 10))
+        outputs = run(f"{enough} job enough 1 1 main_job; [ $GUEST = 0 ] || {low}; job low 3 2 main_job")
         self.assert_passed_by_rdma(outputs["enough"], 2, legs=0)
         self.assert_passed(outputs["low"], 5)
         self.assertEqual(len(re.findall("uses TCP, because rank 3 on node guest1 .* lock only 64 KiB", outputs["low"])), 1)

@@ -168,7 +168,9 @@ fn transport(setting: &Transport, interface: &Interface) -> Finding {
         Some(Unavailable::LockedMemory(_)) => {
             "ulimit -l unlimited, or LimitMEMLOCK=infinity for the service that starts the ranks"
         }
-        Some(Unavailable::Failed(..)) => "run this again with FI_LOG_LEVEL=warn, for libfabric's own account",
+        Some(Unavailable::Failed(..) | Unavailable::Unreachable(_)) => {
+            "run this again with FI_LOG_LEVEL=warn, for libfabric's own account"
+        }
     };
     Finding::new("transport", found).problem_if(is_demanded, remedy).warning_if(true, remedy)
 }

@@ -54,3 +54,6 @@ pub const NODE_MONITOR_POLL: Duration = Duration::from_millis(50);
 
 /// How much of its executable a process reads at once, to hash it.
 pub const EXECUTABLE_CHUNK_BYTES: u64 = 64 << 10;
+
+/// How long a node leader waits for its neighbours' messages by RDMA. They may get the last record seconds after it does.
+pub const RDMA_CHECK_TIMEOUT: Duration = Duration::from_secs(8);

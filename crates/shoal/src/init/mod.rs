@@ -70,6 +70,9 @@ use crate::directory::{Directory, Interface, Secret};
 use crate::emulation::EmulatedNetwork;
 use crate::net::{Device, Endpoint};
 
+/// Rank 0 adds this to its terms if it has RDMA. The node leaders then [check](Attempt::check_neighbours) that between stages 2 and 3.
+const CHECK_RDMA: &str = "check RDMA";
+
 /// All that start-up gives a process.
 pub struct Joined {
     /// This process.
@@ -161,7 +164,7 @@ fn join_under(
         Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi)?),
         _ => None,
     };
-    let attempt = Attempt::new(
+    let mut attempt = Attempt::new(
         if size > 1 || is_open { &settings.transport } else { &Transport::Tcp },
         interfaces[0].ip,
     );
@@ -181,37 +184,45 @@ fn join_under(
         cores: Cores::default(),
         may_fetch: false,
         transport: attempt.text(),
+        endpoint_names: attempt.endpoint_names(),
         residents: vec![myself],
     };
 
-    let (secret, (modex, segment, control)) =
-        match pmi.as_deref_mut().filter(|_| settings.join != Join::Alone) {
-            Some(pmi) => {
-                let (own_secret, first_terms) = records::share_secret(pmi, &terms::text(settings))?;
-                terms::compare(pmi, &first_terms, settings, &record.name)?;
-                let secret = ticket.as_ref().map_or(own_secret.clone(), Ticket::secret);
-                let outcome =
-                    match node_leader::attend(&own_secret, &label.unwrap_or_default(), myself, deadline)? {
-                        Role::NodeLeader(leader) => {
-                            start_as_leader(pmi, &leader, record, settings, &secret, ticket.as_ref())?
-                        }
-                        Role::Follower(follower, leader) => start_as_follower(pmi, &follower, leader)?,
-                    };
-                (secret, outcome)
-            }
-            None => {
-                let secret = ticket.as_ref().map_or_else(Secret::random, |ticket| Ok(ticket.secret()))?;
-                let control = create_control(&mut record, settings, &secret)?;
-                let modex = match &ticket {
-                    Some(ticket) => ticket.present(&record, settings, deadline)?,
-                    None => modex::write(&[record], size, settings, Writer::Founder(me), &secret)?,
+    let (secret, (modex, segment, control)) = match pmi
+        .as_deref_mut()
+        .filter(|_| settings.join != Join::Alone)
+    {
+        Some(pmi) => {
+            let wants_check = settings.transport == Transport::Auto && myself.provider.is_some();
+            let proposal = terms::text(settings) + if wants_check { CHECK_RDMA } else { "" };
+            let (own_secret, first_terms) = records::share_secret(pmi, &proposal)?;
+            let checked = first_terms.ends_with(CHECK_RDMA).then_some(&mut attempt);
+            terms::compare(pmi, &first_terms, settings, &record.name)?;
+            let secret = ticket.as_ref().map_or(own_secret.clone(), Ticket::secret);
+            let outcome =
+                match node_leader::attend(&own_secret, &label.unwrap_or_default(), myself, deadline)? {
+                    Role::NodeLeader(leader) => {
+                        start_as_leader(pmi, &leader, record, settings, &secret, ticket.as_ref(), checked)?
+                    }
+                    Role::Follower(follower, leader) => {
+                        start_as_follower(pmi, &follower, leader, checked.is_some())?
+                    }
                 };
-                if is_open {
-                    hand_over(settings, &secret, &modex, &control);
-                }
-                (secret, (modex, new_segment()?, control))
+            (secret, outcome)
+        }
+        None => {
+            let secret = ticket.as_ref().map_or_else(Secret::random, |ticket| Ok(ticket.secret()))?;
+            let control = create_control(&mut record, settings, &secret)?;
+            let modex = match &ticket {
+                Some(ticket) => ticket.present(&record, settings, deadline)?,
+                None => modex::write(&[record], size, settings, Writer::Founder(me), &secret)?,
+            };
+            if is_open {
+                hand_over(settings, &secret, &modex, &control);
             }
-        };
+            (secret, (modex, new_segment()?, control))
+        }
+    };
     let Modex { directory, crowding, may_fetch, other_programs, transport, leader } = modex::read(modex)?;
     let me = match settings.join {
         Join::Off => me,
@@ -263,11 +274,15 @@ fn start_as_leader(
     settings: &Settings,
     secret: &Secret,
     ticket: Option<&Ticket>,
+    checked: Option<&mut Attempt>,
 ) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     own.admit(leader.serve_through_barrier(pmi, &[])?);
     own.cores = Cores::of(own.residents.iter().map(|resident| resident.pid));
     own.try_samples();
     let control = create_control(&mut own, settings, secret)?;
+    if let Some(attempt) = checked {
+        attempt.check_neighbours(pmi, &mut own)?;
+    }
     records::publish(pmi, &own)?;
     pmi.fence()?;
     let is_whole_launch = own.residents.len() == pmi.size();
@@ -308,9 +323,13 @@ fn start_as_follower(
     pmi: &mut dyn Bootstrap,
     follower: &Follower,
     leader: Process,
+    is_rdma_checked: bool,
 ) -> Result<(File, OwnedFd, ControlFiles), StartupError> {
     pmi.fence()?;
     records::name_leader(pmi, leader)?;
+    if is_rdma_checked {
+        pmi.fence()?;
+    }
     pmi.fence()?;
     let [modex, segment, control @ ..] = follower.fetch()?;
     pmi.fence()?;

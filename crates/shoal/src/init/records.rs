@@ -20,6 +20,10 @@ const BEFORE_TERMS: char = '.';
 const LEADER_KEY: &str = "shoal-leader";
 const HELLO_PURPOSE: &str = "start-up hello";
 
+/// The editions of a record, as they are named in its key.
+const DRAFT: &str = "draft";
+const FINAL: &str = "node";
+
 /// Ends a value whose record continues under the next key. It is not in the encoding's alphabet.
 const CONTINUED: &str = "+";
 
@@ -51,6 +55,8 @@ pub struct Record {
     pub may_fetch: bool,
     /// The node leader's libfabric provider, or why it has none.
     pub transport: String,
+    /// The names of the node leader's libfabric endpoints, if it has any.
+    pub endpoint_names: Vec<u8>,
     /// In ascending order, and never empty.
     pub residents: Vec<Resident>,
 }
@@ -124,12 +130,23 @@ pub fn get_secret(pmi: &mut dyn Bootstrap) -> Result<(Secret, String), StartupEr
 }
 
 pub fn publish(pmi: &mut dyn Bootstrap, record: &Record) -> Result<(), StartupError> {
+    put(pmi, FINAL, record)
+}
+
+/// Gives each node leader a draft of every record, before the final ones are published. It takes one barrier.
+pub fn exchange_drafts(pmi: &mut dyn Bootstrap, own: &Record) -> Result<Vec<Record>, StartupError> {
+    put(pmi, DRAFT, own)?;
+    pmi.fence()?;
+    get_all(pmi, DRAFT)
+}
+
+fn put(pmi: &mut dyn Bootstrap, edition: &str, record: &Record) -> Result<(), StartupError> {
     let text = BASE64.encode(encode(record));
     let part_bytes = pmi.value_bytes().saturating_sub(CONTINUED.len()).max(1);
     for (part, start) in (0..text.len()).step_by(part_bytes).enumerate() {
         let end = text.len().min(start + part_bytes);
         let mark = if end < text.len() { CONTINUED } else { "" };
-        pmi.put(&key(record.residents[0].process, part), &[&text[start..end], mark].concat())?;
+        pmi.put(&key(edition, record.residents[0].process, part), &[&text[start..end], mark].concat())?;
     }
     Ok(())
 }
@@ -144,11 +161,15 @@ pub fn name_leader(pmi: &mut dyn Bootstrap, leader: Process) -> Result<(), Start
 
 /// Gets every node's record.
 pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
+    get_all(pmi, FINAL)
+}
+
+fn get_all(pmi: &mut dyn Bootstrap, edition: &str) -> Result<Vec<Record>, StartupError> {
     let mut is_listed = vec![false; pmi.size()];
     let mut records = Vec::new();
     for process in 0..pmi.size() {
         if !is_listed[process] {
-            let record = get(pmi, process)?;
+            let record = get(pmi, edition, process)?;
             for resident in &record.residents {
                 *is_listed.get_mut(resident.process).ok_or(Damaged)? = true;
             }
@@ -158,11 +179,11 @@ pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
     Ok(records)
 }
 
-fn get(pmi: &mut dyn Bootstrap, lowest: Process) -> Result<Record, StartupError> {
+fn get(pmi: &mut dyn Bootstrap, edition: &str, lowest: Process) -> Result<Record, StartupError> {
     let named = pmi.is_pmix().then(|| pmi.get(lowest, LEADER_KEY).ok()?.parse().ok());
     let (leader, mut text) = (named.flatten().unwrap_or(lowest), String::new());
     for part in 0.. {
-        let value = pmi.get(leader, &key(lowest, part))?;
+        let value = pmi.get(leader, &key(edition, lowest, part))?;
         text += value.trim_end_matches(CONTINUED);
         if !value.ends_with(CONTINUED) {
             break;
@@ -171,8 +192,8 @@ fn get(pmi: &mut dyn Bootstrap, lowest: Process) -> Result<Record, StartupError>
     postcard::from_bytes(&BASE64.decode(text).map_err(|_| Damaged)?).map_err(|_| Damaged)
 }
 
-fn key(lowest: Process, part: usize) -> String {
-    format!("shoal-node-{lowest}-{part}")
+fn key(edition: &str, lowest: Process, part: usize) -> String {
+    format!("shoal-{edition}-{lowest}-{part}")
 }
 
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {

@@ -1,15 +1,17 @@
 //! Choosing between TCP and libfabric.
 //!
 //! Each process opens and checks its provider before it introduces itself, and its node's record says how that went.
-//! The choice is a function of all records, so every process makes the same, and it takes no barrier of its own.
+//! The choice is a function of all records, so every process makes the same.
 
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 use shoal_engine::{Process, hash};
+use shoal_pmi::Bootstrap;
 use shoal_transport::ofi::{Device, Unavailable};
 
-use super::records::Record;
+use super::limits::RDMA_CHECK_TIMEOUT;
+use super::records::{self, Record};
 use super::settings::Transport;
 use super::{StartupError, terms};
 
@@ -55,6 +57,36 @@ impl Attempt {
         }
     }
 
+    pub(super) fn endpoint_names(&self) -> Vec<u8> {
+        self.0.iter().flatten().flat_map(Device::names).collect()
+    }
+
+    /// Has a node leader trade messages with those of the node before and the node after, and amends its record if that fails.
+    /// Many Ethernet cards are RDMA adapters too, on networks that do not carry RDMA. It takes one barrier.
+    pub(super) fn check_neighbours(
+        &mut self,
+        pmi: &mut dyn Bootstrap,
+        own: &mut Record,
+    ) -> Result<(), StartupError> {
+        let drafts = records::exchange_drafts(pmi, own)?;
+        let node =
+            drafts.iter().position(|draft| draft.residents == own.residents).ok_or(StartupError::Damaged)?;
+        let neighbours = [node + drafts.len() - 1, node + 1].map(|node| &drafts[node % drafts.len()]);
+        if let Some(Ok(device)) = &mut self.0
+            && TransportChoice::new(&drafts, &Transport::Auto).uses_libfabric
+            && device.check(&neighbours.map(|it| it.endpoint_names.clone()), RDMA_CHECK_TIMEOUT).is_err()
+        {
+            let mut names = neighbours.map(|it| it.name.as_str()).to_vec();
+            names.dedup();
+            self.0 = Some(Err(Unavailable::Unreachable(names.join(" or "))));
+            (own.transport, own.endpoint_names) = (self.text(), Vec::new());
+            if let Some(leader) = own.residents.iter_mut().find(|it| it.process == pmi.rank()) {
+                leader.provider = None;
+            }
+        }
+        Ok(())
+    }
+
     /// The device that process `me` is to use, if any. Where the user should hear why there is none, the dissenter speaks for all.
     pub(super) fn conclude(
         self,
@@ -95,9 +127,7 @@ impl TransportChoice {
         let description = match (setting, dissent) {
             _ if records.len() == 1 => "shared memory, because the job has one node".into(),
             (Transport::Tcp, _) => format!("TCP, because {first}"),
-            (_, Some((Record { name, transport, residents, .. }, _)))
-                if residents.iter().all(|it| it.provider.is_none()) =>
-            {
+            (_, Some((Record { name, transport, endpoint_names, .. }, _))) if endpoint_names.is_empty() => {
                 format!("TCP, because on node {name} {transport}")
             }
             (_, Some((_, resident))) => {

@@ -30,12 +30,14 @@ pub enum Unavailable {
     LockedMemory(u64),
     /// The provider of this name has failed to open, or has failed its check.
     Failed(String, libfabric::Error),
+    /// The names of the nodes with which a check has failed.
+    Unreachable(String),
 }
 
 impl Unavailable {
     /// Whether the machine is meant to have RDMA, so that its user should be told.
     pub fn is_fault(&self) -> bool {
-        matches!(self, Self::LockedMemory(_) | Self::Failed(..))
+        matches!(self, Self::LockedMemory(_) | Self::Failed(..) | Self::Unreachable(_))
     }
 }
 
@@ -56,6 +58,9 @@ impl fmt::Display for Unavailable {
                 bytes >> 10,
                 LOCKED_BYTES >> 10
             ),
+            Self::Unreachable(nodes) => {
+                write!(formatter, "test messages by RDMA do not pass to and from {nodes}")
+            }
             Self::Failed(name, error) => write!(formatter, "provider `{name}` does not work ({error})"),
         }
     }
