@@ -12,6 +12,7 @@ typedef struct {
 } Leg;
 
 static uint64_t digest;
+static double cued_s;
 
 static int take_step(MPI_Comm comm, Leg *leg, uint64_t seed) {
     int me = leg->transpose.rank, ranks = leg->transpose.size, from = (me + ranks - ranks / 2) % ranks;
@@ -30,15 +31,25 @@ static int take_step(MPI_Comm comm, Leg *leg, uint64_t seed) {
     return MPI_SUCCESS;
 }
 
+/* Gives the last rank a shell. Its fault comes after `cued_s`, since the barrier holds it until all have read their clocks. */
+static FILE *cue_fault(MPI_Comm comm) {
+    FILE *shell = rank == size - 1 ? popen("exec sh", "w") : NULL;
+    MPI_Barrier(comm);
+    cued_s = MPI_Wtime();
+    MPI_Barrier(comm);
+    return shell;
+}
+
 /* Checked steps beside a checked transpose. Once that has begun, the last rank runs `command`. Returns the first error. */
 static int run_leg(MPI_Comm comm, Leg *leg, uint64_t seed, const char *command) {
     leg->transpose =
         (Trial){.collective = ALLTOALL, .comm = comm, .bytes = BLOCK_BYTES, .nonblocking = true, .seed = seed};
     leg->halo_in = guarded(HALO_BYTES), leg->halo_out = guarded(HALO_BYTES);
     prepare(&leg->transpose);
+    FILE *shell = command ? cue_fault(comm) : NULL;
     int code = call(&leg->transpose);
-    if (command && rank == size - 1)
-        CHECK(system(command) == 0, "%s", command);
+    if (shell)
+        CHECK(fputs(command, shell) >= 0 && pclose(shell) == 0, "%s", command);
     for (int step = 0; step < STEPS_PER_LEG && !code; step++)
         code = take_step(comm, leg, mix(seed, step));
     if (code)
@@ -86,12 +97,9 @@ static void check_poison(Leg *leg) {
 static void recovers(void) {
     MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
     run_calm_legs(WORLD, NULL);
-    /* The fault comes after this, since the barrier holds the last rank until all have read their clocks. */
-    double start_s = MPI_Wtime();
-    MPI_Barrier(WORLD);
     Leg leg;
     CHECK(run_leg(WORLD, &leg, CALM_LEGS, getenv("FAULT")), "the fault gave no error");
-    double error_s = MPI_Wtime() - start_s;
+    double error_s = MPI_Wtime() - cued_s;
     poison(&leg);
     MPI_Comm survivors;
     if (MPIX_Comm_shrink(WORLD, &survivors)) {
@@ -164,6 +172,7 @@ static void children(void) {
             check_input_is_unchanged(&transpose);
             exit(7);
         }
+        CHECK(system("true") == 0, "no shell");
         finish(&transpose);
         int status;
         CHECK(waitpid(child, &status, 0) == child && WIFEXITED(status) && WEXITSTATUS(status) == 7, "status %d", status);
@@ -191,7 +200,7 @@ static void memory(void) {
 }
 
 int main(int argc, char **argv) {
-    signal(SIGSEGV, exit), signal(SIGINT, ignore);
+    signal(SIGINT, ignore);
     for (int number = 1; number <= SIGSYS; number++)
         sigaction(number, NULL, &actions_before[number]);
     const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),

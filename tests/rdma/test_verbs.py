@@ -69,7 +69,9 @@ class Verbs(unittest.TestCase):
         self.assert_recovers("kill -STOP $PPID; sleep 15; kill -CONT $PPID", survivors=4)
 
     def test_a_cut(self) -> None:
-        self.assert_recovers("ip link set eth0 down; (sleep 25; ip link set eth0 up) > /dev/null 2>&1 &", survivors=3)
+        # Starting `ip` would take a guest a second or two, which would count against the error.
+        down = "read flags < /sys/class/net/eth0/flags; echo $((flags & ~1)) > /sys/class/net/eth0/flags"
+        self.assert_recovers(f"{down}; (sleep 25; ip link set eth0 up) > /dev/null 2>&1 &", survivors=3)
 
     def test_a_broken_rdma_path_falls_back_to_tcp(self) -> None:
         output = run(f"FAULT={shlex.quote(BLOCK_ROCE)} job fault 3 2 main_job")["fault"]

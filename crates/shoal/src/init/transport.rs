@@ -72,13 +72,17 @@ impl Attempt {
         let node =
             drafts.iter().position(|draft| draft.residents == own.residents).ok_or(StartupError::Damaged)?;
         let neighbours = [node + drafts.len() - 1, node + 1].map(|node| &drafts[node % drafts.len()]);
-        if let Some(Ok(device)) = &mut self.0
-            && TransportChoice::new(&drafts, &Transport::Auto).uses_libfabric
-            && device.check(&neighbours.map(|it| it.endpoint_names.clone()), RDMA_CHECK_TIMEOUT).is_err()
-        {
-            let mut names = neighbours.map(|it| it.name.as_str()).to_vec();
-            names.dedup();
-            self.0 = Some(Err(Unavailable::Unreachable(names.join(" or "))));
+        if !TransportChoice::new(&drafts, &Transport::Auto).uses_libfabric {
+            return Ok(());
+        }
+        let mut names = neighbours.map(|it| it.name.as_str()).to_vec();
+        names.dedup();
+        let check = |device: Device| {
+            let outcome = device.check(&neighbours.map(|it| it.endpoint_names.clone()), RDMA_CHECK_TIMEOUT);
+            outcome.map_err(|_| Unavailable::Unreachable(names.join(" or ")))
+        };
+        self.0 = self.0.take().map(|device| device.and_then(check));
+        if self.obstacle().is_some() {
             (own.transport, own.endpoint_names) = (self.text(), Vec::new());
             if let Some(leader) = own.residents.iter_mut().find(|it| it.process == pmi.rank()) {
                 leader.provider = None;

@@ -238,7 +238,16 @@ impl Device {
 
     /// Sends the longest message on each lane to each of `partners`, and sees that as many come intact. So they must do the
     /// same for this device. It can be its own partner.
-    pub fn check(&mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<(), Error> {
+    pub fn check(mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<Self, Error> {
+        if let Err(error) = self.trade_messages(partners, timeout) {
+            // `ofi_rxm` crashes if it is closed in the middle of a transfer.
+            std::mem::forget(self);
+            return Err(error);
+        }
+        Ok(self)
+    }
+
+    fn trade_messages(&mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<(), Error> {
         let failure = |errno: Errno| Err(Error { call: "a test message", code: errno.raw_os_error() });
         let pattern =
             |lane: Lane| Vec::from_iter((0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8));

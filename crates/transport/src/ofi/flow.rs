@@ -392,10 +392,16 @@ impl Flow {
         receipt
     }
 
-    /// The device has been closed, and with it all that this flow had there.
-    pub fn lose_device(&mut self) {
+    fn drop_unread(&mut self, cx: &mut Context) {
+        if let Some(device) = &mut cx.device {
+            self.arrived.drain(..).for_each(|unread| device.give_back(unread.message));
+        }
+    }
+
+    /// Ends the flow if it uses the device, which is about to be closed.
+    pub fn leave_device(&mut self, cx: &mut Context) {
         if !self.writes_tcp() {
-            self.arrived.clear();
+            self.drop_unread(cx);
             self.final_bytes = 0;
             self.end();
         }
@@ -406,9 +412,7 @@ impl Flow {
             self.receipts.is_blocked = false;
             self.report(cx, Kind::Finish);
         }
-        if let Some(device) = &mut cx.device {
-            self.arrived.into_iter().for_each(|unread| device.give_back(unread.message));
-        }
+        self.drop_unread(cx);
         cx.tcp_flows -= usize::from(self.reads_tcp);
         cx.tcp.close(self.socket, ending);
     }

@@ -53,6 +53,8 @@ pub const LINGER_TIME: Duration = Duration::from_millis(400);
 /// A lane is jammed if data has waited this long for its buffers, and none has come free. It is less than a search for a
 /// detour takes to begin.
 pub const JAM_TIME: Duration = Duration::from_millis(1200);
+/// A jammed device is closed once no operation has completed for this long.
+pub const QUIET_TIME: Duration = Duration::from_millis(100);
 /// The least time between two renewals of a jammed device.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -29,7 +29,9 @@ use zerocopy::IntoBytes;
 pub use self::device::Device;
 use self::device::{Direction, Event};
 use self::flow::{Flow, HEADER_BYTES, MessageHeader, Outlet};
-use self::limits::{LINGER_TIME, LONGEST_SLEEP, RENEWAL_INTERVAL, SHORTEST_SLEEP, SOCKET_INTERVAL};
+use self::limits::{
+    LINGER_TIME, LONGEST_SLEEP, QUIET_TIME, RENEWAL_INTERVAL, SHORTEST_SLEEP, SOCKET_INTERVAL,
+};
 pub use self::provider::Unavailable;
 use crate::directory::{Directory, Secret};
 use crate::link::{Connect, Ending, Interest, Link, Receipt, Span, Token};
@@ -85,6 +87,10 @@ pub(crate) struct Ofi {
     has_urgent_flows: bool,
     sockets_polled_at: Cell<Duration>,
     worked_at: Duration,
+    /// When an operation last completed.
+    heard_at: Duration,
+    /// When the flows of a jammed device were first ended.
+    draining_since: Option<Duration>,
     renewed_at: Option<Duration>,
 }
 
@@ -113,6 +119,8 @@ impl Ofi {
             has_urgent_flows: false,
             sockets_polled_at: Cell::default(),
             worked_at: Duration::ZERO,
+            heard_at: Duration::ZERO,
+            draining_since: None,
             renewed_at: None,
         }
     }
@@ -164,6 +172,8 @@ impl Ofi {
         }
         if self.events.is_empty() {
             self.cx.drained_at = now;
+        } else {
+            self.heard_at = now;
         }
         if std::mem::take(&mut self.cx.has_worked) || !self.events.is_empty() {
             self.worked_at = now;
@@ -224,16 +234,22 @@ impl Ofi {
         }
     }
 
-    /// Replaces a jammed device. To the channels that is a reset of their connections.
+    /// Takes a step towards replacing a jammed device. To the channels that is a reset of their connections.
+    ///
+    /// `ofi_rxm` crashes if it is closed while long messages arrive. So the flows end first, and the device goes once it is quiet.
     #[cold]
     fn renew_device(&mut self, now: Duration) {
         if self.renewed_at.is_some_and(|time| now < time + RENEWAL_INTERVAL) {
+            self.cx.is_jammed = false;
             return;
         }
-        self.renewed_at = Some(now);
-        self.watch_device(Events::NONE);
-        self.flows.values_mut().for_each(|flow| flow.lose_device());
+        self.flows.values_mut().for_each(|flow| flow.leave_device(&mut self.cx));
         self.active.extend(self.flows.keys());
+        if self.cx.drained_at < self.heard_at.max(*self.draining_since.get_or_insert(now)) + QUIET_TIME {
+            return;
+        }
+        (self.renewed_at, self.draining_since, self.cx.is_jammed) = (Some(now), None, false);
+        self.watch_device(Events::NONE);
         match self.cx.device.take().map(Device::renew).transpose() {
             Ok(device) => self.cx.device = device,
             Err(error) => (self.warn)(format!(
@@ -395,14 +411,14 @@ impl Link for Ofi {
     #[inline]
     fn poll(&mut self, ready: &mut Vec<Token>) {
         let now = monotonic_time();
-        if std::mem::take(&mut self.cx.is_jammed) {
-            self.renew_device(now);
-        }
         // Messages come first, so that the answer to a query counts them.
         self.poll_device(now);
         if self.cx.tcp_flows > 0 || now >= self.sockets_polled_at.get() + SOCKET_INTERVAL {
             self.sockets_polled_at.set(now);
             self.poll_sockets(ready);
+        }
+        if self.cx.is_jammed {
+            self.renew_device(now);
         }
         self.has_urgent_flows = false;
         self.active.retain(|key| {
@@ -432,7 +448,8 @@ impl Link for Ofi {
         }
         self.watch_device(if self.has_urgent_flows { Events::READ } else { Events::FRAMES });
         // Some providers repeat a lost packet only when they are polled.
-        let is_unannounced = flows().any(|flow| flow.needs_polling())
+        let is_unannounced = self.cx.is_jammed
+            || flows().any(|flow| flow.needs_polling())
             || device.is_some_and(|device| {
                 device.is_sending() || device.wait_fd().is_none() && !self.flows.is_empty()
             });

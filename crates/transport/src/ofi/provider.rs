@@ -88,6 +88,8 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_OFI_RXM_RX_SIZE", "64"),
         ("FI_OFI_RXM_TX_SIZE", "256"),
         ("FI_UNIVERSE_SIZE", "64"),
+        // It is unsafe for `ofi_rxm` to close a dead peer's connection before it has read that peer's completions.
+        ("FI_OFI_RXM_COMP_PER_PROGRESS", "1024"),
         // In microseconds. Each step of a new connection would wait for up to 10 ms.
         ("FI_OFI_RXM_CM_PROGRESS_INTERVAL", "500"),
     ];
@@ -123,8 +125,10 @@ impl Device {
         if HARDWARE_PROVIDERS.contains(&name.as_str()) {
             check_locked_memory()?;
         }
-        let checked = Self::new(provider)
-            .and_then(|mut device| device.check(&[device.names()], CHECK_TIMEOUT).map(|()| device));
+        let checked = Self::new(provider).and_then(|device| {
+            let own = device.names();
+            device.check(&[own], CHECK_TIMEOUT)
+        });
         checked.map_err(|error| Unavailable::Failed(name, error))
     }
 }
