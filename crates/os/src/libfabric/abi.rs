@@ -234,10 +234,16 @@ pub struct CqErrEntry {
 #[repr(C)]
 pub struct Ep {
     _fid: Fid,
-    _ops: Unused<1>,
+    pub ops: *const EpOps,
     pub cm: *const CmOps,
     _unused: Unused<2>,
     pub tagged: *const TaggedOps,
+}
+
+#[repr(C)]
+pub struct EpOps {
+    _size: usize,
+    pub cancel: unsafe extern "C" fn(*mut Ep, Context) -> isize,
 }
 
 #[repr(C)]

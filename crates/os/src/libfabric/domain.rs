@@ -220,12 +220,6 @@ impl<T> Domain<T> {
         Ok(Address(self.addresses.len() - 1))
     }
 
-    /// How many more operations can begin.
-    #[inline]
-    pub fn vacancies(&self) -> usize {
-        self.vacancies.len()
-    }
-
     /// Starts to send a range of an endpoint's pool.
     #[inline]
     pub fn send(
@@ -312,6 +306,29 @@ impl<T> Domain<T> {
         let label = self.labels.get_mut(index)?.take()?;
         self.vacancies.push(index);
         Some(Completion { label, bytes })
+    }
+
+    /// Closes the device if that is safe, and returns whether it was. `ofi_rxm` crashes if a long message finishes arriving while
+    /// it is being closed. So all receives are cancelled, and if any has begun, the device stays open for good.
+    ///
+    /// `receiver_of` gives the endpoint for the label of a receive.
+    pub fn close(mut self, receiver_of: impl Fn(&T) -> Option<usize>) -> bool {
+        for index in 0..self.labels.len() {
+            if let Some(endpoint) = self.labels[index].as_ref().and_then(&receiver_of) {
+                let ep = self.endpoints[endpoint].ep.0;
+                // SAFETY: the endpoint is open, and only compares the scratch's address with those that it has.
+                unsafe { ((*(*ep).ops).cancel)(ep, self.scratches[index].get().cast()) };
+            }
+        }
+        // A poll takes one cancellation, or a batch of completions.
+        for _ in 0..=self.labels.len() {
+            if self.labels.iter().flatten().all(|label| receiver_of(label).is_none()) {
+                return true;
+            }
+            self.poll(&mut Vec::new());
+        }
+        std::mem::forget(self);
+        false
     }
 
     /// What becomes readable when there is work, after [`may_sleep`](Self::may_sleep). Not every provider has one.

@@ -10,7 +10,7 @@ use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provid
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
+use super::limits::{ABANDONED_DEVICES, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
 use crate::link::Span;
 
 /// What peers know an endpoint by.
@@ -68,6 +68,8 @@ pub struct Device {
     lanes: Vec<Buffers>,
     addresses: FxHashMap<Name, Address>,
     completions: Vec<Completion<Label>>,
+    /// How many of its forerunners could not be closed.
+    abandoned: usize,
 }
 
 impl Device {
@@ -103,13 +105,27 @@ impl Device {
             lanes: lanes.collect(),
             addresses: FxHashMap::default(),
             completions: Vec::new(),
+            abandoned: 0,
         })
     }
 
     /// Closes the endpoints and opens new ones. Nothing else gets back a buffer that waits for a peer which has failed.
     pub(super) fn renew(self) -> Result<Self, Error> {
-        drop(self.domain);
-        Self::new(self.provider)
+        let abandoned = self.abandoned;
+        let (provider, is_closed) = self.close();
+        if !is_closed && abandoned == ABANDONED_DEVICES {
+            return Err(Error { call: "fi_cancel", code: Errno::BUSY.raw_os_error() });
+        }
+        Ok(Self { abandoned: abandoned + usize::from(!is_closed), ..Self::new(provider)? })
+    }
+
+    /// Also returns whether the endpoints could be closed.
+    pub(super) fn close(self) -> (Provider, bool) {
+        let receiver_of = |label: &Label| match *label {
+            Label::Receive { lane, .. } => Some(self.lanes[lane as usize].endpoint),
+            Label::Send { .. } => None,
+        };
+        (self.provider, self.domain.close(receiver_of))
     }
 
     /// The provider, and the adapter that it drives.
@@ -240,8 +256,7 @@ impl Device {
     /// same for this device. It can be its own partner.
     pub fn check(mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<Self, Error> {
         if let Err(error) = self.trade_messages(partners, timeout) {
-            // `ofi_rxm` crashes if it is closed in the middle of a transfer.
-            std::mem::forget(self);
+            self.close();
             return Err(error);
         }
         Ok(self)

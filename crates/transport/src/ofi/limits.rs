@@ -55,6 +55,8 @@ pub const LINGER_TIME: Duration = Duration::from_millis(400);
 pub const JAM_TIME: Duration = Duration::from_millis(1200);
 /// A jammed device is closed once no operation has completed for this long.
 pub const QUIET_TIME: Duration = Duration::from_millis(100);
+/// How many devices that could not be closed are replaced. Each keeps its memory, so after that the process uses TCP.
+pub const ABANDONED_DEVICES: usize = 2;
 /// The least time between two renewals of a jammed device.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -236,7 +236,7 @@ impl Ofi {
 
     /// Takes a step towards replacing a jammed device. To the channels that is a reset of their connections.
     ///
-    /// `ofi_rxm` crashes if it is closed while long messages arrive. So the flows end first, and the device goes once it is quiet.
+    /// It cannot be closed while long messages arrive. So the flows end first, and the device goes once it is quiet.
     #[cold]
     fn renew_device(&mut self, now: Duration) {
         if self.renewed_at.is_some_and(|time| now < time + RENEWAL_INTERVAL) {
@@ -271,7 +271,9 @@ impl Link for Ofi {
             std::thread::yield_now();
         }
         self.watch_device(Events::NONE);
-        self.cx.device = None;
+        if let Some(device) = self.cx.device.take() {
+            device.close();
+        }
     }
 
     fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Stream> {

@@ -189,7 +189,7 @@ fn a_strangers_messages_by_libfabric_change_nothing() {
     };
     send_on_both_lanes(&mut members);
     let strangers = [(); 3].map(|()| {
-        let (mut stranger, victim) = (device("tcp"), vec![NAMES.with_borrow(Vec::clone); 7]);
+        let (stranger, victim) = (device("tcp"), vec![NAMES.with_borrow(Vec::clone); 7]);
         std::thread::spawn(move || stranger.check(&victim, 5 * A_WHILE))
     });
     run_until(&mut members, |_| strangers.iter().all(|stranger| stranger.is_finished()));
