@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Faults under libfabric. Its `udp;ofi_rxd` provider stands in for RDMA, since a firewall can tell its packets from Shoal's own."""
+"""Faults under libfabric. Its `udp;ofi_rxd` provider stands in for RDMA, since a firewall can tell its packets apart."""
 
 import os
 import re
