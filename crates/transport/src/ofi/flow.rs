@@ -77,6 +77,8 @@ pub struct Flow {
     /// The sends that have not completed, and their bytes.
     sends: usize,
     sending_bytes: usize,
+    /// Whether some of the last write was refused.
+    is_refused: bool,
     /// Whether the provider has put the last write off. Nothing announces when it will take one.
     is_put_off: bool,
     /// How much the peer has written in all, if it has said so.
@@ -100,6 +102,7 @@ impl Flow {
             arrived: VecDeque::new(),
             sends: 0,
             sending_bytes: 0,
+            is_refused: false,
             is_put_off: false,
             final_bytes: 0,
             ended_at: None,
@@ -181,7 +184,17 @@ impl Flow {
         }
     }
 
+    /// A write that only waits for its turn in a pool that is moving says nothing against this flow's path.
+    fn judge_refusal(&mut self, cx: &mut Context) {
+        let longest_bytes = LANES[self.lane as usize].message_bytes;
+        let is_pool_full =
+            cx.device.as_ref().is_some_and(|device| !device.has_room(self.lane, longest_bytes));
+        self.receipts.is_blocked =
+            self.is_refused && (!is_pool_full || cx.note_wait(self.lane, Direction::Out));
+    }
+
     fn report(&mut self, cx: &mut Context, kind: Kind) {
+        self.judge_refusal(cx);
         self.write_note(cx, &[], Note::new(kind, self.receipts.report()));
     }
 
@@ -278,7 +291,7 @@ impl Flow {
             }
             sent_bytes += bytes;
         }
-        self.receipts.is_blocked = sent_bytes < total_bytes;
+        self.is_refused = sent_bytes < total_bytes;
         match sent_bytes {
             0 if self.ended_at.is_some() => Err(ErrorKind::BrokenPipe.into()),
             0 if total_bytes > 0 => Err(ErrorKind::WouldBlock.into()),
@@ -371,17 +384,12 @@ impl Flow {
         let (receipt, should_ask) = match self.outlet {
             Outlet::Hello { .. } | Outlet::Tcp => return tcp,
             // The query stands in for the probe that the channel cannot write yet.
-            Outlet::Undecided { has_offered } => (tcp, has_offered && self.receipts.is_blocked),
+            Outlet::Undecided { has_offered } => (tcp, has_offered && self.is_refused),
             Outlet::Fabric { .. } => {
+                self.judge_refusal(cx);
                 let receipt = self.receipts.receipt(tcp, monotonic_time());
-                let longest_bytes = LANES[self.lane as usize].message_bytes;
                 if self.receipts.is_starved() {
                     cx.note_wait(self.lane, Direction::In);
-                }
-                if self.receipts.is_blocked
-                    && cx.device.as_ref().is_some_and(|it| !it.has_room(self.lane, longest_bytes))
-                {
-                    cx.note_wait(self.lane, Direction::Out);
                 }
                 (receipt, receipt.undelivered_bytes > 0)
             }
@@ -409,7 +417,7 @@ impl Flow {
 
     pub fn close(mut self, cx: &mut Context, ending: Ending) {
         if ending == Ending::Flush && matches!(self.outlet, Outlet::Fabric { .. }) {
-            self.receipts.is_blocked = false;
+            self.is_refused = false;
             self.report(cx, Kind::Finish);
         }
         self.drop_unread(cx);

@@ -65,10 +65,12 @@ struct Context {
 }
 
 impl Context {
+    /// Notes that data waits for the buffers of a lane, and returns whether the device is jammed.
     #[cold]
-    fn note_wait(&mut self, lane: Lane, direction: Direction) {
+    fn note_wait(&mut self, lane: Lane, direction: Direction) -> bool {
         self.is_jammed |=
             self.device.as_mut().is_some_and(|it| it.note_wait(lane, direction, monotonic_time()));
+        self.is_jammed
     }
 }
 

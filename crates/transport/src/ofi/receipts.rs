@@ -18,7 +18,7 @@ use crate::link::Receipt;
 #[derive(Default)]
 pub struct Receipts {
     pub counts: Counts,
-    /// Whether the last write was refused. What waits for that is as undelivered as what has left.
+    /// Whether a write waits for the path. What it holds is as undelivered as what has left.
     pub is_blocked: bool,
     /// How much the peer is known to have received.
     confirmed: u64,
