@@ -44,6 +44,11 @@ fn the_tidal_model_has_the_same_digest_on_every_transport_and_with_libfabric_2()
 }
 
 #[test]
+fn a_job_of_one_rank_takes_the_setting_too() {
+    passes_without_tcp(fabric("main_job", "ofi:tcp").layout("1x1"));
+}
+
+#[test]
 fn survivors_of_a_killed_rank_go_on() {
     for transport in TRANSPORTS {
         passes_without_tcp(fabric("recovers 3", transport).layout("2x2").env("FAULT", "kill -KILL $PPID"));

@@ -125,7 +125,9 @@ impl TransportChoice {
         let wanted = records[0].residents[0].provider;
         let mut residents =
             records.iter().flat_map(|record| record.residents.iter().map(move |it| (record, it)));
-        let is_moot = *setting == Transport::Tcp || *setting == Transport::Auto && records.len() == 1;
+        // A job of one process does not even try.
+        let is_moot = *setting == Transport::Tcp
+            || records.len() == 1 && (*setting == Transport::Auto || records[0].residents.len() == 1);
         let dissent = residents.find(|(_, it)| !is_moot && (wanted.is_none() || it.provider != wanted));
         let first = &records[0].transport;
         let description = match (setting, dissent) {
