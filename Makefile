@@ -9,6 +9,7 @@
 # make rdma-tests           the main job and its faults on verbs, between two emulated machines with soft-RoCE
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
+# make largest-job          simulate a paused node and a shrink at 1,024x192, which takes 50 GB
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 the quick tests; first installs any Debian package that they miss (docs/testing.md)
 # make long-tests           the other tests that CI runs, some of them as root
@@ -103,7 +104,7 @@ define install_extras
 endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
-.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean
+.PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
 .PHONY: hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
@@ -234,7 +235,10 @@ build/scale-trial: tests/scale/trial.c all
 
 ten-seconds: build/scale-trial
 	python3 tests/scale/ten_seconds.py
-	$(CARGO_TEST) --profile soak --package shoal-sim --test sim ten_seconds:: -- --ignored --nocapture --test-threads 3
+	$(CARGO_TEST) --profile soak --package shoal-sim --test sim ten_seconds:: -- --ignored --nocapture --test-threads 3 --skip 196_608
+
+largest-job:
+	$(CARGO_TEST) --release --package shoal-sim --test sim 196_608 -- --ignored --nocapture
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

@@ -30,3 +30,5 @@ Now the rings are as deep as the budget allows, up to 32 KiB, and a sender tries
 | 256 | 847 | 109 | 39.6 | 35.5 | 199 | 219 |
 
 **Not measured:** what the lock costs a halo when each rank has a core. It is one atomic operation a message, which also waits for the stores of the message before.
+
+On 32 idle cores, a round on 192 ranks took 14.7 ms before and 14.1 now. After the fleet trial's steps, transpose, halos, pencils and flood, a node held 50 MiB on 2x192 and 59 on 2x256.

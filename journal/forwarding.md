@@ -44,3 +44,16 @@ some channels then waited for seconds and took needless detours, before this cha
 [keeps its sockets there](descriptors.md), so they no longer count against the soft limit. With a hard limit of 4,096, that job opened 13,087 connections for its 12,096 pairs, in place of 37,217, and took no detour.
 
 **Prefetching,** simulated with 32,768 engines: receiving from each rank in turn waits for 113 round trips, in place of one for each.
+
+## On a quiet machine
+
+**Measured** on 32 idle cores with 1,024 files, one run each, and two of the new build on 16x64. The old build had link-time optimisation, and the new one had none.
+
+| 256 bytes to rank 0, five rounds | Rank 0's processor time a message before, us | Now | A round before, ms | Now | Connections before | Now |
+|---|--:|--:|--:|--:|--:|--:|
+| 16x64 | 107 | 9.3 and 9.5 | 118 | 14 and 18 | 3,752 | 1,580 |
+| 48x128 | 720 | 66 | 5,250 | 965 | 60,628 | 7,813 |
+
+**The bar, that a message on 48x128 costs at most twice what it does on 16x64, is missed: it costs seven times as much.** Rank 0 opens no connection on either. But on 48x128 the message is a rendezvous,
+which is up to four frames and their acknowledgements, and rank 0 spins for senders that share a core with 191 others. Neither part was measured alone.
+Letting an eager message take a sender's whole allowance would only move that step from 4,700 ranks to 9,400, so it was not done.

@@ -71,3 +71,5 @@ One did, at f897085. It too was run once, with the machine to itself:
 | A halo exchange | 7.5 | 7.2 | 0.1 | 7.4 |
 
 That is a known issue, and no mend was tried. Whether the [checks of sockets](bugs/replaced-descriptors.md), which cost the crowded cores more system calls, have a part in it is not known.
+
+With detours in place of probes, the three trials of a transpose were run once more on 32 idle cores. A cut took 7.2 s, a paused node 8.1, and a killed one 1.2. The other trials were not run.

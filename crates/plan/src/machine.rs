@@ -90,6 +90,12 @@ const PIPELINE_STAGES: usize = 4;
 /// The most of an all-to-all's ring that one rank can keep busy. A deeper ring only falls out of the caches.
 const RANK_RING_BYTES: usize = 1 << 20;
 
+/// From 150 Gbit/s on, an all-to-all needs a deeper ring for what comes in. See journal/largest-job.md.
+const FASTEST_LINK_BYTES_PER_MS: usize = 18_750_000;
+
+/// On a larger node, the counters leave shared space no room for that ring.
+const DEEP_RING_RANKS: usize = 384;
+
 /// How many cache lines a core fetches at once.
 const OVERLAPPED_MISSES: usize = 5;
 
@@ -163,6 +169,16 @@ impl Machine {
     pub(crate) fn transpose_slots(&self, locals: usize, slot_bytes: usize) -> usize {
         let share_bytes = locals * RANK_RING_BYTES.min(TRANSPOSE_RING_BYTES / self.node_ranks.max(locals));
         (share_bytes / slot_bytes.next_multiple_of(LINE_BYTES)).max(PIPELINE_STAGES)
+    }
+
+    /// Like [`transpose_slots`](Self::transpose_slots), for the outgoing and the incoming ring. The incoming one bounds the
+    /// credit, which must last while ranks compute, so on the fastest links it takes what shared space has left.
+    pub(crate) fn outgoing_and_incoming_slots(&self, locals: usize, slot_bytes: usize) -> [usize; 2] {
+        let slots = self.transpose_slots(locals, slot_bytes);
+        if self.link_bytes_per_ms < FASTEST_LINK_BYTES_PER_MS || locals > DEEP_RING_RANKS {
+            return [slots; 2];
+        }
+        [(slots * 3 / 4).max(PIPELINE_STAGES), slots * 9 / 5]
     }
 
     /// Whether the link is so fast that a copy of each byte is worth saving.

@@ -68,6 +68,23 @@ impl RankMap {
         })
     }
 
+    /// The number at each of `indices`. One that is in the same run as the last needs no search.
+    pub fn at_each(&self, indices: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
+        let (mut run, mut extent) = (Run { start: 0, first: 0, step: 0 }, 0..0);
+        indices.map(move |index| {
+            if self.is_tabulated() || index >= self.len {
+                return self.at(index);
+            }
+            if !extent.contains(&index) {
+                let later = self.runs.partition_point(|run| run.start as usize <= index);
+                run = self.runs[later - 1];
+                extent =
+                    run.start as usize..self.runs.get(later).map_or(self.len, |next| next.start as usize);
+            }
+            run.at(index) as usize
+        })
+    }
+
     /// Where among `indices`, at which the numbers ascend, `number` is.
     pub fn search(&self, mut indices: Range<usize>, number: usize) -> Option<usize> {
         while !indices.is_empty() {
@@ -125,6 +142,8 @@ mod tests {
         assert!((0..series.len()).all(|index| series.at(index) == expected(index)));
         assert!(series.slice(63..9000).eq((63..9000).map(expected)));
         assert!(series.slice(64..9000).step_by(700).eq((64..9000).step_by(700).map(expected)));
+        let indices = || (0..9000).chain((0..32_768).rev().step_by(7));
+        assert!(series.at_each(indices()).eq(indices().map(expected)));
         series.runs.len()
     }
 

@@ -105,8 +105,7 @@ impl Group {
     /// `nodes` gives the node of each process of the job.
     pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &RankMap) -> Self {
         let processes: RankMap = processes.into_iter().map(|process| process as u32).collect();
-        let layout =
-            Arc::new(Layout::new(processes.slice(0..processes.len()).map(|process| nodes.at(process))));
+        let layout = Arc::new(Layout::new(nodes.at_each(processes.slice(0..processes.len()))));
         let ranks = 0..processes.len() as u32;
         let (sorted, ranks) = if processes.slice(0..processes.len()).is_sorted() {
             (processes.clone(), ranks.collect())

@@ -84,8 +84,8 @@ pub(super) struct Shape {
     is_packed: bool,
     slab_bytes: usize,
     window_slabs: usize,
-    /// The deepest that a ring may be.
-    most_slots: usize,
+    /// The deepest that the outgoing and the incoming ring may be.
+    most_slots: [usize; 2],
     /// How many slabs a node writes to its sockets at once.
     writers: usize,
     /// The fewest ranks of a node that share its slabs.
@@ -127,7 +127,7 @@ impl Shape {
             is_packed,
             slab_bytes,
             window_slabs: (window_bytes / mean_slab_bytes).max(2),
-            most_slots: machine.transpose_slots(locals, slab_bytes),
+            most_slots: machine.outgoing_and_incoming_slots(locals, slab_bytes),
             writers: machine.writers(),
             carriers: machine.carriers(),
         })
@@ -290,13 +290,14 @@ impl Remote {
         let (rounds, window_slabs, sources) = (shape.rounds, shape.window_slabs, builder.layout.nodes() - 1);
         let schedule = Schedule { rounds, window_slabs, sources, first_strand: STREAM };
         let stream = Stream::new(builder, schedule, |_, _| true).posting_ahead();
-        let depth = (RING_WINDOWS * window_slabs).min(shape.most_slots).min(stream.slab_count());
+        let [outbox_depth, depth] =
+            shape.most_slots.map(|slots| (RING_WINDOWS * window_slabs).min(slots).min(stream.slab_count()));
         let stream = stream.credited_by_data(depth);
         let stream = match shape.is_packed {
-            true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(depth),
+            true => stream.among(shape.carriers).sparing_leaders_of_small_calls().holding_slots(outbox_depth),
             false => stream.carried_by_all(),
         };
-        let outbox = shape.is_packed.then(|| builder.ring(depth, shape.slab_bytes));
+        let outbox = shape.is_packed.then(|| builder.ring(outbox_depth, shape.slab_bytes));
         let inbox = builder.ring(depth, shape.slab_bytes);
         let share_bytes = shape.slab_bytes.div_ceil(shape.blocks(builder.layout.most_locals()));
         let batch_slabs = (UNPACK_BATCH_BYTES / share_bytes).min(depth / RING_WINDOWS).max(1);

@@ -189,6 +189,18 @@ fn every_plan_fits_the_shared_space_of_the_fullest_nodes() {
 }
 
 #[test]
+fn a_transpose_is_exact_with_the_unequal_rings_of_the_fastest_links() {
+    let fastest = Machine { link_bytes_per_ms: 25_000_000, ..Machine::default() };
+    for (sizes, bytes) in [(&[384; 2][..], 300), (&[7, 1, 5, 3], 300_000), (&[3; 24], 40_000)] {
+        let case = Case::new(Layout::cyclic(sizes), Collective::Alltoall, bytes).on(fastest);
+        let all = candidates(&case.layout, &case.calls[0], &fastest);
+        let streamed = all.iter().find(|candidate| candidate.answers_to("streamed")).unwrap();
+        let plans: Vec<_> = (0..case.layout.size()).map(|rank| streamed.plan(rank)).collect();
+        case.check(&plans).unwrap_or_else(|flaw| panic!("{case}\n{flaw}"));
+    }
+}
+
+#[test]
 fn the_first_ranks_of_a_large_node_carry_no_slabs_of_a_transpose() {
     let case = Case::new(Layout::block(&[64, 13, 1, 24, 12]), Collective::Alltoall, 1536);
     let (_, plans) = case.candidates().find(|(name, _)| name == "streamed:copies=2").unwrap();

@@ -138,7 +138,14 @@ fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
 /// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again.
 fn stepping_resumes_in_time(nodes: usize, each: usize) {
     let (layout, victim) = (Layout::block(&vec![each; nodes]), nodes / 2);
-    let (last_error, resumed) = (Cell::new(Duration::ZERO), Cell::new((0, Duration::ZERO)));
+    let [errors, resumptions] = [(); 2].map(|()| Cell::new(0));
+    let count = |counter: &Cell<usize>, what: &str, now: Duration, limit: Duration| {
+        assert!((FAULT_AT..=FAULT_AT + limit).contains(&now), "{what} at {now:.1?}");
+        counter.set(counter.get() + 1);
+        if counter.get() == layout.size() - each {
+            println!("{nodes}x{each}, a paused node: the last {what} after {:.1?}", now - FAULT_AT);
+        }
+    };
     let program = async |caller: Caller| {
         caller.compute(ENTRY_AT).await;
         let world = caller.world().await;
@@ -146,29 +153,23 @@ fn stepping_resumes_in_time(nodes: usize, each: usize) {
         while step(&caller, Work::Halo, each).await.is_ok() && meet(world).await.is_ok() {
             caller.compute(ENTRY_AT + STEP).await;
         }
-        assert!(caller.now() >= FAULT_AT, "rank {} failed before the fault", caller.me());
-        last_error.set(caller.now());
+        count(&errors, "error", caller.now(), PROMISED);
         caller.with(|engine| engine.revoke(world));
         let Ok(Outcome::Created(rest)) = caller.run(|engine| engine.shrink(world)).await else {
             panic!("the shrink has failed")
         };
         assert_eq!(caller.place_in(rest).1, layout.size() - each);
         meet(rest).await.unwrap();
-        resumed.set((resumed.get().0 + 1, caller.now()));
+        count(&resumptions, "resumption", caller.now(), LIMIT);
         caller.compute(2 * LIMIT).await;
     };
     let mut simulation =
         Simulation::new(&Setup { hardware: hardware(Work::Halo), ..Setup::new(&layout, 1) }, program);
     while simulation.step(FAULT_AT) {}
     layout.ranks_on(victim).for_each(|rank| simulation.set_paused(rank, true));
-    while resumed.get().0 < layout.size() - each {
+    while resumptions.get() < layout.size() - each {
         assert!(simulation.step(FAULT_AT + 2 * LIMIT), "stepping has not resumed");
     }
-    let [error, resumption] = [last_error.get(), resumed.get().1].map(|time| time - FAULT_AT);
-    println!(
-        "{nodes}x{each}, a paused node: the last error after {error:.1?}, and all step again after {resumption:.1?}"
-    );
-    assert!(error <= PROMISED && resumption <= LIMIT);
 }
 
 #[test]
@@ -177,7 +178,7 @@ fn stepping_resumes_on_a_few_dozen_nodes() {
 }
 
 #[test]
-#[ignore = "takes 30 GB"]
+#[ignore = "takes 50 GB"]
 fn stepping_resumes_among_196_608_ranks_at_full_size() {
     stepping_resumes_in_time(1024, 192);
 }
