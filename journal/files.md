@@ -57,7 +57,7 @@ The test of a lost lock holder failed 5 runs of 5 with the mark ignored. With th
 
 ## Speed
 
-[bench/field.c](../bench/field.c) times a masked field. It has yet to be run on a quiet machine. One run on the testbed's 6x4, with
+[bench/field.c](../bench/field.c) times a masked field. One run on the testbed's 6x4, with
 over 100 other tasks on the 32 cores, gave these milliseconds. Open MPI did not finish in 120 s.
 
 | Field | Write: Shoal | MPICH | Read: Shoal | MPICH |
@@ -80,3 +80,20 @@ The write with holes went from 1.45 to 2.8 times MPICH's speed, but the two tabl
 | Sea only | 212 | 913 | 187 | 859 |
 
 The links allow 59 ms for the whole field, since each node sends 18 MB at 2.5 Gbit/s. A round does not yet overlap its messages with the disk.
+
+### On a quiet machine, against all peers
+
+Milliseconds at 873ffc2, on the testbed's 6x4 with `--tuned` (measured; the nodes are emulated, and share one ext4 disk). Each run gives a median of five calls.
+Shoal's cells are the median of three runs, with the slowest in brackets. Each peer ran once.
+
+| | Whole: write | read | Holes: write | read | Sea only: write | read |
+|---|--:|--:|--:|--:|--:|--:|
+| Shoal | 127 (160) | 104 (120) | 143 (164) | 86 (93) | 82 (117) | 75 (96) |
+| Open MPI with ROMIO | 105 | 82 | 109 | 72 | 81 | 61 |
+| Open MPI's default, OMPIO | 441 | 512 | not run | not run | 294 | 332 |
+| MPICH on UCX | 108 | 86 | 420 | 353 | 426 | 356 |
+| MPICH on libfabric | 158 | 129 | 556 | 372 | 501 | 362 |
+| Intel MPI | 185 | 166 | 143 | 115 | 115 | 111 |
+
+**Both aims are missed.** Shoal has 0.76 to 0.99 of the best peer's speed, where the aims were 2 with land and 1 without. The tables above flattered it: MPICH is the slowest on a mask.
+Intel MPI aborts only through its standard ABI, so its row is from a build for its own ABI.

@@ -48,6 +48,29 @@ Medians of three on a quiet machine, with direct links and bound ranks. Each cel
 - Long calls are long messages, and a put also has a guard on its buffer. Their shares were not measured.
 - In shared memory the gap is 15 to 35 ns. It was not profiled further.
 
+### A second run, at 873ffc2
+
+The same method on another quiet machine. Most calls were slower there, for the peers too.
+
+| Call | One node, allocated | One node, created | Two nodes, allocated |
+|---|---|---|---|
+| Put, 8 bytes | 0.067, 0.023 | 2.1, 1.1 | 32, 12 |
+| Get, 8 bytes | 0.072, 0.024 | 1.5, 1.1 | 32, 24 |
+| Fetch-and-op | 0.10, 0.037 | 2.4, 0.53 | 36, 22 |
+| Put, 128 KiB | 3.5, 3.2 | 28, 18 | 119, 79 |
+| Put, 4 MiB | 135, 137 | 608, 521 | 2,356, 1,789 |
+| Get, 4 MiB | 127, 131 | 552, 262 | 2,008, 1,375 |
+| 64 puts of 8 bytes, one flush | 2.3, 2.3 | 17, 13 | 53, 636 |
+| Slowest get while the target computes for 3 ms | 26, 14 | 504, 3,012 | 484, 3,073 |
+
+A profile of the short put in an allocated window, on a busy machine, showed no single cause. The flush's memory fence has 16% of the samples, and no other instruction over 4%.
+The rest is spread over the code of the two calls. Nothing was changed. The created window and the calls between nodes were not profiled.
+
+## Other people's tests
+
+`make rma-tests` passed from a clean tree at e2b8fdd, in 46 minutes on a very busy machine: 388 runs of MPICH's tests, and 84 tests of OpenCoarrays.
+[excused.txt](../tests/upstream/excused.txt) lists the six and the two that are left out.
+
 ## What the tests found
 
 - A rank in `MPI_Win_free` still serves, so it never said that it had left, and `MPI_Win_start` waited for its post until the deadline. Hence the frame `Freeing`.
