@@ -85,8 +85,13 @@ static int use_file(Leg *leg) {
     MPI_File file;
     if (leg->rank == 0 && number("fills_disk")) tend_ballast(leg);
     record("shape", "'store':%d,'run_words':%d", leg->store, shape_of_file(leg->store).run_words);
+    /* Small blocks give a collective call several rounds. */
+    MPI_Info hints;
+    MPI_Info_create(&hints);
+    if (draw(leg->number, -7) % 2) MPI_Info_set(hints, "cb_buffer_size", "32768");
     int id = enter_collective(leg, "open"), mode = MPI_MODE_CREATE | MPI_MODE_RDWR;
-    int error = record_exit(id, MPI_File_open(leg->comm, path_of(leg->store), mode, MPI_INFO_NULL, &file), "null");
+    int error = record_exit(id, MPI_File_open(leg->comm, path_of(leg->store), mode, hints, &file), "null");
+    MPI_Info_free(&hints);
     if (error) return error;
     id = enter_collective(leg, "set_size");
     note(&error, record_exit(id, MPI_File_set_size(file, bytes_of_file(leg->store)), "null"));
