@@ -97,3 +97,8 @@ Shoal's cells are the median of three runs, with the slowest in brackets. Each p
 
 **Both aims are missed.** Shoal has 0.76 to 0.99 of the best peer's speed, where the aims were 2 with land and 1 without. The tables above flattered it: MPICH is the slowest on a mask.
 Intel MPI aborts only through its standard ABI, so its row is from a build for its own ABI.
+
+### The disk beside the network
+
+An aggregator's link is idle while it writes or reads a block. [This patch](disk-beside-network.patch) gives it a second block, and a thread for the disk.
+With it, two layouts of the random views and 14 seeds of the audit pass. It has not been timed, so it is not applied.
