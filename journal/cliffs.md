@@ -37,5 +37,5 @@ About 55 patterns of calls in C, Fortran and Python were timed at one size and a
 | An indexed type of 2 million blocks | 1,049 | 444 | 255 | Divisions and a call for each block |
 | 1,000 halos of 3,000 indexed values | 197 | 137 | 37 | The same, and a walk for the bounds in each call |
 
-An allreduce on Fortran sections of 128 MB took 401 ms on 1x4, against 54 on whole arrays, mostly in page faults on fresh copies. A long one now works on the sections where they lie, as a nonblocking one does.
+An allreduce on Fortran sections of 128 MB took 401 ms on 1x4, against 54 on whole arrays, mostly in page faults on fresh copies. A long one now works on the sections where they lie, as a nonblocking one does. It takes 82 ms against 69, or 141 ms on every other element.
 30,000 pending synchronous sends take 50 us each between nodes, twice Open MPI's time. Attributes on one communicator cost their square, as in Open MPI: 0.1 s for 10,000.

@@ -67,3 +67,30 @@ A bare barrier with the last row's rules took 100 to 160, as did one whose proce
 | Bare: the socket's filter, a second socket for sending, yields, pauses | Each within 1.4 us, either way |
 | Bare: connected sockets | 1 us less on 4x8 and 2 on 8x4. Not taken, since [they cost descriptors](datagrams.md#what-went-wrong) |
 | Forcing seven other algorithms on each sweep of 6x4 | None won a row by more than the noise |
+
+## Where it stands
+
+`tidal`'s mean step in three alternating runs. The speed is the ratio of the medians. Only one peer ran on each layout: the best of earlier runs, or on 4x8 one within a tenth of it. The host was busy.
+
+| | Shoal | Peer | Speed | Before | Target |
+|---|---|---|--:|--:|--:|
+| 1x24 | 1.53, 1.54, 1.63 | Intel: 3.2, 4.3, 4.3 | **2.8** | 1.64 | 1.7 |
+| 2x16 direct | 19.1, 20.6, 31.3 | Intel: 25.4, 29.9, 48.1 | **1.45** | 1.09 | 1.4 |
+| 4x8 direct | 19.7, 21.8, 44.5 | Intel: 46.1, 57.2, 127 | **2.6** | 1.88 | 2.5 |
+| 8x4 direct | 42.5, 43.7, 102 | MPICH: 73.5, 75.3, 76.1 | 1.7 | 1.49 | 2.5 |
+| 8x3 | 104, 106, 151 | Intel: 120, 131, 299 | **1.23** | 1.08 | 1.1 |
+| 2x64 direct, on 16 cores | 109, 115, 150 | Intel: 220, 223, 242 | 1.9 | 0.51 | |
+| 4x64 direct | 763, 3,080, 6,841 | Intel: 603, 1,672, 2,386 | 0.54 | 0.53 | 1.1 |
+
+- Two earlier runs gave 2.2 on 1x24, 1.40 on 2x16, 2.3 on 4x8 and 1.06 on 8x3. So the last three lie at their targets, and one run may miss.
+- **4x64 has no clean measurement.** In that spell Intel MPI took two to seven times as long as usual, and 873ffc2 took 1,928 to 3,004. A second series of four libraries ran out of time with no output.
+- **8x4 is out of reach.** The target is 30 us, and bare sockets take 26.5, since a leader makes two sends of about 10 us in a row. The library adds about 6 us for each, and we found no one cause of that.
+
+| `sweep` | Geometric mean (target 1.5) | Before | Least row (target 0.9) |
+|---|--:|--:|---|
+| 1x24, two runs | **1.75** | 1.18 | **0.94**: all-to-all, 256 KiB |
+| 6x4, one run | 1.46 | 1.44 | 0.90: reduce, 8 MiB |
+| 6x4 direct, one run | 1.19 | 1.09 | 0.73: reduce, 8 KiB |
+
+On 6x4 direct, a lone bare exchange takes 43 us of our 72. A peer's broadcast or reduce needs 5 packets, and ours 30, because no rank may finish before all have started.
+The long rows were not worked on, and lie at 0.8 to 2.
