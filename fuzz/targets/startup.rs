@@ -22,6 +22,23 @@ mod records;
 #[path = "../../crates/shoal/src/init/sample.rs"]
 #[expect(dead_code, reason = "only what is decoded is fuzzed")]
 mod sample;
+#[path = "../../crates/shoal/src/init/transport.rs"]
+#[expect(dead_code, reason = "only the choice is made from records")]
+mod transport;
+
+/// In place of the library's, which needs its build script.
+mod terms {
+    pub fn leave_to_reporter() -> ! {
+        unreachable!("no transport is opened")
+    }
+}
+
+/// No node joins the jobs here.
+mod ticket {
+    pub fn arrivals(_: &std::path::Path) -> Option<(usize, crate::directory::Arrival)> {
+        None
+    }
+}
 
 /// In place of the library's, which is private.
 mod shm {
@@ -33,7 +50,8 @@ mod shm {
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use libfuzzer_sys::fuzz_target;
 use shoal::directory::{self, Secret};
-use shoal::init::StartupError;
+use shoal::init::{StartupError, settings};
+use transport::TransportChoice;
 
 const SIZE: usize = 3;
 
@@ -42,8 +60,9 @@ fn secret() -> Secret {
 }
 
 fn check(records: Vec<records::Record>) {
-    if let Ok(file) = modex::write(records, SIZE, 0, 0, &secret()) {
-        let directory = modex::read(file, SIZE).expect("a host writes what its guests can read").directory;
+    let (settings, writer) = (settings::Settings::default(), modex::Writer::Founder(0));
+    if let Ok(file) = modex::write(&records, SIZE, &settings, writer, &secret()) {
+        let directory = modex::read(file).expect("a host writes what its guests can read").directory;
         assert_eq!(directory.size(), SIZE);
         (0..SIZE).for_each(|process| _ = directory.address(process));
     }
