@@ -39,3 +39,8 @@ About 55 patterns of calls in C, Fortran and Python were timed at one size and a
 
 An allreduce on Fortran sections of 128 MB took 401 ms on 1x4, against 54 on whole arrays, mostly in page faults on fresh copies. A long one now works on the sections where they lie, as a nonblocking one does. It takes 82 ms against 69, or 141 ms on every other element.
 30,000 pending synchronous sends take 50 us each between nodes, twice Open MPI's time. Attributes on one communicator cost their square, as in Open MPI: 0.1 s for 10,000.
+
+## Indexed halos
+A walk branches on the size and count of each part, and in an indexed type those are random. A shape of short runs that is used a second time
+now gets [a list of its values' offsets](../crates/os/src/scatter/index.rs), which is no larger than its parts.
+An exchange of 3,000 indexed doubles on 1x4 fell from 52.8 to 19.4 us (measured, medians of three). Packing by hand takes 10.7 to 12.1, and the type takes 93 under Open MPI.

@@ -22,3 +22,22 @@ So the limit is now 5 us, and 20 us once a burst is being coalesced. That change
 `MSG_MORE` would hold them for 200 ms, and Nagle's algorithm for a delayed acknowledgement, so neither was tried.
 
 **What is left.** Housekeeping still takes in all that has come whenever it finds the receiver busy with its own node.
+
+## A second round
+The flood of 64 bytes still had half of Open MPI's speed. The receiver is the only limit, and 42% of its time was in the kernel.
+
+1. **It asked the network before each message from its own node**, and took all of those first. Now it [keeps to one source](../crates/shoal/src/progress/flood.rs) for 64 messages.
+2. **Each sender's 400 messages were 44 packets**, of which 32 held one message, and the receiver's kernel frees each on another core than made it.
+   Right after a flood, coalescing now begins with the third message, and a write takes 16 KiB. That makes six packets.
+3. **Credit went back a quarter of an allowance at a time**, at 12 us a write. For short messages it is now a half.
+
+Measured with a kernel bridge, in ms, as means of two runs. Each column includes those before it.
+
+| | Before | 1 | 2 | 3 | Open MPI |
+|---|--:|--:|--:|--:|--:|
+| 64 B, 6x4, Zen 3 | 7.4 | 7.9 | 5.5 | 4.8 | 10.6, and 5.3 in an earlier run |
+| 64 B, 4x4, Zen 5, busy | 4.9 | 3.6 | 2.8 | 3.1 | |
+| 16 KiB, 6x4, Zen 3 | 109 | 95 | 84 | 84 | 99 |
+
+Change 2 cannot touch messages of 16 KiB, so that row shows the noise. Column 3 also read 256 KiB at a time in place of 64, which was meant for that row, and was dropped.
+A message of 16 KiB is bound by TCP: 71% of the receiver's time is in the kernel, and 10% is the program's own check.
