@@ -36,10 +36,12 @@ ssize_t sendmsg(int number, const struct msghdr *message, int flags) {
     return syscall(SYS_sendmsg, number, message, flags);
 }
 
+/* The message is too long for a datagram, so that it takes the connection. */
 static void shift(int distance) {
-    int value = rank, from = (rank + size - distance) % size;
-    MPI_Sendrecv_replace(&value, 1, MPI_INT, (rank + distance) % size, 0, from, 0, WORLD, MPI_STATUS_IGNORE);
-    CHECK(value == from, "got %d from rank %d", value, from);
+    enum { VALUES = 512 };
+    int values[VALUES] = {rank}, from = (rank + size - distance) % size;
+    MPI_Sendrecv_replace(values, VALUES, MPI_INT, (rank + distance) % size, 0, from, 0, WORLD, MPI_STATUS_IGNORE);
+    CHECK(values[0] == from, "got %d from rank %d", values[0], from);
 }
 
 static void exchange(void) {
