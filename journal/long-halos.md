@@ -47,7 +47,7 @@ A pass of progress inside `MPI_Isend`, to answer neighbours sooner, showed no ga
 **Taken out after the timings below.** Fragments were 256 KiB, and a send lingered until it was acknowledged while its rank was receiving anyway, which saved a copy.
 A strided send then raised a rank's peak memory by up to 3 MiB over a plain one, where it had been 1.1, and neither had shown a gain of its own.
 
-**Left out.** [Short messages as datagrams](messages-as-datagrams.patch) took 55, 44 and 40 for 8 bytes on 2x8, against 55, 56 and 63 by TCP and 41 to 45 for Intel MPI. It has not been through the fault tests.
+**Left for [later](#a-second-round).** Short messages as datagrams took 55, 44 and 40 for 8 bytes on 2x8, against 55, 56 and 63 by TCP and 41 to 45 for Intel MPI.
 
 ## Result
 On Zen 3, with a kernel bridge. "Before" is one run, and the others are medians of three on 1x16 and of two on 4x8. The peers are Open MPI and Intel MPI.
@@ -63,3 +63,25 @@ On Zen 3, with a kernel bridge. "Before" is one run, and the others are medians 
 
 That is 0.82 of the best peer on 1x16 and 0.69 on 4x8, where the aims were 1.2 and 1.1. Eight earlier runs on 4x8 took 52 to 65 for 8 bytes and 69 to 95 for 4 KiB, and we do not know why these two were slower.
 At 1 MiB inside a node, Open MPI makes the same single copy, and the guard adds two passes.
+
+## A second round
+Emulated on Zen 3 with a kernel bridge. Each row is one change by itself, in us, as the median of two or three runs.
+
+| Change | Halo | Without | With | Kept |
+|---|---|--:|--:|---|
+| A message that answers a frame goes as a datagram | 4x8, 8 B | 53 | 44 | Yes |
+| Stores round the cache are tried from 2 KiB | 1x16, 4 KiB | 17.1 | 13.8 | Yes |
+| The reader prefetches 4 KiB | 1x16, 4 KiB | 13.8 | 12.7 | Yes |
+| A guarded single copy takes 1 MiB at a time | 1x16, 1 MiB | 5,688 | 5,184 | Yes, though a later series showed no gain |
+| Fragments of 256 KiB | 4x8, 256 KiB | 1,480 | 1,619 | No |
+| Sends linger for their acknowledgement | 4x8, 256 KiB | 1,577 to 1,876 | 1,641 | No |
+| Eager messages up to 1 MiB, with 4 MB of credit | 4x8, 256 KiB | 1,577 to 1,876 | 1,640 | No |
+| The same | 4x8, 32 KiB | 211 | 178 | Only a raised allowance |
+
+- **A checksum by the CRC instruction and the multiplier side by side** sums 29 GB/s of a megabyte where it was 25, and gains nothing on 32 KiB. Forced on Zen 5, it went from 18 to 24.
+- **A short send that leaves at once reserves no handle**, and a lock no longer calls the C library. On Zen 5, a typical exchange of 8 bytes went from 2.76 to 2.56.
+- **[Resting a ring](resting-rings.patch)** that has given its message, so as not to take the line from its writer, gained nothing: 2.77 against 2.73.
+- Fourteen pairs of copy loops in a bare exchange on Zen 5 all took 48 or more for 32 KiB, and plain `memcpy` was the best.
+
+**What bounds the rest.** With 8 bytes, Shoal's four sends cost what Open MPI's do, about 0.5 us. Its four receives take 0.39 against 0.15, and its wait 1.4 against 1.1, with no hot spot.
+A separate short path for those was not built. A long message is summed twice within a node. Between nodes it is summed three times, and copied for resending. The peers do none of that.

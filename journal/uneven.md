@@ -80,3 +80,29 @@ alone, and says so while the counts are added up. The third column is from the o
 - An alltoallv sends a message to every node, even if it has nothing for it. At 512 nodes that is 511, which was not timed.
 - Every call takes the bulk lane, so a small one waits behind a large nonblocking call of the same group.
 - An alltoallv in place first copies its whole buffer, as an all-to-all does.
+
+## A route for each pair of nodes
+
+On fast links, blocks from 32 KiB on had come to take the [direct route](transposes.md). An alltoallv with four neighbours then had 0.3 to 0.5 of the best peer's speed, and one with a hot rank 0.5 to 0.6.
+A trace showed the staged neighbours taking dozens of page faults in shared memory, since new counts move every block. The hot rank spent about 40 writes on grants and acknowledgements.
+
+Both nodes know the same sums over the blocks between them, so they now [choose one route for all](../crates/plan/src/vector/route.rs). A run that fits a head needs no grants.
+If one rank gets most of a full run, that is staged, and the rank's neighbours carry it. Emulated on 6x4 with a kernel bridge and Zen 3, in us, medians of three:
+
+| Series | | Hot rank | Few neighbours |
+|---|---|--:|--:|
+| 1 | Before | 5,473 | 346 |
+| | All staged | 5,689 | 574 |
+| | Direct from 2 KiB, and no grants up to 42 KiB | 4,426 | 279 |
+| | And no grants at all, larger pieces, and fewer acknowledgements | 4,168 | 290 |
+| | Open MPI | 3,543 | 186 |
+| 2 | **A route for each pair of nodes** | 3,996 | 260 |
+| | The same, but the hot rank reads its own sockets | 4,390 | 289 |
+| | MPICH | 2,798 | 196 |
+
+On an uneven, cyclic layout, sparing the hot rank lost: 4,116 against 3,581 in two runs, though two like variants took 3,727 and 4,003. On 4x4 with Zen 5 it gained a seventh or more.
+We had expected it to halve the time. But the copy from another core's cache is most of that rank's work either way.
+Sending an empty run's stamp as a datagram took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each).
+
+**Both rows still lose**, at 0.5 to 0.7 of the best peer. With few neighbours each rank writes as much data as under the peers. It also adds up counts with its node, which took about 45 us in a trace,
+takes part in a barrier, and so waits for the slowest rank of all.
