@@ -76,7 +76,7 @@ Emulated on Zen 3 with a kernel bridge. Each row is one change by itself, in us,
 | Fragments of 256 KiB | 4x8, 256 KiB | 1,480 | 1,619 | No |
 | Sends linger for their acknowledgement | 4x8, 256 KiB | 1,577 to 1,876 | 1,641 | No |
 | Eager messages up to 1 MiB, with 4 MB of credit | 4x8, 256 KiB | 1,577 to 1,876 | 1,640 | No |
-| The same | 4x8, 32 KiB | 211 | 178 | Only an allowance raised to 256 KiB, which was not timed by itself |
+| The same | 4x8, 32 KiB | 211 | 178 | No. [Raising only the allowance](credit-and-stamps.patch) may gain that, and is untimed |
 
 - **A checksum by the CRC instruction and the multiplier side by side** sums 29 GB/s of a megabyte where it was 25, and gains nothing on 32 KiB. Forced on Zen 5, it went from 18 to 24.
 - **A short send that leaves at once reserves no handle**, and a lock no longer calls the C library. On Zen 5, a typical exchange of 8 bytes went from 2.76 to 2.56.
@@ -85,3 +85,14 @@ Emulated on Zen 3 with a kernel bridge. Each row is one change by itself, in us,
 
 **What bounds the rest.** With 8 bytes, Shoal's four sends cost what Open MPI's do, about 0.5 us. Its four receives take 0.39 against 0.15, and its wait 1.4 against 1.1, with no hot spot.
 A separate short path for those was not built. A long message is summed twice within a node. Between nodes it is summed three times, and copied for resending. The peers do none of that.
+
+### Against the targets
+None holds. These are speeds over the best peer's, from means of two runs on Zen 3, in builds with 16 code generation units. The peers were Open MPI and Intel MPI, and on 6x4 MPICH too.
+There Open MPI's flood of 64 bytes took 4.6 and 11.7 ms, and Shoal's 5.9 and 6.3, so the mean flatters Shoal.
+
+| Run | Target | Geometric mean before | Now | Least now |
+|---|--:|--:|--:|--:|
+| `uneven`, 6x4 | 1.2 | 0.84 | 0.86 | 0.54 |
+| `uneven`, cyclic | 1.2 | 0.67 | 0.80 | 0.41 |
+| `halos`, 1x16 | 1.2 | 0.79 | 0.84 | 0.54 |
+| `halos`, 4x8 | 1.1 | 0.72 | 0.81 | 0.64 |

@@ -102,7 +102,7 @@ If one rank gets most of a full run, that is staged, and the rank's neighbours c
 
 On an uneven, cyclic layout, sparing the hot rank lost: 4,116 against 3,581 in two runs, though two like variants took 3,727 and 4,003. On 4x4 with Zen 5 it gained a seventh or more.
 We had expected it to halve the time. But the copy from another core's cache is most of that rank's work either way.
-Sending an empty run's stamp as a datagram took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each).
+[Sending an empty run's stamp as a datagram](credit-and-stamps.patch) took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each). It is left out.
 
 **Both rows still lose**, at 0.5 to 0.7 of the best peer. With few neighbours each rank writes as much data as under the peers. It also adds up counts with its node, which took about 45 us in a trace,
 takes part in a barrier, and so waits for the slowest rank of all.
