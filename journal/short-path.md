@@ -83,7 +83,7 @@ A bare barrier with the last row's rules took 100 to 160, as did one whose proce
 | 4x64 direct | 763, 3,080, 6,841 | Intel: 603, 1,672, 2,386 | 0.54 | 0.53 | 1.1 |
 
 - Two earlier runs gave 2.2 on 1x24, 1.40 on 2x16, 2.3 on 4x8 and 1.06 on 8x3. So the last three lie at their targets, and one run may miss.
-- **4x64 has no clean measurement.** In that spell Intel MPI took two to seven times as long as usual, and 873ffc2 took 1,928 to 3,004. A second series of four libraries ran out of time with no output.
+- **4x64 has no clean measurement.** In that spell Intel MPI took two to seven times as long as usual, and 873ffc2 took 1,928 to 3,004. A second series of four libraries ran out of time with no output, and we do not know why. Ten later runs on 16 busy cores each ended within 4 s, with steps of 323 to 656.
 - **8x4 is out of reach.** The target is 30 us, and bare sockets take 26.5, since a leader makes two sends of about 10 us in a row. The library adds about 6 us for each, and we found no one cause of that.
 
 | `sweep` | Geometric mean (target 1.5) | Before | Least row (target 0.9) |
