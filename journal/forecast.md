@@ -3,6 +3,28 @@
 `make forecast` runs the production plans and engine in 32,768 ranks. The fault simulator could not: it holds real
 bytes, on one thread. It is left as it was, and the forecast has a fabric of its own with no payloads and no faults.
 
+## Checked again, after bursts
+
+The testbed's costs now come from [a packet trace](bursts.md) on 6x4 and 4x3. The wire's thread takes 6 us and 0.38 ns a byte to hand a packet over, and stalls after each 64 to free them.
+The shaper's timer costs a rank 10 us, and not 28: in the trace, computing beside a transpose took at most 15 us longer. With the other new costs and 28, the test of a step with long halos failed, at 1.17 where 1.15 is allowed.
+On 6x4 the real step takes 1.3 to 1.5 times its time alone, so the simulator is still too kind there.
+
+**A step beside a transpose is within 25% on eight layouts of ten,** and a step alone within 11% on all. None of them set a figure. Each cell is simulated / emulated, from one run of `forecast 700 24 1`
+and of `--network testbed --mib 24 --first-ms 0 --compute-us 260 --spread 28 --halo-bytes 4096`, with priorities unless stated. The runs at full size below were not repeated.
+
+| Layout | Step alone, us | Beside a transpose, us | Error |
+|---|--:|--:|--:|
+| 4x4 | 535 / 538 | 594 / 622 | -5% |
+| 8x2 | 536 / 485 | 613 / 795 | -23% |
+| 3x6 | 527 / 508 | 586 / 694 | -16% |
+| 5x3, 200 us | 827 / 881 | 931 / 1,058 | -12% |
+| 6x2, 1 Gbit/s | 622 / 586 | 673 / 726 | -7% |
+| 7,1,5,3 | 522 / 557 | 594 / 675 | -12% |
+| 12x1 | 569 / 539 | 654 / 956 | **-32%** |
+| 4x5, 5 Gbit/s | 502 / 514 | 680 / 1,056 | **-36%** |
+| 5x4, no priorities | 531 / 545 | 1,223 / 1,198 | +2% |
+| 2,4,3,2,5, 100 us, no priorities | 623 / 642 | 764 / 848 | -10% |
+
 ## Whole steps
 
 A step may now compute and exchange halos, cores are interrupted, the switch may have priorities, and ranks [pace](pacing.md) as real ones do.
