@@ -1,5 +1,5 @@
 #!/bin/sh
-# For guests.py: prints the private and the pinned memory of a rank with 1, 16 and 256 peers on verbs. It takes ten minutes.
+# For guests.py: prints the private and the pinned memory of a rank with 1, 16 and 256 peers on verbs. The last needs a quiet machine.
 umask 077
 echo 'known only to two guests' > /run/secret
 # 256 ranks on four emulated cores are slow enough to pass for dead, so they start one by one and have no timeouts.
