@@ -89,6 +89,7 @@ A separate short path for those was not built. A long message is summed twice wi
 ### Against the targets
 None holds. These are speeds over the best peer's, from means of two runs on Zen 3, in builds with 16 code generation units. The peers were Open MPI and Intel MPI, and on 6x4 MPICH too.
 There Open MPI's flood of 64 bytes took 4.6 and 11.7 ms, and Shoal's 5.9 and 6.3, so the mean flatters Shoal.
+Halos of 256 KiB and 1 MiB took 5 to 9% longer than before, which is less than two runs differ. Their build also rounded the sizes of the copies for resending, which gained nothing and was dropped.
 
 | Run | Target | Geometric mean before | Now | Least now |
 |---|--:|--:|--:|--:|

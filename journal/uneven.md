@@ -104,5 +104,6 @@ On an uneven, cyclic layout, sparing the hot rank lost: 4,116 against 3,581 in t
 We had expected it to halve the time. But the copy from another core's cache is most of that rank's work either way.
 [Sending an empty run's stamp as a datagram](credit-and-stamps.patch) took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each). It is left out.
 
-**Both rows still lose**, at 0.5 to 0.7 of the best peer. With few neighbours each rank writes as much data as under the peers. It also adds up counts with its node, which took about 45 us in a trace,
+**Both rows still lose**, at 0.4 to 0.7 of the best peer. In a last series few neighbours had not gained at all: 291 against 311 before on 6x4, and 336 against 305 on the cyclic layout.
+With few neighbours each rank writes as much data as under the peers. It also adds up counts with its node, which took about 45 us in a trace,
 takes part in a barrier, and so waits for the slowest rank of all.
