@@ -12,3 +12,8 @@
 On one NUMA domain, [homes](quiet-ranks.md) already part the ranks, and an unbound rank's service thread can use a free core.
 The machine at hand has one domain. So the rule for several is tested only on hwloc's synthetic topologies, and its gain has not been measured.
 For the same reason, shared memory is placed only by first touch, and a node's fan-in does not follow its sockets.
+
+## Four ranks of two OpenMP threads (measured)
+
+With `--map-by slot:PE=2 --bind-to core` and `OMP_PROC_BIND`, the threads ran on the same eight cores as under Open MPI, where they had all been on two.
+Three runs took 2.85, 2.92 and 3.65 s, and Open MPI's 3.08, 3.35 and 2.65 s. The old launcher took 2.8 to 3.0 s, so other work must have filled the machine, and these times show nothing.

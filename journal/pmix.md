@@ -16,6 +16,8 @@ tests under Slurm. The record is put by the node leader, which is whoever came f
 Having readers try every process instead would cost a call for each rank of the job.
 
 In an abort, every rank at first connected again and called `PMIx_Abort`. With 12 ranks and `recoverable`, Open MPI's launcher then hung in one run. Now only the rank that began the abort calls it.
+That was the wrong guess: one of the next six runs hung too, with only the stopped rank left. Both hangs came at a load of over 100, and twelve runs at a lower load all ended.
+The abort has 2 s to connect again, which may be too little there. It is a [known issue](../docs/known-issues.md#launchers-and-signals).
 
 ## `mpiexec` in an allocation
 

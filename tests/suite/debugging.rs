@@ -87,3 +87,9 @@ fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {
     sleep(Duration::from_secs(10));
     assert!(job.printed().contains("paused or cut off"), "{}", job.printed());
 }
+
+#[test]
+fn timeouts_can_be_suspended_in_a_job_that_has_room_for_new_nodes() {
+    let job = Program::test("troubles").job("stoppable").layout("2x1").options("--respawn").start("troubled");
+    assert!(shoal("suspend-timeouts 1m", &job).contains("suspended for 1m"));
+}

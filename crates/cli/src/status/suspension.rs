@@ -27,22 +27,23 @@ pub fn suspend(&Options { time, pid }: &Options) -> Result<()> {
     let [job] = &jobs[..] else {
         bail!("you have several jobs here; add one of the PIDs that `shoal status` lists")
     };
-    let (mut asker, nodes) = (Asker::new(&job.overview)?, job.overview.directory.nodes());
-    let mut tell_all = |time| {
-        asker.ask(&Vec::from_iter((0..nodes.len()).map(|node| (node, Question::SuspendTimeouts(time)))))
-    };
+    let (mut asker, directory) = (Asker::new(&job.overview)?, &job.overview.directory);
+    // A vacancy has nobody to answer.
+    let nodes: Vec<_> =
+        (0..directory.nodes().len()).filter(|&node| directory.residents(node).len() > 0).collect();
+    let mut tell_all =
+        |time| asker.ask(&Vec::from_iter(nodes.iter().map(|&node| (node, Question::SuspendTimeouts(time)))));
     let answers = tell_all(time);
     let has_failed = |node: Node| {
         let says_so =
             |answer: &Answer| matches!(answer, Answer::FailedNodes(bits) if super::has_bit(bits, node));
         answers.iter().flatten().any(says_so)
     };
-    if let Some(silent) =
-        (0..nodes.len()).find(|&node| answers[node].is_none() && !has_failed(node) && !time.is_zero())
-    {
+    let silent = nodes.iter().zip(&answers).find(|&(&node, answer)| answer.is_none() && !has_failed(node));
+    if let Some((&silent, _)) = silent.filter(|_| !time.is_zero()) {
         // That node would go on accusing others, which would not defend themselves.
         tell_all(Duration::ZERO);
-        bail!("{} does not answer, so the timeouts are in force", nodes[silent].name);
+        bail!("{} does not answer, so the timeouts are in force", directory.node(silent).name);
     }
     Ok(print::line(&match time.is_zero() {
         true => format!("The timeouts of {} are in force.", job.program),
