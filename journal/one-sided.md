@@ -75,7 +75,8 @@ The rest is spread over the code of the two calls. Nothing was changed. The crea
 
 - A rank in `MPI_Win_free` still serves, so it never said that it had left, and `MPI_Win_start` waited for its post until the deadline. Hence the frame `Freeing`.
 - The first test of a computing target let the service thread take over before it timed anything, and passed. Gets made right after a barrier all took over 1 ms.
-  The test now times both. It needs free cores: at a load of ten threads to a core it fails.
+  The test now times both. It needs a free core, so it runs alone. On 16 idle cores, 77 to 100 of 100 gets were quick, at 873ffc2 and after the later changes to waiting alike.
+  Beside 24 spinning processes, both builds failed all three runs on one node, with 9 to 68.
 - A long get beside the target's own stores, which MPI allows, failed after 7.7 s as "keeps arriving damaged": the checksum and the send read the window at different times.
   Each frame is now sent from a copy, and no put is read from a socket straight into a window. Copying whole gets, as short ones were, would have let each origin pin a megabyte at its target.
 - A rank in its exit handlers served gets from memory that they had reused. Moving windows onto copies, as requests are, would hide puts from a handler that reads its window. So such an access fails.

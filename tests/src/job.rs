@@ -79,6 +79,11 @@ impl Job {
     pub fn cores(mut self, count: usize) -> Self {
         let cores: Vec<_> = allowed_cores().take(count).collect();
         self.wrappers.extend(words(&format!("taskset --cpu-list {}", cores.join(","))));
+        self.exclusive()
+    }
+
+    /// No other job takes its turn while this one runs.
+    pub fn exclusive(self) -> Self {
         Self { manner: Manner::Alone, ..self }
     }
 

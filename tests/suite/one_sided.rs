@@ -47,8 +47,16 @@ fn a_flood_of_accesses_to_a_stopped_target_takes_bounded_memory() {
 
 #[test]
 fn a_get_from_a_target_that_computes_takes_under_a_millisecond() {
-    passes_on("2x1", "block", "one_sided", "computing");
-    passes_on("1x2", "block", "one_sided", "computing");
+    // The target's service thread needs a free core to wake so soon.
+    for layout in ["2x1", "1x2"] {
+        Program::test("one_sided")
+            .job("computing")
+            .layout(layout)
+            .place("block")
+            .exclusive()
+            .run()
+            .assert_passed();
+    }
 }
 
 #[track_caller]
