@@ -17,3 +17,11 @@ For the same reason, shared memory is placed only by first touch, and a node's f
 
 With `--map-by slot:PE=2 --bind-to core` and `OMP_PROC_BIND`, the threads ran on the same eight cores as under Open MPI, where they had all been on two.
 Three runs took 2.85, 2.92 and 3.65 s, and Open MPI's 3.08, 3.35 and 2.65 s. The old launcher took 2.8 to 3.0 s, so other work must have filled the machine, and these times show nothing.
+A second series was less disturbed:
+
+| Launcher | Seconds |
+|---|---|
+| The old one, with those flags | 2.38, 2.41, 2.39 |
+| The new one | 0.59, 1.05, 1.15 |
+| The new one, with no flags | 0.57, 0.72, 0.53 |
+| Open MPI's, with the flags | 0.60, 0.54, 3.43 |
