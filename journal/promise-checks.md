@@ -841,3 +841,62 @@ The commits differ in their simulators too. On the kernel's TCP, with queues of 
 | `starved_writer_loses_its_buffer` | It holds, since the wait grew from 1.5 to 4 s. A longer one is not promised |
 | `old_bottom_passes_for_data` | It holds. The doubtful buffer is refused |
 | `cut_link_without_descriptors` | Gone. The message goes round the cut within 3 s of being sent |
+
+## Forwarding, shared rings, joining and libfabric, after 873ffc2e
+
+Checked by a model that wrote none of the code, on installed copies of three commits: 819b7e64, c28d0961, and a later candidate that also sent transposes by `vmsplice`.
+Hosts were network namespaces with the kernel's TCP. The runs shared 16 cores with other work, at a load of 40 to 340.
+**It found no wrong answer or lost data.** It found one broken command, and false alarms on libfabric's `tcp` provider. Every figure is a first result.
+
+| What the pages promise | How it was tried |
+|---|---|
+| Small blocking collectives are exact on the short path | Ten collectives. One argument changes at a time, and datatypes and operations are freed and made again between calls |
+| A transpose is exact when its slabs are grants, or leave in bursts | Forced streaming, and steps beside a transpose on links of 1 Gbit/s |
+| An alltoallv is exact on any mix of routes | Hot senders and receivers, few neighbours, and blocks at the threshold. Each rank picks its own datatype and order |
+| Messages arrive once and in order, as datagrams, coalesced or with no handle | Dialogues and floods, with messages of up to 320 kB among the short ones. Receives mix wildcards and matched probes |
+| A gateway that dies or pauses only costs time | 36 to 42 ranks with 48 files each. Even and odd ranks form two groups. Only odd ones are killed or paused, and no even one may get an error |
+| So does a sender that shares a ring | The same two groups, with 70 or 80 ranks on a node. Two runs had both, on three nodes of 70 |
+| New spares join, and no confirmed checkpoint is lost | Every founder is replaced in turn. Others join on a lost host, in an outage, beside a partition or under damage, or are lost as they join |
+| A commit that a message crosses is refused, and no other | Twelve ways to send or receive, three sizes and two layouts, each with and without a crossing |
+| Jobs recover under PMIx | Two kills and a pause under Open MPI's `mpirun`, on one node |
+| Suspended timeouts excuse a pause, but no death, and they end | Pauses of 15 s, a kill, and a suspension of 3 s |
+
+The first six rows met kills, pauses, resets and flipped bits, and all but the shared rings also met cuts and loss. Each rank recorded its calls and checked every word.
+In three more jobs, 40 of 80 ranks stopped or died in the copy of a send to rank 0. A backtrace showed one of them holding a ring's lock. The others' flood to rank 0 was exact, and no slower than with no such fault.
+
+| Check | Held |
+|---|---|
+| The programs above and the older ones, on TCP | 109 of 111 |
+| The same on `ofi:tcp` | 22 of 26 |
+| Forwarding on `ofi:udp;ofi_rxd` | 4 of 4 |
+| Commits and crossing messages | 144 of 144 |
+| Binding, by default and by option. The NUMA domains were synthetic | 12 of 12 |
+| The history check | 71 of 73 |
+| Earlier cases that can share the machine | 114 of 120 |
+| The testbed's `faults` | 18 of 18 |
+| The testbed's `exact` | 5 of 8 |
+
+### What the new paths missed
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `shoal suspend-timeouts` on a job that spares can join, 2 runs | It always failed, since it waited for the vacancies to answer | **A bug,** mended in d4567342 |
+| Forwarding on `ofi:tcp`, with 48 files, 4 runs | Ranks warned that they had no file left. Three jobs took healthy links for broken, and one was ended after 200 s. Plain TCP and `udp;ofi_rxd` hold with the same limit | **A known issue.** The provider's sockets are outside the budget |
+| `transpose_on_slowed_link_false_alarm` | A link of 2 Mbit/s was called broken in 1 job of 3 | **A known issue, which still shows** |
+| Three sweeps of `exact` | No answer in 120 s, at a load of about 150. Side by side on one of those layouts, the candidate and 873ffc2e both took 28 to 30 ms a barrier, and both timed out | The load |
+| `tcp_only`, `late_rank_large_packets` and five cases that could not be staged | As in the sections above | Out of date |
+
+### The tests that changed, up to 380035fb
+
+| Test | As strict? |
+|---|---|
+| A get from a target that computes | Its limit is the same, but **it now runs alone,** a change made after it had failed. So nothing holds that millisecond on a busy machine |
+| Two ranks of the tests share a core | Yes. No limit changed, and the load is higher |
+| `file_limit.c` sends 2 KiB | Yes. Its messages take a connection again, as its cases need |
+| Five tests of the network | Yes. They were moved whole, and now run on three transports |
+| Further sizes of a sum among scattered ranks | Yes. A short allreduce no longer has the large plan that this test needs, so a reduce takes its place. The allreduce is now held to the budget |
+| The launcher's ignored and refused flags, and `mpirun` in an allocation | Yes. What now works was replaced by flags that still do not, and by a test of the job |
+| The simulator's judge of outages, and `stepping_resumes_in_time` | Yes. The assertions moved, and the second now checks each rank |
+| The audit's repeated votes | Yes. Only the new scenarios repeat a vote |
+| `fabric.c` and the cut on verbs | Yes. The clock starts later, but still before the fault |
+| The simulated testbed's costs | No oracle, but they were fitted again. So the forecast's agreement with that testbed is no independent evidence |
