@@ -1,0 +1,37 @@
+# A transpose's large blocks, sent without a copy
+
+**Problem.** Where the cores set the pace, a transpose only matched its peers, and a nonblocking one took 1.25 times as long as a blocking one.
+It read its input twice: once for the [guard](cheap-guards.md), and once for a checked copy, which the kernel then copied again.
+
+## What was built
+
+**It is kept as [a patch](zero-copy.patch), and is not in the library.**
+
+On a fast link, the direct route of an alltoall splices the input's pages to its sockets. A guarded frame takes its checksum from the guards, so the sender reads each byte once.
+
+| Danger | Chosen | Rejected |
+|---|---|---|
+| The kernel reads the pages after the write has returned | A closing barrier, which the checker proves with the rest | Waiting for acknowledgements: a peer that has left the call sends them late. A receipt for each block: one more message for each pair |
+| The program changes its buffer, and the frame fails its checksum for ever | The copy for the repair is summed. If it differs, the frame becomes one that fails only its communicator | A checked copy: that is the pass to be saved |
+| `splice` raises SIGPIPE | It is blocked meanwhile, and taken if it came | |
+
+## What it gains
+
+Emulated with `testbed --tuned --direct` and 48 MiB a rank, in ms. One build ran with and without it, in turn.
+
+| | Copied | Spliced |
+|---|---|---|
+| 4x8 on 32 quiet cores: blocking | 78, 84 | 55, 62 |
+| Nonblocking | 98, 106 | 64, 68 |
+| A leg of `forecast` | 276 | 253 |
+| The p99 of its steps | 2.4 | 5.0 |
+| 4x4 on 16 cores of a busy machine: blocking | 49, 44, 52 | 47, 48, 54 |
+| Nonblocking | 55, 52, 63 | 52, 57, 59 |
+| 4x8 and 2x16 on a disturbed host: blocking | 104; 85 | **160; 110** |
+| 4x64 with 48 KiB a pair and naps of 2 ms | 415 | 408 |
+| The same beside steps | 584 | 574 |
+
+We nearly gave it up after the runs on 4x4. In their profile the receiver's copy, now from cold pages, and the pinning cost about what the sender saved.
+It pays where memory is the limit, we suppose. The gain rests on two pairs of runs on one machine, and no real card has been tried.
+
+Alltoallv and libfabric still copy. On one node nothing has changed: on 1x16 the guard's pass is 13 ms, and a nonblocking call takes 37 ms against 24.
