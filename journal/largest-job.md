@@ -4,7 +4,8 @@ The aim is 1,500 whole steps a second beside a transpose at 80% of a link of 200
 
 ## The transpose at 256 bytes a pair
 
-A node has 48 KiB from each rank for each other node, so slabs are as large as on 512x64, and the small blocks are no trouble: alone, a transpose on 33x192 fills 97% of the link.
+A node has 48 KiB from each rank for each other node, so slabs are as large as on 512x64, and the small blocks are no trouble: alone, a transpose on 33x192 fills 97% of the link, and one on 73x192 99%.
+There, steps alone run at 1,606 a second.
 The trouble is the link. Credit must last while ranks compute, and the incoming ring bounds it. Its 20 MiB hold only 0.8 ms.
 
 **Simulated** on 73x192, with 300 bytes a pair. Each row is the first 10 ms, which is 12 or 13 steps, so a few points are noise.
@@ -33,6 +34,11 @@ So from 150 Gbit/s on, the incoming ring takes a quarter of the outgoing one, an
 allreduce by those and by doubling, the long allreduce by the binomial tree, and the long broadcast by the chain. Each allreduce was proved with a fixed order and without.
 
 **The transpose was not.** On 512x64 it takes 2,550 core-seconds, and here it has many times the steps. Nor were the allgathers, or the other long algorithms.
+
+## A paused node
+
+**Simulated** once by `make largest-job`, during halos and barriers: the last of 196,416 survivors had its error after 7.2 s.
+**When they step again is not known.** Each simulated rank builds the new group by a pass over all ranks, and the run was stopped after 32 minutes of processor time. On 40x4 they step again after 7.2 s.
 
 ## Memory
 
