@@ -123,7 +123,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 ## Measuring
 - [baseline](baseline.md): the first commit that did the main job.
 - [speed](speed.md): the bars against the peers, and what the promises cost.
-- [bars](bars.md): every speed target after the new routes, pacing and datagrams; most are missed.
+- [bars](bars.md): every speed target, in two rounds; most are missed.
 - [fast-paths](fast-paths.md): what the wider interface cost, and how much was won back.
 - [bench](bench.md): rival algorithms take turns within one job.
 - [cost-of-the-mends](cost-of-the-mends.md): the main job before and after the bugs were mended.

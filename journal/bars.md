@@ -1,17 +1,66 @@
-# The speed targets, after the new routes, pacing and datagrams
+# The speed targets
+
+## After the short path and bursts
+
+**10 of the 29 targets of `accept main` hold, and 1 of the 14 of `accept wide`.** This is a release build of f8c7ab23, **emulated** by [the method below](#method):
+means of two runs for `main`, and one run of `wide`. Bold figures hold. "Before" is a23ef888, in the steadier of its sets. The two builds did not take turns.
+
+| Run | Figure | Target | Before | Now | Shoal (worse run) | Best peer |
+|---|---|--:|--:|--:|---|---|
+| 8x3 express | Beside, mean; p99 | 1.4; 4 | 1.93; 4.90 | 2.48; 26.46 | 265 (349) us | |
+| | Transpose beside steps | 0.97 | 0.96 | 0.83 | 586 (704) ms | 489 |
+| | Step | 1.1 | 1.08 | **1.16** | 107 (107) us | 124 |
+| | Transpose | 1.0 | 1.13 | **1.08** | 462 (493) ms | 501 |
+| 8x3 | Beside, mean | 3 | 3.96 | 3.95 | 392 (404) us | |
+| | Transpose beside steps | 0.95 | 0.96 | **0.98** | 463 (465) ms | 455 |
+| | Step | 1.1 | 1.18 | **1.17** | 99 (100) us | 116 |
+| 6x4 express forecast | Beside, mean; p99; longest | 1.15; 2; 20 | 1.83; 8.23; 18.98 | 1.47; 3.27; **19.20** | 851 (885) us | |
+| | Leg | 1.7 | 1.14 | 1.40 | 484 (501) ms | 678 |
+| | Step | 1.0 | 1.04 | **1.01** | 579 (596) us | 587 |
+| Cyclic forecast | Leg | 1.4 | 1.08 | 1.22 | 540 (544) ms | 661 |
+| 4x8 direct forecast | Leg | 1.15 | 1.03 | 1.02 | 279 (282) ms | 284 |
+| | Beside, p99 | 3 | 13.12 | 11.53 | | |
+| | Step | 1.0 | 0.91 | 0.99 | 479 (502) us | 476 |
+| 1x24 direct | Step | 1.7 | 1.64 | **1.97** | 1.45 (1.55) us | 2.84 |
+| | Transpose | 1.05 | 1.32 | **1.23** | 32.8 (35.9) ms | 40.4 |
+| 2x16 direct | Step | 1.4 | 1.09 | 1.24 | 17.2 (18.7) us | 21.4 |
+| | Transpose | 1.05 | 1.04 | 1.02 | 66.5 (66.8) ms | 68.1 |
+| 4x8 direct | Step | 2.5 | 1.88 | 2.38 | 19.0 (19.2) us | 45.1 |
+| | Transpose | 1.05 | 1.04 | 1.01 | 76.1 (76.2) ms | 76.7 |
+| 8x4 direct | Step | 2.5 | 1.49 | 1.86 | 35.3 (36.7) us | 65.7 |
+| | Transpose | 1.05 | 1.09 | 1.00 | 89.1 (91.6) ms | 88.9 |
+| 4x64 direct, 1,536 B | Step | 1.1 | 0.53 | **1.31** | 250 (293) us | 328 |
+| | Transpose | 2.7 | 3.53 | **3.42** | 12.5 (13.1) ms | 42.8 |
+| 4x64 direct, 48 KiB | Transpose | 1.3 | 1.02 | 0.83 | 304 (308) ms | 252 |
+| | Transpose beside steps | 1.0 | 0.51 | 0.71 | 451 (469) ms | 319 |
+
+| Run | Target | Before | Geometric mean | Least | Where |
+|---|--:|--:|--:|--:|---|
+| 6x4 sweep | 1.5 | 1.44 | 1.47 | 0.81 | Reduce, 8 MiB |
+| 6x4 direct sweep | 1.5 | 1.09 | 1.22 | 0.68 | Reduce, 8 KiB |
+| 1x24 sweep | 1.5 | 1.18 | **1.87** | 0.89 | Alltoall, 256 KiB |
+| 6x4 direct uneven | 1.2 | 0.67 | 0.81 | 0.50 | Hot ranks |
+| Cyclic direct uneven | 1.2 | 0.79 | 0.91 | 0.48 | Few neighbours |
+| 1x16 halos | 1.2 | 0.78 | 0.76 | 0.56 | 8 B |
+| 4x8 direct halos | 1.1 | 0.77 | 0.78 | 0.68 | 1 MiB |
+
+The leg's 1.14 was a slow set. Against that build's usual 522 ms, 484 is a gain of only 7%, and the release was published at 1.41.
+A direct transpose beside bare steps has no target, and is far behind: 200 ms on 2x16, where the best peer takes 72 and all but stops stepping.
+
+## After the new routes, pacing and datagrams
 
 **7 of the 29 targets of `accept main` hold, and none of the 14 of `accept wide`.** At 0fea710, 1 and none did.
 Two of the seven mean nothing: the step beside a transpose on 8x3 passed only because the step alone had a slow run.
 With [a second set](#the-first-five-runs-again) of the five noisy runs in their place, 8 of 29 hold.
 
-## Method
+### Method
 
 All figures are **emulated**, on [the testbed](../bench/testbed/README.md), on a virtual machine of 32 cores that ran nothing else but whose host has other tenants.
 "Now" is a release build of a23ef888. Later commits were not timed, among them 49d2acbd and ec759ac3, which change the transpose's slots and credit.
 `main` ran with `REPEATS=2`, so each figure is the mean of two runs, and one slow run moves it. `wide` ran once.
 0fea710 ran once, two hours earlier, and only some of its figures were kept.
 
-## The main job
+### The main job
 
 "Beside" is the step beside a transpose, divided by Shoal's own mean step alone. Its target is an upper limit. Every other figure is a speed-up over the best peer.
 Bold figures hold.
@@ -48,7 +97,7 @@ Bold figures hold.
 | 4x64 direct, 48 KiB | Transpose | 1.3 | | 1.02 | 272 (282) ms | 277, Intel |
 | | Transpose beside steps | 1.0 | | 0.51 | 570 (650) ms | 292, Intel |
 
-## The first five runs again
+### The first five runs again
 
 In the first five runs above, Shoal's two times differ by up to a factor of six, and the best peer's step on 8x3 express took twice as long as later.
 So we ran those five once more, on a fresh machine, with the same build and `REPEATS=2`. The host is the likely cause, but we have not shown that,
@@ -74,7 +123,7 @@ and Shoal lost more than the best peer did.
 | | Beside, p99 | 3 | 13.12 | 6.8 (9.0) ms | |
 | | Step | 1.0 | 0.91 | 521 (588) us | 473, MPICH on UCX |
 
-## Other work
+### Other work
 
 The least speed-up in each row should be 0.9 or more.
 
@@ -88,7 +137,7 @@ The least speed-up in each row should be 0.9 or more.
 | 1x16 halos | 1.2 | 0.78 | 0.58 | 8 B |
 | 4x8 direct halos | 1.1 | 0.77 | 0.65 | 256 KiB |
 
-## Against earlier builds
+### Against earlier builds
 
 The three builds took turns, three times. These are medians, with the range.
 
@@ -105,7 +154,7 @@ The three builds took turns, three times. These are medians, with the range.
 The forecast on shaped links has gained nothing. Nor has it lost, although the release's leg was published as 1.41 times as fast as the best peer's.
 On direct links the step beside a transpose is six times as fast, and that transpose takes 18% longer than at 0fea710.
 
-## Two suspected hangs
+### Two suspected hangs
 
 On a loaded machine, `accept exact` had timed out on 13x1, and two runs of `tidal` on 4x8 direct had given no result. Neither happened here.
 `accept exact` held 8 of 8 in 46 s. Ten such runs of `tidal` each ended in 2 to 4 s, though their mean step ranged from 30 to 61 us.

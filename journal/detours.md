@@ -57,6 +57,7 @@ Trying the direct path beside each relay, as a control, was not built, since thi
 
 Of 12 jobs on real TCP, 10 finished, with 0 to 2 detours each. The other two failed in the first transpose, before the port was slowed, with 256 ranks on four cores of a machine at a load of 550.
 Their processes lacked a core for 2 s at a time, and took 12 and over 100 detours. A relay is worse than the direct path there too, since its progress needs three processes to run, and not just two kernels. That is not mended.
+A later check saw one more false alarm in three jobs, at a load of 140, and did not trace it.
 
 In simulation, a bad link into a full port now has its way round. Before, it was reported as broken.
 

@@ -35,3 +35,6 @@ We nearly gave it up after the runs on 4x4. In their profile the receiver's copy
 It pays where memory is the limit, we suppose. The gain rests on two pairs of runs on one machine, and no real card has been tried.
 
 Alltoallv and libfabric still copy. On one node nothing has changed: on 1x16 the guard's pass is 13 ms, and a nonblocking call takes 37 ms against 24.
+
+A last series was to settle it, and was void. The testbed pools all installed trees under one name, so each build needs a run of its own. Three of its five layouts also timed out, and the others took twice their usual time.
+We could not tell a disturbed host from a slow build, so the patch stays out.
