@@ -26,13 +26,21 @@ fn the_survivors_of_a_killed_rank_go_on() {
 #[test]
 fn an_abort_ends_every_task_even_one_that_is_stopped() {
     let job = Program::test("slurm").job("aborted");
-    let under_open_mpi = |options| job.run_under_open_mpi(options, 12);
-    for run in
-        [job.run_under_slurm(SRUN), under_open_mpi(""), under_open_mpi("--runtime-options recoverable")]
-    {
-        assert!(matches!(run.status.code(), Some(7 | KILLED)), "{run}");
-        assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
-    }
+    assert_aborted(&job.run_under_slurm(SRUN));
+    assert_aborted(&job.run_under_open_mpi("", 12));
+}
+
+#[test]
+#[ignore = "a known issue: in this mode Open MPI's launcher sometimes deadlocks, with or without Shoal"]
+fn so_it_does_if_open_mpi_lets_ranks_fail() {
+    let job = Program::test("slurm").job("aborted");
+    assert_aborted(&job.run_under_open_mpi("--runtime-options recoverable", 12));
+}
+
+#[track_caller]
+fn assert_aborted(run: &shoal_tests::Run) {
+    assert!(matches!(run.status.code(), Some(7 | KILLED)), "{run}");
+    assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
 }
 
 #[test]
