@@ -900,3 +900,23 @@ In three more jobs, 40 of 80 ranks stopped or died in the copy of a send to rank
 | The audit's repeated votes | Yes. Only the new scenarios repeat a vote |
 | `fabric.c` and the cut on verbs | Yes. The clock starts later, but still before the fault |
 | The simulated testbed's costs | No oracle, but they were fitted again. So the forecast's agreement with that testbed is no independent evidence |
+
+### The repeat at 72aee824
+
+This commit leaves `vmsplice` out. The load was 4 to 70. **There was again no wrong answer or lost data.**
+
+| Check | Held |
+|---|---|
+| The testbed's `exact` | 8 of 8 |
+| Cases of results and outages | 20 of 20 |
+| The programs above, on TCP | 50 of 52 |
+| The same on `ofi:tcp`, with 1,024 files | 12 of 12 |
+| Commits and crossing messages | 144 of 144 |
+| Senders that stop or die in a shared ring | 1 of 2 |
+
+| Run | What happened | Verdict |
+|---|---|---|
+| Two newcomers are lost as they join, the first just after it got a rank | The job ended with status 0, but an idle newcomer was still waiting 75 s later. 1 of 16 repeats did the same | **A known issue.** From reading the code, it may take the lost node for a silent worker, and wait out `SHOAL_OUTAGE_DEADLINE`. That was not traced |
+| A node joins during a suspension | It was never admitted, and left with status 16 when the job ended | **A known issue.** No vote is held without timeouts |
+| Senders that stop or die in a shared ring | One job printed no result, with a limit of 40 s. Its errors were not kept. Both were exact on a quieter machine, in 12 and 14 s | **Not settled,** but probably the slow flood below |
+| That job's flood alone: 31 ranks each send rank 0 3,000 messages of 480 bytes, and enter a barrier | Receiving from `MPI_ANY_SOURCE` took 20.6 s. 873ffc2e took 20.5 s, and 831c106 22.2 s. With 7 senders it took 0.4 s | **An old cliff,** now a known issue. Its cause was not traced |
