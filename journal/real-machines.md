@@ -159,6 +159,16 @@ Those on uneven nodes made one in 127 s, and went through the rest of the script
 **Private memory has grown.** After three rebuilds, each with a transpose, the median rank had 8 MiB, and on uneven nodes the worst had 14 MiB.
 Channels keep their frames for resending, and pool the buffers; [a later trace](bugs/private-memory.md), on small jobs, found those pools and no leak.
 
+## With datagrams, detours and forwarding
+
+The data path has been rebuilt since those runs. One machine holds about 6,000 ranks, which leaves two questions.
+
+1. **Is the new path exact at 32,768 ranks, with no false alarm?** Datagrams, detours and gateways have met only loopback and emulated links.
+   Do 256-byte messages from every rank reach rank 0 in 10 s, and does the job outlive a frozen machine, a lost one and a partition?
+   That takes 57 machines of 8 cores, the fewest whose memory holds the job.
+2. **Does a job start, step and recover on 1,000 machines?** Emulated nodes share one kernel, one table of neighbours and one clock.
+   That takes 1,000 machines of one core, for a few minutes.
+
 ## Not done
 
 Nothing has run on more than 220 machines. So no job of 512 nodes has had a link and 64 cores for each node, and its speed is only [forecast](forecast.md).
