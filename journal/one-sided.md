@@ -80,5 +80,7 @@ The rest is spread over the code of the two calls. Nothing was changed. The crea
 - A long get beside the target's own stores, which MPI allows, failed after 7.7 s as "keeps arriving damaged": the checksum and the send read the window at different times.
   Each frame is now sent from a copy, and no put is read from a socket straight into a window. Copying whole gets, as short ones were, would have let each origin pin a megabyte at its target.
 - A rank in its exit handlers served gets from memory that they had reused. Moving windows onto copies, as requests are, would hide puts from a handler that reads its window. So such an access fails.
+  At first an exit with status 0 was served again once a handler had called MPI, for the sake of destructors that free a window. But a handler may free the memory before or after that call,
+  and three of three such handlers gave a get reused bytes. The exception is gone, and its test now demands the error.
 - Nothing could end a wait in a window for a rank that had gone to recover. Revoking a communicator now revokes its windows and files. The resilient loop had always revoked both.
 - OpenCoarrays reads the buffer of one get before it unlocks. Making short gets block would hide that, at a round trip for each get, so its test is [left out](../tests/upstream/excused.txt).

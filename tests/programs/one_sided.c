@@ -448,26 +448,27 @@ static void racing(void) {
     close_window();
 }
 
-typedef enum { NO_CALL, FINALIZES, FAILS_AND_CALLS, FREES_WINDOW, HANDLERS } Handler;
+typedef enum { NO_CALL, FINALIZES, FAILS_AND_CALLS, CALLS, CALLS_FIRST, FREES_WINDOW, HANDLERS } Handler;
 
-/* All handlers but the last reuse the window's memory, as an allocator would. */
+/* Every handler reuses the window's memory, as an allocator would. */
 static void handle_exit(void) {
     Handler handler = argument % HANDLERS;
-    if (handler != FREES_WINDOW)
-        fill(own, own_bytes, UNWRITTEN);
-    if (handler == FAILS_AND_CALLS)
+    if (handler == CALLS_FIRST)
+        MPI_Iprobe(0, 0, WORLD, &(int){0}, MPI_STATUS_IGNORE);
+    fill(own, own_bytes, UNWRITTEN);
+    if (handler == FAILS_AND_CALLS || handler == CALLS)
         MPI_Iprobe(0, 0, WORLD, &(int){0}, MPI_STATUS_IGNORE);
     usleep(200000);
     if (handler == FREES_WINDOW)
-        close_window();
+        MPI_Win_free(&window);
     if (handler == FINALIZES || handler == FREES_WINDOW)
         MPI_Finalize();
-    printf("untouched: %d\n", handler == FREES_WINDOW || is_filled(own, own_bytes, UNWRITTEN));
+    printf("untouched: %d\n", is_filled(own, own_bytes, UNWRITTEN));
 }
 
 /* Rank 0 exits, while rank 1 keeps putting and getting the same `argument / HANDLERS` bytes. */
 static void exiting(void) {
-    int bytes = argument / HANDLERS, is_served = argument % HANDLERS == FREES_WINDOW, error = MPI_SUCCESS;
+    int bytes = argument / HANDLERS, error = MPI_SUCCESS;
     char *got = map(bytes);
     open_window(2 * bytes);
     fill(own, bytes, 1);
@@ -482,16 +483,45 @@ static void exiting(void) {
         atexit(handle_exit);
         exit(argument % HANDLERS == FAILS_AND_CALLS ? 3 : 0);
     }
-    for (double end = MPI_Wtime() + (is_served ? 0.4 : 10); !error && MPI_Wtime() < end;) {
+    for (double end = MPI_Wtime() + 10; !error && MPI_Wtime() < end;) {
         if ((error = MPI_Get(got, bytes, MPI_BYTE, 0, 0, bytes, MPI_BYTE, window)) || (error = MPI_Win_flush(0, window)))
             break;
         CHECK(is_filled(got, bytes, 1), "a get has read reused memory");
         if (bytes % 2 && !(error = MPI_Put(got, bytes, MPI_BYTE, 0, bytes, bytes, MPI_BYTE, window)))
             error = MPI_Win_flush(0, window);
     }
-    EXPECT(is_served ? MPI_SUCCESS : MPIX_ERR_PROC_FAILED, error);
+    EXPECT(MPIX_ERR_PROC_FAILED, error);
     puts("accessed: rightly");
     MPI_Win_unlock(0, window);
+    close_window();
+    MPI_Finalize();
+    exit(0);
+}
+
+static char pending[1 << 20];
+
+/* With an `argument`, it first reuses the buffer of a pending get. */
+static void free_window_at_exit(void) {
+    fill(pending, sizeof pending, UNWRITTEN);
+    int error = MPI_Win_fence(0, window);
+    CHECK(argument || !error, "the fence has failed");
+    close_window();
+    MPI_Finalize();
+    printf("untouched: %d\n", is_filled(pending, sizeof pending, UNWRITTEN));
+}
+
+/* Rank 0 leaves the last fence to an exit handler, and nobody accesses its part. */
+static void freed_at_exit(void) {
+    open_window(sizeof pending);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    MPI_Win_fence(0, window);
+    if (rank == 0) {
+        if (argument)
+            MPI_Get(pending, sizeof pending, MPI_BYTE, 1, 0, sizeof pending, MPI_BYTE, window);
+        atexit(free_window_at_exit);
+        exit(0);
+    }
+    MPI_Win_fence(0, window);
     close_window();
     MPI_Finalize();
     exit(0);
@@ -500,6 +530,6 @@ static void exiting(void) {
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(transfers), CASE(requests),  CASE(counters), CASE(outside),        CASE(mistakes),
                                  CASE(flood),     CASE(computing), CASE(fault),    CASE(freed_in_epoch), CASE(freed_early),
-                                 CASE(revoked),   CASE(racing),    CASE(exiting)};
+                                 CASE(revoked),   CASE(racing),    CASE(exiting),  CASE(freed_at_exit)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -103,7 +103,7 @@ fn an_access_may_race_with_the_stores_of_its_target() {
 
 #[test]
 fn a_rank_that_exits_serves_no_memory_that_its_handlers_may_have_freed() {
-    const HANDLERS: usize = 4;
+    const HANDLERS: usize = 6;
     let program = Program::test("one_sided");
     // With an odd number of bytes there are puts too.
     for (layout, bytes) in [("1x2", 100_000), ("1x2", 9), ("2x1", 300_001)] {
@@ -111,5 +111,13 @@ fn a_rank_that_exits_serves_no_memory_that_its_handlers_may_have_freed() {
             let run = program.job(&format!("exiting {}", bytes * HANDLERS + handler)).layout(layout).run();
             assert!(run.stdout.contains("accessed: rightly") && run.stdout.contains("untouched: 1"), "{run}");
         }
+    }
+}
+
+#[test]
+fn an_exit_handler_may_free_a_window_but_gets_no_data_of_an_earlier_get() {
+    for case in ["freed_at_exit 0", "freed_at_exit 1"] {
+        let run = Program::test("one_sided").job(case).layout("2x1").run();
+        assert!(run.stdout.contains("untouched: 1"), "{run}");
     }
 }

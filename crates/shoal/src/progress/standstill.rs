@@ -20,8 +20,8 @@
 //!
 //! If a handler returns with requests pending, the engine stands still again, and only the first row applies.
 //!
-//! A window in the program's memory brings a standstill too, but has no copy. It is served again only if the status is 0 and the
-//! call that ends the standstill is a handler's own, and not `MPI_Finalize`. Otherwise any access to that memory fails the window.
+//! A window in the program's memory brings a standstill too, but has no copy. It is never served again, since nothing shows
+//! when a handler frees that memory: any access to it fails the window. So does an access of this rank's own that is still pending.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::AtomicI32;
@@ -47,7 +47,6 @@ pub(super) struct Standstill {
     exposure: Exposure,
     is_vouched_for: bool,
     is_finalizing: bool,
-    status: u8,
 }
 
 impl Standstill {
@@ -56,10 +55,6 @@ impl Standstill {
         let Exposure { uncopied, is_any_in_doubt, is_a_collective_in_doubt, has_uncopied_receives, .. } =
             &self.exposure;
         uncopied.is_empty() && !is_any_in_doubt && !is_a_collective_in_doubt && !has_uncopied_receives
-    }
-
-    fn may_serve_windows(&self) -> bool {
-        self.status == 0 && !self.is_finalizing && is_exiting_thread()
     }
 
     fn may_go_on(&self) -> bool {
@@ -196,20 +191,19 @@ fn on_exit(status: u8) {
     let is_repeated = EXITING_THREAD.swap(gettid().as_raw_nonzero().get(), Relaxed) != 0;
     if let Some(standstill) = &mut state.standstill {
         // The first warning could only guess the status.
-        (standstill.is_vouched_for, standstill.status) = (status == 0, status);
+        standstill.is_vouched_for = status == 0;
     } else if !state.is_stopped
         && (state.engine.has_pending_requests() || state.engine.serves_programs_memory())
     {
         // A signal handler may have called `exit` from inside `malloc`.
         let exposure = exit::avoiding_heap(|| state.copies.move_requests(&mut state.engine));
         let is_vouched_for = status == 0 || is_repeated;
-        state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false, status });
+        state.standstill = Some(Standstill { exposure, is_vouched_for, is_finalizing: false });
         // A handler may join a thread that is in a call, which has nobody else to drive the engine for it now.
         state.wake_parked();
     }
     if status == 0
         && exit::is_status_known()
-        && !state.engine.serves_programs_memory()
         && state.standstill.as_ref().is_some_and(Standstill::is_needless)
     {
         state.go_on();
@@ -228,9 +222,7 @@ impl State {
     #[cold]
     fn go_on(&mut self) {
         let Some(standstill) = self.standstill.take() else { return };
-        if !standstill.may_serve_windows() {
-            self.engine.withdraw_windows();
-        }
+        self.engine.withdraw_windows();
         if standstill.may_go_on() {
             self.engine.renew_exposed();
         } else {
