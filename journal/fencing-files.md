@@ -15,7 +15,6 @@ A check under faults paused a node while it wrote runs of 128 bytes. The survivo
 
 Only a rank that comes to write takes the lock, so in a collective call that is the aggregators. It is taken once a call, however many runs there are.
 
-Deleting has locks of its own. A late `unlink` hits whichever file has the name by then, so "delete it and create it again" would be wrong advice.
 The shared pointer needs no fence: each opening has its own hidden file, whose lock is refused once a member has failed.
 
 The check's program was then changed to delete the file when it is refused. It read wrong data in 1 run of 18 without the fence, and in none of 24 with it.
@@ -34,7 +33,29 @@ Microseconds of processor time for one `MPI_File_write_at`, by one rank on ext4,
 
 On a parallel file system, locking and unlocking each ask a server. That has not been measured. If it hurts, keep the lock until the rank has not written for a second.
 
-## What is left
+## Three holes, and how each was closed
 
-A node that is cut off cannot know that it was left out, and goes on with the communicators on its own side. So it still writes to a file that it opened on
-one of those. Refusing that would stop both halves of an even split from saving their own data, although nobody was left out.
+The lock alone left three cases. All seven stagings of them in file_fence.c lost the survivors' data.
+
+**A rank that is cut off from the job, but not from the disk,** went on with a file that it had opened on its own side. It had been thought that refusing
+this would stop both halves of an even split from saving their data. That was wrong: a node doubts only when *more* than half are unheard, which is
+just when it can be evicted. So a change now needs [a lease](../crates/shoal/src/raw/lease.rs). The price is that a minority cannot write during an outage.
+A node can also come back while the vote runs, and hold a lease as it is evicted. So survivors wait for 3.5 s after they hear of an eviction. No test stages that race.
+
+**A program's lock on the whole file** kept a writer from taking its own, and it wrote without. A marker file would have let it go on, but is a second
+mechanism, and misses hard links. Such a write is now refused, which is what the lock asks for.
+
+**A late `unlink`** hits whichever file has the name by then.
+
+| Option | Verdict |
+|---|---|
+| A lock on the old file | The first design. A link, an unreadable file or a file system may have no lock, and survivors had to use another name |
+| Refuse to delete what cannot be locked | Not built: `MPI_File_delete` would never work without locks |
+| Unlink through a symbolic link that survivors remove | It does not stop a call that has resolved its path and then stalls in the kernel. Kept only for a full disk, where no folder can be made |
+| **Rename into a folder that survivors remove** | Chosen: [deleting.rs](../crates/io/src/deleting.rs). The file system itself refuses the late call, and the name stays usable |
+
+Three more cases of the kind were found by reading:
+
+- Without locks, a survivor's old handle was refused only if it had shared that handle with the lost rank. Now any is.
+- Lustre's `localflock`, NFS's `nolock` and BeeGFS by default grant locks that no other node sees. So only a list of file systems is trusted. Only ext4 and tmpfs were at hand to try.
+- Machines that each opened one file on NFS by themselves escaped the refusal of several writers. Each now holds a lock that names its page cache.

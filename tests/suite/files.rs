@@ -1,5 +1,7 @@
 //! Files. Each job runs in a new folder.
 
+use std::time::Duration;
+
 use shoal_tests::{Job, Program, built};
 use tempfile::TempDir;
 
@@ -163,13 +165,20 @@ fn a_rank_that_is_killed_or_paused_strands_no_lock() {
     loses_a_rank("lost_lock_holder");
 }
 
-/// Runs the cases side by side, since each waits for a silence. Each must leave the survivors' data under `name`.
-fn keeps_fresh_data(cases: &[&str], name: &str) {
+/// Runs the cases side by side, since each waits for a silence. Each must leave the survivors' data, and no hidden file.
+fn keeps_fresh_data(cases: &[&str], options: &str) {
     let program = Program::test("file_fence");
     let check = |case| {
-        let (job, folder) = in_folder(program.job(case).layout("2,1,1"));
-        job.run().assert_passed();
-        assert_eq!(std::fs::read(folder.path().join(name)).unwrap(), b"fresh", "{case}");
+        let (job, folder) = in_folder(program.job(case).layout("2,1,1").options(options));
+        job.out_of_turn(Duration::from_secs(60)).run().assert_passed();
+        assert_eq!(
+            std::fs::read_to_string(folder.path().join("tide")).ok().as_deref(),
+            Some("fresh"),
+            "{case}"
+        );
+        for entry in folder.path().read_dir().unwrap() {
+            assert!(!entry.unwrap().file_name().to_string_lossy().starts_with('.'), "{case}");
+        }
     };
     std::thread::scope(|scope| {
         for &case in cases {
@@ -180,17 +189,33 @@ fn keeps_fresh_data(cases: &[&str], name: &str) {
 
 #[test]
 fn a_file_must_be_replaced_if_a_rank_was_left_out_just_before_it_wrote() {
-    keeps_fresh_data(&["writing", "aggregating", "truncating", "without_locks"], "tide");
+    keeps_fresh_data(&["writing", "aggregating", "truncating", "without_locks", "apart_without_locks"], "");
 }
 
 #[test]
-fn a_name_is_refused_if_a_rank_was_left_out_just_before_it_deleted() {
-    keeps_fresh_data(&["deleting", "closing"], "other");
+fn a_rank_that_was_left_out_just_before_it_deleted_deletes_nothing() {
+    let cases = ["deleting", "closing", "deleting_without_locks", "deleting_on_full_disk", "deleting_link"];
+    keeps_fresh_data(&cases, "");
 }
 
 #[test]
-fn neither_a_rank_left_out_between_writes_nor_the_programs_own_lock_bars_a_file() {
-    keeps_fresh_data(&["idle", "locked_by_program"], "tide");
+fn a_rank_left_out_between_writes_does_not_bar_a_file() {
+    keeps_fresh_data(&["idle"], "");
+}
+
+#[test]
+fn no_rank_writes_while_the_program_has_locked_the_whole_file() {
+    keeps_fresh_data(&["locked_by_program", "locked_for_a_while"], "");
+}
+
+#[test]
+fn a_rank_that_is_cut_off_from_the_job_but_not_from_the_disk_changes_no_file() {
+    keeps_fresh_data(&["cut_off 0", "cut_off 1", "cut_off 2"], "--fault cut:node=2@3s");
+}
+
+#[test]
+fn both_halves_of_an_even_split_can_write() {
+    keeps_fresh_data(&["split_evenly"], "--fault cut:node=0@3s --fault heal@17s");
 }
 
 fn loses_a_rank(case: &str) {

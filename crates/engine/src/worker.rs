@@ -111,6 +111,9 @@ pub(crate) struct Worker<F: Fabric> {
     /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
     /// for.
     pub was_away: bool,
+    /// How many processes are known to have been left out, and the fabric's time when the latest became known.
+    pub evictions: usize,
+    pub evicted_at: Duration,
     /// Whether any member of any communicator is known to have nothing more to say. Until then no wait is hopeless.
     pub anybody_spent: bool,
     /// The processes whose leaving has closed a communicator, and that have been in no new one since.
@@ -191,6 +194,8 @@ impl<F: Fabric> Worker<F> {
             committed_votes: Vec::new(),
             deadlock_probes: DeadlockProbes::default(),
             was_away: false,
+            evictions: 0,
+            evicted_at: Duration::ZERO,
             anybody_spent: false,
             departed_members: Vec::new(),
             summoned: RangeSet::EMPTY,

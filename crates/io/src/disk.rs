@@ -3,7 +3,7 @@
 use std::fs::{self, Metadata};
 use std::io;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -70,7 +70,12 @@ impl Disk {
     }
 
     pub fn fence<'a>(&'a self, comm: &'a Comm) -> Fence<'a> {
-        Fence { comm, file: self.file.unchecked(), path: &self.path, counters: &self.fencing }
+        Fence { comm, file: self.descriptor(), path: &self.path, counters: &self.fencing }
+    }
+
+    /// Only for locks.
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.file.unchecked()
     }
 
     pub fn metadata(&self) -> Result<Metadata> {

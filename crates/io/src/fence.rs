@@ -1,13 +1,15 @@
 //! Fencing: keeping a rank that the job has left out from undoing what the others have saved since.
 //!
-//! A rank can be paused between any check of its membership and the system call that follows. So it first locks a byte of the
+//! A rank changes a file only under a [lease](Comm::await_lease), and the others wait until a left-out rank's has run out.
+//!
+//! But a rank can be paused between checking its lease and the system call that follows. So it first locks a byte of the
 //! file that names it, then checks, then makes its change, and then unlocks. Whoever knows it to be left out looks for that lock.
 //! If there is none, the rank has yet to check, and will find itself out. If there is one, the file is refused.
 //!
-//! The locked bytes lie far beyond any data. An offset has, from the top: the [`Change`], the process, and a 32-bit ticket that
-//! keeps a process's threads and handles, and other jobs, from sharing a lock. So no writer ever waits for another.
+//! The locked bytes lie far beyond any data. An offset has the process above a 32-bit ticket, which keeps a process's threads
+//! and handles, and other jobs, from sharing a lock. So no writer ever waits for another.
 
-use std::fs;
+use std::io;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -17,24 +19,10 @@ use std::time::Instant;
 use shoal::raw::Comm;
 use shoal_os::range_lock::{RangeLock, is_locked};
 
-use crate::disk::{Disk, Mode};
-use crate::error::{Error, Result, fail};
+use crate::deleting;
+use crate::error::{Error, ErrorKind, Result, fail};
+use crate::file_system::has_global_locks;
 use crate::limits::{FENCE_TIMEOUT, LOCK_PAUSES};
-
-/// What the holder of a lock is about to do.
-#[derive(Clone, Copy, PartialEq)]
-enum Change {
-    /// To the data or the size. That cannot reach a new file of the same name.
-    Write = 2,
-    /// To the name, whichever file has it by then.
-    Delete = 3,
-}
-
-impl Change {
-    fn first_byte(self, process: usize) -> u64 {
-        (self as u64) << 61 | (process as u64) << u32::BITS
-    }
-}
 
 /// One rank's part in fencing one file.
 pub struct Fence<'a> {
@@ -47,87 +35,87 @@ pub struct Fence<'a> {
 /// What a [`Fence`] keeps while its file is open.
 pub struct Counters {
     next_ticket: AtomicU32,
-    /// How many processes had failed when none of them was last found to hold a lock. Those can never change the file again.
-    fenced_failures: AtomicUsize,
+    /// How many processes had been left out when none of them was last found to hold a lock. Those can never change the file again.
+    fenced_evictions: AtomicUsize,
 }
 
 impl Counters {
-    pub fn new() -> std::io::Result<Self> {
-        Ok(Self { next_ticket: getrandom::u32()?.into(), fenced_failures: 0.into() })
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { next_ticket: getrandom::u32()?.into(), fenced_evictions: 0.into() })
     }
-}
-
-/// Removes a file, unless the job has left this member of `comm` out.
-pub fn delete(comm: &Comm, path: &Path) -> Result {
-    let refused = |cause| Error::of_system(&cause, "delete", path);
-    // A name that is free has nothing to lock, and others may take it before the call below.
-    fs::symlink_metadata(path).map_err(refused)?;
-    let open = || Disk::open(path, Mode { read: true, ..Mode::default() }, 0).ok();
-    let disk = path.is_file().then(open).flatten();
-    let fence = disk.as_ref().map(|disk| disk.fence(comm));
-    let _lock = fence.as_ref().and_then(|fence| fence.lock(Change::Delete));
-    comm.check_own_membership("deleting a file")?;
-    if let Some(fence) = &fence {
-        // The file has to stay, since its lock is all that warns others off the name.
-        fence.check(Change::Delete, false)?;
-    }
-    fs::remove_file(path).map_err(refused)
 }
 
 impl<'a> Fence<'a> {
-    /// Begins some writes. The caller then checks its membership, and keeps the result until they have ended.
+    /// Begins some writes. The caller checks its lease before each, and keeps the result until they have ended.
     pub fn enter(&self) -> Result<Option<RangeLock<'a>>> {
-        self.check_new_failures(|| !self.comm.failed().is_empty())?;
-        Ok(self.lock(Change::Write))
+        // A rank that is cut off must not bar the file while it waits for a lease.
+        self.comm.await_lease("changing a file")?;
+        self.check()?;
+        retry_while_in_use(|| self.lock())
     }
 
     /// For a file that has just been opened for writing. It gives a rank that is only cut off the time to end its call.
-    pub fn admit(&self, has_existed: bool) -> Result {
-        let start = Instant::now();
-        loop {
-            match self.check_new_failures(|| has_existed) {
-                Err(_) if start.elapsed() < FENCE_TIMEOUT => {
-                    thread::sleep(start.elapsed().max(LOCK_PAUSES[1]))
-                }
-                result => return result,
-            }
-        }
+    /// The first `earlier_evictions` processes to be left out had lost their leases before the file was made.
+    pub fn admit(&self, earlier_evictions: usize) -> Result {
+        self.counters.fenced_evictions.store(earlier_evictions, SeqCst);
+        retry_while_in_use(|| self.check())
     }
 
-    /// `None` if the file system has no locks, or the program has locked the whole file. `check` then meets the same.
-    fn lock(&self, change: Change) -> Option<RangeLock<'a>> {
+    /// `None` if the file system has no locks. `check` then meets the same.
+    fn lock(&self) -> Result<Option<RangeLock<'a>>> {
         let ticket = self.counters.next_ticket.fetch_add(1, SeqCst);
-        let byte = change.first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket);
-        RangeLock::try_new(self.file, byte..byte + 1).ok()
-    }
-
-    fn check_new_failures(&self, is_suspect: impl Fn() -> bool) -> Result {
-        let failures = self.comm.failures_in_job();
-        if failures != self.counters.fenced_failures.load(SeqCst) {
-            self.check(Change::Delete, false)?;
-            self.check(Change::Write, is_suspect())?;
-            self.counters.fenced_failures.store(failures, SeqCst);
+        let byte = first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket);
+        match RangeLock::try_new(self.file, byte..byte + 1) {
+            Ok(lock) => Ok(Some(lock)),
+            Err(cause)
+                if matches!(cause.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::PermissionDenied) =>
+            {
+                fail!(FileInUse, "a program has locked the whole file: cannot change {}", self.path.display())
+            }
+            Err(_) if !has_global_locks(self.file) || is_locked(self.file, byte..byte + 1).is_err() => {
+                Ok(None)
+            }
+            Err(cause) => Err(Error::of_system(&cause, "lock", self.path)),
         }
-        Ok(())
     }
 
-    /// Fails if a process that was left out holds a lock for `change`. If the file system cannot tell, `is_suspect` decides.
-    fn check(&self, change: Change, is_suspect: bool) -> Result {
-        let holds_lock = |run: &[usize]| {
-            let bytes = change.first_byte(run[0])..change.first_byte(run[0] + run.len());
-            is_locked(self.file, bytes).unwrap_or(is_suspect)
+    /// Fails if a process that was left out holds a lock, or if the file system cannot tell.
+    fn check(&self) -> Result {
+        let evictions = self.comm.evictions();
+        if evictions == self.counters.fenced_evictions.load(SeqCst) {
+            return Ok(());
+        }
+        deleting::cancel_late_deletions(self.comm, self.path)?;
+        let can_tell = has_global_locks(self.file);
+        let may_hold_lock = |run: &[usize]| {
+            !can_tell
+                || is_locked(self.file, first_byte(run[0])..first_byte(run[0] + run.len())).unwrap_or(true)
         };
-        if self.comm.left_out_of_job().chunk_by(|one, next| one + 1 == *next).any(holds_lock) {
-            let danger = match change {
-                Change::Write => "write to the file, so delete it and create it again, or use another name",
-                Change::Delete => "delete the file, so use another name",
-            };
+        if self.comm.await_lapsed_leases().chunk_by(|one, next| one + 1 == *next).any(may_hold_lock) {
             fail!(
                 FileInUse,
-                "a rank that was left out may still {danger}: cannot change {}",
+                "a rank that was left out may still write to the file, so delete it and create it again, \
+                 or use another name: cannot change {}",
                 self.path.display()
             );
         }
+        self.counters.fenced_evictions.store(evictions, SeqCst);
         Ok(())
+    }
+}
+
+fn first_byte(process: usize) -> u64 {
+    1 << 62 | (process as u64) << u32::BITS
+}
+
+pub fn retry_while_in_use<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt() {
+            Err(Error::File(ErrorKind::FileInUse, _)) if start.elapsed() < FENCE_TIMEOUT => {
+                thread::sleep(start.elapsed().max(LOCK_PAUSES[1]))
+            }
+            result => return result,
+        }
     }
 }

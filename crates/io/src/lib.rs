@@ -10,6 +10,7 @@ mod access;
 mod background;
 mod collective;
 mod consensus;
+mod deleting;
 mod disk;
 mod error;
 mod fence;
@@ -22,9 +23,9 @@ mod sidecar;
 mod view;
 
 pub use crate::access::{Access, Buffer, Direction};
+pub use crate::deleting::delete;
 pub use crate::disk::Mode;
 pub use crate::error::{Error, ErrorKind, Result};
-pub use crate::fence::delete;
 pub use crate::file::{File, Position, Whence};
 pub use crate::hints::Hints;
 pub use crate::view::{Representation, View};

@@ -35,7 +35,7 @@ pub const MAX_MAPPED_STRIDE_BYTES: usize = 2 << 10;
 /// The first and the longest pause between two tries for a lock on a file.
 pub const LOCK_PAUSES: [Duration; 2] = [Duration::from_micros(20), Duration::from_millis(10)];
 
-/// How long opening a file tries again while a rank that was left out is inside a call on it. The last pause may be as long again.
+/// How long a call tries again while a left-out rank's lock or a program's own bars the file. The last pause may be as long again.
 pub const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a rank that finds a lock abandoned waits to hear who has failed. It is less than the promised 10 seconds.

@@ -1,6 +1,7 @@
 //! Acting on the agent's view and on broken channels, and reporting stalled waits in return.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use shoal_plan::Rank;
@@ -11,7 +12,7 @@ use crate::error::Cause;
 use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
-use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Process};
+use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Process};
 
 /// What a process knows of its own place in the job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,6 +101,16 @@ impl<F: Fabric> Engine<F> {
         self.worker.failed.len()
     }
 
+    /// How many of them were left out while they may have been running.
+    pub fn evictions(&self) -> usize {
+        self.worker.evictions
+    }
+
+    /// How long this process has known of the latest of those.
+    pub fn time_since_eviction(&self) -> Duration {
+        self.worker.fabric.now().saturating_sub(self.worker.evicted_at)
+    }
+
     /// Those of them that may still run, in ascending order.
     pub fn left_out(&self) -> Vec<Process> {
         let Worker { failed, view, .. } = &self.worker;
@@ -142,6 +153,14 @@ impl<F: Fabric> Engine<F> {
         let is_dead = self.worker.failed.get(&comm.peer_table.group.process(rank)) == Some(&Fate::Dead);
         let failure = comm.peer_table.blame(rank, if is_dead { Cause::Dead } else { Cause::LeftOut });
         Err(comm.peer_table.error(&self.worker, failure, call))
+    }
+
+    /// The error of a call on `id` that a process may not make while it is in doubt. It closes nothing.
+    pub fn lacks_majority(&self, id: CommId, call: &str) -> Error {
+        let mut error = self.own_fault(id, Cause::NoMajority, call);
+        // The process has not failed for good, as the kind of that cause would say.
+        error.kind = ErrorKind::ProcessFailed;
+        error
     }
 
     pub(super) fn own_fault(&self, id: CommId, cause: Cause, call: &str) -> Error {
@@ -222,6 +241,10 @@ impl<F: Fabric> Engine<F> {
         for process in self.worker.processes(sorted_indices) {
             if let Entry::Vacant(entry) = self.worker.failed.entry(process) {
                 entry.insert(fate);
+                if fate == Fate::LeftOut {
+                    self.worker.evictions += 1;
+                    self.worker.evicted_at = self.worker.fabric.now();
+                }
                 self.worker.fabric.forget(process);
                 self.comms.values_mut().for_each(|comm| comm.lose(&mut self.worker, process, fate));
             }

@@ -19,7 +19,7 @@ use crate::file_system::check_coherent;
 use crate::hints::{Hints, Tuning};
 use crate::sidecar::{SharedPointer, Sidecar};
 use crate::view::{Representation, View};
-use crate::{fence, lock};
+use crate::{deleting, lock};
 
 /// A file that all ranks of a communicator have opened together.
 ///
@@ -54,12 +54,22 @@ impl File {
         let consensus = Consensus::new(&comm, ("open", mode));
         let (path, mode, hints) = consensus.check(arguments)?;
         let open = |create| Disk::open(path, Mode { create, ..mode }, hints.permissions.unwrap_or(0o666));
-        let has_existed = comm.rank() == 0 && path.exists();
-        let first = consensus.check((comm.rank() == 0).then(|| open(mode.create)).transpose())?;
-        let disk = first.map_or_else(|| open(false), Ok);
+        let open_first = || {
+            if mode.create {
+                comm.await_lease("creating a file")?;
+            }
+            let evictions = comm.evictions() as u64;
+            if mode.write {
+                deleting::cancel_late_deletions(&comm, path)?;
+            }
+            Ok((if path.exists() { 0 } else { evictions }, Some(open(mode.create)?)))
+        };
+        let first = if comm.rank() == 0 { open_first() } else { Ok((NOTHING, None)) };
+        let [earlier_evictions] = consensus.minima(first.as_ref().map(|it| [it.0]).map_err(Error::clone))?;
+        let disk = first?.1.map_or_else(|| open(false), Ok);
         let (metadata, disk) = consensus.check(disk.and_then(|disk| {
             if mode.write {
-                disk.fence(&comm).admit(has_existed)?;
+                disk.fence(&comm).admit(earlier_evictions as usize)?;
             }
             Ok((disk.metadata()?, disk))
         }))?;
@@ -71,9 +81,7 @@ impl File {
         let name = (least_inode != !not_most_inode).then_some(&disk.path);
         let hints = Hints { stripe_bytes: hints.stripe_bytes.or(Some(metadata.blksize())), ..hints };
         let tuning = Tuning::DEFAULT.with(Ok(hints), &Consensus::new(&comm, ("open", name)))?;
-        if mode.write {
-            check_coherent(&consensus, &disk, &metadata)?;
-        }
+        check_coherent(&consensus, &disk, &metadata, mode.write)?;
 
         let pointer = if mode.append { bytes } else { 0 };
         let shared = SharedPointer::new(pointer);
@@ -88,7 +96,7 @@ impl File {
         let synced = consensus.check(self.flush());
         let removed = self.on_first_rank(&consensus, || {
             self.sidecar.remove();
-            if self.mode.delete_on_close { fence::delete(&self.comm, &self.disk.path) } else { Ok(()) }
+            if self.mode.delete_on_close { deleting::delete(&self.comm, &self.disk.path) } else { Ok(()) }
         });
         synced.and(removed)
     }
@@ -139,7 +147,7 @@ impl File {
         consensus.check(self.check_writable().and_then(|()| self.check_seekable()))?;
         self.on_first_rank(&consensus, || {
             let _lock = self.disk.fence(&self.comm).enter()?;
-            self.check_own_membership()?;
+            self.comm.await_lease("resizing a file")?;
             change(&self.disk, call.1)
         })
     }

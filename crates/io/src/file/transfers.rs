@@ -121,8 +121,11 @@ impl File {
     fn fenced(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> impl Fn() -> Result {
         let held = OnceCell::new();
         move || {
-            if access.direction() == Direction::Write && held.get().is_none() {
-                let _ = held.set(self.disk.fence(&self.comm).enter()?);
+            if access.direction() == Direction::Write {
+                if held.get().is_none() {
+                    let _ = held.set(self.disk.fence(&self.comm).enter()?);
+                }
+                self.comm.await_lease(CALL)?;
             }
             may_go_on()
         }
@@ -156,7 +159,7 @@ impl File {
         Ok(())
     }
 
-    /// Fails if the job may have gone on without this rank. Another rank's failure does not stop it from saving its data.
+    /// Fails if the others may have gone on without this rank. Another rank's failure does not stop it from saving its data.
     pub(super) fn check_own_membership(&self) -> Result {
         Ok(self.comm.check_own_membership(CALL)?)
     }

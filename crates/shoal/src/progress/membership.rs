@@ -1,19 +1,20 @@
 //! Keeping a process that the job has left out from acting as a member.
 //!
-//! The others ignore what it sends them. But two things need no word from them: a collective whose inputs arrived before
-//! it was left out, and whatever it tells the launcher. So it asks the engine for its [`Membership`] before either.
+//! The others ignore what it sends them. But three things need no word from them: a collective whose inputs arrived before
+//! it was left out, a change to a file, and whatever it tells the launcher. So it asks the engine for its [`Membership`] before each.
 
 use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, Timespec, clock_gettime};
-use shoal_engine::{CommId, Error, Membership, Sources};
+use shoal_engine::{CommId, Error, Membership, Process, Sources};
 
 use super::alarm::timespec;
 use super::ending::{self, Origin};
 use super::limits::{
     CONFIRM_BEFORE_ABORT_TIME, CONFIRM_BEFORE_CALL_TIME, CONFIRM_IN_HASTE_TIME, CONFIRM_MEMBERS_TIME,
-    DOUBT_TERM, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME, SERVICE_PASSES,
+    DOUBT_TERM, LEASE_TIMEOUT, LONGEST_LEASE, LOOK_INTERVAL, MEMBERSHIP_TERM, RECEIPT_PAUSES, RECEIPT_TIME,
+    SERVICE_PASSES,
 };
 use super::state::State;
 use super::{EngineGuard, Runtime, take};
@@ -106,6 +107,36 @@ impl State {
 }
 
 impl Runtime {
+    /// See [`Comm::await_lease`](crate::raw::Comm::await_lease). Other threads may use the engine meanwhile.
+    pub(crate) fn await_lease(&self, comm: CommId, call: &str) -> Result<(), Error> {
+        let (mut waited, mut looked_at) = (Duration::ZERO, None);
+        loop {
+            let mut locked = self.lock_engine();
+            let checked =
+                locked.check_membership(CommId::JOB).and_then(|()| locked.check_own_membership(comm, call));
+            let result = match checked {
+                Ok(()) if coarse_now() >= locked.state.next_membership_check => {
+                    (waited >= LEASE_TIMEOUT).then(|| Err(locked.lacks_majority(comm, call)))
+                }
+                checked => Some(checked),
+            };
+            locked.end();
+            if let Some(result) = result {
+                return result;
+            }
+            thread::sleep(LOOK_INTERVAL);
+            // A suspension in the middle of this does not use the time up.
+            if let Some(before) = looked_at.replace(Instant::now()) {
+                waited += before.elapsed().min(CONFIRM_BEFORE_CALL_TIME);
+            }
+        }
+    }
+
+    /// The processes that were left out and may still run, and for how long one of them may still have the lease.
+    pub(crate) fn left_out_and_their_lease(&self) -> (Vec<Process>, Duration) {
+        self.with(|engine| (engine.left_out(), LONGEST_LEASE.saturating_sub(engine.time_since_eviction())))
+    }
+
     /// Ends every process of the job with `code`. One that is not sure to be a member ends only those in the same doubt.
     pub fn abort(&self, code: i32) -> ! {
         // Held to the end, so that no other thread gets an error from the ranks that go first.

@@ -65,6 +65,8 @@ pub struct Runtime {
     launcher: Mutex<Option<Box<dyn Bootstrap>>>,
     /// Set at the end of start-up, if a report or a trace is wanted.
     pub(crate) profiler: OnceLock<Profiler>,
+    /// Names the job in public. The secret cannot be worked out from it.
+    pub(crate) job_id: u64,
 }
 
 impl Runtime {
@@ -86,6 +88,7 @@ impl Runtime {
             ..
         } = joined;
         let node = directory.node_of(me);
+        let job_id = u64::from_le_bytes(*secret.mac("job id", &[]).first_chunk().expect("a MAC has 8 bytes"));
         let setup = AgentSetup {
             directory: directory.clone(),
             node,
@@ -130,6 +133,7 @@ impl Runtime {
             service: Mutex::new(Some(service)),
             launcher: Mutex::new(pmi),
             profiler: OnceLock::new(),
+            job_id,
         };
         runtime.lock.enter().engine.fabric().heartbeat().start(handler, service::give_up)?;
         Ok(runtime)

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Process, Purpose, Signature, Tag};
+use shoal_engine::{Claim, CommId, Envelope, Group, Invocation, Outcome, Purpose, Signature, Tag};
 use shoal_os::{Element, Operation};
 use shoal_plan::{Call, Collective, Rank};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -282,8 +282,7 @@ impl Comm {
         self.runtime.poll(|engine| engine.is_revoked(self.comm))
     }
 
-    /// Fails if the job may have gone on without this process. It comes before an effect that others cannot ignore, such as
-    /// a write to a file. `call` names that in the error.
+    /// Fails if this communicator's members may have gone on without this process. `call` is for the error.
     pub fn check_own_membership(&self, call: &str) -> Result<()> {
         let mut locked = self.runtime.lock_engine();
         let result =
@@ -302,16 +301,6 @@ impl Comm {
     /// Fails if a member is paused or cut off, which does not yet make it one that has failed.
     pub fn check_none_silent(&self, call: &str) -> Result<()> {
         self.runtime.poll(|engine| engine.check_none_silent(self.comm, call))
-    }
-
-    /// How many processes are known here to have failed, whether or not they are members.
-    pub fn failures_in_job(&self) -> usize {
-        self.runtime.with(|engine| engine.failures())
-    }
-
-    /// Those of them that are not confirmed dead, in ascending order.
-    pub fn left_out_of_job(&self) -> Vec<Process> {
-        self.runtime.with(|engine| engine.left_out())
     }
 
     /// The ranks known here to have failed, in the order of their discovery.

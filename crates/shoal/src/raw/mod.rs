@@ -33,6 +33,7 @@ mod comm;
 mod create;
 mod disconnecting;
 mod job;
+mod lease;
 mod message;
 mod operator;
 mod partitioned;
