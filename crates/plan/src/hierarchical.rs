@@ -23,6 +23,10 @@ const READERS_PER_SIGNAL: usize = 36;
 /// A rank takes longer to read this much of its neighbours' data than to wait for them once more.
 const DIVIDED_BYTES: usize = 16 << 10;
 
+/// A round costs one more hop for every so many peers. Otherwise a long hop would buy one round among hundreds of nodes,
+/// whose packets grow with the square of their number. See journal/real-machines.md.
+const PEERS_PER_HOP: usize = 64;
+
 /// Room for the steps of a hierarchical strand on one node, so that writing them allocates once.
 const USUAL_STEPS: usize = 6;
 
@@ -112,6 +116,7 @@ impl Hierarchical {
             let peers = round.targets.len().max(round.parts.len() - 1);
             cost.time_ns += merge_ns(self.leaders, unmerged_bytes);
             cost.time_ns += machine.lopsided_round_ns(peers, sent_bytes, received_bytes, self.leaders);
+            cost.time_ns += peers / PEERS_PER_HOP * machine.hop_ns;
             (cost.hops, cost.link_bytes) = (cost.hops + 1, cost.link_bytes + sent_bytes.max(received_bytes));
             (known, unmerged_bytes, last_bytes) = (round.span(), all_bytes, received_bytes);
             if largest_bytes > MESSAGE_BYTES || cost.link_bytes > UNCREDITED_BYTES {
@@ -246,4 +251,20 @@ fn carries(call: &Call, link: &Link) -> bool {
 
 fn flows_to_root(call: &Call) -> bool {
     matches!(call.collective, Collective::Reduce { .. } | Collective::Gather { .. })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use crate::{Call, Layout, Machine, choose};
+
+    #[test]
+    fn a_long_hop_does_not_buy_one_round_among_hundreds_of_nodes() {
+        let machine = Machine { hop_ns: 10_000_000, ..Machine::default() };
+        for (nodes, hops) in [(40, 1), (351, 2), (1000, 2)] {
+            let layout = Arc::new(Layout::block(&vec![2; nodes]));
+            assert_eq!(choose(&layout, &Call::BARRIER, &machine, None).cost.hops, hops, "{nodes} nodes");
+        }
+    }
 }
