@@ -1,9 +1,9 @@
 //! The peer table: a communicator's state for each peer. It sends frames by rank, and numbers every one.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::limits::MESSAGE_BYTES;
 use shoal_plan::{Lane, Layout, Rank};
@@ -76,8 +76,9 @@ pub(crate) struct PeerTable {
     pub rank: Rank,
     /// Only for members that have been talked to.
     channels: PeerMap<Option<Channel>>,
-    /// What broke each broken channel.
-    breaks: FxHashMap<Rank, Failure>,
+    /// What broke each broken channel, as runs of peers: the first, then the end and the failure. Its culprit is stored
+    /// XORed with the peer, so that the ranks of a lost node make one run.
+    breaks: BTreeMap<Rank, (Rank, Failure)>,
     /// How many point-to-point frames have been sent to all members together, and received from them.
     pub posted_frames: u64,
     pub taken_frames: u64,
@@ -96,7 +97,7 @@ impl PeerTable {
             group,
             rank,
             channels: PeerMap::default(),
-            breaks: FxHashMap::default(),
+            breaks: BTreeMap::new(),
             posted_frames: 0,
             taken_frames: 0,
             is_revoked: false,
@@ -133,12 +134,19 @@ impl PeerTable {
     }
 
     pub fn broken(&self, peer: Rank) -> Option<Failure> {
-        self.breaks.get(&peer).copied()
+        let (_, &(end, stored)) = self.breaks.range(..=peer).next_back()?;
+        (peer < end).then_some(Failure { culprit: stored.culprit ^ peer, ..stored })
     }
 
+    /// The channel must not be broken already.
     pub fn break_channel(&mut self, peer: Rank, failure: Failure) {
+        debug_assert!(self.broken(peer).is_none());
         self.channel_mut(peer).is_broken = true;
-        self.breaks.insert(peer, failure);
+        let stored = Failure { culprit: failure.culprit ^ peer, ..failure };
+        match self.breaks.range_mut(..peer).next_back() {
+            Some((_, run)) if *run == (peer, stored) => run.0 += 1,
+            _ => _ = self.breaks.insert(peer, (peer + 1, stored)),
+        }
     }
 
     /// Whether nothing more will come from `peer`.
@@ -250,5 +258,25 @@ impl PeerTable {
         let frame = Frame::decode(header).ok_or(Cause::Damaged)?;
         self.taken_frames += u64::from(frame.is_point_to_point());
         Ok(Some(frame))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ten_thousand_lost_peers_take_little_memory() {
+        let nodes = (0..32_768).map(|process| process / 64).collect();
+        let mut table = PeerTable::new(CommId::WORLD, Arc::new(Group::new(0..32_768, &nodes)), 3);
+        let lost = 20_000..30_000;
+        let heap = allocation_counter::measure(|| {
+            table.break_channel(5, table.blame(3, Cause::Departed));
+            lost.clone().for_each(|peer| table.break_channel(peer, table.blame(peer, Cause::LeftOut)));
+        });
+        assert!(heap.bytes_max < 200 << 10, "{} bytes", heap.bytes_max);
+        assert!(lost.into_iter().all(|peer| table.broken(peer) == Some(table.blame(peer, Cause::LeftOut))));
+        assert_eq!(table.broken(5), Some(table.blame(3, Cause::Departed)));
+        assert_eq!(table.broken(30_000), None);
     }
 }

@@ -85,6 +85,12 @@ impl<F: Fabric> Engine<F> {
         self.worker.view.silent.contains(self.worker.sorted_index(process))
     }
 
+    /// How many recoveries this process has taken part in.
+    #[inline]
+    pub fn recoveries(&self) -> u64 {
+        self.worker.recoveries
+    }
+
     /// Whether this process takes no further part in the job.
     pub fn is_excluded(&self) -> bool {
         self.excluded.is_some()

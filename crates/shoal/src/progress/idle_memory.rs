@@ -17,6 +17,8 @@ pub struct IdleMemory {
     deadline: Option<Instant>,
     /// Buffers that have lost their whole pages, and wait to be freed.
     emptied: Vec<Region>,
+    /// How many recoveries the heap has been trimmed for. Each builds and frees lists of all ranks.
+    recoveries: u64,
 }
 
 impl IdleMemory {
@@ -47,7 +49,9 @@ impl IdleMemory {
     /// Whether a caller should [`free`](Self::free) before it returns.
     #[inline(always)]
     pub fn needs_caller(&self, engine: &RealEngine) -> bool {
-        !self.emptied.is_empty() || engine.pooled_buffers() > IDLE_BUFFERS
+        !self.emptied.is_empty()
+            || engine.pooled_buffers() > IDLE_BUFFERS
+            || engine.recoveries() != self.recoveries
     }
 
     /// Not for the service thread, since it changes mappings.
@@ -59,7 +63,8 @@ impl IdleMemory {
             pooled.iter().for_each(Region::give_back_pages);
             idle.extend(pooled);
         }
-        if idle.len() > CRUMBS {
+        let has_recovered = std::mem::replace(&mut self.recoveries, engine.recoveries()) != self.recoveries;
+        if has_recovered || idle.len() > CRUMBS {
             drop(idle);
             engine.fabric().tidy();
         }
