@@ -168,6 +168,39 @@ The data path has been rebuilt since those runs. One machine holds about 6,000 r
    That takes 57 machines of 8 cores, the fewest whose memory holds the job.
 2. **Does a job start, step and recover on 1,000 machines?** Emulated nodes share one kernel, one table of neighbours and one clock.
    That takes 1,000 machines of one core, for a few minutes.
+3. The first run was twice as slow as those above. **Is that the code or the machines?** Release 0.1.0 takes turns with it on the same 57.
+
+### The first 57 machines
+
+At 6e7f6b1f, with 9 nodes of 64 on each: 32,832 ranks. A hop took 2.1 ms, and one stream got 807 Mbit/s. Every run is listed, in order, and every result was exact.
+
+| Run | Build | Start, s | Step, ms | Halo, ms | Transpose, s | Rows, columns, s |
+|---|---|--:|--:|--:|---|---|
+| No fault | 6e7f6b1f | 3.6 | 90 | 139 | 97 for 12 MiB | 6.4, 17.1 |
+| In turns | 0.1.0 | 3.1 | 67 | 74 | 26.5 for 2.8 MiB | 4.2, 15.8 |
+| | 6e7f6b1f | 3.2 | 113 | 92 | 29.5 for 2.8 MiB | 5.3, 13.5 |
+| | 0.1.0 | 3.9 | 106 | 99 | | |
+| | 6e7f6b1f | 3.3 | 83 | 93 | | |
+| Three faults | 6e7f6b1f | 4.7 | **494**, after them | | 95 for 12 MiB | |
+
+So it was mostly the machines: the release is about as slow on them. The new path gains nothing at 72 ranks a core.
+In the first run the flood of 256-byte messages took **4.7 s**, and that of two 8-byte messages 5.6 s. The judge found every promise held.
+That run printed about 130 lines on detours and their ends, though no link was broken.
+
+| In the middle of a transpose | Survivors | Last error, s | Stepping again, s | Healthy ranks lost |
+|---|--:|--:|--:|--:|
+| One machine frozen | 32,256 | 7.7 | 10.1 | 0 |
+| Then 6 machines lost | 28,800 | 8.0 | 14.3 | 0 |
+| Then 11 machines cut off | 22,464 | 8.5 | 17.3 | 0 |
+
+That run showed three faults.
+
+- **The judge found one promise broken.** 85 ranks waited over 2 s for the refusal of a collective on a closed group. Those that it listed were cut off.
+  A collective first waits to learn whether its rank is still a member, and did so even where it would be refused either way. Now it does not.
+- **The survivors' steps were five times as slow.** `shoal explain` shows that between hops of 2 and 4 ms the cost model went from two rounds among 351 nodes to one,
+  which has ten times the packets. We did not record the plan, so that cause is inferred. A round now costs a hop more for every 64 peers.
+- **The median survivor held 7.1 MiB.** Each communicator had a hash entry for each lost rank, and the lists that a shrink frees stayed in the heap.
+  Lost ranks are now kept as runs, and the heap is trimmed after a recovery.
 
 ## Not done
 
