@@ -1,4 +1,4 @@
-/* Ranks that cannot know what has become of the rest of the job. The argument names one of the three scenes below. */
+/* Ranks that cannot know what has become of the rest of the job. The argument names one of the four scenes below. */
 #include "check.h"
 
 #include <signal.h>
@@ -92,6 +92,19 @@ static void crash_beside_a_stopped_rank(void) {
     }
 }
 
+/* The launcher cuts the last rank off. A wait for its membership would take 0.3 s, and come every 2 s. */
+static void refuse_behind_a_cut(void) {
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    while (MPI_Barrier(WORLD) == MPI_SUCCESS)
+        usleep(POLL_US);
+    int waits = 0;
+    for (double end_s = MPI_Wtime() + 5, start_s; (start_s = MPI_Wtime()) < end_s; usleep(POLL_US)) {
+        CHECK(MPI_Barrier(WORLD) != MPI_SUCCESS, "a closed communicator took a barrier");
+        waits += MPI_Wtime() - start_s > 0.25;
+    }
+    CHECK(waits < 2, "%d refusals were put off", waits);
+}
+
 int main(int argc, char **argv) {
     setlinebuf(stdout);
     MPI_Init(&argc, &argv);
@@ -104,6 +117,8 @@ int main(int argc, char **argv) {
         wake_behind_a_cut(argv[2]);
     else if (!strcmp(argv[1], "end"))
         end_in_a_minority(argv[2]);
+    else if (!strcmp(argv[1], "refuse"))
+        refuse_behind_a_cut();
     else
         crash_beside_a_stopped_rank();
     printf("rank %d is through\n", rank);

@@ -25,6 +25,11 @@ fn it_cannot_make_a_communicator_with_them_either() {
     assert_through(&run("wake creation", "2,1", "--fault cut:node=1@4s"), 3);
 }
 
+#[test]
+fn a_closed_communicator_refuses_at_once_on_a_rank_that_is_cut_off() {
+    assert_through(&run("refuse -", "2,1", "--fault cut:node=1@2s"), 3);
+}
+
 #[track_caller]
 fn assert_ends_the_minority(how: &str) {
     let run = run(&format!("end {how}"), "2,1,4", "--fault pause:node=2@4s");

@@ -85,6 +85,12 @@ impl<F: Fabric> Engine<F> {
         self.worker.view.silent.contains(self.worker.sorted_index(process))
     }
 
+    /// Whether `id` refuses collectives.
+    #[cold]
+    pub fn is_closed(&self, id: CommId) -> bool {
+        self.comms.get(&id).is_some_and(|comm| comm.error_state.comm_error.is_some())
+    }
+
     /// How many recoveries this process has taken part in.
     #[inline]
     pub fn recoveries(&self) -> u64 {

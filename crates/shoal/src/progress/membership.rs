@@ -39,6 +39,16 @@ impl EngineGuard<'_> {
             Ok(())
         }
     }
+
+    /// The same for a collective, which a closed communicator refuses at once, whatever has become of this process.
+    #[inline(always)]
+    pub(crate) fn check_membership_if_open(&mut self, comm: CommId) -> Result<(), Error> {
+        if coarse_now() >= self.state.next_membership_check && !self.is_closed(comm) {
+            self.state.renew_membership(comm)
+        } else {
+            Ok(())
+        }
+    }
 }
 
 impl State {

@@ -50,12 +50,11 @@ impl EngineGuard<'_> {
     /// A collective may find that all its inputs came long ago, and must not succeed if the others have since gone on.
     #[inline(always)]
     fn admit(&mut self, comm: CommId, call_kind: CallKind) {
-        if matches!(
-            call_kind,
-            CallKind::Collective(_) | CallKind::Exchange | CallKind::Cross | CallKind::Found
-        ) {
-            // The communicator is closed then, and so refuses the call under its own name.
-            drop(self.check_membership(comm));
+        // After an error the communicator is closed, and so refuses the call under its own name.
+        match call_kind {
+            CallKind::Collective(_) => drop(self.check_membership_if_open(comm)),
+            CallKind::Exchange | CallKind::Cross | CallKind::Found => drop(self.check_membership(comm)),
+            _ => {}
         }
     }
 
