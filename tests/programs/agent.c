@@ -145,7 +145,7 @@ static void many_communicators_wait(void) {
     enum { COUNT = 100 };
     MPI_Comm comms[COUNT];
     MPI_Request requests[COUNT];
-    for (int file = 3; file < 200; file++) {
+    for (int file = 3; file < FILES; file++) {
         int protocol, stock_bytes = 212992;
         socklen_t length = sizeof protocol;
         if (getsockopt(file, SOL_SOCKET, SO_PROTOCOL, &protocol, &length) == 0 && protocol == IPPROTO_UDP)

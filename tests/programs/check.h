@@ -102,11 +102,22 @@ static inline int class_of(int error) {
     return error_class;
 }
 
-/* For a program that looks for the library's descriptors. With no room above the limit on open files, they have low numbers. */
+enum { FILES = 4096 };
+
+/* For a program that looks for the library's descriptors. They then have numbers below FILES. */
 static inline void keep_descriptors_low(void) {
     struct rlimit limit;
     getrlimit(RLIMIT_NOFILE, &limit);
-    setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_cur, limit.rlim_cur});
+    rlim_t files = limit.rlim_max < FILES ? limit.rlim_max : FILES;
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){files, files});
+}
+
+/* Only then can a program put something on the library's numbers. The library may take 0.4 ms to see the new limit. */
+static inline void raise_file_limit(void) {
+    struct rlimit limit;
+    getrlimit(RLIMIT_NOFILE, &limit);
+    setrlimit(RLIMIT_NOFILE, &(struct rlimit){limit.rlim_max, limit.rlim_max});
+    usleep(1000);
 }
 
 /* A figure of /proc/self/status. Resident memory includes the shared pages that the process has touched. */

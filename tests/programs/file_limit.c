@@ -31,8 +31,10 @@ static void use_up_descriptors(int file) {
 
 /* It replaces the C library's, and does what another thread could do just before the call. */
 ssize_t sendmsg(int number, const struct msghdr *message, int flags) {
-    if (atomic_exchange(&is_armed, false))
-        close(number), use_up_descriptors(pair[0]), dup2(pair[0], number), close_range(SOFT / 2, SOFT - 1, 0);
+    if (atomic_exchange(&is_armed, false)) {
+        int soft = limit().rlim_cur;
+        close(number), use_up_descriptors(pair[0]), dup2(pair[0], number), close_range(soft / 2, soft - 1, 0);
+    }
     return syscall(SYS_sendmsg, number, message, flags);
 }
 
@@ -145,9 +147,23 @@ static void steps_with_equal_limits(void) {
     CHECK(read(pair[0], &(char){0}, 1) == 1, "the library read from the program's socket");
 }
 
+/* This one is run with both limits at 256. */
+static void connects_with_equal_limits(void) {
+    meet_everybody();
+    int soft = limit().rlim_cur;
+    CHECK(soft >= 128, "the soft limit is %d", soft);
+    for (int number = 3; number < soft; number++)
+        if (is_connection(number)) {
+            /* It may be one that is just being accepted. */
+            sleep(1);
+            CHECK(!is_connection(number), "a connection has the number %d, below the limit of %d", number, soft);
+        }
+}
+
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(reopens_just_before_a_send), CASE(closes_its_connections),
                           CASE(raises_its_limit_and_reopens), CASE(uses_up_its_descriptors),
-                          CASE(opens_at_its_limit), CASE(forks), CASE(steps_with_equal_limits)};
+                          CASE(opens_at_its_limit), CASE(forks), CASE(steps_with_equal_limits),
+                          CASE(connects_with_equal_limits)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -11,7 +11,8 @@
 #include <sys/syscall.h>
 
 static void spoil_timers(void) {
-    for (int file = 0; file < 1024; file++) {
+    raise_file_limit();
+    for (int file = 0; file < FILES; file++) {
         char path[32], target[32] = "";
         snprintf(path, sizeof path, "/proc/self/fd/%d", file);
         if (readlink(path, target, sizeof target - 1) > 0 && strstr(target, "timerfd"))

@@ -1,6 +1,7 @@
 /* Puts a file of its own on the numbers of one kind of the library's descriptors, and goes on calling MPI.
  * Arguments: a part of their name in /proc, and any word for an event counter in place of the file. */
-#define _GNU_SOURCE
+#include "check.h"
+
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
@@ -9,7 +10,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { COUNT = 300000, MOST_DESCRIPTORS = 256, EVENTS = 1000 };
+enum { COUNT = 300000, MOST_DESCRIPTORS = 1024, EVENTS = 1000 };
 
 static int field[COUNT];
 
@@ -20,6 +21,7 @@ int main(int argc, char **argv) {
     if (ftruncate(file, 1L << 40))
         return 2;
     int counter = argc > 2 ? eventfd(EVENTS, EFD_NONBLOCK) : -1;
+    raise_file_limit();
     for (int number = 3; number < MOST_DESCRIPTORS; number++) {
         char path[64], name[256] = "";
         snprintf(path, sizeof path, "/proc/self/fd/%d", number);

@@ -120,7 +120,6 @@ static void lose_a_node(void) {
 
 /* scale TRANSPOSE_BYTES [pause], with the time of day of the launch in LAUNCHED_S. */
 int main(int argc, char **argv) {
-    keep_descriptors_low();
     CHECK(argc >= 2 && getenv("LAUNCHED_S"), "too few arguments, or no LAUNCHED_S");
     own_kib = anonymous_kib();
     MPI_Init(&argc, &argv);

@@ -11,7 +11,7 @@
 #include <sys/prctl.h>
 #include <sys/un.h>
 
-enum { FILES = 1024, HELLO_BYTES = 32, HELD = 150 };
+enum { HELLO_BYTES = 32, HELD = 150 };
 
 typedef struct {
     int listener, datagrams;
@@ -59,6 +59,7 @@ static inline pid_t fork_stranger(const Victim *victim) {
     if (child == 0) {
         prctl(PR_SET_PDEATHSIG, SIGKILL);
         signal(SIGPIPE, SIG_IGN);
+        raise_file_limit();
         for (int file = 0; file < FILES; file++)
             if (file != victim->listener && file != victim->datagrams)
                 close(file);

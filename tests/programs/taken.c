@@ -1,6 +1,7 @@
 /* Rank 1 puts something of its own on the numbers of the library's descriptors, and goes on calling MPI.
  * Argument: "connections" or "sockets" for a socket on those, "timerfd" for a timer, or "eventpoll" for an epoll set. */
-#define _GNU_SOURCE
+#include "check.h"
+
 #include <glob.h>
 #include <mpi.h>
 #include <stdio.h>
@@ -11,7 +12,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
-enum { MOST_DESCRIPTORS = 256, ROUNDS = 20 };
+enum { MOST_DESCRIPTORS = 1024, ROUNDS = 20 };
 
 static int taken[MOST_DESCRIPTORS], count, pair[2], decoy[2];
 
@@ -78,6 +79,7 @@ int main(int argc, char **argv) {
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair);
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, decoy);
     send(pair[1], "x", 1, 0);
+    raise_file_limit();
     find(argv[1]);
     if (!strcmp(argv[1], "timerfd")) {
         put(timerfd_create(CLOCK_MONOTONIC, 0));

@@ -1,6 +1,6 @@
 //! A program may close its standard descriptors. The library's own never take their numbers.
 //! If it closes those of the library, the files that it opens next are left alone.
-//! `replaced` and `taken` can overwrite them only where the soft limit on open files is the hard one.
+//! `replaced` and `taken` can overwrite them only after they have raised their limit on open files.
 
 use shoal_tests::Program;
 
@@ -74,6 +74,23 @@ fn passes_with_room_above_the_limit(layout: &str, case: &str) {
 #[test]
 fn above_the_limit_a_number_cannot_be_taken_over_even_just_before_a_send() {
     passes_with_room_above_the_limit("2x1", "reopens_just_before_a_send");
+}
+
+#[test]
+fn nor_can_it_where_the_soft_limit_leaves_little_room_or_none() {
+    for limits in ["128:128", "1024:1024", "1020:1024", "8192:8192"] {
+        let job = Program::test("file_limit").job("reopens_just_before_a_send").layout("2x1");
+        job.limits(&format!("--nofile={limits}"))
+            .env("SHOAL_MACHINE", "hop=50us,link=10gbit")
+            .run()
+            .assert_passed();
+    }
+}
+
+#[test]
+fn equal_limits_make_room_for_every_connection_and_leave_the_program_the_rest() {
+    let job = Program::test("file_limit").job("connects_with_equal_limits").layout("24x1");
+    job.open_files(256).env("SHOAL_MACHINE", "hop=50us,link=10gbit").run().assert_passed();
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
-use std::sync::{Mutex, Once};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use rustix::event::{
@@ -16,9 +16,9 @@ use rustix::event::{
 use rustix::fs::{FileType, Mode, OFlags, Stat, fcntl_getfl, fcntl_setfl, fstat, open};
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 
-pub use crate::file_limit::room_above_limit;
+pub use crate::file_limit::limit_with_room;
 use crate::file_limit::{self, is_open};
-use crate::limits::SPARE_DESCRIPTORS;
+use crate::limits::{SPARE_DESCRIPTORS, SPARE_ONE_IN};
 
 /// Why a descriptor of the library's no longer works.
 pub const LOST: &str = "the program has closed or replaced a descriptor that belongs to MPI";
@@ -75,8 +75,8 @@ where
 /// A descriptor that is kept while the program runs. The program may close it, as `closefrom` does, and open something of its
 /// own. The library then neither uses that nor closes it.
 ///
-/// The descriptor is moved above the limit on open files, where nothing else can get its number. If there is no room there, or the program
-/// has since raised its limit, it is checked before each use.
+/// The descriptor is moved above the limit on open files, where nothing else can get its number. If the program has nearly reached
+/// its limit, or has since raised it, the descriptor is checked before each use.
 #[derive(Debug)]
 pub struct Checked<T: AsFd = OwnedFd> {
     descriptor: ManuallyDrop<T>,
@@ -91,7 +91,7 @@ static SPARES: Mutex<Vec<Checked>> = Mutex::new(Vec::new());
 
 fn keep_spare() {
     if let Ok(mut spares) = SPARES.try_lock()
-        && spares.len() < SPARE_DESCRIPTORS
+        && spares.len() < SPARE_DESCRIPTORS.min(file_limit::highest_limit() as usize / SPARE_ONE_IN + 1)
     {
         spares.extend(above_standard(|| eventfd(0, EventfdFlags::CLOEXEC)).map(|it| Checked::at(it, false)));
     }
@@ -116,24 +116,6 @@ fn identity(about: Stat) -> Identity {
 impl<T: AsFd> Checked<T> {
     /// Takes charge of the descriptor. Its number may change.
     pub fn new(descriptor: T) -> Self
-    where
-        T: From<OwnedFd>,
-    {
-        if file_limit::is_room_scarce() { Self::at(descriptor, false) } else { Self::above_limit(descriptor) }
-    }
-
-    /// Like [`new`](Self::new), for one of the few that each step uses. If the soft limit leaves no room above it, that is
-    /// lowered a little. See journal/descriptors.md.
-    pub fn making_room(descriptor: T) -> Self
-    where
-        T: From<OwnedFd>,
-    {
-        static TRIED: Once = Once::new();
-        TRIED.call_once(file_limit::make_room);
-        Self::above_limit(descriptor)
-    }
-
-    fn above_limit(descriptor: T) -> Self
     where
         T: From<OwnedFd>,
     {

@@ -6,22 +6,21 @@
 //!
 //! Linux applies the soft limit only as it hands out a number, so the limit is raised just for that call. The program may raise it for
 //! good. But `open` takes the lowest free number, so it has to fill the gap first, and the limit is read again before it can have.
+//!
+//! Where there is no room, as when the two limits are equal, the soft one is lowered by as much as the library's descriptors need.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::ptr;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once};
 
 use libc::rlimit;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::limits::{
-    DESCRIPTOR_GAP, HIGHEST_DESCRIPTOR, LEAST_LOWERED_LIMIT, LOWERED_ONE_IN, QUICKEST_OPEN_NS,
-};
+use crate::limits::{DESCRIPTOR_GAP, HIGHEST_DESCRIPTOR, LOWERED_ONE_IN, QUICKEST_OPEN_NS};
 use crate::process::with_signals_blocked;
 
 /// The numbers that have an owner in the library. One that the program has closed must not get a second.
@@ -30,54 +29,42 @@ static OWNED: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
 static HIGHEST_LIMIT: AtomicU64 = AtomicU64::new(0);
 static READ_AT_NS: AtomicU64 = AtomicU64::new(0);
 
-/// Whether the only room above the limit is the little that [`make_room`] has made.
-static IS_ROOM_SCARCE: AtomicBool = AtomicBool::new(false);
-
-/// Lowers a large soft limit a little if it equals the hard one, so that a few descriptors fit above it.
-pub fn make_room() {
-    let is_suitable = |it: &rlimit| {
-        it.rlim_cur == it.rlim_max && (LEAST_LOWERED_LIMIT..=HIGHEST_DESCRIPTOR).contains(&it.rlim_cur)
-    };
-    let Some(usual) = read_limit().filter(|it| is_suitable(it) && !is_nearly_reached(*it)) else { return };
-    let lowered = rlimit { rlim_cur: usual.rlim_cur - usual.rlim_cur / LOWERED_ONE_IN, ..usual };
-    // The program has had its chance to take the numbers of any earlier copies, so those must stay in doubt.
-    if with_signals_blocked(|| OWNED.lock().is_ok_and(|owned| owned.is_empty()))
-        && swap_limit(Some(lowered)).is_some()
-    {
-        IS_ROOM_SCARCE.store(true, SeqCst);
-        HIGHEST_LIMIT.store(lowered.rlim_cur, SeqCst);
-    }
+/// How many descriptors the process can have, with those above its soft limit. None if no more can be put there.
+pub fn limit_with_room() -> Option<u64> {
+    read_limit().filter(|&it| !is_nearly_reached(it)).map(ceiling)
 }
 
-pub fn is_room_scarce() -> bool {
-    IS_ROOM_SCARCE.load(SeqCst)
-}
-
-/// The numbers that [copies](copy_above_limit) may have, unless the program is close to its limit.
-fn numbers_above_limit(usual: rlimit) -> Range<RawFd> {
-    let (limit, end) = (HIGHEST_LIMIT.load(SeqCst), raised(usual).rlim_cur);
-    if limit >= end || is_nearly_reached(usual) {
-        return 0..0;
-    }
-    (limit + DESCRIPTOR_GAP.min((end - limit) / 2)) as RawFd..end as RawFd
-}
-
-/// How many descriptors the library can keep where they take none of the program's numbers.
-pub fn room_above_limit() -> usize {
-    read_limit().filter(|_| !is_room_scarce()).map_or(0, |usual| numbers_above_limit(usual).len())
-}
-
-/// A copy whose number is above the limit, if there is room for one. The number stays taken until it is [released](release).
+/// A copy whose number is above the limit, if room can be made for one. The number stays taken until it is [released](release).
 pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
-    let usual = read_limit()?;
-    let mut numbers = Some(numbers_above_limit(usual)).filter(|numbers| !numbers.is_empty())?;
     // A signal handler must find neither the lock held nor the limit raised.
     with_signals_blocked(|| {
         let mut owned = OWNED.lock().ok()?;
-        let number = numbers.find(|it| !owned.contains(it) && !is_open(*it))?;
+        let (usual, number) = loop {
+            let usual = read_limit().filter(|&it| !is_nearly_reached(it))?;
+            let (limit, end) = (HIGHEST_LIMIT.load(SeqCst), raised(usual).rlim_cur);
+            let gap_end = end.min(limit + DESCRIPTOR_GAP.min(end.saturating_sub(limit) / 2));
+            // A program that has raised its limit over the library's numbers keeps it. The highest are the last that `open` returns.
+            let is_overrun = owned.first().is_some_and(|&lowest| (lowest as u64) < limit);
+            let gap = if is_overrun { descriptor.as_raw_fd() as u64 } else { limit }..gap_end;
+            let mut numbers = (gap_end..end).chain(gap.rev()).map(|it| it as RawFd);
+            match numbers.find(|it| !owned.contains(it) && !is_open(*it)) {
+                Some(number) => break (usual, number),
+                None if is_overrun => return None,
+                None => lower(usual)?,
+            }
+        };
         let copy = with_limit_raised(usual, || fcntl_dupfd_cloexec(descriptor, number))?.ok()?;
         owned.insert(copy.as_raw_fd()).then_some(copy)
     })
+}
+
+/// Lowers the soft limit by one step, unless that would leave the program less than a step.
+fn lower(usual: rlimit) -> Option<()> {
+    let step = ceiling(usual).div_ceil(LOWERED_ONE_IN).max(UNUSED_NUMBERS + 1);
+    let lowered = usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= step)?;
+    swap_limit(Some(rlimit { rlim_cur: lowered, ..usual }))?;
+    HIGHEST_LIMIT.store(lowered, SeqCst);
+    Some(())
 }
 
 /// For the number of a [copy](copy_above_limit) that will not be used again.
@@ -91,6 +78,11 @@ pub fn is_above_limit(number: RawFd) -> bool {
     let gap = || (number as u64).saturating_sub(HIGHEST_LIMIT.load(SeqCst));
     let age_ns = now_ns().saturating_sub(READ_AT_NS.load(SeqCst));
     age_ns < gap() * QUICKEST_OPEN_NS || gap() > 0 && read_limit().is_some() && gap() > 0
+}
+
+/// The highest soft limit that the program was seen to have since it was last lowered.
+pub fn highest_limit() -> u64 {
+    HIGHEST_LIMIT.load(SeqCst)
 }
 
 /// Whether the program has used most of the numbers below its limit.
@@ -140,9 +132,15 @@ fn with_limit_raised<T>(usual: rlimit, call: impl FnOnce() -> T) -> Option<T> {
     Some(outcome)
 }
 
-/// The soft limit is not a round number, so that it can be told from one that the program has chosen.
+fn ceiling(limit: rlimit) -> u64 {
+    limit.rlim_max.min(HIGHEST_DESCRIPTOR)
+}
+
+/// The raised limit is this far below the ceiling. It is then not a round number, and can be told from one that the program has chosen.
+const UNUSED_NUMBERS: u64 = 7;
+
 fn raised(limit: rlimit) -> rlimit {
-    rlimit { rlim_cur: limit.rlim_max.min(HIGHEST_DESCRIPTOR).saturating_sub(7), ..limit }
+    rlimit { rlim_cur: ceiling(limit).saturating_sub(UNUSED_NUMBERS), ..limit }
 }
 
 fn is_raised(limit: rlimit) -> bool {

@@ -166,13 +166,13 @@ pub const QUICKEST_OPEN_NS: u64 = 50;
 
 /// How many numbers below the limit on open files are kept for new connections, in case the program uses up the rest.
 pub const SPARE_DESCRIPTORS: usize = 16;
+/// Under a low limit, at most one number in this many is kept so.
+pub const SPARE_ONE_IN: usize = 32;
 
 /// How much of a region an accumulate stages on the stack at a time.
 pub const UPDATED_BYTES: usize = 1 << 10;
 
-/// A soft limit on open files that equals the hard one is lowered by one part in [`LOWERED_ONE_IN`], if it is at least this.
-pub const LEAST_LOWERED_LIMIT: u64 = 4096;
-/// See [`LEAST_LOWERED_LIMIT`].
+/// A soft limit on open files that leaves the library no room is lowered in steps of this fraction of the hard one.
 pub const LOWERED_ONE_IN: u64 = 16;
 
 /// A shape with at least so many parts may be packed by an index of its values.

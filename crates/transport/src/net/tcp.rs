@@ -12,7 +12,7 @@ use rustix::process::{Resource, getrlimit};
 use shoal_engine::wire::Header;
 use shoal_engine::{At, Event, Process, Sources, Transfer, Transport};
 use shoal_os::Region;
-use shoal_os::descriptor::{await_input, room_above_limit};
+use shoal_os::descriptor::{await_input, limit_with_room};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -83,7 +83,7 @@ impl<L: Link> ChannelNetwork<L> {
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
         let link = Emulated::new(wrap(tcp), port);
         let has_rdma = link.has_rdma();
-        let files = getrlimit(Resource::Nofile).current.map(|limit| limit.max(2 * room_above_limit() as u64));
+        let files = limit_with_room().or(getrlimit(Resource::Nofile).current);
         let caps = Self::caps(files, queues, &directory);
         let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         channels.warn = Some(warn);

@@ -74,12 +74,8 @@ impl Poller {
 
     /// Takes charge of a socket, which waits for nothing so far.
     pub fn adopt(&self, socket: Socket) -> Watched {
-        self.adopt_checked(Checked::new(socket))
-    }
-
-    pub fn adopt_checked(&self, socket: Checked<Socket>) -> Watched {
         Watched {
-            socket,
+            socket: Checked::new(socket),
             poller: self.clone(),
             token: Token::Listener,
             events: Events::NONE,

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use rustix::net::{self, RecvFlags, SendFlags};
 use shoal_engine::Process;
-use shoal_os::descriptor::{Checked, above_standard};
+use shoal_os::descriptor::above_standard;
 use socket2::{Domain, Socket, Type};
 
 use super::endpoint::mark_urgent;
@@ -53,7 +53,7 @@ impl Udp {
     pub fn new(socket: Socket, poller: &Poller, secret: &Secret) -> io::Result<Self> {
         // Where the system has no filters, the MACs must do.
         let _ = shoal_os::socket::require_tag(&socket, UDP_HEADER_BYTES, &job_tag(secret));
-        let mut socket = poller.adopt_checked(Checked::making_room(socket));
+        let mut socket = poller.adopt(socket);
         socket.watch(Token::Datagram, Events::FRAMES)?;
         Ok(Self { socket })
     }
