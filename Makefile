@@ -68,7 +68,7 @@ FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_
 PROMOTIONS := default-real-8 real-4-real-8
 PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
-FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs
+FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs -fno-inline-arg-packing
 endif
 
 define install_tree
@@ -82,7 +82,7 @@ define install_tree
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(PROMOTIONS))
-	@$(call put,crates/mpi/fortran/gfortran.specs,"$(1)/include/shoal/gfortran.specs")
+	@for name in gfortran.specs check-sections; do $(call put,crates/mpi/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
 	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done

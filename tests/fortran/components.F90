@@ -6,6 +6,11 @@ program components
   type cell
     real(8) :: depth, salt
   end type
+  type list
+    character(:), pointer :: names(:)
+  end type
+  type(list) :: held
+  character(3), target :: names(3) = ['one', 'two', 'six']
   type(cell), target :: cells(4)
   real(8), pointer :: depths(:)
   real(8), asynchronous :: u(4, 4)
@@ -39,6 +44,9 @@ program components
     call through(depths)
   case ('c_ptr')
     call MPI_Ibcast(address, 8, MPI_BYTE, 0, world, requests(1), error)
+  case ('strings')
+    held%names => names(::2)
+    call MPI_Bcast(held%names, 6, MPI_CHARACTER, 0, world, error)
   case ('attach')
     call MPI_Buffer_attach(u(1, :), 32, error)
   case default

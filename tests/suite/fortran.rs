@@ -74,6 +74,7 @@ fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
             ("dummy", "a part of each element"),
             ("blocking", "MPI_Bcast: gfortran may give a wrong address"),
             ("c_ptr", "type(c_ptr)"),
+            ("strings", "lost the length"),
             ("attach", "a section with gaps"),
         ] {
             assert_refused(&program.job(case).layout("1x1").run(), cause);
@@ -82,14 +83,56 @@ fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
 }
 
 #[test]
+fn so_it_is_in_a_call_without_an_interface() {
+    for (name, flags) in [
+        ("only", "-O2 -DBINDING=mpi"),
+        ("plain", "-std=f2008"),
+        ("static", "-DBINDING=mpi -static-libgfortran"),
+    ] {
+        let program = program(&format!("no-interface-{name}"), flags, "no_interface.F90");
+        program.job("").layout("1x1").run().assert_passed();
+        for (case, cause) in [
+            ("whole", "a part of each element"),
+            ("section", "MPI_Allreduce: gfortran may give a wrong address"),
+            ("copy", "MPI_Irecv: gfortran has passed a temporary copy"),
+        ] {
+            assert_refused(&program.job(case).layout("1x1").run(), cause);
+        }
+    }
+}
+
+/// The compiler's errors, if it fails.
+fn compile(source: &str, binding: &str, choice: &str) -> Result<(), String> {
+    let folder = tempfile::tempdir().unwrap();
+    let mut mpifort = Command::new(built("prefix/bin/mpifort", "make"));
+    mpifort.current_dir(&folder).args(["-c", choice]).arg(repository().join("tests/fortran").join(source));
+    let output = mpifort.args(binding.split(' ')).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(String::from_utf8_lossy(&output.stderr).into()) }
+}
+
+#[test]
 fn in_no_binding_does_a_receive_buffer_with_a_vector_subscript_compile() {
     for (_, binding) in BINDINGS {
-        let compiles = |choice| {
-            let mut mpifort = Command::new(built("prefix/bin/mpifort", "make"));
-            mpifort.current_dir(repository()).args(["-fsyntax-only", "tests/fortran/components.F90", choice]);
-            mpifort.args(binding.split(' ')).output().unwrap().status.success()
-        };
+        let compiles = |choice| compile("components.F90", binding, choice).is_ok();
         assert!(compiles("-URECEIVES_INTO_PICKS") && !compiles("-DRECEIVES_INTO_PICKS"), "{binding}");
+    }
+}
+
+#[test]
+fn nor_does_a_section_of_strings_of_deferred_length_that_gfortran_would_misplace() {
+    for (_, binding) in BINDINGS {
+        let with = |buffer| compile("deferred.F90", binding, &format!("-DBUFFER={buffer}"));
+        for buffer in ["names(2:3)", "dummy(first:)", "table(:,2)", "held%items(2:3)", "local(2:3)"] {
+            assert!(
+                with(buffer).is_err_and(|it| it.contains("an array of character(:)")),
+                "{binding} {buffer}"
+            );
+        }
+    }
+    for buffer in
+        ["names", "names(first)", "names(:first)", "text(2:3)", "fixed(2:3)", "shared(2:3)", "held%items"]
+    {
+        assert_eq!(compile("deferred.F90", BINDINGS[1].1, &format!("-DBUFFER={buffer}")), Ok(()), "{buffer}");
     }
 }
 

@@ -71,7 +71,7 @@ struct Body {
 
 impl Body {
     fn of(table: &Table, procedure: &Procedure) -> Self {
-        let mut body = Self::default();
+        let mut body = Self { before: "packing::begin_call();".to_owned(), ..Self::default() };
         if ["Init", "Init_thread"].contains(&procedure.name()) {
             body.before += "unlinked::examine_all();";
         }
@@ -87,6 +87,9 @@ impl Body {
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
         body.fit_datatypes(procedure);
+        if !procedure.has_interface {
+            body.watch_packing(procedure);
+        }
         if stages {
             body.stage(procedure);
         }
@@ -203,6 +206,19 @@ impl Body {
         let has_data = first_of([count, "count"]).map_or("false".to_owned(), is_positive);
         let datatype = first_of([datatype, "datatype"]).expect("a buffer has a type").name;
         format!("sentinel::explain_null({address}, {has_data}, read({datatype}), {root}, read(comm))")
+    }
+
+    /// See `src/packing.rs`.
+    fn watch_packing(&mut self, procedure: &Procedure) {
+        let used = |it: &Parameter| {
+            format!("if {} {{ {} }} else {{ null_mut() }}", is_used(procedure, it.name), it.name)
+        };
+        self.checks += &format!(
+            "packing::check({:?}, &[{}], {});",
+            prefixed(procedure.name()) + ": ",
+            procedure.buffers().map(used).collect::<Vec<_>>().join(", "),
+            procedure.is_nonblocking()
+        );
     }
 
     /// Holds each datatype against the buffers that it describes. See `src/kinds.rs`.

@@ -17,6 +17,7 @@ mod intrinsic;
 mod kinds;
 mod list;
 mod object;
+mod packing;
 mod profiler;
 mod removed;
 mod section;

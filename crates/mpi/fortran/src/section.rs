@@ -15,6 +15,7 @@ const INTEGER: u8 = 1;
 const LOGICAL: u8 = 2;
 const REAL: u8 = 3;
 const COMPLEX: u8 = 4;
+const CHARACTER: u8 = 6;
 /// `type(c_ptr)`, `type(c_funptr)` or `class(*)`.
 const OPAQUE: u8 = 10;
 
@@ -23,7 +24,8 @@ struct Descriptor {
     first: Ref,
     _offset: isize,
     element_bytes: usize,
-    _version: c_int,
+    /// Not 0 before gfortran 8, whose descriptors have a stride here.
+    version: c_int,
     rank: i8,
     type_code: u8,
     _attribute: i16,
@@ -70,10 +72,14 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
     if dimensions.is_empty() || head.first.is_null() || dimensions.iter().any(|each| each.extent() < 1) {
         return;
     }
-    if head.span_bytes > head.element_bytes() && head.element_bytes > 0 {
+    // SAFETY: the caller's contract.
+    if unsafe { is_part(descriptor) } {
+        refuse_part();
+    }
+    if head.type_code == CHARACTER && head.element_bytes == 0 {
         refuse(
-            "gfortran may give a wrong address for a buffer that points to a part of each element, \
-             as after p => cells%depth; copy it to an array of its own, or use select type if it is polymorphic",
+            "gfortran has lost the length of a buffer's strings, as it may for a component of character(:); \
+             pass its first element, or copy it to an array of a fixed length",
         );
     }
     // The program's own arrays are passed with bounds from 1, and the compiler's copies with bounds from 0.
@@ -83,6 +89,21 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
              its address; copy it to an array of its own, or use a blocking call",
         );
     }
+}
+
+/// Whether its elements are parts of larger ones.
+pub unsafe fn is_part(descriptor: Ref) -> bool {
+    // SAFETY: the caller's contract.
+    let head = unsafe { &*descriptor.cast::<Descriptor>() };
+    head.version == 0 && head.span_bytes > head.element_bytes() && head.element_bytes > 0
+}
+
+#[cold]
+pub fn refuse_part() -> ! {
+    refuse(
+        "gfortran may give a wrong address for a buffer that points to a part of each element, \
+         as after p => cells%depth; copy it to an array of its own, or use select type if it is polymorphic",
+    )
 }
 
 impl Descriptor {
