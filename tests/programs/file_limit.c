@@ -2,6 +2,7 @@
 #include "check.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <sys/resource.h>
@@ -131,6 +132,22 @@ static void *keep_forking(void *unused) {
 
 static void forks(void) { connect_beside(keep_forking); }
 
+static int own_port(int number, int type) {
+    struct sockaddr_in own = {0};
+    int its_type = 0;
+    getsockopt(number, SOL_SOCKET, SO_TYPE, &its_type, &(socklen_t){sizeof its_type});
+    getsockname(number, (struct sockaddr *)&own, &(socklen_t){sizeof own});
+    return its_type == type && own.sin_family == AF_INET ? own.sin_port : 0;
+}
+
+/* It has the port of a listener. */
+static bool is_for_datagrams(int number) {
+    for (int other = 3, port = own_port(number, SOCK_DGRAM); port && other < 8192; other++)
+        if (own_port(other, SOCK_STREAM) == port)
+            return true;
+    return false;
+}
+
 /* This one is run with both limits at 8,192. */
 static void steps_with_equal_limits(void) {
     CHECK(limit().rlim_cur == 7680, "the soft limit is %d", (int)limit().rlim_cur);
@@ -139,7 +156,7 @@ static void steps_with_equal_limits(void) {
     open_pair(), set_limit(limit().rlim_max), usleep(1000);
     int taken = 0;
     for (int number = 7680; number < 8192; number++)
-        taken += fcntl(number, F_GETFD) >= 0 && dup2(pair[0], number) == number;
+        taken += is_for_datagrams(number) && dup2(pair[0], number) == number;
     CHECK(taken > 0 && write(pair[1], "x", 1) == 1, "no socket was above the limit");
     for (int step = 0; step < 500; step++)
         MPI_Barrier(WORLD);
