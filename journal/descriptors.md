@@ -48,3 +48,19 @@ Three pairs on 2x8 differed by only 0.1 to 1.8 us, and on bare sockets each `fst
 | A mark that `fcntl` reads | It added 0.25 us on bare sockets. The cost is that of any system call |
 | One check for each call of the library | It still leaves one for each socket and step, and gives another thread the whole call in which to replace a descriptor |
 | High numbers below the limit | `dup2` can reach those |
+
+## Room for all of them
+
+That left the race for connections wherever the limits are equal, as in most containers and under many Slurm sites. Now the soft limit goes down by a sixteenth of the hard one whenever a descriptor finds no room,
+to a quarter at the least. The gap is filled from its top first. A limit of 131,072 or more goes to 122,880.
+
+| Not chosen | Why |
+|---|---|
+| Halving the limit at start-up | Most ranks need 50 numbers. And the first descriptor is made before the job's size is known |
+| A thread's own table of descriptors, or `io_uring`'s | The program's threads send too, and sites forbid `io_uring` |
+| Lowering the limit again after the program has raised it | It asked for those numbers. New descriptors take the highest free ones, and are checked |
+
+With `--nofile=1024:1024`, `reopens_just_before_a_send` wrote to the program's socket before, and passes now. The older tests that overwrite the library's descriptors must now raise their limit first, and demand what they did.
+
+**What is left.** Linux makes each new descriptor on the lowest free number, so for a few microseconds a thread that closes what it does not own can replace it. So it can between the check and the use,
+if the program has raised its limit over the library's numbers or has used up its own. libfabric makes its descriptors itself.

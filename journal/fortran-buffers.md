@@ -26,6 +26,26 @@ and not its address, so it is refused too. A function's pointer result with boun
 
 No dummy that we tried gets the right address for `names(2:3)` of an array of deferred length, with or without an interface.
 
+## The cases that only the manual covered
+
+Three still succeeded with wrong data: the last two rows without an interface, a nonblocking call on `u(1, :)` without one, and `names(2:3)`. gfortran 16.2 has the same faults.
+Trying variants found a fourth: a component of `character(:)` can arrive with a length of 0, so its gaps were not seen.
+
+Before a call without an interface, gfortran gives the descriptor to `_gfortran_internal_pack`, and that shows the span.
+
+| Way to see it | Result |
+|---|---|
+| `-finline-arg-packing` | Pointers are never packed inline, so they stay wrong |
+| The linker's `--wrap` | By reasoning: a weak reference to the original is null with `-static-libgfortran`, and a strong one fails in a C++ program that CMake links with the Fortran flags |
+| The library exports that function and its inverse | Chosen. It needs no flag at the link. With a static libgfortran it makes the copies itself |
+
+At `-O1` and above other arrays are packed inline, so the flags now have `-fno-inline-arg-packing`. A copy is refused only if it is unpacked right after the nonblocking call that kept it.
+A routine that is given a copy, and waits for its own request, is valid.
+
+`names(2:3)` is wrong because gfortran works out the size of an element as the procedure begins, before it has a length. Its descriptor equals that of a right `fixed(1:2)`, and models do broadcast arrays of names.
+So [a script](../crates/mpi/fortran/check-sections) reads gfortran's parse tree. For 100 routines that include `mpif.h`, that doubled the time to compile (6.2 to 14.1 s of processor time, on a crowded machine).
+So only a file with an MPI call, and with `character(:)` or a component, is parsed twice. CMake's `FindMPI` drops `-specs`, and nothing that it keeps can run a script but `-fplugin`.
+
 ## `MPI_REAL`
 
 Letting it follow `kind(1.0)` would break a model that uses it for `real(4)` under `-fdefault-real-8`, as the first release's manual allowed. So it becomes a handle that a buffer's descriptor resolves.

@@ -74,8 +74,10 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
 pub fn become_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     let place = || Some((number("SLURM_PROCID")?, number("SLURM_LOCALID")?, tasks_on_this_node()?));
     let (rank, local, locals) = place().context("`shoal task` is for srun to start")?;
-    let program = &programs[Program::number(programs, rank)];
+    let index = Program::number(programs, rank);
+    let program = &programs[index];
     let mut command = program.command();
+    command.env("SHOAL_PROGRAM", index.to_string());
     if let Some(processors) = setup.binding.plan(locals, |it| (it == local).then_some(rank)).get(local) {
         shoal_os::launch::start_bound(&mut command, processors);
     }

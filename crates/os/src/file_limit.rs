@@ -58,10 +58,10 @@ pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
     })
 }
 
-/// Lowers the soft limit by one step, unless that would leave the program less than a step.
+/// Lowers the soft limit by one step, unless that would leave the program less than a quarter of its numbers.
 fn lower(usual: rlimit) -> Option<()> {
-    let step = ceiling(usual).div_ceil(LOWERED_ONE_IN).max(UNUSED_NUMBERS + 1);
-    let lowered = usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= step)?;
+    let step = ceiling(usual).div_ceil(LOWERED_ONE_IN).max(2);
+    let lowered = usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= ceiling(usual) / 4)?;
     swap_limit(Some(rlimit { rlim_cur: lowered, ..usual }))?;
     HIGHEST_LIMIT.store(lowered, SeqCst);
     Some(())
@@ -136,11 +136,10 @@ fn ceiling(limit: rlimit) -> u64 {
     limit.rlim_max.min(HIGHEST_DESCRIPTOR)
 }
 
-/// The raised limit is this far below the ceiling. It is then not a round number, and can be told from one that the program has chosen.
-const UNUSED_NUMBERS: u64 = 7;
-
+/// The soft limit is not a round number, so that it can be told from one that the program has chosen.
 fn raised(limit: rlimit) -> rlimit {
-    rlimit { rlim_cur: ceiling(limit).saturating_sub(UNUSED_NUMBERS), ..limit }
+    let unused = (ceiling(limit) / 128).clamp(1, 7);
+    rlimit { rlim_cur: ceiling(limit).saturating_sub(unused), ..limit }
 }
 
 fn is_raised(limit: rlimit) -> bool {

@@ -161,7 +161,7 @@ fn join_under(
     let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
     let sample = if settings.single_copy { Sample::offer()? } else { None };
     let program = match pmi.as_deref_mut() {
-        Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi)?),
+        Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi, settings.program)?),
         _ => None,
     };
     let mut attempt = Attempt::new(

@@ -17,13 +17,13 @@ use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
 
 /// A hash of this process's executable, of its name and arguments, and of its launcher's number for the program.
-pub fn fingerprint(pmi: &mut dyn Bootstrap) -> Result<u64, StartupError> {
+pub fn fingerprint(pmi: &mut dyn Bootstrap, number: Option<usize>) -> Result<u64, StartupError> {
     let mut words: Vec<_> = env::args_os().collect();
     if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
         words[0] = name.to_owned();
     }
     // An executable that may be run but not read is known by its name alone.
-    Ok(hash((hash_executable().ok(), words, pmi.program()?)))
+    Ok(hash((hash_executable().ok(), words, pmi.program()?.or(number))))
 }
 
 /// Hashes the executable's contents, since machines may keep one program at different paths, or different

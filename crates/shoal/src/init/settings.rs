@@ -48,6 +48,8 @@ pub struct Settings {
     pub outage_deadline: Duration,
     /// `SHOAL_PORTS`
     pub ports: Option<RangeInclusive<u16>>,
+    /// `SHOAL_PROGRAM`
+    pub program: Option<usize>,
     /// `SHOAL_RACK`
     pub rack: Option<String>,
     /// `SHOAL_REPORT`
@@ -288,6 +290,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| ports(text).map(|ports| settings.ports = Some(ports)),
     },
     Setting {
+        name: "SHOAL_PROGRAM",
+        takes: "a number",
+        default: "0",
+        about: "`MPI_APPNUM`, if the launcher gives none. Set by `mpiexec` when it hands over to `srun`.",
+        apply: |settings, text| text.parse().ok().map(|number| settings.program = Some(number)),
+    },
+    Setting {
         name: "SHOAL_RACK",
         takes: "a name of up to 255 bytes",
         default: "the node's switches in Slurm's topology, or else unknown",
@@ -391,6 +400,7 @@ impl Default for Settings {
             node: None,
             outage_deadline: shoal_engine::OUTAGE_DEADLINE,
             ports: None,
+            program: None,
             rack: None,
             report: None,
             resume: false,

@@ -56,6 +56,7 @@ impl Job {
         ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
+        let program = program.or(settings.program);
         if let Some(machine) = measured {
             // An error of `MPI_Init` is fatal, and a newcomer's must not end the job.
             if let Err(error) = calibration::adopt(&runtime, machine, &directory, process, &settings) {
