@@ -43,7 +43,40 @@ static void wrong_rank(void) {
     MPI_Barrier(WORLD);
 }
 
+static void crashes(void) {
+    *(rank == 2 ? (volatile double *)8 : field) = 1; /* crash */
+    MPI_Barrier(WORLD);
+}
+
+static void sends_unmapped_memory(void) {
+    if (rank == 2)
+        MPI_Send((void *)4096, 1, MPI_DOUBLE, 3, 0, WORLD); /* unmapped */
+    MPI_Barrier(WORLD);
+}
+
+static void exits(void) {
+    if (rank == 2)
+        exit(3); /* exit */
+    MPI_Barrier(WORLD);
+}
+
+static void never_waits(void) {
+    MPI_Request request;
+    if (rank == 2)
+        MPI_Isend(field, 1, MPI_DOUBLE, 3, 7, WORLD, &request);
+    if (rank == 3)
+        MPI_Recv(field, 1, MPI_DOUBLE, 2, 7, WORLD, MPI_STATUS_IGNORE);
+}
+
+static void never_receives(void) {
+    if (rank == 1)
+        MPI_Send(field, 10, MPI_DOUBLE, 2, 7, WORLD);
+    if (rank == 2)
+        MPI_Probe(1, 7, WORLD, MPI_STATUS_IGNORE);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(three_in_a_cycle), CASE(all_send_first), CASE(wrong_tag), CASE(wrong_rank)};
+    const Case cases[] = {CASE(three_in_a_cycle), CASE(all_send_first), CASE(wrong_tag), CASE(wrong_rank), CASE(begin),
+                          CASE(crashes), CASE(sends_unmapped_memory), CASE(exits), CASE(never_waits), CASE(never_receives)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -63,6 +63,33 @@ fn a_fatal_error_names_its_line_in_c_and_fortran() {
     assert_eq!(run.stderr.matches("made that call at wrong_rank.f90:5\n").count(), 1, "{run}");
 }
 
+#[test]
+fn so_does_a_crash_or_an_exit_which_keeps_its_status() {
+    for (case, verb, comment, status) in [
+        ("crashes", "crashed", "crash", 139),
+        ("sends_unmapped_memory", "crashed", "unmapped", 139),
+        ("exits", "exited", "exit", 3),
+    ] {
+        let run = mistake(case).layout("2x2").run();
+        let is_named = run.stderr.contains(&format!("rank 2 {verb} at {}\n", line(comment)));
+        assert!(is_named && run.status.code() == Some(status), "{run}");
+    }
+}
+
+#[test]
+fn finalizing_warns_only_of_a_forgotten_request_or_message() {
+    for (case, words) in [
+        ("never_waits", "neither completed nor freed"),
+        ("never_receives", "80 bytes from rank 1 with tag 7"),
+    ] {
+        let run = mistake(case).layout("2x2").run();
+        let is_named =
+            run.stderr.contains("rank 2 called MPI_Finalize at check.h:") && run.stderr.contains(words);
+        assert!(is_named && run.status.success() && run.stderr.lines().count() == 1, "{run}");
+    }
+    assert_eq!(mistake("begin").layout("2x2").run().stderr, "");
+}
+
 /// Rank 0 has a neighbour, and rank 2 is a whole node.
 #[test]
 fn ranks_may_be_stopped_for_as_long_as_timeouts_are_suspended() {

@@ -61,7 +61,8 @@ pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
 /// Lowers the soft limit by one step, unless that would leave the program less than a quarter of its numbers.
 fn lower(usual: rlimit) -> Option<()> {
     let step = ceiling(usual).div_ceil(LOWERED_ONE_IN).max(2);
-    let lowered = usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= ceiling(usual) / 4)?;
+    let lowered =
+        usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= ceiling(usual) / 4)?;
     swap_limit(Some(rlimit { rlim_cur: lowered, ..usual }))?;
     HIGHEST_LIMIT.store(lowered, SeqCst);
     Some(())

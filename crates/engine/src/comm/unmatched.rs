@@ -55,6 +55,16 @@ impl<F: Fabric> Engine<F> {
         (!self.worker.fabric.has_backlog()).then_some(found)
     }
 
+    /// A message that no receive has taken, on a communicator that is not revoked.
+    pub fn unreceived(&self) -> Option<NearMiss> {
+        let comms = self.comms.iter().filter(|(id, comm)| **id != CommId::JOB && comm.window.is_none());
+        comms.filter(|(_, comm)| !comm.peer_table.is_revoked).find_map(|(_, comm)| {
+            let envelope = comm.incoming.peek(Pattern { source: None, tag: None })?;
+            let sender = comm.peer_table.group.process(envelope.source);
+            Some(NearMiss { sender, tag: envelope.tag, bytes: envelope.bytes, is_on_other_comm: false })
+        })
+    }
+
     /// Describes a probe that has found nothing, as a receive with no request.
     pub fn unmatched_probe(&self, id: CommId, source: Option<Rank>, tag: Option<Tag>) -> Option<Unmatched> {
         let group = &self.comms.get(&id)?.peer_table.group;

@@ -5,7 +5,7 @@ use std::ffi::c_int;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::time::Duration;
 
-use shoal::diagnose::CallSite;
+use shoal::diagnose::{CallSite, claim_last_line};
 use shoal::progress::ending::{self, SURVIVOR_STATUS};
 use shoal::raw::Complaint;
 use shoal_os::exit::{self, Outcome};
@@ -30,6 +30,11 @@ static ON_LOAD: extern "C" fn() = {
         exit::buffer_stdout_by_lines();
         shoal_os::unbuffering::unbuffer_hidden_fortran();
         exit::register_exit_handler();
+        ending::name_lines_by(|verb| {
+            if let Some(rank) = claim_last_line() {
+                report_line(rank, verb);
+            }
+        });
     }
     on_load
 };
@@ -69,7 +74,7 @@ pub fn end(error: &Error, status: c_int) -> ! {
         succeeds(ENDING_TIMEOUT, &|| init::report(error.text()));
     }
     if may_add_line.get() {
-        report_line(world.rank());
+        report_line(world.rank(), "made that call");
     }
     if let Some(failure) = error.failure().filter(|_| error.cause() == Cause::Exclusion) {
         succeeds(REPORT_TIMEOUT, &|| job.exit_left_out(failure, status));
@@ -80,13 +85,13 @@ pub fn end(error: &Error, status: c_int) -> ! {
     ending::leave(status)
 }
 
-/// Adds the call's file and line to the report, if the program has debug information.
-fn report_line(rank: usize) {
+/// Says at which file and line this thread has ended its process, if the program has debug information.
+fn report_line(rank: usize, verb: &str) {
     // SAFETY: as in `succeeds`.
     let Some(site) = unsafe { exit::last_call_site(LINE_TIMEOUT) }.map(CallSite::from) else { return };
     succeeds(LINE_TIMEOUT, &|| {
         if let Some(line) = site.line() {
-            shoal::progress::report(&format!("rank {rank} made that call at {line}"));
+            shoal::progress::report(&format!("rank {rank} {verb} at {line}"));
         }
     });
 }
@@ -105,7 +110,7 @@ fn is_first_error() -> bool {
 }
 
 fn succeeds(timeout: Duration, step: &dyn Fn()) -> bool {
-    // SAFETY: `end` has abandoned its output, never returns, and uses the engine no more once a step has failed.
+    // SAFETY: the process is ending, has abandoned its output, and uses the engine no more once a step has failed.
     unsafe { exit::haltable_attempt(timeout, step) == Outcome::Done }
 }
 

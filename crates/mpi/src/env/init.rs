@@ -100,6 +100,9 @@ pub fn finalize() -> Result {
     let flushed = crate::io::flush_unclosed();
     FINALIZED.store(true, Ordering::Relaxed);
     job.finalize(|result| {
+        if result.is_ok() {
+            job.warn_of_unfinished(crate::request::is_any_active());
+        }
         result.map_err(Error::from).and(flushed).and_then(|()| unchecked::check()).map_err(end_if_fatal)
     })?;
     deleted

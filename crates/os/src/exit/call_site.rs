@@ -7,15 +7,20 @@ use std::time::Duration;
 use super::objects::{self, Listing, Object};
 use super::{activity, attempt};
 
-/// The executable or library that has made this thread's current call, and the call's address in that file. `None` if Shoal
+/// Shoal and the languages' runtimes.
+const NOT_THE_PROGRAMS: [&str; 7] =
+    ["libmpi", "libc.so", "libpthread", "libm.so", "libgcc_s", "libgfortran", "libstdc++"];
+
+/// The executable or library that has made this thread's current call or has crashed, and the address in that file. `None` if Shoal
 /// is linked into the program itself.
 pub fn call_site() -> Option<(PathBuf, usize)> {
     let mut addresses = Vec::new();
-    activity::walk(&mut |frame| addresses.push(frame.address));
-    let is_foreign = |&address: &usize| in_object(address, |it| it.is_named("libmpi")) != Some(true);
-    let first = addresses.iter().position(is_foreign).filter(|&first| first > 0)?;
     // A return address may be on the line after the call.
-    let address = addresses[first] - 1;
+    activity::walk(&mut |frame| addresses.push(frame.address - usize::from(!frame.is_interrupted)));
+    let is_foreign = |&address: &usize| {
+        in_object(address, |it| NOT_THE_PROGRAMS.iter().any(|name| it.is_named(name))) != Some(true)
+    };
+    let address = addresses[addresses.iter().position(is_foreign).filter(|&first| first > 0)?];
     in_object(address, |object| Some((object.file()?, address - object.place(0, 0).start)))?
 }
 

@@ -216,10 +216,10 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
         super::take_the_lead(128 + signal);
         let start = Instant::now();
         output::save_output();
+        if let Some(before_obeying) = super::BEFORE_OBEYING.get() {
+            before_obeying(is_request);
+        }
         if is_request {
-            if let Some(before_obeying) = super::BEFORE_OBEYING.get() {
-                before_obeying();
-            }
             thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));
         }
         // Linux would drop it for the first process of a container, which would go on with its threads halted.

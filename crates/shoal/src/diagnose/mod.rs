@@ -8,3 +8,4 @@ pub mod recorder;
 pub mod status;
 
 pub use self::call_site::CallSite;
+pub use self::crash_report::last_line::claim_last_line;

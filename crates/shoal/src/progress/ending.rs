@@ -33,6 +33,7 @@ pub const SURVIVOR_STATUS: i32 = 1;
 static MEMBER: OnceLock<Member> = OnceLock::new();
 /// The status of an abort that some thread has begun, and whether that had met a silence.
 static ABORT: OnceLock<(i32, bool)> = OnceLock::new();
+static LINE_NAMER: OnceLock<fn(&str)> = OnceLock::new();
 static HAS_FINALIZED: AtomicBool = AtomicBool::new(false);
 /// The job has gone on without this process, and its launcher would hold any status but 0 against the job.
 static MUST_EXIT_WITH_0: AtomicBool = AtomicBool::new(false);
@@ -88,7 +89,18 @@ pub(super) enum Origin {
 pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
     MEMBER.get_or_init(|| Member { runtime: Arc::downgrade(runtime), name, processes, launcher });
-    exit::watch(on_exit, await_slower_ranks);
+    exit::watch(on_exit, |is_request| if is_request { await_slower_ranks() } else { name_line("crashed") });
+}
+
+/// Has `namer` say where the program has crashed or exited. It is given the verb, in a process that is about to end.
+pub fn name_lines_by(namer: fn(&str)) {
+    LINE_NAMER.get_or_init(|| namer);
+}
+
+fn name_line(verb: &str) {
+    if let Some(namer) = LINE_NAMER.get() {
+        namer(verb);
+    }
 }
 
 /// Hydra passes a request to end on to all ranks, and kills the rest when one has obeyed. So none does before all have
@@ -266,6 +278,7 @@ fn exit_unfinalized(member: &Member, status: u8) {
     if let Some(Standing { membership: Membership::LeftOut, is_evicted }) = standing {
         return take_leave(member.take_pmi(), is_evicted);
     }
+    name_line("exited");
     if member.launcher == Launcher::Shoal {
         return;
     }

@@ -9,6 +9,7 @@ use shoal_plan::{Layout, Machine};
 
 use super::action::wait_for;
 use super::{Comm, Missed, Request, Result};
+use crate::diagnose::crash_report::last_line;
 use crate::diagnose::crash_report::{self, Complaint};
 use crate::diagnose::profiler::Profiler;
 use crate::diagnose::recorder::CallKind;
@@ -53,6 +54,7 @@ impl Job {
         let measured = joined.machine;
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
+        last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process);
         ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
@@ -296,9 +298,22 @@ impl Job {
         let result =
             self.runtime.finalizing().lock_engine().carry_out(CallKind::Finalize, RealEngine::finalize);
         let result = conclude(result.map(drop));
+        last_line::release();
         crate::progress::ending::report_outcome(&self.runtime, result.is_ok());
         self.runtime.stop();
         result
+    }
+
+    /// Warns of what the program has left unfinished, once finalizing has succeeded.
+    pub fn warn_of_unfinished(&self, has_active_request: bool) {
+        if has_active_request {
+            last_line::warn_at_finalize("with a request that it has neither completed nor freed");
+        } else if let Some(message) = self.runtime.with(|engine| engine.unreceived()) {
+            let (bytes, sender, tag) = (message.bytes, message.sender, message.tag);
+            last_line::warn_at_finalize(&format!(
+                "without receiving {bytes} bytes from rank {sender} with tag {tag}"
+            ));
+        }
     }
 
     /// Sees to it that the job prints one report, on this complaint or another's, before it is [aborted](Self::abort).

@@ -21,6 +21,8 @@ pub enum Right {
     /// The right to report for evicted processes. It is separate because the job goes on, and may yet need a
     /// report of its own.
     Outcast,
+    /// The right to say at which line this process has left the job.
+    LastLine,
 }
 
 /// A word of a node's shared memory for each right: its holder plus one, and above that when it was last renewed.
@@ -29,7 +31,7 @@ pub enum Right {
 pub struct Leases(Region);
 
 impl Leases {
-    pub const BYTES: usize = 4 * size_of::<u64>();
+    pub const BYTES: usize = 5 * size_of::<u64>();
 
     pub fn new(memory: Region) -> Self {
         Self(memory)

@@ -7,6 +7,7 @@
 //! an end, so deaths and partitions can add a report but not lose one.
 
 mod collector;
+pub(crate) mod last_line;
 mod lease;
 mod limits;
 mod rank_state;
