@@ -59,7 +59,7 @@ then need to agree only on its size, so an alltoallv uses the same code for its 
 
 So receiving in place was a wrong guess for outputs of 8 MiB and more. On 1x24 the warm buffer gave 26.0 ms, where Open MPI took 34.0.
 
-**Sending by `vmsplice` is the next step, and is kept as [a patch](zero-copy.md).** A first trial was inconclusive: 70.6 and 53.2 ms on 2x16 against 65.7 and 64.1, and 116 and 72 on 8x4 against 97
+**Sending by `vmsplice` was [the next step](zero-copy.md).** A first trial was inconclusive: 70.6 and 53.2 ms on 2x16 against 65.7 and 64.1, and 116 and 72 on 8x4 against 97
 and 89. Giving it up for that was a wrong guess. In the second trial, [below](#against-the-peers), it saved 15 to 24% in each of six runs. The trial wrote each frame's prefix to a pipe,
 added the input's pages by `vmsplice`, and spliced the pipe to the socket. To be safe, a call must then wait for its acknowledgements, since the kernel still reads those pages, and
 must hold back the SIGPIPE that `splice` raises.

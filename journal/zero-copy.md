@@ -5,8 +5,6 @@ It read its input twice: once for the [guard](cheap-guards.md), and once for a c
 
 ## What was built
 
-**It is kept as [a patch](zero-copy.patch), and is not in the library.**
-
 On a fast link, the direct route of an alltoall splices the input's pages to its sockets. A guarded frame takes its checksum from the guards, so the sender reads each byte once.
 
 | Danger | Chosen | Rejected |
@@ -32,9 +30,19 @@ Emulated with `testbed --tuned --direct` and 48 MiB a rank, in ms. One build ran
 | The same beside steps | 584 | 574 |
 
 We nearly gave it up after the runs on 4x4. In their profile the receiver's copy, now from cold pages, and the pinning cost about what the sender saved.
-It pays where memory is the limit, we suppose. The gain rests on two pairs of runs on one machine, and no real card has been tried.
+It pays where memory is the limit, we suppose. No real card has been tried.
 
 Alltoallv and libfabric still copy. On one node nothing has changed: on 1x16 the guard's pass is 13 ms, and a nonblocking call takes 37 ms against 24.
 
-A last series was to settle it, and was void. The testbed pools all installed trees under one name, so each build needs a run of its own. Three of its five layouts also timed out, and the others took twice their usual time.
-We could not tell a disturbed host from a slow build, so the patch stays out.
+A further series was to settle it, and was void. The testbed pools all installed trees under one name, so each build needs a run of its own. Three of its five layouts also timed out, and the others took twice their usual time.
+We could not tell a disturbed host from a slow build, so the change was held back.
+
+## The series that settled it
+
+Emulated on a quiet machine of 32 cores, in turns with the build without it. It won 6 comparisons of 6, and is in the library. These are the ranges, in ms.
+
+| | Copied | Spliced | Release 0.1.0 |
+|---|---|---|---|
+| 4x8 direct: the transpose | 82 to 109 | 62 to 82 | |
+| 8x4 direct: the transpose | 95 to 100 | 67 to 82 | |
+| 4x8 direct: a leg of `forecast` | 285 to 302 | 275 to 284 | 314 to 333 |

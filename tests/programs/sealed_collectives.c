@@ -45,8 +45,8 @@ static int call(int kind, int form, unsigned *data, unsigned *result, MPI_Comm c
     }
 }
 
-/* What the rank that starts first does besides changing the gaps of its datatype. MPI forbids the last two. */
-typedef enum { NOTHING, CHANGES_EACH_BLOCK, CHANGES_WHAT_HAS_COME } Misdeed;
+/* What the rank that starts first does besides changing the gaps of its datatype. MPI forbids the last three. */
+typedef enum { NOTHING, CHANGES_EACH_BLOCK, CHANGES_WHAT_HAS_COME, CHANGES_MIDDLE } Misdeed;
 
 static void try(int kind, int form, int first, Misdeed misdeed) {
     bool spoils = misdeed != NOTHING, spoils_once = misdeed == CHANGES_EACH_BLOCK;
@@ -62,6 +62,7 @@ static void try(int kind, int form, int first, Misdeed misdeed) {
         call(kind, form, data, result, comm, &request);
         for (size_t end = block; end <= words; end += block) {
             data[end - stride] += spoils_once, result[end - stride] += spoils_once;
+            data[end - block / 2 - 1] += misdeed == CHANGES_MIDDLE;
             data[end - 1] += form == STRIDED, result[end - 1] += form == STRIDED;
         }
     }
@@ -104,6 +105,13 @@ static void try_all(Misdeed misdeed) {
 static void changed(void) { try_all(CHANGES_EACH_BLOCK); }
 static void scribbled(void) { try_all(CHANGES_WHAT_HAS_COME); }
 static void intact(void) { try_all(NOTHING); }
+
+static void transposes(void) {
+    prepare();
+    for (Misdeed misdeed = NOTHING; misdeed <= CHANGES_MIDDLE; misdeed++)
+        if (misdeed != CHANGES_WHAT_HAS_COME)
+            try(ALLTOALL, PLAIN, 0, misdeed), try(ALLTOALL, PLAIN, 0, NOTHING);
+}
 
 /* The root of a scatter in place does not send its own block, and works on it while the call waits behind another. */
 static void own_block_changed(void) {
@@ -172,6 +180,7 @@ static void changed_beside_a_thread(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(own_block_changed), CASE(changed_beside_a_thread)};
+    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(transposes),
+                          CASE(own_block_changed), CASE(changed_beside_a_thread)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -66,6 +66,14 @@ fn no_kind_of_collective_fails_for_a_write_that_mpi_allows() {
 }
 
 #[test]
+fn a_changed_block_that_is_sent_without_a_copy_fails_only_its_own_call() {
+    for layout in ["2x1", "2x2"] {
+        let job = Program::test("sealed_collectives").job("transposes 600001").layout(layout);
+        job.env("SHOAL_ALGORITHM", "flat").env("SHOAL_MACHINE", "link=100000mbit").run().assert_passed();
+    }
+}
+
+#[test]
 fn the_root_of_a_scatter_in_place_may_work_on_its_own_block() {
     collectives_pass_on_every_route("own_block_changed");
 }

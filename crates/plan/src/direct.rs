@@ -24,7 +24,8 @@ use crate::{Layout, Machine, Rank, Space, Step, Strand};
 
 /// The strands that the route adds to a plan, counted from its first. The last two numbers also serve as tags.
 pub(crate) const DIRECT_STRANDS: usize = 3;
-const RECEIVE: usize = 1;
+pub(crate) const SEND: usize = 0;
+pub(crate) const RECEIVE: usize = 1;
 const GRANT: usize = 2;
 
 /// Pieces on a fast link are multiples of this, which with its headers fills two of a network stack's largest packets.

@@ -66,6 +66,12 @@ pub(crate) const TRANSPOSE_RING_BYTES: usize = 20 << 20;
 /// The most that one rank may be sent on the [direct route](crate::direct) without having granted credit for it.
 pub(crate) const RANK_UNCREDITED_BYTES: usize = 1 << 20;
 
+/// The shortest frame that is sent without a copy.
+pub const ZERO_COPY_BYTES: usize = 32 << 10;
+
+/// The least input for which sending without a copy repays the barrier that must follow.
+pub(crate) const ZERO_COPY_INPUT_BYTES: usize = 4 << 20;
+
 /// The most ranks that may each talk to every other. Each then holds thousands of connections.
 pub(crate) const PAIRWISE_RANKS: usize = 4096;
 

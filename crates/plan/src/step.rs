@@ -151,6 +151,9 @@ pub struct Strand {
     /// Whether the source of a send is in use until it is [released](Step::Release), or the call ends. In a call's first
     /// stage, sources are copied all the same until strand 0 of each of the node's ranks has signalled.
     pub sends_in_place: bool,
+    /// Whether the network may read the source of a send until it has arrived. The strand must send only from the input, and
+    /// no rank may finish before all have received.
+    pub sends_zero_copy: bool,
 }
 
 enum Source {
@@ -174,7 +177,7 @@ impl Strand {
     }
 
     fn new(rounds: usize, source: Source) -> Self {
-        Self { rounds, source, awaiter: None, sends_in_place: false }
+        Self { rounds, source, awaiter: None, sends_in_place: false, sends_zero_copy: false }
     }
 
     /// Leaves this strand's receives for strand number `awaiter` to await, so that it can go on posting more. The other must

@@ -138,6 +138,15 @@ pub trait Link {
         let payload = payload.region.to_vec(payload.offset, payload.bytes);
         self.write(stream, &[prefix, &payload].map(IoSlice::new))
     }
+    /// Like [`write_frame`](Self::write_frame), but the link may go on reading the payload until the peer has it.
+    fn write_zero_copy(
+        &mut self,
+        stream: &mut Self::Stream,
+        prefix: &[u8],
+        payload: Span,
+    ) -> io::Result<usize> {
+        self.write_frame(stream, prefix, payload)
+    }
     /// Reads into `room`, and returns how many bytes came: zero at the stream's end.
     fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize>;
     /// How far the stream's bytes have come. Asking may cost a system call, but no packet.

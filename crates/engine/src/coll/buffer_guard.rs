@@ -119,6 +119,29 @@ impl<M: Clone> BufferGuards<M> {
         })
     }
 
+    /// The checksum that `part` had when the guards were made. Only the blocks at its ends are read. `None` if those have changed.
+    /// The part must be [clear of the gap](Self::is_clear_of_gap), and reach the end of a block.
+    pub fn checksum<F: Fabric<Region = M>>(
+        &self,
+        worker: &mut Worker<F>,
+        data: At<M>,
+        part: Range<usize>,
+    ) -> Option<u32> {
+        let whole =
+            part.start.next_multiple_of(GUARDED_BLOCK_BYTES)..part.end - part.end % GUARDED_BLOCK_BYTES;
+        let middle = joined(&mut worker.fabric, At(&self.table.memory, in_table(&whole).start), whole.len());
+        let mut sum_of = |end: Range<usize>| {
+            if end.is_empty() {
+                return Some(0);
+            }
+            let Excerpt { blocks, sums, .. } = self.excerpt(worker, data, end.clone())?;
+            worker.recycle(blocks);
+            Some(sums?.checksum(end.len()))
+        };
+        let sum = join_checksums(sum_of(part.start..whole.start)?, middle, whole.len());
+        Some(join_checksums(sum, sum_of(whole.end..part.end)?, part.end - whole.end))
+    }
+
     /// Whether all of the data is as it was.
     pub fn hold<F: Fabric<Region = M>>(&self, fabric: &mut F, data: At<M>) -> bool {
         hold(fabric, At(&self.table.memory, 0), data, 0..self.made_bytes, &self.gap) && self.are_made()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shoal_plan::limits::MARK_BITS;
-use shoal_plan::limits::{STAMP_BYTES, counter_offset, exposed_buffer_offset};
+use shoal_plan::limits::{STAMP_BYTES, ZERO_COPY_BYTES, counter_offset, exposed_buffer_offset};
 use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Plan, Rank, Space, Step, Strand};
 
 use super::buffer_guard::{BufferGuards, Excerpt};
@@ -102,6 +102,26 @@ impl<'a, F: Fabric> Spaces<'a, F> {
                 .ok_or_else(|| peer_table.blame(peer_table.rank, Cause::Changed)),
             None => Ok(Source::Plain(self.at(place))),
         }
+    }
+
+    /// A part of the input with the checksum that it should have, if it can be sent [zero-copy](Header::is_zero_copy).
+    #[inline(never)]
+    fn zero_copy_payload(
+        &self,
+        worker: &mut Worker<F>,
+        place: BufferOffset,
+        bytes: usize,
+    ) -> Option<Payload<'a, F::Region>> {
+        if bytes < ZERO_COPY_BYTES || worker.fabric.is_scattered(self.at(place).0) {
+            return None;
+        }
+        let checksum = match self.guarded_part(place, bytes).zip(self.guarded) {
+            Some((part, (_, guards))) if part.len() < bytes || !guards.is_clear_of_gap(&part) => return None,
+            Some((part, (start, guards))) => guards.checksum(worker, self.at(start), part)?,
+            None => worker.fabric.checksum(self.at(place), bytes),
+        };
+        // Zero stands for no checksum, and the payload would be summed as it is now.
+        (checksum != 0).then(|| Payload { at: self.at(place), bytes, checksum: Some(checksum) })
     }
 
     /// Has `write` fill `bytes` at `place`.
@@ -245,6 +265,7 @@ impl<M: Clone> RunningPlan<M> {
         let strand_state = |(number, strand): (usize, Strand)| {
             let (rounds, awaiter, sends_in_place) =
                 (strand.rounds(), strand.awaiter.map(index_of), strand.sends_in_place);
+            let sends_zero_copy = strand.sends_zero_copy;
             let (steps, strand) = match strand.into_steps() {
                 Ok(steps) => (steps, None),
                 Err(strand) => (Vec::new(), Some(strand)),
@@ -264,6 +285,7 @@ impl<M: Clone> RunningPlan<M> {
                 awaiter,
                 held_sends: sends_in_place.then(VecDeque::new),
                 entered: 0,
+                sends_zero_copy,
                 receives: Receives::default(),
                 reader: SingleCopyReader::default(),
                 upcall: None,
@@ -447,6 +469,7 @@ pub(super) struct StrandState<M> {
     pub held_sends: Option<VecDeque<u64>>,
     /// If the strand sends in place: how many of the node's ranks have been seen in this call.
     entered: usize,
+    sends_zero_copy: bool,
     pub receives: Receives,
     reader: SingleCopyReader,
     /// Set while a step waits for a user's operation.
@@ -530,7 +553,12 @@ impl<M: Clone> StrandState<M> {
     fn offer_receives<F: Fabric<Region = M>>(&mut self, context: &mut Context<F>) {
         while let Some(Receive { from, tag, to, bytes }) = self.receives.next_for_transport() {
             let Context { worker, peer_table, spaces, lane, .. } = context;
-            let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes: bytes });
+            let frame = Frame::Coll(CollFrame::Data {
+                signature: spaces.signature,
+                tag,
+                left_bytes: bytes,
+                is_zero_copy: false,
+            });
             let (from, header) =
                 (peer_table.group.process(from), Header::new(peer_table.id, frame, bytes, 0));
             worker.post_receive(spaces.request, (from, *lane), &header, spaces.at(to));
@@ -709,7 +737,23 @@ impl<M: Clone> StrandState<M> {
                 {
                     return Ok(None);
                 }
-                let frame = Frame::Coll(CollFrame::Data { signature: spaces.signature, tag, left_bytes });
+                let data = |is_zero_copy| {
+                    Frame::Coll(CollFrame::Data {
+                        signature: spaces.signature,
+                        tag,
+                        left_bytes,
+                        is_zero_copy,
+                    })
+                };
+                if self.sends_zero_copy
+                    && worker.fabric.takes_zero_copy(peer_table.group.process(to))
+                    && let Some(payload) = spaces.zero_copy_payload(worker, from, bytes)
+                {
+                    let lifetime = Lifetime::Request(spaces.request, payload.at);
+                    peer_table.send_for(lifetime, worker, (to, lane), data(true), payload);
+                    return Ok(Some(self.finish_part(part, whole_bytes)));
+                }
+                let frame = data(false);
                 // No plan writes its input. If the program does, what is sent again fails the frame's checksum.
                 let is_steady =
                     lane == Lane::Bulk && (from.space == Space::Input || self.may_hold_slots(context)?);

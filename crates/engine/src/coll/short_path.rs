@@ -313,7 +313,8 @@ impl<F: Fabric> Comm<F> {
         event: &Event<F::Region>,
     ) -> bool {
         let Event::Frame { from, lane: Lane::Small, header, payload } = event else { return false };
-        let Some(Frame::Coll(CollFrame::Data { signature, tag, left_bytes })) = Frame::decode(header) else {
+        let Some(Frame::Coll(CollFrame::Data { signature, tag, left_bytes, .. })) = Frame::decode(header)
+        else {
             return false;
         };
         let (peer_table, bytes) = (&mut self.peer_table, header.length());
@@ -360,6 +361,6 @@ fn send_short<F: Fabric>(
     payload: At<F::Region>,
     bytes: usize,
 ) {
-    let frame = Frame::Coll(CollFrame::Data { signature, tag, left_bytes: bytes });
+    let frame = Frame::Coll(CollFrame::Data { signature, tag, left_bytes: bytes, is_zero_copy: false });
     peer_table.send(worker, to, Lane::Small, frame, payload, bytes);
 }

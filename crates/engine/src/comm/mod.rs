@@ -234,8 +234,11 @@ impl<F: Fabric> Comm<F> {
             }
             _ if self.state == CommState::Retired
                 || comm_error.is_some_and(|comm_error| self.ends_messages(comm_error)) => {}
-            Frame::Coll(CollFrame::Data { .. }) if comm_error.is_some() => {}
-            Frame::Coll(CollFrame::Data { signature, tag, left_bytes }) => {
+            Frame::Coll(CollFrame::Data { .. } | CollFrame::Changed) if comm_error.is_some() => {}
+            Frame::Coll(CollFrame::Changed) => {
+                self.close(worker, self.peer_table.blame(from, Cause::Changed))
+            }
+            Frame::Coll(CollFrame::Data { signature, tag, left_bytes, .. }) => {
                 let envelope = Envelope { from, signature, tag, left_bytes };
                 if let Err(failure) =
                     self.collectives.deliver(worker, &self.peer_table, envelope, payload, bytes)

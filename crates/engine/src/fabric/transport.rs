@@ -77,6 +77,10 @@ pub trait Transport<M> {
         self.send(transfer.peer, transfer.lane, header, payload);
         false
     }
+    /// Whether frames for `to` may be [zero-copy](Header::is_zero_copy).
+    fn takes_zero_copy(&self, _to: Process) -> bool {
+        false
+    }
     /// Lets go of a send's source at once, after copying it if the frame may have to be sent again. Its event may still come.
     fn release(&mut self, _transfer: Transfer) {}
 

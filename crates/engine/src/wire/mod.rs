@@ -109,8 +109,9 @@ impl Header {
     /// A fragment's guard counts as a checksum.
     pub fn admits(&self, frame: &Self) -> bool {
         let is_fragment = || matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Fragment { .. })));
+        let flag = if frame.is_zero_copy() { coll::ZERO_COPY } else { 0 };
         (self.comm, &self.words[..2]) == (frame.comm, &frame.words[..2])
-            && (self.words[2] == frame.words[2] || is_fragment())
+            && (self.words[2] == frame.words[2] ^ flag || is_fragment())
             && self.kind_and_length as usize
                 == frame.kind_and_length as usize + frame.following_bytes().unwrap_or(0)
     }
@@ -131,6 +132,24 @@ impl Header {
     #[inline(always)]
     pub fn origin(&self) -> u32 {
         self.header_checksum
+    }
+
+    /// Whether the payload is the program's own memory, which nobody has checked against the checksum. Its call does not end
+    /// before the frame has arrived, so the network may read it in place. Any copy of it must be [checked](Self::checked_against).
+    #[inline]
+    pub fn is_zero_copy(&self) -> bool {
+        self.words[2] & coll::ZERO_COPY != 0 && self.is_collective()
+    }
+
+    /// The header for a copy of a zero-copy payload. If the program has changed that, the frame could never arrive. It then
+    /// becomes one that says so, and fails only its own communicator.
+    pub fn checked_against(self, copy: &[u8]) -> Self {
+        let payload_checksum = checksum(copy);
+        if payload_checksum == self.payload_checksum {
+            return self;
+        }
+        let changed = Self::new(self.comm(), Frame::Coll(CollFrame::Changed), self.length(), self.sequence);
+        Self { payload_checksum, ..changed }.with_checksum()
     }
 
     pub(crate) fn with_checksum(self) -> Self {
@@ -210,6 +229,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 31);
+        assert_eq!(known, 32);
     }
 }

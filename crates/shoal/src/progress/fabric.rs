@@ -476,6 +476,10 @@ impl Transport<Region> for RealFabric {
         self.network.send_in_place(transfer, header, payload, source)
     }
 
+    fn takes_zero_copy(&self, to: Process) -> bool {
+        self.node.local(to).is_none() && self.network.takes_zero_copy(to)
+    }
+
     fn release(&mut self, transfer: Transfer) {
         self.network.release(transfer);
     }

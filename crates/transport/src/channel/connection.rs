@@ -181,10 +181,12 @@ impl<S> Connection<S> {
         prefix: &Prefix,
         payload: Span,
     ) -> bool {
-        let outcome = if self.pending.is_empty() {
-            link.write_frame(&mut self.stream, prefix.as_bytes(), payload)
-        } else {
+        let outcome = if !self.pending.is_empty() {
             link.write_frame(&mut self.stream, &[&self.pending, prefix.as_bytes()].concat(), payload)
+        } else if prefix.header.is_zero_copy() {
+            link.write_zero_copy(&mut self.stream, prefix.as_bytes(), payload)
+        } else {
+            link.write_frame(&mut self.stream, prefix.as_bytes(), payload)
         };
         self.advance(outcome.unwrap_or(0), [PREFIX_BYTES + payload.bytes].into_iter(), prefix.ack);
         self.next != prefix.number

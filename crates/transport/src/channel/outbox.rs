@@ -45,7 +45,13 @@ impl Store {
         let mut record = VecDeque::from(self.take(PREFIX_BYTES + payload.bytes));
         record.extend(prefix.as_bytes());
         payload.region.append_to(payload.offset, payload.bytes, &mut record);
-        record.into()
+        let mut record = Vec::from(record);
+        if prefix.header.is_zero_copy() {
+            let header = prefix.header.checked_against(&record[PREFIX_BYTES..]);
+            let prefix = Prefix::new(prefix.number, prefix.ack, prefix.flags, header);
+            record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
+        }
+        record
     }
 
     #[inline]

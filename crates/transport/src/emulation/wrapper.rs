@@ -504,6 +504,18 @@ impl<L: Link> Link for Emulated<L> {
         }
     }
 
+    fn write_zero_copy(
+        &mut self,
+        stream: &mut Self::Stream,
+        prefix: &[u8],
+        payload: Span,
+    ) -> io::Result<usize> {
+        match stream {
+            Stream::Plain(stream) => self.inner.write_zero_copy(stream, prefix, payload),
+            Stream::Flow(_) => self.write_frame(stream, prefix, payload),
+        }
+    }
+
     #[inline]
     fn read(&mut self, stream: &mut Self::Stream, room: Span) -> io::Result<usize> {
         match stream {

@@ -122,6 +122,10 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.send_in_place(transfer, header, payload, source)
     }
 
+    fn takes_zero_copy(&self, _to: Process) -> bool {
+        true
+    }
+
     fn release(&mut self, transfer: Transfer) {
         self.channels.release(transfer);
     }

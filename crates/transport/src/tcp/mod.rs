@@ -14,6 +14,7 @@ use rustix::event::epoll::EventFlags;
 use rustix::io::Errno;
 use rustix::net::{self, SendAncillaryBuffer, SendFlags, SocketFlags};
 use shoal_engine::Process;
+use shoal_os::Splicer;
 use shoal_plan::Lane;
 use socket2::{Domain, Socket};
 
@@ -35,6 +36,7 @@ pub(crate) struct Tcp {
     /// program could take the number of one that was closed.
     reserve: Option<Watched>,
     udp: Option<Udp>,
+    splicer: Splicer,
     pub secret: Secret,
     pub poller: Poller,
     pub me: Process,
@@ -75,6 +77,7 @@ impl Tcp {
             next_listener: 0,
             reserve,
             udp,
+            splicer: Splicer::default(),
             secret,
             poller,
             me,
@@ -175,6 +178,10 @@ impl Link for Tcp {
     #[inline]
     fn write_frame(&mut self, stream: &mut Watched, prefix: &[u8], payload: Span) -> io::Result<usize> {
         payload.region.send(stream.socket()?, prefix, payload.offset, payload.bytes)
+    }
+
+    fn write_zero_copy(&mut self, stream: &mut Watched, prefix: &[u8], payload: Span) -> io::Result<usize> {
+        self.splicer.send(stream.socket()?, prefix, (payload.region, payload.offset), payload.bytes)
     }
 
     #[inline]

@@ -3,14 +3,16 @@
 //!
 //! Serves any size on several nodes, up to [`PAIRWISE_RANKS`]. Nothing is packed or unpacked and every rank carries its own share,
 //! but every pair of ranks needs a connection, and every piece a message, a grant and an acknowledgement.
+//!
+//! On a fast link, large blocks are sent [without a copy](Strand::sends_zero_copy). A closing barrier then shows that all have arrived.
 
 use crate::algorithms::streamed::{LOCAL_STRANDS, Shape};
-use crate::builder::PlanBuilder;
-use crate::direct::{DIRECT_STRANDS, Direct};
+use crate::builder::{PlanBuilder, await_one};
+use crate::direct::{DIRECT_STRANDS, Direct, RECEIVE, SEND};
 use crate::hierarchical::Hierarchical;
-use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS};
+use crate::limits::{DIRECT_PEERS, PAIRWISE_RANKS, ZERO_COPY_BYTES, ZERO_COPY_INPUT_BYTES};
 use crate::machine::side_by_side_ns;
-use crate::{Candidate, Cost, Problem, Step, Strand};
+use crate::{Candidate, Collective, Cost, Problem, Step, Strand};
 
 const BARRIER: usize = LOCAL_STRANDS + DIRECT_STRANDS;
 
@@ -33,16 +35,32 @@ pub(super) fn candidates(problem: &Problem) -> Vec<Candidate> {
         && problem.machine.has_fast_link()
         && (direct.ungranted_bytes + 1..=direct.piece_bytes).contains(&problem.call.bytes);
     let direct = if has_barrier { direct.granted_by(BARRIER, ALL_ENTERED) } else { direct };
+    let is_zero_copy = problem.machine.has_fast_link()
+        && problem.call.collective == Collective::Alltoall
+        && problem.call.bytes >= ZERO_COPY_BYTES.max(ZERO_COPY_INPUT_BYTES / problem.layout.size());
     let variant = |(copies, local_ns)| {
-        let barrier = has_barrier.then(|| Hierarchical::barrier(problem));
+        let barrier = (has_barrier || is_zero_copy).then(|| Hierarchical::barrier(problem));
         let build = move |builder: &mut PlanBuilder| {
             let mut strands = Vec::from(shape.local_strands(builder, copies));
             let block = |peer| builder.call.block(peer, builder.layout.size());
             strands.extend(direct.strands(builder, LOCAL_STRANDS, block, block));
-            if let Some(barrier) = &barrier {
+            let Some(barrier) = &barrier else { return strands };
+            let barrier = |strand| {
                 let mut steps = Vec::new();
-                barrier(builder, BARRIER).write_round(0, &mut steps);
-                steps.push(Step::Signal { mark: ALL_ENTERED });
+                barrier(builder, strand).write_round(0, &mut steps);
+                steps
+            };
+            if has_barrier {
+                strands.push(Strand::once(
+                    [barrier(BARRIER), vec![Step::Signal { mark: ALL_ENTERED }]].concat(),
+                ));
+            }
+            if is_zero_copy {
+                strands[LOCAL_STRANDS + SEND].sends_zero_copy = true;
+                let receiver = LOCAL_STRANDS + RECEIVE;
+                let mut steps = vec![await_one(builder.local, receiver, strands[receiver].rounds())];
+                steps.extend(has_barrier.then(|| await_one(builder.local, BARRIER, ALL_ENTERED)));
+                steps.extend(barrier(strands.len()));
                 strands.push(Strand::once(steps));
             }
             strands
