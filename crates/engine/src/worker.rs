@@ -29,7 +29,7 @@ pub struct JobConfig {
     /// The node of each process.
     pub nodes: RankMap,
     /// The name of each node, for errors.
-    pub node_names: Vec<String>,
+    pub node_names: Arc<[String]>,
     /// How many of the last processes are spares, and not in the world.
     pub spares: usize,
     /// How many of the last nodes are vacancies, for newcomers. Their processes count among the spares.

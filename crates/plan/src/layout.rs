@@ -28,34 +28,38 @@ pub struct Layout {
 impl Layout {
     /// Takes a label for each rank in turn. Ranks with equal labels share a node.
     pub fn new(labels: impl IntoIterator<Item = usize>) -> Self {
+        Self::from_repeats(labels.into_iter().map(|label| (label, 1)))
+    }
+
+    /// Like [`new`](Self::new), where each label is that of so many ranks in a row.
+    pub fn from_repeats(labels: impl IntoIterator<Item = (usize, usize)>) -> Self {
         let (mut numbers, mut starts, mut last) = (HashMap::new(), vec![0], None);
-        let number = |label| {
-            let next = numbers.len() as u32;
+        let number = |(label, count): (usize, usize)| {
+            let next = numbers.len();
             let node = match last {
                 Some((same, node)) if same == label => node,
                 _ => *numbers.entry(label).or_insert(next),
             };
             last = Some((label, node));
             starts.resize(numbers.len() + 1, 0);
-            starts[node as usize + 1] += 1;
-            node
+            starts[node + 1] += count as u32;
+            (node, count)
         };
-        let node_of: RankMap = labels.into_iter().map(number).collect();
+        let node_of = RankMap::from_repeats(labels.into_iter().filter(|&(_, count)| count > 0).map(number));
         let most_locals = starts.iter().copied().max().unwrap_or(0) as usize;
         (1..starts.len()).for_each(|node| starts[node] += starts[node - 1]);
-        let nodes = || node_of.slice(0..node_of.len());
-        let is_block = nodes().is_sorted();
+        let (ranks, is_block) = (0..node_of.len(), node_of.is_sorted());
         let by_node = if is_block {
-            (0..node_of.len() as u32).collect()
+            RankMap::from_ranges([ranks])
         } else {
-            sort_by_node(nodes(), starts.clone())
+            sort_by_node(node_of.slice(ranks), starts.clone())
         };
         Self { node_of, by_node, starts, most_locals, is_block }
     }
 
     /// Nodes of the given sizes, each filled before the next.
     pub fn block(sizes: &[usize]) -> Self {
-        Self::new(sizes.iter().enumerate().flat_map(|(node, &size)| std::iter::repeat_n(node, size)))
+        Self::from_repeats(sizes.iter().copied().enumerate())
     }
 
     /// Nodes of the given sizes, dealt one rank each in turn until they are full.
@@ -95,7 +99,7 @@ impl Layout {
     }
 
     /// Whether each node's ranks are consecutive.
-    pub(crate) fn is_block(&self) -> bool {
+    pub fn is_block(&self) -> bool {
         self.is_block
     }
 

@@ -31,7 +31,80 @@ impl Run {
     }
 }
 
+/// `len` numbers: `first`, `first + step`, and so on.
+#[derive(Clone, Copy)]
+struct Progression {
+    first: u32,
+    step: u32,
+    len: usize,
+}
+
+impl Progression {
+    fn at(self, index: usize) -> u32 {
+        Run { start: 0, first: self.first, step: self.step }.at(index)
+    }
+
+    /// The first number and length of the whole if it has this `step`, and otherwise of each number by itself.
+    fn pieces(self, step: u32) -> impl Iterator<Item = (usize, usize)> {
+        let (count, len) = if self.step == step { (1, self.len) } else { (self.len, 1) };
+        (0..count).map(move |index| (self.at(index) as usize, len))
+    }
+}
+
 impl RankMap {
+    /// Keeps `table` as it is, even if it is regular.
+    pub fn tabulated(table: Vec<u32>) -> Self {
+        Self { len: table.len(), table, runs: Vec::new() }
+    }
+
+    /// The numbers of these ranges, end to end. It takes time for each range, and not for each number.
+    pub fn from_ranges(ranges: impl IntoIterator<Item = Range<usize>>) -> Self {
+        let ascent =
+            |range: Range<usize>| Progression { first: range.start as u32, step: 1, len: range.len() };
+        Self::concatenate(ranges.into_iter().map(ascent), None)
+    }
+
+    /// Each number so many times over. It takes time for each pair.
+    pub fn from_repeats(repeats: impl IntoIterator<Item = (usize, usize)>) -> Self {
+        let repeat = |(number, len)| Progression { first: number as u32, step: 0, len };
+        Self::concatenate(repeats.into_iter().map(repeat), None)
+    }
+
+    /// The result depends only on the numbers, and not on how they were divided. A regular list never exists as a table.
+    fn concatenate(progressions: impl Iterator<Item = Progression>, most_len: Option<usize>) -> Self {
+        let (mut map, mut progressions) =
+            (Self { table: Vec::new(), runs: Vec::new(), len: 0 }, progressions.fuse());
+        let is_small = |runs: &[Run], len: usize| 2 * size_of_val(runs) <= len * size_of::<u32>();
+        while is_small(&map.runs, most_len.unwrap_or(u32::MAX as usize))
+            && let Some(progression) = progressions.next()
+        {
+            // After three of its numbers, the last run has the progression's step.
+            let head = progression.len.min(3);
+            for index in 0..head {
+                map.push(progression.at(index));
+            }
+            map.len += progression.len - head;
+        }
+        if map.len > TABULATED_ENTRIES && is_small(&map.runs, map.len) {
+            map.runs.shrink_to_fit();
+            return map;
+        }
+        let rest = progressions.flat_map(|it| (0..it.len).map(move |index| it.at(index)));
+        let mut table: Vec<_> = map.slice(0..map.len).map(|number| number as u32).chain(rest).collect();
+        table.shrink_to_fit();
+        Self { len: table.len(), table, runs: Vec::new() }
+    }
+
+    #[inline]
+    fn push(&mut self, number: u32) {
+        match self.runs.last_mut() {
+            Some(run) if run.start as usize + 1 == self.len => run.step = number.wrapping_sub(run.first),
+            Some(run) if run.at(self.len) == number => {}
+            _ => self.runs.push(Run { start: self.len as u32, first: number, step: 0 }),
+        }
+        self.len += 1;
+    }
+
     /// How many numbers there are.
     pub fn len(&self) -> usize {
         self.len
@@ -43,7 +116,7 @@ impl RankMap {
     }
 
     /// Whether it is kept as a plain table.
-    pub(crate) fn is_tabulated(&self) -> bool {
+    pub fn is_tabulated(&self) -> bool {
         self.runs.is_empty()
     }
 
@@ -68,20 +141,37 @@ impl RankMap {
         })
     }
 
-    /// The number at each of `indices`. One that is in the same run as the last needs no search.
-    pub fn at_each(&self, indices: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
-        let (mut run, mut extent) = (Run { start: 0, first: 0, step: 0 }, 0..0);
-        indices.map(move |index| {
-            if self.is_tabulated() || index >= self.len {
-                return self.at(index);
+    /// The numbers at `indices`, as ranges of consecutive ones. Ranges need not be as long as they could be.
+    pub fn ranges(&self, indices: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.progressions(indices).flat_map(|it| it.pieces(1)).map(|(first, len)| first..first + len)
+    }
+
+    /// The numbers at `indices`, each with how many times it comes in a row. Equal ones need not all be joined.
+    pub fn repeats(&self, indices: Range<usize>) -> impl Iterator<Item = (usize, usize)> {
+        self.progressions(indices).flat_map(|it| it.pieces(0))
+    }
+
+    /// Whether no number is less than the one before it.
+    pub fn is_sorted(&self) -> bool {
+        let mut last = 0;
+        self.progressions(0..self.len).all(|Progression { first, step, len }| {
+            let before = std::mem::replace(&mut last, u64::from(first) + u64::from(step) * (len as u64 - 1));
+            before <= first.into() && last <= u32::MAX.into()
+        })
+    }
+
+    fn progressions(&self, mut indices: Range<usize>) -> impl Iterator<Item = Progression> {
+        let mut later = self.runs.partition_point(|run| run.start as usize <= indices.start);
+        std::iter::from_fn(move || {
+            let start = indices.next()?;
+            if self.is_tabulated() {
+                return Some(Progression { first: self.table[start], step: 0, len: 1 });
             }
-            if !extent.contains(&index) {
-                let later = self.runs.partition_point(|run| run.start as usize <= index);
-                run = self.runs[later - 1];
-                extent =
-                    run.start as usize..self.runs.get(later).map_or(self.len, |next| next.start as usize);
-            }
-            run.at(index) as usize
+            let run = self.runs[later - 1];
+            indices.start =
+                self.runs.get(later).map_or(indices.end, |next| indices.end.min(next.start as usize));
+            later += 1;
+            Some(Progression { first: run.at(start), step: run.step, len: indices.start - start })
         })
     }
 
@@ -106,29 +196,11 @@ impl RankMap {
     }
 }
 
-/// A regular list never exists as a table, not even while it is made.
 impl FromIterator<u32> for RankMap {
     fn from_iter<I: IntoIterator<Item = u32>>(numbers: I) -> Self {
-        let (mut map, mut numbers) =
-            (Self { table: Vec::new(), runs: Vec::new(), len: 0 }, numbers.into_iter().fuse());
-        let most_len = numbers.size_hint().1.unwrap_or(u32::MAX as usize);
-        let is_small = |runs: &[Run], len: usize| 2 * size_of_val(runs) <= len * size_of::<u32>();
-        while is_small(&map.runs, most_len)
-            && let Some(number) = numbers.next()
-        {
-            match map.runs.last_mut() {
-                Some(run) if run.start as usize + 1 == map.len => run.step = number.wrapping_sub(run.first),
-                Some(run) if run.at(map.len) == number => {}
-                _ => map.runs.push(Run { start: map.len as u32, first: number, step: 0 }),
-            }
-            map.len += 1;
-        }
-        if map.len > TABULATED_ENTRIES && is_small(&map.runs, map.len) {
-            map.runs.shrink_to_fit();
-            return map;
-        }
-        let table: Vec<_> = map.slice(0..map.len).map(|number| number as u32).chain(numbers).collect();
-        Self { len: table.len(), table, runs: Vec::new() }
+        let singles = numbers.into_iter().map(|first| Progression { first, step: 0, len: 1 });
+        let most_len = singles.size_hint().1;
+        Self::concatenate(singles, most_len)
     }
 }
 
@@ -142,8 +214,10 @@ mod tests {
         assert!((0..series.len()).all(|index| series.at(index) == expected(index)));
         assert!(series.slice(63..9000).eq((63..9000).map(expected)));
         assert!(series.slice(64..9000).step_by(700).eq((64..9000).step_by(700).map(expected)));
-        let indices = || (0..9000).chain((0..32_768).rev().step_by(7));
-        assert!(series.at_each(indices()).eq(indices().map(expected)));
+        let part: RankMap = (63..9000).map(&number).collect();
+        assert_eq!(RankMap::from_ranges(series.ranges(63..9000)), part);
+        assert_eq!(RankMap::from_repeats(series.repeats(63..9000)), part);
+        assert_eq!(series.is_sorted(), (0..32_768).map(&number).is_sorted());
         series.runs.len()
     }
 

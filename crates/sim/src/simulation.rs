@@ -74,7 +74,7 @@ impl Setup {
         JobConfig {
             me,
             nodes: self.nodes.iter().copied().collect(),
-            node_names: node_names.to_vec(),
+            node_names: node_names.into(),
             spares: self.spares,
             vacancies: self.vacancies.nodes,
             machine: self.machine,
@@ -201,6 +201,13 @@ impl<'a> Simulation<'a> {
         assert!(self.restless_turns < SPINNING_TURNS, "process {process} never comes to rest");
         self.schedule(process, next);
         true
+    }
+
+    /// Takes the job apart. Dropping an item frees what one process holds: its engine, its channels and its program.
+    pub fn into_processes(self) -> impl Iterator<Item = impl Sized + 'a> {
+        let Self { world, actors, .. } = self;
+        // The world outlasts them all, or it would be freed with the last.
+        actors.into_iter().zip(std::iter::repeat(world)).map(|(actor, _)| actor)
     }
 
     /// Stops a process, as SIGSTOP does, or lets it continue.

@@ -104,13 +104,22 @@ pub struct Group {
 impl Group {
     /// `nodes` gives the node of each process of the job.
     pub fn new(processes: impl IntoIterator<Item = Process>, nodes: &RankMap) -> Self {
-        let processes: RankMap = processes.into_iter().map(|process| process as u32).collect();
-        let layout = Arc::new(Layout::new(nodes.at_each(processes.slice(0..processes.len()))));
-        let ranks = 0..processes.len() as u32;
-        let (sorted, ranks) = if processes.slice(0..processes.len()).is_sorted() {
-            (processes.clone(), ranks.collect())
+        Self::of(processes.into_iter().map(|process| process as u32).collect(), nodes)
+    }
+
+    /// Like [`new`](Self::new). If the job's nodes are filled one after another, it takes time for each range and each node.
+    pub fn from_ranges(processes: impl IntoIterator<Item = Range<Process>>, nodes: &RankMap) -> Self {
+        Self::of(RankMap::from_ranges(processes), nodes)
+    }
+
+    fn of(processes: RankMap, nodes: &RankMap) -> Self {
+        let ranks = 0..processes.len();
+        let labels = processes.ranges(ranks.clone()).flat_map(|range| nodes.repeats(range));
+        let layout = Arc::new(Layout::from_repeats(labels));
+        let (sorted, ranks) = if processes.is_sorted() {
+            (processes.clone(), RankMap::from_ranges([ranks]))
         } else {
-            let mut ranks: Vec<_> = ranks.collect();
+            let mut ranks: Vec<_> = (0..ranks.end as u32).collect();
             ranks.sort_unstable_by_key(|&rank| processes.at(rank as Rank));
             (
                 ranks.iter().map(|&rank| processes.at(rank as Rank) as u32).collect(),
@@ -165,6 +174,11 @@ impl Group {
         self.processes.slice(0..self.size())
     }
 
+    /// The processes that have `ranks`, as ranges of consecutive ones.
+    pub fn ranges(&self, ranks: Range<Rank>) -> impl Iterator<Item = Range<Process>> {
+        self.processes.ranges(ranks)
+    }
+
     /// The rank of `process`, if it is a member.
     #[inline]
     pub fn rank_of(&self, process: Process) -> Option<Rank> {
@@ -176,10 +190,14 @@ impl Group {
 
     /// Each member's [sorted index](crate::agent::control::SortedIndex) among `everybody`.
     pub(crate) fn sorted_indices(&self, everybody: &Self) -> &RangeSet {
-        let by_node =
-            (0..self.size()).map(|sorted_rank| self.process(self.layout.rank_at_sorted(sorted_rank)));
-        self.sorted_indices
-            .get_or_init(|| by_node.map(|process| everybody.layout.sorted_rank_of(process)).collect())
+        self.sorted_indices.get_or_init(|| {
+            if everybody.layout.is_block() && !self.sorted.is_tabulated() {
+                return RangeSet::from_ranges(self.sorted.ranges(0..self.size()));
+            }
+            let by_node =
+                (0..self.size()).map(|sorted_rank| self.process(self.layout.rank_at_sorted(sorted_rank)));
+            by_node.map(|process| everybody.layout.sorted_rank_of(process)).collect()
+        })
     }
 
     /// The job's nodes that have a member.

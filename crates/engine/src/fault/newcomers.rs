@@ -25,7 +25,7 @@ impl<F: Fabric> Worker<F> {
     /// Learns their names and addresses. A decision that gives a newcomer a rank comes in the same view or a later one.
     pub(super) fn meet_newcomers(&mut self) {
         for (node, newcomer) in self.view.failure_log.newcomers(self.founders()) {
-            if let Some(name) = self.config.node_names.get_mut(node) {
+            if let Some(name) = std::sync::Arc::make_mut(&mut self.config.node_names).get_mut(node) {
                 name.clone_from(&newcomer.name);
                 self.fabric.introduce(node, &newcomer.address);
             }

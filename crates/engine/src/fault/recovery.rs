@@ -517,9 +517,14 @@ fn successor(
         );
         return Err((ErrorKind::TooFewSpares, reason));
     }
-    let occupant =
-        |(rank, process)| missing.binary_search(&rank).map_or(Some(process), |index| Some(spares?[index]));
-    let rest = Group::new(group.processes().enumerate().filter_map(occupant), nodes);
+    // The survivors between two missing ranks, and then any spare for the second of those.
+    let stretch = |index: usize| {
+        let start = index.checked_sub(1).map_or(0, |before| missing[before] + 1);
+        let spare = spares.and_then(|spares| spares[..missing.len()].get(index));
+        let survivors = group.ranges(start..missing.get(index).copied().unwrap_or(group.size()));
+        survivors.chain(spare.map(|&spare| spare..spare + 1))
+    };
+    let rest = Group::from_ranges((0..=missing.len()).flat_map(stretch), nodes);
     let boundary = group.boundary() - missing.partition_point(|&rank| rank < group.boundary());
     if group.boundary() > 0 && (boundary == 0 || boundary == rest.size()) {
         return Err((ErrorKind::ProcessFailed, "nobody is left on the other side".to_owned()));

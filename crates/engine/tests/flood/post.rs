@@ -36,7 +36,7 @@ pub fn config(me: Process, nodes: RankMap) -> JobConfig {
     JobConfig {
         me,
         nodes,
-        node_names: Vec::new(),
+        node_names: Default::default(),
         spares: 0,
         vacancies: 0,
         machine: Machine::default(),

@@ -127,7 +127,7 @@ fn occasion(engine: &RealEngine, summary: &Summary, transport: &str) -> Occasion
     let words: Vec<_> = std::env::args_os().map(|word| word.to_string_lossy().into_owned()).collect();
     Occasion {
         program: words.join(" "),
-        nodes: job.node_names.clone(),
+        nodes: job.node_names.to_vec(),
         transport: transport.into(),
         link_bytes_per_ms: job.machine.link_bytes_per_ms,
         crowding: job.machine.crowding,
