@@ -87,6 +87,8 @@ pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const ENVELOPE_BYTES: usize = 192;
 /// [`ENVELOPE_BYTES`] covers the data of a message of up to this size.
 pub(crate) const ENCLOSED_BYTES: usize = 8;
+/// In a larger communicator such a message from every member would take over 2 MiB. So there the first allowance covers only an RTS.
+pub(crate) const ENCLOSING_RANKS: usize = table(40_000, 12);
 /// An unexpected message is kept in a cell of one of these sizes if it fits. Cells are allocated [`CHUNK_CELLS`] at a
 /// time.
 pub(crate) const CELL_BYTES: [usize; 3] = [8, 16, 64];
@@ -111,8 +113,10 @@ pub(crate) const DEFERRED_BYTES: usize = 32 << 10;
 pub(crate) const SHORT_RENDEZVOUS_BYTES: usize = 4 << 10;
 /// How much of such messages a flooded receiver fetches ahead of their receives. It is about 250 messages of 256 bytes.
 pub(crate) const PREFETCHED_BYTES: usize = table(128 << 10, 1 << 10);
-/// How many further messages each match may ask for.
-pub(crate) const PREFETCH_STRIDE: usize = 8;
+/// How many further messages are looked at. Those whose senders are more ranks away than that get only half of the room.
+pub(crate) const PREFETCH_REACH: usize = table(256, 4);
+/// After so many prefetched messages have been received, more are asked for. Requests that leave together share a write.
+pub(crate) const PREFETCH_STRIDE: usize = table(64, 2);
 /// What a long message sends to another node without waiting for its CTS, which keeps the link busy meanwhile.
 pub(crate) const HEAD_BYTES: usize = EAGER_BYTES;
 /// On a link slower than this, which is 8 Gbit/s, heads are sent even by a rank that has other work.

@@ -97,28 +97,53 @@ impl<T: Copy + Default + PartialEq + Serialize + DeserializeOwned> PeerMap<T> {
     }
 }
 
-/// A bit for each value that differs from the one before, and then those values.
-fn pack<T: Serialize + PartialEq>(values: &[T; PAGE_ENTRIES]) -> Box<[u8]> {
-    let changes = || (0..PAGE_ENTRIES).filter(|&index| index == 0 || values[index] != values[index - 1]);
-    let bits = changes().fold(0u64, |bits, index| bits | 1 << index);
-    let append = |bytes, index: usize| postcard::to_extend(&values[index], bytes);
-    changes().try_fold(bits.to_ne_bytes().to_vec(), append).expect("a vector grows")[..].into()
+/// A bit for each value that differs from the one before, a bit for each of those that is *fresh*, and then the fresh values.
+/// One that is not fresh is what came before the last change. So a page of two values is short, however they are mixed.
+fn pack<T: Copy + Default + Serialize + PartialEq>(values: &[T; PAGE_ENTRIES]) -> Box<[u8]> {
+    let (mut changes, mut fresh, mut bytes) = (0u64, 0u64, Vec::new());
+    let (mut last, mut other) = (T::default(), T::default());
+    for (index, &value) in values.iter().enumerate() {
+        if value == last {
+            continue;
+        }
+        changes |= 1 << index;
+        if value != other {
+            fresh |= 1 << index;
+            bytes = postcard::to_extend(&value, bytes).expect("a vector grows");
+        }
+        (last, other) = (value, last);
+    }
+    [&changes.to_ne_bytes()[..], &fresh.to_ne_bytes(), &bytes].concat().into()
 }
 
-fn unpack<T: Copy + Default + DeserializeOwned>(page: &[u8]) -> impl Iterator<Item = T> {
-    let (&bits, mut rest) = page.split_first_chunk().expect("it was packed here");
-    let mut value = T::default();
+fn unpack<T: Copy + Default + DeserializeOwned>(mut page: &[u8]) -> impl Iterator<Item = T> {
+    let [changes, fresh] = [(); 2].map(|()| {
+        let (&bits, rest) = page.split_first_chunk().expect("it was packed here");
+        page = rest;
+        u64::from_ne_bytes(bits)
+    });
+    let (mut last, mut other) = (T::default(), T::default());
     (0..PAGE_ENTRIES).map(move |index| {
-        if u64::from_ne_bytes(bits) & 1 << index != 0 {
-            (value, rest) = postcard::take_from_bytes(rest).expect("it was packed here");
+        if changes & 1 << index != 0 {
+            std::mem::swap(&mut last, &mut other);
         }
-        value
+        if fresh & 1 << index != 0 {
+            (last, page) = postcard::take_from_bytes(page).expect("it was packed here");
+        }
+        last
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_page_keeps_two_values_once_each_however_they_are_mixed() {
+        let values = std::array::from_fn(|index| if index * index % 7 < 2 { 5u64 } else { 6 });
+        let page = pack(&values);
+        assert!(page.len() == 18 && unpack::<u64>(&page).eq(values));
+    }
 
     #[test]
     fn values_outlast_packing() {

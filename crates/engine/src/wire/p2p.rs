@@ -43,8 +43,8 @@ pub(crate) enum FromReceiver {
     Retracted { number: u64 },
     /// A probe has matched a retracted RTS, which will get its CTS when the program receives it.
     Claimed { number: u64 },
-    /// Send the message of an RTS although no receive has matched it, if its send has completed.
-    Prefetch { number: u64 },
+    /// Send the message of an RTS although no receive has matched it, if its send has completed. Credit rides on it.
+    Prefetch { number: u64, credit_bytes: usize },
 }
 
 impl FromSender {
@@ -100,7 +100,7 @@ impl FromReceiver {
             Self::Cts { number, offset, bytes } => (2, [number, bytes as u64, offset as u64]),
             Self::Retracted { number } => (3, [number, 0, 0]),
             Self::Claimed { number } => (4, [number, 0, 0]),
-            Self::Prefetch { number } => (5, [number, 0, 0]),
+            Self::Prefetch { number, credit_bytes } => (5, [number, credit_bytes as u64, 0]),
         }
     }
 
@@ -112,7 +112,7 @@ impl FromReceiver {
             2 => Self::Cts { number: a, offset: c as usize, bytes: b as usize },
             3 => Self::Retracted { number: a },
             4 => Self::Claimed { number: a },
-            5 => Self::Prefetch { number: a },
+            5 => Self::Prefetch { number: a, credit_bytes: b as usize },
             _ => return None,
         })
     }

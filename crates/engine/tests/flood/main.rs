@@ -32,19 +32,23 @@ fn contents(sender: Rank, number: usize, bytes: usize) -> Vec<u8> {
 
 impl Flood {
     fn new() -> Self {
-        let nodes: RankMap = (0..SIZE as u32).map(|process| process / 64).collect();
-        let everybody = Arc::new(Group::new(0..SIZE, &nodes));
+        Self::among(SIZE, 64)
+    }
+
+    fn among(size: usize, locals: usize) -> Self {
+        let nodes: RankMap = (0..size).map(|process| (process / locals) as u32).collect();
+        let everybody = Arc::new(Group::new(0..size, &nodes));
         let engine =
             |me| Engine::among(everybody.clone(), Post { me, ..Post::default() }, config(me, nodes.clone()));
-        let mut engines: Vec<_> = (0..SIZE).map(engine).collect();
+        let mut engines: Vec<_> = (0..size).map(engine).collect();
         // The first rank of each node has told the rest where their shared segment is.
-        for first in (0..SIZE).step_by(64) {
+        for first in (0..size).step_by(locals) {
             engines[first].fabric().queued_for.clear();
             for (to, event) in std::mem::take(&mut engines[first].fabric().sent) {
                 deliver(&mut engines[to], event);
             }
         }
-        Self { engines, received: vec![0; SIZE], held_bytes: 0, most_bytes: 0 }
+        Self { engines, received: vec![0; size], held_bytes: 0, most_bytes: 0 }
     }
 
     fn at_receiver(&mut self, act: impl FnOnce(&mut Engine<Post>)) {
@@ -55,7 +59,9 @@ impl Flood {
 
     /// Every other rank sends a message of `bytes` for each of `tags`, in a scattered order of ranks.
     fn send(&mut self, tags: &[Tag], bytes: usize) {
-        for sender in (1..SIZE).map(|turn| turn * 12_345 % SIZE) {
+        let size = self.engines.len();
+        let stride = if size.is_power_of_two() { 12_345 } else { 12_347 };
+        for sender in (1..size).map(|turn| turn * stride % size) {
             self.send_from(sender, tags, bytes);
         }
         while self.carry_one_back() {}
@@ -129,16 +135,25 @@ fn copy_of(event: &Event<Memory>) -> Event<Memory> {
 }
 
 /// The floods run one after another in the same job, since it is large.
-#[test]
-fn a_flooded_rank_stays_small_whatever_is_sent() {
-    let mut flood = Flood::new();
+fn send_all_kinds(mut flood: Flood) {
     for (each, bytes) in [(1, 8), (1, 64), (3, 8), (3, 256), (1, 5000)] {
         flood.received.fill(0);
         flood.send(&vec![1; each], bytes);
-        flood.receive(each * (SIZE - 1), Some(1), bytes);
+        flood.receive(each * (flood.engines.len() - 1), Some(1), bytes);
         while flood.carry_one_back() {}
         flood.check();
     }
+}
+
+#[test]
+fn a_flooded_rank_stays_small_whatever_is_sent() {
+    send_all_kinds(Flood::new());
+}
+
+#[test]
+#[ignore = "takes 5 GB"]
+fn it_does_so_among_196_608_ranks_at_full_size() {
+    send_all_kinds(Flood::among(1024 * 192, 192));
 }
 
 /// Every other receive is too short, so some messages are truncated while their data is on its way.

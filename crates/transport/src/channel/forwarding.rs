@@ -11,9 +11,12 @@
 //! acknowledgement comes back the same way. A gateway confirms nothing and may drop an envelope. A sender that has heard
 //! nothing for [`FORWARD_TIMEOUT`] connects after all, and that time counts as a stall.
 //!
+//! An overflowing process gives its gateway many acknowledgements in one envelope, and the gateway makes one for each.
+//! It would otherwise keep an envelope for each sender of a flood, since the gateway's own acknowledgements queue behind that.
+//!
 //! A peer that keeps coming back, as a halo's neighbour does, is a *regular*, and gets a connection of its own again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use rustc_hash::FxHashMap;
@@ -25,8 +28,8 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::deframer::Record;
 use super::limits::{
-    ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES, FORWARDED_BYTES,
-    GATEWAY_TIMEOUT, GATEWAYS, PROMISING_VISITS, REGULAR_VISITS,
+    BURST_CHANNELS, ENVELOPE_ACK_BYTES, ENVELOPES_BYTES, FORWARD_TIMEOUT, FORWARD_WINDOW_BYTES,
+    FORWARDED_BYTES, GATEWAY_TIMEOUT, GATEWAYS, LISTED_ACKS, PROMISING_VISITS, REGULAR_VISITS,
 };
 use super::record::{BARE, OVERFLOWING, PREFIX_BYTES, Prefix, is_before};
 use super::state::{Channel, Wait};
@@ -39,7 +42,7 @@ use crate::link::{Clock, Link, Span};
 struct Address {
     from: u32,
     to: u32,
-    /// [`OVERFLOWING`], [`VISIT`], [`INVITATION`] and [`BULK`].
+    /// [`OVERFLOWING`], [`VISIT`], [`INVITATION`], [`BULK`] and [`ACK_LIST`].
     flags: u32,
 }
 
@@ -49,6 +52,16 @@ const VISIT: u32 = 1;
 const INVITATION: u32 = 2;
 /// The record is of the bulk lane.
 const BULK: u32 = 4;
+/// The envelope has [`Ack`]s in place of a record, and is addressed to the gateway that is to pass them on.
+const ACK_LIST: u32 = 8;
+
+/// How many frames of the small lane have been received from a peer.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+struct Ack {
+    peer: u32,
+    received: u32,
+}
 
 const ADDRESS_BYTES: usize = size_of::<Address>();
 
@@ -60,11 +73,13 @@ pub(super) struct Forwarding {
     deferred: VecDeque<Route>,
     /// The channels with envelopes that wait to leave in one write.
     unwritten: Vec<Route>,
+    /// The acknowledgements that wait to leave with them, by gateway.
+    acks: BTreeMap<Process, Vec<Ack>>,
 }
 
 impl Forwarding {
     pub fn has_unwritten(&self) -> bool {
-        !self.unwritten.is_empty()
+        !self.unwritten.is_empty() || !self.acks.is_empty()
     }
 
     /// Counts a visit, and remembers at most `most` peers. In a flood, each is forgotten before it comes again.
@@ -153,7 +168,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
         for record in channel.outbox.records(next).map(<[u8]>::to_vec).collect::<Vec<_>>() {
             self.enclose(hop, route, &record, mem::take(&mut flags));
         }
-        self.write_envelopes();
+        // A write costs as much as many envelopes. So in a flood they wait for the next poll, as the frames of a burst do.
+        if !is_overflowing || (self.counts.backlogs as usize) < BURST_CHANNELS {
+            self.write_envelopes();
+        }
         true
     }
 
@@ -193,11 +211,17 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let flags = flags | if lane == Lane::Bulk { BULK } else { 0 };
         let address =
             Address { from: self.cx.me as u32, to: to as u32, flags: flags | self.cx.overflow_flag() };
-        let envelope = [address.as_bytes(), record].concat();
+        self.seal(hop, address, record);
+    }
+
+    /// Makes an envelope, and gives it to the channel to `hop`.
+    fn seal(&mut self, hop: Process, address: Address, contents: &[u8]) {
+        let envelope = [address.as_bytes(), contents].concat();
         let region = &Region::zeroed(envelope.len());
         region.write(0, &envelope);
         let header = Header::bare_for(&envelope, CommId::ENVELOPES.to_bits(), 0);
-        self.queue_envelope(hop, &header, Span { region, offset: 0, bytes: envelope.len() }, false);
+        let is_passing = address.from as Process != self.cx.me;
+        self.queue_envelope(hop, &header, Span { region, offset: 0, bytes: envelope.len() }, is_passing);
     }
 
     /// Gives an envelope to the channel to `hop`, unless too much is kept already.
@@ -224,19 +248,63 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     #[inline]
     pub(super) fn write_envelopes(&mut self) {
+        if !self.forwarding.acks.is_empty() {
+            self.seal_acks();
+        }
         while let Some(route) = self.forwarding.unwritten.pop() {
             self.write_out(route);
         }
+    }
+
+    #[cold]
+    fn seal_acks(&mut self) {
+        for (hop, acks) in mem::take(&mut self.forwarding.acks) {
+            let address = Address { from: self.cx.me as u32, to: hop as u32, flags: ACK_LIST };
+            for list in acks.chunks(LISTED_ACKS) {
+                self.seal(hop, address, list.as_bytes());
+            }
+        }
+    }
+
+    /// Puts each acknowledgement of a list from a process of this node in an envelope of its own.
+    fn pass_on_acks(&mut self, route: Route, envelope: &Record) {
+        let count = (envelope.prefix.header.length() - ADDRESS_BYTES) / size_of::<Ack>();
+        let mut acks = vec![Ack::new_zeroed(); count];
+        envelope.buffer.read(envelope.offset + ADDRESS_BYTES, acks.as_mut_bytes());
+        self.expect_envelopes(route);
+        for Ack { peer, received } in acks {
+            if self.is_living(peer as Process)
+                && let Some(hop) = self.next_hop(route.peer, peer as Process)
+            {
+                let address = Address { from: route.peer as u32, to: peer, flags: OVERFLOWING };
+                self.seal(hop, address, Prefix::bare(received, 0).as_bytes());
+            }
+        }
+    }
+
+    fn is_living(&self, process: Process) -> bool {
+        process < self.cx.directory.size() && !self.forgotten.get(process)
+    }
+
+    fn expect_envelopes(&mut self, route: Route) {
+        self.update(route, |channel, cx| {
+            channel.expects_envelopes = true;
+            channel.watch(cx);
+        });
     }
 
     /// Passes an envelope on, or opens it if it is for this process.
     #[cold]
     pub(super) fn take_envelope(&mut self, route: Route, envelope: Record) {
         let (header, mut address) = (&envelope.prefix.header, Address::new_zeroed());
-        let Some(payload_bytes) = header.length().checked_sub(ADDRESS_BYTES + PREFIX_BYTES) else { return };
+        let Some(record_bytes) = header.length().checked_sub(ADDRESS_BYTES) else { return };
         envelope.buffer.read(envelope.offset, address.as_mut_bytes());
+        if address.flags & ACK_LIST != 0 {
+            return self.pass_on_acks(route, &envelope);
+        }
+        let Some(payload_bytes) = record_bytes.checked_sub(PREFIX_BYTES) else { return };
         let [from, to] = [address.from, address.to].map(|process| process as Process);
-        if [from, to].iter().any(|&end| end >= self.cx.directory.size() || self.forgotten.get(end)) {
+        if !self.is_living(from) || !self.is_living(to) {
             return;
         }
         let mut prefix = [0; PREFIX_BYTES];
@@ -246,10 +314,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         };
         // An acknowledgement can wait until the program has finished computing.
         if to != self.cx.me || prefix.flags & BARE == 0 {
-            self.update(route, |channel, cx| {
-                channel.expects_envelopes = true;
-                channel.watch(cx);
-            });
+            self.expect_envelopes(route);
         }
         if to == self.cx.me {
             let offset = envelope.offset + ADDRESS_BYTES + PREFIX_BYTES;
@@ -287,7 +352,15 @@ impl<L: Link, C: Clock> Channels<L, C> {
             && let Some((received, hop)) = received.zip(self.next_hop(self.cx.me, peer))
         {
             let flags = if self.forwarding.take_regular(route) { INVITATION } else { 0 };
-            self.enclose(hop, route, Prefix::bare(received, 0).as_bytes(), flags);
+            if flags == 0
+                && route.lane == Lane::Small
+                && self.cx.overflow_flag() != 0
+                && self.cx.is_local(hop)
+            {
+                self.forwarding.acks.entry(hop).or_default().push(Ack { peer: address.from, received });
+            } else {
+                self.enclose(hop, route, Prefix::bare(received, 0).as_bytes(), flags);
+            }
         }
         while (self.counts.forwarded_bytes as usize) < FORWARD_WINDOW_BYTES
             && let Some(deferred) = self.forwarding.deferred.pop_front()

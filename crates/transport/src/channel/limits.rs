@@ -261,6 +261,12 @@ pub const FORWARDED_BYTES: usize = 16 << 10;
 /// While a process has this much on its way in envelopes, its other channels wait. So the gateways of 192 busy processes have room.
 pub const FORWARD_WINDOW_BYTES: usize = 96 << 10;
 
+/// While so many channels of an overflowing process have frames on their way, further envelopes wait for its next poll.
+pub const BURST_CHANNELS: usize = 8;
+
+/// The most acknowledgements that share an envelope.
+pub const LISTED_ACKS: usize = 512;
+
 /// While a gateway keeps this much of envelopes, it drops those for any channel that keeps over [`FORWARDED_BYTES`].
 /// There is room for the most that each of 256 processes may forward to one peer.
 pub const ENVELOPES_BYTES: usize = 4 << 20;

@@ -33,7 +33,8 @@ use super::{
 };
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES, UNEXPECTED_BYTES,
+    DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
+    UNEXPECTED_BYTES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::worker::Worker;
@@ -326,12 +327,14 @@ impl<M: Clone> Incoming<M> {
         key: Key,
         posted: Posted<M>,
     ) {
+        if self.unexpected.is_flooded() && self.first_bytes < DEFERRED_BYTES
+            || !self.unexpected.prefetches.is_empty()
+        {
+            self.prefetch_after(worker, peer_table, key);
+        }
         let unexpected = self.unexpected.take(key);
         let cell = self.unexpected.cell_of(&unexpected);
         self.accept(worker, peer_table, UnexpectedStore::view(key, &unexpected, cell.as_ref()), posted);
-        if self.unexpected.is_flooded() && !unexpected.is_whole() || !self.unexpected.prefetches.is_empty() {
-            self.prefetch_after(worker, peer_table, (key, unexpected.envelope(key.0).tag));
-        }
         self.unexpected.release(worker, unexpected);
     }
 

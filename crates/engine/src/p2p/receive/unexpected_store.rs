@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use shoal_plan::Rank;
 
 use super::prefetch::Prefetches;
-use super::unexpected_queue::{Key, UnexpectedQueue};
+use super::unexpected_queue::{Key, Shareable, UnexpectedQueue};
 use super::{Arrival, Data};
 use crate::limits::{CELL_BYTES, CHUNK_CELLS, FLOODED_MESSAGES, HEAD_BYTES, SKIPPED_MESSAGES, TIDIED_HOLES};
 use crate::p2p::{Buffer, Envelope, Tag, eager_cost_bytes, matched_part};
@@ -41,6 +41,11 @@ impl<M> Unexpected<M> {
         }
     }
 
+    fn announcement(&self) -> Option<(u32, usize, u16)> {
+        let &Self::Announced { tag, bytes, cost_bytes } = self else { return None };
+        Some((tag, bytes, cost_bytes))
+    }
+
     fn tagged(&self, key: Key) -> (Tag, Key) {
         (matched_part(self.envelope(key.0).tag), key)
     }
@@ -51,6 +56,17 @@ impl<M> Unexpected<M> {
             Self::Announced { .. } => false,
             Self::Other(arrival) => matches!(arrival.data, Data::Here(_)),
         }
+    }
+}
+
+impl<M> Shareable for Unexpected<M> {
+    fn is_like(&self, other: &Self) -> bool {
+        self.announcement().is_some_and(|own| other.announcement() == Some(own))
+    }
+
+    fn duplicate(&self) -> Self {
+        let (tag, bytes, cost_bytes) = self.announcement().expect("no other message is shared");
+        Self::Announced { tag, bytes, cost_bytes }
     }
 }
 
@@ -220,6 +236,12 @@ impl<M: Clone> UnexpectedStore<M> {
             *unexpected = Unexpected::Other(Box::new(Arrival { number: key.1, envelope, data, cost_bytes }));
         }
         true
+    }
+
+    /// Returns the credit that an announced message takes. From now on it takes none.
+    pub fn take_cost(&mut self, key: Key) -> usize {
+        let Some(Unexpected::Announced { cost_bytes, .. }) = self.messages.get_mut(key) else { return 0 };
+        std::mem::take(cost_bytes).into()
     }
 
     /// Removes a message. Its data can be [seen](Self::view) until it is [released](Self::release).

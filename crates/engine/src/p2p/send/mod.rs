@@ -16,8 +16,9 @@ use super::{
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::error::Failure;
 use crate::limits::{
-    EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES, HEAD_BYTES, NEAR_FRAGMENT_BYTES,
-    SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
+    EAGER_BYTES, ENCLOSED_BYTES, ENCLOSING_RANKS, ENVELOPE_BYTES, FAR_EAGER_BYTES, FRAGMENT_BYTES,
+    HEAD_BYTES, NEAR_FRAGMENT_BYTES, SEND_BUFFER_BYTES, SHORT_RENDEZVOUS_BYTES, SLOW_LINK_BYTES_PER_MS,
+    SPARING_ALLOWANCE_BYTES,
 };
 use crate::request::Requests;
 use crate::wire::{Frame, FromReceiver, FromSender};
@@ -117,6 +118,8 @@ struct Outbox<M> {
     next_number: u64,
     credit_bytes: usize,
     allowance_bytes: usize,
+    /// Whether the least allowance lets a message of [`ENCLOSED_BYTES`] go eagerly.
+    may_enclose: bool,
     held: BTreeMap<u64, Message<M>>,
     held_by_tag: BTreeSet<(Tag, u64)>,
     /// Patterns that were asked for and that nothing held matches yet.
@@ -129,7 +132,8 @@ struct Outbox<M> {
 }
 
 impl<M: Clone> Outbox<M> {
-    fn new(to: Rank, allowance_bytes: usize) -> Self {
+    fn new(to: Rank, peer_table: &PeerTable) -> Self {
+        let allowance_bytes = first_allowance_bytes(peer_table.size());
         let (held, held_by_tag, wanted, announced, cleared) = Default::default();
         let credit_bytes = allowance_bytes;
         Self {
@@ -137,6 +141,7 @@ impl<M: Clone> Outbox<M> {
             next_number: 0,
             credit_bytes,
             allowance_bytes,
+            may_enclose: peer_table.size() <= ENCLOSING_RANKS,
             held,
             held_by_tag,
             wanted,
@@ -202,7 +207,17 @@ impl<M: Clone> Outbox<M> {
             && (bytes <= EAGER_BYTES
                 || bytes <= FAR_EAGER_BYTES && worker.is_remote(peer_table.group.process(self.to)))
             && bytes <= peer_table.frame_bytes(worker, self.to)
-            && eager_cost_bytes(bytes) <= (self.allowance_bytes / 2).max(ENVELOPE_BYTES)
+            && (eager_cost_bytes(bytes) <= self.allowance_bytes / 2 || self.may_stretch_for(bytes))
+    }
+
+    /// Whether a message that takes over half of the allowance may go eagerly all the same. It never waits for that much
+    /// credit, which the receiver may keep.
+    #[cold]
+    fn may_stretch_for(&self, bytes: usize) -> bool {
+        if self.allowance_bytes < SPARING_ALLOWANCE_BYTES {
+            return bytes <= ENCLOSED_BYTES && self.may_enclose;
+        }
+        bytes <= SHORT_RENDEZVOUS_BYTES && eager_cost_bytes(bytes) <= self.credit_bytes
     }
 
     /// Sends a message eagerly. False for lack of credit.
@@ -524,10 +539,7 @@ impl<M: Clone> Outgoing<M> {
         data: Buffer<M>,
         guard: Option<BufferGuard>,
     ) -> bool {
-        let outbox = self
-            .outboxes
-            .entry(to)
-            .or_insert_with(|| Outbox::new(to, first_allowance_bytes(peer_table.size())));
+        let outbox = self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, peer_table));
         let number = outbox.next_number;
         outbox.next_number += 1;
         worker.message_balance += weight(tag, [peer_table.rank, to]);
@@ -583,7 +595,10 @@ impl<M: Clone> Outgoing<M> {
                 message.complete_with_copy(worker);
                 worker.single_copy.recall(&mut worker.fabric);
             }
-            FromReceiver::Prefetch { number } => outbox.send_prefetched(worker, peer_table, number),
+            FromReceiver::Prefetch { number, credit_bytes } => {
+                outbox.send_prefetched(worker, peer_table, number);
+                self.add_credit(worker, peer_table, from, credit_bytes);
+            }
             FromReceiver::Cts { number, offset, bytes } => {
                 let Some(mut message) = outbox.announced.remove(&number) else { return };
                 message.is_retracted = false;

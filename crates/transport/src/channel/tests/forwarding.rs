@@ -59,6 +59,21 @@ fn floods_and_their_answers_take_no_new_connections_though_the_gateways_compute(
 }
 
 #[test]
+fn the_acknowledgements_of_a_flood_take_a_few_bytes_each_while_the_gateways_confirm_none() {
+    let mut job = overflowing(0);
+    job.members[0].mode = Mode::Stopped;
+    (0..20).for_each(|_| flood(&mut job, 8));
+    job.run_for(ms(20));
+    let (sent, before_bytes) = (job.in_flight, job.members[0].channels.cx.store.envelope_bytes);
+    job.members[0].mode = job.members[LOCALS].mode;
+    job.members[1..LOCALS].iter_mut().for_each(|gateway| gateway.mode = Mode::Stopped);
+    job.run_for(ms(20));
+    let (received, bytes) =
+        (sent - job.in_flight, job.members[0].channels.cx.store.envelope_bytes - before_bytes);
+    assert!(received > 500 && bytes < 16 * received, "{bytes} bytes for {received} frames");
+}
+
+#[test]
 fn a_neighbour_of_an_overflowing_process_gets_its_own_connection_whichever_end_sends() {
     for is_inbound in [true, false] {
         let mut job = overflowing(0);
