@@ -51,6 +51,10 @@ pub trait Bootstrap: AsFd + Send {
     fn put(&mut self, key: &str, value: &str) -> Result<(), Error>;
     /// Fetches a value that `owner` put before an earlier fence. In PMI-1 a key has one value, whoever put it.
     fn get(&mut self, owner: usize, key: &str) -> Result<String, Error>;
+    /// Says that each key with `prefix` is about to be fetched once. Only `shoal run` can then hand over many at a time.
+    fn read_ahead(&mut self, _prefix: &str) -> Result<(), Error> {
+        Ok(())
+    }
     /// Whether this is PMIx, whose [`get`](Self::get) must be given the right owner.
     fn is_pmix(&self) -> bool {
         false

@@ -10,6 +10,9 @@ pub(crate) const VALUE_BYTES: usize = 1024;
 /// The longest line that either end accepts.
 pub const LINE_BYTES: usize = 4096;
 
+/// How much of such a line may be keys and values.
+pub(crate) const LISTED_BYTES: usize = LINE_BYTES - 32;
+
 /// The longest line that the client sends. Slurm takes each read of 1,024 bytes for one request.
 pub(crate) const REQUEST_BYTES: usize = 1000;
 

@@ -48,6 +48,21 @@ fn the_longest_value_comes_back_whole() {
 }
 
 #[test]
+fn values_that_were_read_ahead_need_the_launcher_no_more() {
+    let (mut client, launcher) = session(true, patient());
+    let pairs = || (0..30).map(|number| (format!("node-{number}"), "v".repeat(1 + 30 * number)));
+    for (key, value) in pairs().chain(["no", "other"].map(|key| (key.into(), "v".into()))) {
+        client.put(&key, &value).unwrap();
+    }
+    client.fence().unwrap();
+    client.read_ahead("node-").unwrap();
+    client.abort(0);
+    launcher.join().unwrap();
+    pairs().for_each(|(key, value)| assert_eq!(client.get(0, &key).unwrap(), value));
+    assert!(matches!(client.get(0, "other"), Err(Error::Gone)));
+}
+
+#[test]
 fn an_abort_carries_its_code() {
     let (mut client, launcher) = session(true, patient());
     client.abort(7);

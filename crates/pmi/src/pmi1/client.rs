@@ -1,5 +1,6 @@
 //! A rank's end of the protocol.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{TcpStream, ToSocketAddrs};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -25,6 +26,8 @@ pub struct Client {
     size: usize,
     store: String,
     value_bytes: usize,
+    /// The values that have been read ahead and not yet fetched. `None` if the launcher cannot list them.
+    listed: Option<BTreeMap<String, String>>,
 }
 
 impl Client {
@@ -45,7 +48,16 @@ impl Client {
 
     fn unopened(socket: OwnedFd, deadline: Instant) -> Self {
         let socket = Checked::new(socket);
-        Self { socket, unread: Vec::new(), deadline, rank: 0, size: 0, store: String::new(), value_bytes: 0 }
+        Self {
+            socket,
+            unread: Vec::new(),
+            deadline,
+            rank: 0,
+            size: 0,
+            store: String::new(),
+            value_bytes: 0,
+            listed: None,
+        }
     }
 
     fn open(mut self) -> Result<Self, Error> {
@@ -53,7 +65,9 @@ impl Client {
             return Err(Error::Misplaced(self.rank, self.size));
         }
         self.ask("init pmi_version=1 pmi_subversion=1", "response_to_init")?;
-        let value_bytes: usize = number(&self.ask("get_maxes", "maxes")?, "vallen_max")?;
+        let maxes = self.ask("get_maxes", "maxes")?;
+        let value_bytes: usize = number(&maxes, "vallen_max")?;
+        self.listed = maxes.field("lists").map(|_| BTreeMap::new());
         self.store = field(&self.ask("get_my_kvsname", "my_kvsname")?, "kvsname")?.to_owned();
         let rest_bytes = "cmd=put kvsname= key= value=\n".len() + self.store.len() + KEY_BYTES;
         self.value_bytes = value_bytes.saturating_sub(1).min(REQUEST_BYTES.saturating_sub(rest_bytes));
@@ -154,8 +168,26 @@ impl Bootstrap for Client {
     }
 
     fn get(&mut self, _owner: usize, key: &str) -> Result<String, Error> {
+        if let Some(value) = self.listed.as_mut().and_then(|listed| listed.remove(key)) {
+            return Ok(value);
+        }
         let reply = self.ask(&format!("get kvsname={} key={key}", self.store), "get_result")?;
         field(&reply, "value").map(str::to_owned)
+    }
+
+    fn read_ahead(&mut self, prefix: &str) -> Result<(), Error> {
+        let mut values = BTreeMap::new();
+        while self.listed.is_some() {
+            let after = values.keys().next_back().map_or(prefix, String::as_str);
+            let reply = self.ask(&format!("list prefix={prefix} after={after}"), "list_result")?;
+            let (count, pairs) = (values.len(), reply.fields().filter(|(key, _)| key.starts_with(prefix)));
+            values.extend(pairs.map(|(key, value)| (key.to_owned(), value.to_owned())));
+            if values.len() == count {
+                self.listed = Some(values);
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn program(&mut self) -> Result<Option<usize>, Error> {

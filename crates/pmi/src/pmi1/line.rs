@@ -17,6 +17,10 @@ impl Line {
         self.0.split_ascii_whitespace().find_map(|word| word.strip_prefix(name)?.strip_prefix('='))
     }
 
+    pub fn fields(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.0.split_ascii_whitespace().filter_map(|word| word.split_once('='))
+    }
+
     pub fn command(&self) -> &str {
         self.field("cmd").unwrap_or_default()
     }

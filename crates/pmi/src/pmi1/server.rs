@@ -1,10 +1,11 @@
 //! A launcher's end of the protocol.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use super::line::Line;
-use crate::limits::{KEY_BYTES, LINE_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
+use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
 
 /// What the launcher must do about a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -39,7 +40,7 @@ pub enum Action {
 pub struct Server {
     name: String,
     size: usize,
-    store: HashMap<String, String>,
+    store: BTreeMap<String, String>,
     news: Vec<(String, String)>,
 }
 
@@ -53,7 +54,7 @@ impl Server {
 
     /// A server for a job of `size` ranks, whose store has a name of one word.
     pub fn new(name: String, size: usize) -> Self {
-        Self { name, size, store: HashMap::new(), news: Vec::new() }
+        Self { name, size, store: BTreeMap::new(), news: Vec::new() }
     }
 
     /// The reply to [`Action::Init`] that turns a rank away.
@@ -101,7 +102,7 @@ impl Server {
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {
                 format!(
-                    "maxes kvsname_max={STORE_NAME_BYTES} keylen_max={KEY_BYTES} vallen_max={VALUE_BYTES}"
+                    "maxes kvsname_max={STORE_NAME_BYTES} keylen_max={KEY_BYTES} vallen_max={VALUE_BYTES} lists=1"
                 )
             }
             "get_universe_size" => format!("universe_size size={}", self.size),
@@ -111,6 +112,9 @@ impl Server {
                 Some(value) => format!("get_result rc=0 value={value}"),
                 None => "get_result rc=-1 msg=no_such_key".into(),
             },
+            "list" => {
+                format!("list_result rc=0{}", self.list(request.field("prefix")?, request.field("after")?))
+            }
             _ => return None,
         };
         Some(Action::Reply(format!("cmd={reply}\n")))
@@ -124,6 +128,18 @@ impl Server {
             Some(first..first.checked_add(count.parse().ok()?).filter(|&end| end <= self.size)?)
         };
         text.split(',').map(read).collect()
+    }
+
+    /// The next pairs whose keys have `prefix`, each as ` KEY=VALUE`: as many as fit a line. This is an addition to PMI-1.
+    fn list(&self, prefix: &str, after: &str) -> String {
+        let mut pairs = String::new();
+        for (key, value) in self.store.range::<str, _>((Excluded(after), Unbounded)) {
+            if !key.starts_with(prefix) || pairs.len() + key.len() + value.len() > LISTED_BYTES {
+                break;
+            }
+            pairs.extend([" ", key, "=", value]);
+        }
+        pairs
     }
 
     fn put(&mut self, key: &str, value: &str) -> &'static str {

@@ -39,6 +39,9 @@ fn hash_executable() -> io::Result<u64> {
 
 /// The processes that run another program than the last one does, which is a spare if there are any.
 pub fn unlike_last(records: &[Record]) -> Vec<Range<Process>> {
+    if records.iter().flat_map(Record::programs).all(|(_, program)| program.is_none()) {
+        return Vec::new();
+    }
     let mut programs: Vec<_> = records.iter().flat_map(Record::programs).collect();
     programs.sort_unstable();
     let last = programs.last().and_then(|&(_, program)| program);

@@ -165,6 +165,7 @@ pub fn collect(pmi: &mut dyn Bootstrap) -> Result<Vec<Record>, StartupError> {
 }
 
 fn get_all(pmi: &mut dyn Bootstrap, edition: &str) -> Result<Vec<Record>, StartupError> {
+    pmi.read_ahead(&key_prefix(edition))?;
     let mut is_listed = vec![false; pmi.size()];
     let mut records = Vec::new();
     for process in 0..pmi.size() {
@@ -193,7 +194,11 @@ fn get(pmi: &mut dyn Bootstrap, edition: &str, lowest: Process) -> Result<Record
 }
 
 fn key(edition: &str, lowest: Process, part: usize) -> String {
-    format!("shoal-{edition}-{lowest}-{part}")
+    format!("{}{lowest}-{part}", key_prefix(edition))
+}
+
+fn key_prefix(edition: &str) -> String {
+    format!("shoal-{edition}-")
 }
 
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {

@@ -72,6 +72,8 @@ impl Job {
             calibrated.transpose().map_err(Error::startup)?;
         }
         runtime.with_launcher(|pmi| pmi.end_startup()).transpose().map_err(Error::startup)?;
+        // A node's leader has just freed every node's record.
+        shoal_os::process::trim_heap();
         runtime.with(|engine| engine.fabric().recorder().forget_traffic());
         let world = runtime.wait_for_world();
         if let Some(profiler) = runtime.with(|engine| Profiler::start(engine, &settings, transport)) {
