@@ -112,7 +112,47 @@ static void columns(void) {
     measure(transpose);
 }
 
+static int row(int of) {
+    return of / 100;
+}
+
+static int column(int of) {
+    return of % 100;
+}
+
+static int scattered(int of) {
+    return mix(of, 1) % 7;
+}
+
+/* Splits the world by regular colours and by irregular ones, in the reverse order, and checks each part's members. */
+static void splits(void) {
+    int (*colours[])(int) = {row, column, scattered};
+    MPI_Group world, members;
+    MPI_Comm_group(WORLD, &world);
+    for (size_t kind = 0; kind < LENGTH(colours); kind++) {
+        MPI_Comm_split(WORLD, colours[kind](rank), -rank, &part);
+        MPI_Comm_group(part, &members);
+        for (int other = size - 1, count = 0, found; other >= 0; other--) {
+            MPI_Group_translate_ranks(world, 1, &other, members, &found);
+            CHECK(found == (colours[kind](other) == colours[kind](rank) ? count++ : MPI_UNDEFINED), "rank %d", other);
+        }
+        MPI_Group_free(&members), MPI_Comm_free(&part);
+    }
+}
+
+/* Makes a window whose parts differ in size, and puts a word at the end of the next rank's. */
+static void window(void) {
+    int *words, next = (rank + 1) % size;
+    MPI_Win handle;
+    MPI_Win_allocate((1 + row(rank)) * sizeof *words, sizeof *words, MPI_INFO_NULL, WORLD, &words, &handle);
+    MPI_Win_fence(0, handle);
+    MPI_Put(&rank, 1, MPI_INT, next, row(next), 1, MPI_INT, handle);
+    MPI_Win_fence(0, handle);
+    CHECK((words[row(rank)] + 1) % size == rank, "got %d", words[row(rank)]);
+    MPI_Win_free(&handle);
+}
+
 int main(int argc, char **argv) {
-    static const Case cases[] = {CASE(flood), CASE(local_pairs), CASE(columns)};
+    static const Case cases[] = {CASE(flood), CASE(local_pairs), CASE(columns), CASE(splits), CASE(window)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -178,14 +178,25 @@ impl Comm {
 
     /// The wrapping sum of every member's value, as a step in the call with this signature.
     pub(super) fn add_up_as(&self, signature: Signature, own: u64) -> Result<u64> {
-        let ((call, operator), mut sum) = (sum_in_place(1), [own]);
+        let mut sum = [own];
+        self.reduce_as(signature, Operation::Sum, &mut sum).map(|()| sum[0])
+    }
+
+    /// Replaces each of `words` by its reduction over all members, as a step in the call with this signature.
+    pub(super) fn reduce_as(
+        &self,
+        signature: Signature,
+        operation: Operation,
+        words: &mut [u64],
+    ) -> Result<()> {
+        let (call, operator) = reduction_in_place(operation, words.len());
         shoal_os::scope(|scope| {
-            let output = Some(scope.borrow_mut(&mut sum));
+            let output = Some(scope.borrow_mut(words));
             let code = code(&operator);
             let invocation = Invocation { call, input: None, output, operator: Some((operator, code)) };
             self.run_as(signature, |engine| engine.collective_as(self.comm, signature, invocation))
-        })?;
-        Ok(sum[0])
+        })
+        .map(drop)
     }
 
     /// Carries out a collective that only moves data, as a step in the call with this signature, and brings `count` values.
@@ -326,8 +337,12 @@ fn guarded_collective(
 
 /// An allreduce that adds up `count` numbers of 64 bits.
 pub(super) fn sum_in_place(count: usize) -> (Call, Operator) {
-    let sum = shoal_os::Operator::new(Operation::Sum, Element::U64).expect("integers have a sum");
-    let operator = Operator::Predefined(sum);
+    reduction_in_place(Operation::Sum, count)
+}
+
+fn reduction_in_place(operation: Operation, count: usize) -> (Call, Operator) {
+    let kernel = shoal_os::Operator::new(operation, Element::U64).expect("it is an operation on integers");
+    let operator = Operator::Predefined(kernel);
     (
         Call::new(Collective::Allreduce(reduction(&operator)), count * size_of::<u64>()).in_place(true),
         operator,

@@ -5,17 +5,15 @@ use std::sync::Arc;
 use shoal_engine::{
     CommId, Group, Missed, Outcome, PartialPeerComm, PeerComm, Process, Purpose, Signature, Tag, hash,
 };
-use shoal_plan::Rank;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use shoal_plan::{Rank, RankMap};
 
 use super::{Comm, Job, Request, Result};
 use crate::Failure;
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, Runtime};
 
-/// What each rank tells the others in a split. Every rank holds one for each, so it is kept to 8 bytes.
-#[derive(Clone, Copy, Default, PartialEq, FromBytes, Immutable, IntoBytes)]
-#[repr(C)]
+/// What each rank tells the others in a split.
+#[derive(Clone, Copy, PartialEq)]
 struct Choice {
     colour: u32,
     key: i32,
@@ -35,9 +33,31 @@ impl Choice {
             (Some(colour), _) => Self { colour, key: WIDE_KEY },
         }
     }
+}
 
-    fn colour(self) -> Option<u32> {
-        (self != NO_PART).then_some(self.colour)
+/// Every rank's choice.
+struct Choices {
+    colours: RankMap,
+    keys: RankMap,
+}
+
+impl Choices {
+    fn len(&self) -> usize {
+        self.colours.len()
+    }
+
+    fn of(&self, rank: Rank) -> Choice {
+        Choice { colour: self.colours.at(rank) as u32, key: self.keys.at(rank) as i32 }
+    }
+
+    fn has_wide_key(&self) -> bool {
+        self.keys.ranges(0..self.len()).any(|keys| keys.contains(&(WIDE_KEY as u32 as usize)))
+    }
+
+    fn ranks_with(&self, colour: u32) -> impl Iterator<Item = u32> {
+        let is_member =
+            move |&(rank, found): &(Rank, usize)| found == colour as usize && self.of(rank) != NO_PART;
+        self.colours.slice(0..self.len()).enumerate().filter(is_member).map(|(rank, _)| rank as u32)
     }
 }
 
@@ -99,8 +119,8 @@ impl Comm {
     /// Like [`split`](Self::split), for the call with this signature.
     pub fn split_as(&self, signature: Signature, colour: Option<u32>, key: i64) -> Result<Option<Self>> {
         self.create_part(colour, || {
-            let choices = self.share(signature, Choice::new(colour, key))?;
-            if choices.iter().any(|choice| choice.key == WIDE_KEY) {
+            let choices = self.share_choice(signature, Choice::new(colour, key))?;
+            if choices.has_wide_key() {
                 let keys = self.share(signature, key)?;
                 return Ok(self.part(choices, colour, |rank, _| keys[rank]));
             }
@@ -134,7 +154,7 @@ impl Comm {
             if !self.is_inter() && self.add_up_as(signature, balance)? == 0 {
                 return Ok(rank.map(|_| enrol(&self.runtime, group.processes())));
             }
-            let choices = self.share(signature, Choice::new(colour, rank.unwrap_or(0) as i64))?;
+            let choices = self.share_choice(signature, Choice::new(colour, rank.unwrap_or(0) as i64))?;
             let wishes = self.share(signature, wish)?;
             self.check_wishes(&choices, &wishes).map_err(|discord| self.refute(discord, signature))?;
             Ok(self.part(choices, colour, |_, choice| choice.key.into()))
@@ -182,19 +202,23 @@ impl Comm {
         self.runtime.with(|engine| engine.disown(self.comm, error));
     }
 
+    fn share_choice(&self, signature: Signature, own: Choice) -> Result<Choices> {
+        let [colours, keys] = self.share_words(signature, [own.colour, own.key as u32])?;
+        Ok(Choices { colours, keys })
+    }
+
     /// The ranks that chose `colour`, in the order of their keys.
     fn part(
         &self,
-        choices: Vec<Choice>,
+        choices: Choices,
         colour: Option<u32>,
         key: impl Fn(Rank, Choice) -> i64,
     ) -> Option<Group> {
         let (boundary, colour) = (self.group().boundary(), colour?);
-        let is_member = |&rank: &u32| choices[rank as Rank].colour() == Some(colour);
-        let mut ranks: Vec<u32> = (0..choices.len() as u32).filter(is_member).collect();
+        let mut ranks: Vec<u32> = choices.ranks_with(colour).collect();
         ranks.sort_unstable_by_key(|&rank| {
             let rank = rank as Rank;
-            (rank >= boundary, key(rank, choices[rank]), rank)
+            (rank >= boundary, key(rank, choices.of(rank)), rank)
         });
         drop(choices);
         let first_side = ranks.partition_point(|&rank| (rank as Rank) < boundary);
@@ -207,11 +231,11 @@ impl Comm {
     }
 
     /// Whether every rank that joins a part will have the members on its side that it wishes for.
-    fn check_wishes(&self, choices: &[Choice], wishes: &[u64]) -> std::result::Result<(), Discord> {
+    fn check_wishes(&self, choices: &Choices, wishes: &[u64]) -> std::result::Result<(), Discord> {
         let group = self.group();
-        let part_of = |rank: Rank| (choices[rank].colour, group.side_of(rank).start);
-        let mut ranks: Vec<Rank> = (0..choices.len()).filter(|&rank| choices[rank] != NO_PART).collect();
-        ranks.sort_by_key(|&rank| (part_of(rank), choices[rank].key));
+        let part_of = |rank: Rank| (choices.of(rank).colour, group.side_of(rank).start);
+        let mut ranks: Vec<Rank> = (0..choices.len()).filter(|&rank| choices.of(rank) != NO_PART).collect();
+        ranks.sort_by_key(|&rank| (part_of(rank), choices.of(rank).key));
         for part in ranks.chunk_by(|&a, &b| part_of(a) == part_of(b)) {
             let granted = digest(part.iter().map(|&rank| group.process(rank)));
             if let Some(&culprit) = part.iter().find(|&&rank| wishes[rank] != granted) {

@@ -37,6 +37,7 @@ mod lease;
 mod message;
 mod operator;
 mod partitioned;
+mod rank_table;
 mod recorded;
 mod rollback;
 pub mod topology;

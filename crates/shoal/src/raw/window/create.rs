@@ -8,6 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::locks::Locks;
 use super::neighbour::Neighbour;
+use super::shares::Shares;
 use super::target::Target;
 use super::{Flavour, Window, WindowError};
 use crate::raw::Comm;
@@ -48,13 +49,13 @@ impl Window {
             return Err(WindowError::SeveralNodes(layout.nodes()));
         }
         let signature = Purpose::Window.with(flavour);
-        let mut shares = parent.share(signature, own)?;
+        let shares = Shares::gather(parent, signature, own)?;
         let (node, local) = (layout.node_of(me), layout.local_of(me));
         let locals = layout.locals(node);
         let locks_bytes = |node| Locks::bytes(2 * layout.locals(node), size);
         let names_end = |node, count| locks_bytes(node) + count * Neighbour::NAME_BYTES;
         let plan = |node| {
-            let allocated = layout.ranks_on(node).filter(|_| flavour.is_shared()).map(|rank| shares[rank]);
+            let allocated = layout.ranks_on(node).filter(|_| flavour.is_shared()).map(|rank| shares.of(rank));
             lay_out(names_end(node, layout.locals(node)).next_multiple_of(PAGE_BYTES), allocated)
                 .ok_or(WindowError::TooLarge)
         };
@@ -65,7 +66,9 @@ impl Window {
         let comm = parent.duplicate_hidden(signature)?;
         let key =
             (local == 0).then(|| comm.runtime.with(|engine| engine.fabric().reserve_segment(bytes, locals)));
-        let key = parent.share(signature, key.unwrap_or(0))?[layout.rank_at(node, 0)];
+        let halves: [u32; 2] = zerocopy::transmute!(key.unwrap_or(0));
+        let keys = parent.share_words(signature, halves)?;
+        let key: u64 = zerocopy::transmute!(keys.map(|half| half.at(layout.rank_at(node, 0)) as u32));
         let segment = comm.runtime.with(|engine| {
             let segment = engine.fabric().attach_segment(key, bytes, locals)?;
             engine.fabric().map_segment((&segment, key), 0, bytes)
@@ -73,15 +76,12 @@ impl Window {
         let segment = segment.inspect_err(|_| parent.reject())?.memory;
 
         let neighbour = |(index, rank): (usize, usize)| {
-            let allocated = offsets.get(index).map(|&offset| segment.slice(offset, shares[rank].bytes));
+            let allocated = offsets.get(index).map(|&offset| segment.slice(offset, shares.of(rank).bytes));
             let part = allocated.or(memory.clone().filter(|_| rank == me));
             let peer = comm.runtime.with(|engine| engine.fabric().peer(parent.group().process(rank)));
             Neighbour::new(rank, part, peer, segment.slice(names_end(node, index), Neighbour::NAME_BYTES))
         };
         let neighbours: Vec<_> = layout.ranks_on(node).enumerate().map(neighbour).collect();
-        if shares.iter().all(|&share| share == own) {
-            shares = vec![own];
-        }
         let next = neighbours[(local + 1) % locals].rank;
         let window = Self {
             near_command_bytes: comm.runtime.with(|engine| engine.command_bytes(comm.comm, next)),

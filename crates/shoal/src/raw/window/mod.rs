@@ -13,6 +13,7 @@ mod create;
 mod locking;
 mod locks;
 mod neighbour;
+mod shares;
 mod target;
 mod transfers;
 
@@ -96,8 +97,7 @@ pub struct Window {
     /// The window's own communicator, so that fences match only each other.
     comm: Comm,
     flavour: Flavour,
-    /// Each rank's, or only one if they are all the same.
-    shares: Vec<Share>,
+    shares: shares::Shares,
     /// The ranks of this node in order, and this rank's place among them.
     neighbours: Vec<Neighbour>,
     own: usize,
@@ -135,8 +135,8 @@ impl Window {
 
     /// What a rank has asked of the window.
     #[inline]
-    pub fn share(&self, rank: Rank) -> &Share {
-        self.shares.get(rank).unwrap_or(&self.shares[0])
+    pub fn share(&self, rank: Rank) -> Share {
+        self.shares.of(rank)
     }
 
     /// A rank's number on this node.
