@@ -235,10 +235,10 @@ build/scale-trial: tests/scale/trial.c all
 
 ten-seconds: build/scale-trial
 	python3 tests/scale/ten_seconds.py
-	$(CARGO_TEST) --profile soak --package shoal-sim --test sim ten_seconds:: -- --ignored --nocapture --test-threads 3 --skip 196_608
+	$(CARGO_TEST) --profile soak --package shoal-sim --test sim ten_seconds:: -- --ignored --nocapture --test-threads 3
 
 largest-job:
-	$(CARGO_TEST) --release --package shoal-sim --test sim 196_608 -- --ignored --nocapture
+	$(CARGO_TEST) --release --package shoal-sim --test budget --package shoal-engine --test flood 196_608 -- --include-ignored --nocapture
 
 build/fleet-trial: $(wildcard tests/fleet/trial/*.[ch]) all
 	$(STAGE)/bin/mpicc $(CFLAGS) $(filter %.c,$^) -lm -o $@

@@ -129,6 +129,22 @@ impl Caller {
         self.wait(|engine| engine.world()).await
     }
 
+    /// Trades a checked message with the world's ranks that are one and `each` away. As a model does, it revokes if that fails.
+    pub async fn exchange_halos(&self, each: usize) -> Result<(), Error> {
+        let world = self.world().await;
+        let (me, size) = self.place_in(world);
+        let peers = [1, size - 1, each, size - each].map(|step| (me + step) % size);
+        let receives = peers.map(|peer| (self.receive(world, Some(peer), None, 64), Some(peer)));
+        let sends =
+            peers.map(|peer| (self.send(world, peer, 0, vec![me as u8; 64], SendMode::Standard), None));
+        for (call, source) in receives.into_iter().chain(sends) {
+            let (_, bytes) =
+                self.finish(call).await.inspect_err(|_| self.with(|engine| engine.revoke(world)))?;
+            assert!(source.is_none_or(|source| bytes == [source as u8; 64]));
+        }
+        Ok(())
+    }
+
     /// This process's rank in a group, and the group's size.
     pub fn place_in(&self, comm: CommId) -> (Rank, usize) {
         self.with(|engine| (engine.rank(comm), engine.group(comm).size()))

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use fastrand::Rng;
+use rayon::prelude::*;
 use shoal_plan::{Call, Candidate, Collective, Layout, Machine, Plan, Rank, candidates};
 
 use crate::checker::{self, Flaw, Proof};
@@ -185,6 +186,30 @@ impl Case {
     /// Runs the [`checker`].
     pub fn check(&self, plans: &[Plan]) -> Result<Proof, Box<Flaw>> {
         checker::check(&self.layout, &self.calls, plans)
+    }
+
+    /// Runs [`checker::check_node`] on each of `nodes`. If those are all, it proves as much as [`check`](Self::check).
+    pub fn check_nodes(
+        &self,
+        nodes: &[usize],
+        plan_of: impl Fn(usize) -> Plan + Sync,
+    ) -> Result<Proof, Box<Flaw>> {
+        let check = |&node: &usize| {
+            let plans: Vec<_> = self.layout.ranks_on(node).map(&plan_of).collect();
+            checker::check_node(&self.layout, &self.calls, node, &plans)
+        };
+        let (verdicts, mut whole) =
+            (nodes.par_iter().map(check).collect::<Result<Vec<_>, _>>()?, Proof::default());
+        for (&node, (proof, digest)) in nodes.iter().zip(&verdicts) {
+            if *digest != verdicts[0].1 {
+                let (rank, detail) =
+                    (self.layout.rank_at(node, 0), format!("its node is unlike node {}", nodes[0]));
+                return Err(Box::new(Flaw { rule: checker::Rule::Unpaired, rank, site: None, detail }));
+            }
+            whole.steps += proof.steps;
+            whole.messages += proof.messages;
+        }
+        Ok(whole)
     }
 }
 

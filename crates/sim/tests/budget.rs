@@ -1,10 +1,12 @@
-//! The private memory that a transpose takes while it runs, and that the plans of uneven calls keep.
+//! The private memory that a transpose takes while it runs, that plans keep, and that a rank of the largest job holds.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_engine::Outcome;
-use shoal_plan::{Call, Collective, Flow, Layout, Machine};
+use shoal_plan::{Call, Collective, Flow, Layout, Machine, Reduction, choose};
+use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation, traffic};
 
 const BUDGET_BYTES: usize = 4 << 20;
@@ -79,4 +81,84 @@ fn uneven_calls_whose_counts_keep_changing_stay_within_it() {
     // What both runs hold includes the simulator's own memory.
     let bytes = bytes_after_uneven_calls(64).saturating_sub(bytes_after_uneven_calls(1));
     assert!(bytes <= BUDGET_BYTES, "over the budget: {} KiB", bytes >> 10);
+}
+
+/// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again. Then each is weighed.
+fn stepping_resumes_in_time(nodes: usize, each: usize) {
+    const PROMISED: Duration = Duration::from_secs(10);
+    const LIMIT: Duration = Duration::from_secs(15);
+    const ENTRY_AT: Duration = Duration::from_secs(1);
+    const FAULT_AT: Duration = Duration::from_millis(2250);
+    const STEP: Duration = Duration::from_millis(1500);
+    let (layout, victim) = (Layout::block(&vec![each; nodes]), nodes / 2);
+    let [errors, resumptions] = [(); 2].map(|()| Cell::new(0));
+    let count = |counter: &Cell<usize>, what: &str, now: Duration, limit: Duration| {
+        assert!((FAULT_AT..=FAULT_AT + limit).contains(&now), "{what} at {now:.1?}");
+        counter.set(counter.get() + 1);
+        if counter.get() == layout.size() - each {
+            println!("{nodes}x{each}, a paused node: the last {what} after {:.1?}", now - FAULT_AT);
+        }
+    };
+    let program = async |caller: Caller| {
+        caller.compute(ENTRY_AT).await;
+        let world = caller.world().await;
+        let meet = |comm| caller.finish(caller.collective(comm, Call::BARRIER, &[]));
+        while caller.exchange_halos(each).await.is_ok() && meet(world).await.is_ok() {
+            caller.compute(STEP).await;
+        }
+        count(&errors, "error", caller.now(), PROMISED);
+        caller.with(|engine| engine.revoke(world));
+        let Ok(Outcome::Created(rest)) = caller.run(|engine| engine.shrink(world)).await else {
+            panic!("the shrink has failed")
+        };
+        assert_eq!(caller.place_in(rest).1, layout.size() - each);
+        meet(rest).await.unwrap();
+        count(&resumptions, "resumption", caller.now(), LIMIT);
+        caller.compute(2 * LIMIT).await;
+    };
+    let hardware = Hardware { tick: Duration::from_millis(100), ..Hardware::default() };
+    let mut simulation = Simulation::new(&Setup { hardware, ..Setup::new(&layout, 1) }, program);
+    while simulation.step(FAULT_AT) {}
+    layout.ranks_on(victim).for_each(|rank| simulation.set_paused(rank, true));
+    while resumptions.get() < layout.size() - each {
+        assert!(simulation.step(FAULT_AT + 2 * LIMIT), "stepping has not resumed");
+    }
+    let weigh = |process| -allocation_counter::measure(|| drop(process)).bytes_current as usize;
+    let mut weights: Vec<_> = simulation.into_processes().map(weigh).collect();
+    weights.sort_unstable();
+    let (median_bytes, most_bytes) = (weights[weights.len() / 2], weights[weights.len() - 1]);
+    println!("the median rank holds {} KiB, and the heaviest {}", median_bytes >> 10, most_bytes >> 10);
+    assert!(0 < median_bytes && most_bytes <= BUDGET_BYTES);
+}
+
+#[test]
+fn stepping_resumes_on_a_few_dozen_nodes() {
+    stepping_resumes_in_time(40, 4);
+}
+
+#[test]
+#[ignore = "takes 50 GB"]
+fn stepping_resumes_among_196_608_ranks_at_full_size() {
+    stepping_resumes_in_time(std::env::var("NODES").map_or(1024, |it| it.parse().unwrap()), 192);
+}
+
+/// A rank holds its plan, and one round of each strand.
+#[test]
+fn the_plans_of_a_step_and_a_transpose_are_small_among_196_608_ranks() {
+    let layout = Arc::new(Layout::block(&[192; 1024]));
+    let machine = Machine { hop_ns: 50_000, link_bytes_per_ms: 25_000_000, ..Machine::default() };
+    let sum = Collective::Allreduce(Reduction { element_bytes: 8, ordered: true });
+    for call in [Call::new(sum, 8), Call::new(Collective::Alltoall, 256)] {
+        let candidate = choose(&layout, &call, &machine, None);
+        let hold = |rank| {
+            let plan = candidate.plan(rank);
+            let mut rounds = vec![Vec::new(); plan.strands.len()];
+            for (strand, steps) in plan.strands.iter().zip(&mut rounds) {
+                (0..strand.rounds()).for_each(|round| strand.write_round(round, steps));
+            }
+        };
+        let kib = [0, 100, 196_607].map(|rank| allocation_counter::measure(|| hold(rank)).bytes_max >> 10);
+        println!("{:?}: {kib:?} KiB", call.collective);
+        assert!(kib.iter().all(|&kib| kib < 256));
+    }
 }

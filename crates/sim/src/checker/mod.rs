@@ -17,11 +17,14 @@ mod run;
 mod single_copy;
 mod started;
 mod symbol;
+mod symmetry;
 mod vector;
 
 use std::fmt;
 
 use shoal_plan::{Call, Layout, Plan, Rank, Step};
+
+pub use self::symmetry::check_node;
 
 /// Checks the plans of all ranks against their calls, which may differ only in `in_place`, and in the counts of a
 /// vector collective.

@@ -103,11 +103,11 @@ impl<'a> NodeRun<'a> {
         meaning: &'a Meaning<'a>,
         node: Node,
         calls: &[Call],
-        plans: &'a [Plan],
+        plan_of: impl Fn(Rank) -> &'a Plan,
         recall: usize,
     ) -> Self {
         let layout = meaning.layout;
-        let strands = layout.ranks_on(node).map(|rank| plans[rank].strands.len()).max().unwrap_or(0);
+        let strands = layout.ranks_on(node).map(|rank| plan_of(rank).strands.len()).max().unwrap_or(0);
         let counters = Counters::new(
             layout.first_sorted_rank(node)..layout.first_sorted_rank(node + 1),
             strands,
@@ -118,13 +118,13 @@ impl<'a> NodeRun<'a> {
             ranks.push(RankState {
                 rank,
                 input_bytes: calls[rank].input_bytes(rank, layout.size()),
-                shared_bytes: plans[rank].shared_bytes,
-                staging_bytes: plans[rank].staging_bytes,
+                shared_bytes: plan_of(rank).shared_bytes,
+                staging_bytes: plan_of(rank).staging_bytes,
                 output: Output::new(meaning, rank, &calls[rank]),
-                scratch: Memory::undefined(plans[rank].scratch_bytes),
+                scratch: Memory::undefined(plan_of(rank).scratch_bytes),
                 exposed_buffer: ExposedBuffer::default(),
             });
-            for (number, strand) in plans[rank].strands.iter().enumerate() {
+            for (number, strand) in plan_of(rank).strands.iter().enumerate() {
                 let (steps, clock) = (Vec::new(), counters.clock(number, local));
                 runners.push(Runner {
                     rank,

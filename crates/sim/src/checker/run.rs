@@ -20,11 +20,24 @@ pub fn prove(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, B
         admit(plan, &plans[0]).map_err(|breach| breach.at(rank, None))?;
     }
     let meaning = Meaning::new(layout, calls);
+    let start = |recall| {
+        (0..layout.nodes())
+            .map(|node| NodeRun::new(&meaning, node, calls, |rank| &plans[rank], recall))
+            .collect()
+    };
+    with_growing_recall(layout, start, |run| run.finish(|nodes| carry_messages(layout, nodes)))
+}
+
+/// Has `finish` judge the nodes that `start` makes with a given recall, until no forgotten signal can be to blame.
+pub fn with_growing_recall<'a>(
+    layout: &'a Layout,
+    start: impl Fn(usize) -> Vec<NodeRun<'a>>,
+    mut finish: impl FnMut(&mut Run) -> Result<Proof, Box<Flaw>>,
+) -> Result<Proof, Box<Flaw>> {
     let mut recall = FIRST_RECALL;
     loop {
-        let node_run = |node| NodeRun::new(&meaning, node, calls, plans, recall);
-        let mut run = Run { layout, nodes: (0..layout.nodes()).map(node_run).collect() };
-        let verdict = run.finish();
+        let mut run = Run { layout, nodes: start(recall) };
+        let verdict = finish(&mut run);
         // A forgotten signal only takes order away, so what is proved without it stands.
         if verdict.is_ok() || !run.nodes.iter().any(|node| node.counters.has_lapsed) {
             return verdict;
@@ -33,23 +46,36 @@ pub fn prove(layout: &Layout, calls: &[Call], plans: &[Plan]) -> Result<Proof, B
     }
 }
 
-fn admit(plan: &Plan, first: &Plan) -> Result<(), Breach> {
+pub fn admit(plan: &Plan, first: &Plan) -> Result<(), Breach> {
     require!(plan.lane == first.lane, Malformed, "its lane is {:?}, unlike rank 0's", plan.lane);
     require!(plan.strands.len() <= STRANDS, Malformed, "it has {} strands", plan.strands.len());
     Ok(())
 }
 
-struct Run<'a> {
+/// Carries the sent messages to their nodes, and returns how many there were.
+fn carry_messages(layout: &Layout, nodes: &mut [NodeRun]) -> usize {
+    let mut carried = 0;
+    for from in 0..nodes.len() {
+        for message in std::mem::take(&mut nodes[from].post.outbox) {
+            nodes[layout.node_of(message.route.to)].post.inbox.push(message);
+            carried += 1;
+        }
+    }
+    carried
+}
+
+pub struct Run<'a> {
     layout: &'a Layout,
     nodes: Vec<NodeRun<'a>>,
 }
 
 impl<'a> Run<'a> {
-    fn finish(&mut self) -> Result<Proof, Box<Flaw>> {
+    /// `carry` moves the messages that have been sent, and returns how many there were.
+    pub fn finish(&mut self, mut carry: impl FnMut(&mut [NodeRun]) -> usize) -> Result<Proof, Box<Flaw>> {
         let mut messages = 0;
         loop {
             self.on_each_node(NodeRun::run)?;
-            match self.carry_messages() {
+            match carry(&mut self.nodes) {
                 0 => break,
                 carried => messages += carried,
             }
@@ -66,18 +92,6 @@ impl<'a> Run<'a> {
             return self.nodes.iter_mut().try_for_each(work);
         }
         self.nodes.par_iter_mut().find_map_first(|node| work(node).err()).map_or(Ok(()), Err)
-    }
-
-    /// Carries the sent messages to their nodes, and returns how many there were.
-    fn carry_messages(&mut self) -> usize {
-        let mut carried = 0;
-        for from in 0..self.nodes.len() {
-            for message in std::mem::take(&mut self.nodes[from].post.outbox) {
-                self.nodes[self.layout.node_of(message.route.to)].post.inbox.push(message);
-                carried += 1;
-            }
-        }
-        carried
     }
 
     fn check_that_all_ended(&self) -> Result<(), Box<Flaw>> {

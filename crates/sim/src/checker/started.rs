@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// Runs of sorted ranks, ascending and apart. News spreads node by node, so there are few of them.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Started(Arc<Vec<Range<usize>>>);
 
 impl Started {
@@ -30,6 +30,17 @@ impl Started {
     /// The first sorted rank that may not have started.
     pub fn first_missing(&self) -> usize {
         self.0.first().filter(|run| run.start == 0).map_or(0, |run| run.end)
+    }
+
+    /// The same with `ranks` added to each, modulo `size`.
+    pub fn turned(&self, ranks: usize, size: usize) -> Self {
+        let parts = self.0.iter().flat_map(|run| {
+            let (start, end) = (run.start + ranks, run.end + ranks);
+            [start..end.min(size), start.saturating_sub(size)..end.saturating_sub(size)]
+        });
+        let mut turned = Self::default();
+        turned.join(&parts.filter(|run| !run.is_empty()).collect::<Vec<_>>());
+        turned
     }
 
     fn covers(&self, sorted_ranks: &Range<usize>) -> bool {

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 pub type Term = u32;
 
 /// A byte of a term's value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Symbol {
     pub term: Term,
     /// Whether it has been through arithmetic, which makes NaNs canonical.
@@ -25,14 +25,14 @@ impl Add<usize> for Symbol {
 }
 
 /// A run of consecutive symbols, from the end of the piece before it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Piece {
     first: Symbol,
     end: usize,
 }
 
 /// The contents of some memory, in as few pieces as possible. So equal contents are equal values.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Value {
     pieces: SmallVec<[Piece; 2]>,
     /// The symbol that would continue the last piece.

@@ -464,3 +464,38 @@ fn a_receive_that_is_posted_before_its_buffer_is_free_is_caught() {
     assert_eq!(swap_through_scratch(|steps| steps), Ok(()));
     assert_eq!(swap_through_scratch(|[free, post, arrive]| [post, free, arrive]), Err(Rule::Race));
 }
+
+#[test]
+fn a_transpose_is_proved_node_by_node_only_if_each_is_right_and_all_are_alike() {
+    let case = Case::new(Layout::block(&[3; 5]), Collective::Alltoall, 1000).on(narrow_machine(100));
+    let (_, plans) = case.candidates().into_iter().find(|(name, _)| name.starts_with("streamed")).unwrap();
+    let check = |nodes: &[usize], edit: fn(Rank, &mut Step)| {
+        case.check_nodes(nodes, |rank| {
+            let mut change = |_, mut step| {
+                edit(rank, &mut step);
+                vec![step]
+            };
+            rewrite(&plans[rank..=rank], &mut change).remove(0)
+        })
+    };
+    let all = [0, 1, 2, 3, 4];
+    assert_eq!(check(&all, |_, _| ()).unwrap(), case.check(&plans).unwrap());
+
+    let read_a_wrong_block = |rank, step: &mut Step| {
+        if let (7, Step::Copy { from, .. }) = (rank, step)
+            && from.first.space == Space::Input
+            && from.first.offset >= 12_000
+        {
+            from.first.offset -= 3000;
+        }
+    };
+    assert_eq!(check(&all, read_a_wrong_block).unwrap_err().rule, Rule::WrongResult);
+
+    let use_other_tags = |rank, step: &mut Step| {
+        if let (6..9, Step::Send { tag, .. } | Step::PostReceive { tag, .. }) = (rank, step) {
+            *tag += 10;
+        }
+    };
+    assert!(check(&[2], use_other_tags).is_ok());
+    assert_eq!(check(&all, use_other_tags).unwrap_err().rule, Rule::Unpaired);
+}

@@ -3,8 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use shoal_engine::{Error, Outcome, SendMode};
-use shoal_plan::{Call, Collective, Layout, Node};
+use shoal_engine::Error;
+use shoal_plan::{Collective, Layout, Node};
 use shoal_sim::fabric::Hardware;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -35,22 +35,13 @@ enum Fault {
     Kill,
 }
 
-/// Does the work once, and checks the result. As a model does, a rank whose halo fails revokes.
+/// Does the work once, and checks the result.
 async fn step(caller: &Caller, work: Work, each: usize) -> Result<(), Error> {
-    let world = caller.world().await;
-    let (me, size) = caller.place_in(world);
-    if work == Work::Transpose {
-        return exact(caller, Collective::Alltoall, NODE_BYTES / (each * size)).await;
+    let (_, size) = caller.place_in(caller.world().await);
+    match work {
+        Work::Transpose => exact(caller, Collective::Alltoall, NODE_BYTES / (each * size)).await,
+        Work::Halo => caller.exchange_halos(each).await,
     }
-    let peers = [1, size - 1, each, size - each].map(|step| (me + step) % size);
-    let receives = peers.map(|peer| (caller.receive(world, Some(peer), None, 64), Some(peer)));
-    let sends = peers.map(|peer| (caller.send(world, peer, 0, vec![me as u8; 64], SendMode::Standard), None));
-    for (call, source) in receives.into_iter().chain(sends) {
-        let (_, bytes) =
-            caller.finish(call).await.inspect_err(|_| caller.with(|engine| engine.revoke(world)))?;
-        assert!(source.is_none_or(|source| bytes == [source as u8; 64]));
-    }
-    Ok(())
 }
 
 /// Repeats the work until it fails, and returns when that call began.
@@ -133,54 +124,6 @@ fn errors_come_in_time(nodes: usize, each: usize, work: Work, fault: Fault) {
         survivors().count()
     );
     assert!(slowest <= PROMISED);
-}
-
-/// Each step is a halo exchange and a barrier. After the error, the ranks shrink and meet again.
-fn stepping_resumes_in_time(nodes: usize, each: usize) {
-    let (layout, victim) = (Layout::block(&vec![each; nodes]), nodes / 2);
-    let [errors, resumptions] = [(); 2].map(|()| Cell::new(0));
-    let count = |counter: &Cell<usize>, what: &str, now: Duration, limit: Duration| {
-        assert!((FAULT_AT..=FAULT_AT + limit).contains(&now), "{what} at {now:.1?}");
-        counter.set(counter.get() + 1);
-        if counter.get() == layout.size() - each {
-            println!("{nodes}x{each}, a paused node: the last {what} after {:.1?}", now - FAULT_AT);
-        }
-    };
-    let program = async |caller: Caller| {
-        caller.compute(ENTRY_AT).await;
-        let world = caller.world().await;
-        let meet = |comm| caller.finish(caller.collective(comm, Call::BARRIER, &[]));
-        while step(&caller, Work::Halo, each).await.is_ok() && meet(world).await.is_ok() {
-            caller.compute(ENTRY_AT + STEP).await;
-        }
-        count(&errors, "error", caller.now(), PROMISED);
-        caller.with(|engine| engine.revoke(world));
-        let Ok(Outcome::Created(rest)) = caller.run(|engine| engine.shrink(world)).await else {
-            panic!("the shrink has failed")
-        };
-        assert_eq!(caller.place_in(rest).1, layout.size() - each);
-        meet(rest).await.unwrap();
-        count(&resumptions, "resumption", caller.now(), LIMIT);
-        caller.compute(2 * LIMIT).await;
-    };
-    let mut simulation =
-        Simulation::new(&Setup { hardware: hardware(Work::Halo), ..Setup::new(&layout, 1) }, program);
-    while simulation.step(FAULT_AT) {}
-    layout.ranks_on(victim).for_each(|rank| simulation.set_paused(rank, true));
-    while resumptions.get() < layout.size() - each {
-        assert!(simulation.step(FAULT_AT + 2 * LIMIT), "stepping has not resumed");
-    }
-}
-
-#[test]
-fn stepping_resumes_on_a_few_dozen_nodes() {
-    stepping_resumes_in_time(40, 4);
-}
-
-#[test]
-#[ignore = "takes 50 GB"]
-fn stepping_resumes_among_196_608_ranks_at_full_size() {
-    stepping_resumes_in_time(1024, 192);
 }
 
 #[test]

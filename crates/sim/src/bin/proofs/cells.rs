@@ -6,6 +6,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 use shoal_plan::{ALGORITHMS, Call, Candidate, Collective, Flow, Layout, Machine, Plan, Rank, candidates};
 use shoal_sim::cases::{Case, SINGLE_COPY_RANKS, partial, rooted_at, rootless, with_single_copy};
+use shoal_sim::checker::{Flaw, Proof};
 use shoal_sim::traffic;
 
 /// On no layout is it the first of its node, or on the first node.
@@ -31,7 +32,7 @@ pub struct Subject {
 /// One proof.
 pub struct Cell {
     pub line: String,
-    pub case: Case,
+    case: Case,
     /// An uneven call has no choice.
     candidate: Option<Candidate>,
 }
@@ -69,8 +70,8 @@ fn layouts() -> [(&'static str, Layout); 5] {
     ]
 }
 
-fn machine() -> Machine {
-    with_single_copy(Machine { hop_ns: 50_000, link_bytes_per_ms: 12_500_000, ..Machine::default() })
+fn machine(gbit: usize) -> Machine {
+    with_single_copy(Machine { hop_ns: 50_000, link_bytes_per_ms: 125_000 * gbit, ..Machine::default() })
 }
 
 fn title(collective: Collective) -> String {
@@ -147,6 +148,10 @@ impl Subject {
         }
     }
 
+    fn is_largest(&self) -> bool {
+        self.heading.starts_with(LARGEST)
+    }
+
     fn is_dealt(&self) -> bool {
         self.layout.node_of(0) != self.layout.node_of(1)
     }
@@ -171,7 +176,11 @@ impl Subject {
 
     /// The cheapest first.
     fn offers(&self, call: Call) -> Vec<Cell> {
-        let case = Case::of(self.layout.clone(), call.clone()).on(machine());
+        let case = Case::of(self.layout.clone(), call.clone()).on(machine(if self.is_largest() {
+            200
+        } else {
+            100
+        }));
         let cell = |candidate: Candidate| Cell {
             line: format!("{}{}B {}", self.heading, call.bytes, candidate.name),
             case: case.clone(),
@@ -199,15 +208,31 @@ impl Subject {
         };
         Cell {
             line: format!("{}ragged", self.heading),
-            case: Case { layout, calls, machine: machine() },
+            case: Case { layout, calls, machine: machine(100) },
             candidate: None,
         }
     }
 }
 
 impl Cell {
+    /// Whether the cell is too large to hold at once, and is proved one node at a time.
+    pub fn goes_by_nodes(&self) -> bool {
+        self.line.starts_with(&format!("{LARGEST} Alltoall "))
+    }
+
+    /// A cell that goes by nodes has only one in every `stride` checked.
+    pub fn check(&self, stride: usize) -> Result<Proof, Box<Flaw>> {
+        match self.candidate.as_ref().filter(|_| self.goes_by_nodes()) {
+            Some(candidate) => {
+                let nodes: Vec<_> = (0..self.case.layout.nodes()).step_by(stride).collect();
+                self.case.check_nodes(&nodes, |rank| candidate.plan(rank))
+            }
+            None => self.case.check(&self.plans()),
+        }
+    }
+
     /// Those of all ranks.
-    pub fn plans(&self) -> Vec<Plan> {
+    fn plans(&self) -> Vec<Plan> {
         let Case { layout, calls, machine } = &self.case;
         match &self.candidate {
             Some(candidate) => (0..layout.size()).into_par_iter().map(|rank| candidate.plan(rank)).collect(),

@@ -2,6 +2,7 @@
 
 mod cells;
 
+use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -20,6 +21,9 @@ struct Options {
     /// Prove the one variant that has this line.
     #[arg(long, conflicts_with_all = ["words", "all"])]
     exactly: Option<String>,
+    /// Of an all-to-all on the largest layout, check only one node in so many. That is a sample, and no proof.
+    #[arg(long, default_value = "1")]
+    stride: NonZeroUsize,
     /// Print the lines, and prove nothing.
     #[arg(long)]
     list: bool,
@@ -37,11 +41,17 @@ impl Options {
 }
 
 /// Prints the verdict, and returns whether it is good.
-fn prove(cell: &Cell) -> bool {
-    let verdict = cell.case.check(&cell.plans());
+fn prove(cell: &Cell, stride: usize) -> bool {
+    let verdict = cell.check(stride);
+    let sample =
+        if cell.goes_by_nodes() && stride > 1 { format!(" (one node in {stride})") } else { String::new() };
     match &verdict {
         Ok(Proof { steps, messages }) => {
-            println!("{}: {steps} steps, {messages} messages, {}", cell.line, usage().unwrap_or_default())
+            println!(
+                "{}{sample}: {steps} steps, {messages} messages, {}",
+                cell.line,
+                usage().unwrap_or_default()
+            )
         }
         Err(flaw) => println!("{}: FLAW: {flaw}", cell.line),
     }
@@ -69,7 +79,7 @@ fn main() -> ExitCode {
         if options.list {
             println!("{}", cell.line);
         } else {
-            is_sound &= prove(&cell);
+            is_sound &= prove(&cell, options.stride.get());
         }
     }
     if is_sound && wanted > 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
