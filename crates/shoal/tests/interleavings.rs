@@ -102,7 +102,7 @@ const LAP_BYTES: usize = 256;
 
 fn ring() -> (Writer, Reader) {
     let memory = Region::of((0..ring::footprint_bytes(LAP_BYTES) / 8).map(|_| 0));
-    (Writer::new(memory.clone(), LAP_BYTES), Reader::new(memory, LAP_BYTES))
+    (Writer::new(memory.clone(), LAP_BYTES, 0), Reader::new(memory, LAP_BYTES))
 }
 
 /// Every word of the payload is the stamp that the second line of the second lap will have.
@@ -164,13 +164,9 @@ fn a_blocked_sender_sees_the_space_or_is_rung() {
         let receiver = thread::spawn(move || {
             pop(&mut reader).is_some()
                 && reader.release()
-                && rings(|ring| {
-                    wake::watchers(&shared, 1, |index, bits| {
-                        wake::sleepers(&shared, index, bits).for_each(ring)
-                    })
-                })
+                && rings(|ring| reader.take_blocked(2, |writer| wake::receivers(&shared, [writer], ring)))
         });
-        wake::announce_sleep(&node_memory, 0, [1].into_iter());
+        wake::announce_sleep(&node_memory, 0, [].into_iter());
         assert!(push(&mut writer, 8) | receiver.join().unwrap());
     });
 }

@@ -97,6 +97,21 @@ impl Inbox {
         let (from, lane) = (residents[origin / LANES.len()], LANES[origin % LANES.len()]);
         Some(Event::Frame { from, lane, header, payload })
     }
+
+    /// Gives back the space of the frames that have been popped.
+    #[inline(always)]
+    fn release(&mut self, node_memory: &NodeMemory, doorbell: &Doorbell) {
+        if self.reader.release() {
+            self.wake_blocked(node_memory, doorbell);
+        }
+    }
+
+    #[inline(never)]
+    fn wake_blocked(&self, node_memory: &NodeMemory, doorbell: &Doorbell) {
+        self.reader.take_blocked(node_memory.locals(), |writer| {
+            wake::receivers(node_memory, [writer], |sleeper| rouse(node_memory, doorbell, [sleeper]));
+        });
+    }
 }
 
 /// Numbers the rings between one process and all others, in one direction.
@@ -355,9 +370,8 @@ impl Node {
         }
         for inbox in &mut self.inboxes {
             inbox.last_words = 0;
-            inbox.reader.release();
+            inbox.release(&self.node_memory, &self.doorbell);
         }
-        self.wake_watchers();
         None
     }
 
@@ -372,8 +386,7 @@ impl Node {
     /// Has the doorbell rung by the next frame, by space in a full ring, and by a signal from one of `awaited`.
     pub fn announce_sleep(&self, awaited: &[Process]) {
         let awaited = awaited.iter().filter_map(|&process| self.local(process));
-        let slow_readers = self.congested.iter().map(|index| index / LANES.len());
-        wake::announce_sleep(&self.node_memory, self.me, awaited.chain(slow_readers));
+        wake::announce_sleep(&self.node_memory, self.me, awaited);
     }
 
     pub fn withdraw_sleep(&self) {
@@ -383,8 +396,8 @@ impl Node {
     /// Gives back the space of the frame that was handed out last.
     #[inline(always)]
     fn release(&mut self) {
-        if self.ring_poller.last_ring().is_some_and(|ring| self.inboxes[ring].reader.release()) {
-            self.wake_watchers();
+        if let Some(ring) = self.ring_poller.last_ring() {
+            self.inboxes[ring].release(&self.node_memory, &self.doorbell);
         }
     }
 
@@ -499,7 +512,7 @@ impl Node {
 fn open(node_memory: &NodeMemory, receiver: Local, index: usize) -> Box<Outbox> {
     let writer = match node_memory.preamble(receiver, index) {
         Some(_) => RingWriter::Shared(SharedWriter::new(node_memory, receiver, index)),
-        None => RingWriter::Pair(node_memory.open_ring(receiver, index)),
+        None => RingWriter::Pair(node_memory.open_ring(index / LANES.len(), receiver, index)),
     };
     Box::new(Outbox { writer, queue: VecDeque::new() })
 }

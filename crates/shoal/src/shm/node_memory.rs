@@ -37,7 +37,7 @@ pub type Local = usize;
 pub enum Field {
     /// A word: whether the owner wants its doorbell rung.
     Asleep,
-    /// A bit for each process that wants waking when the owner next does something.
+    /// A bit for each process that wants waking when the owner next raises a counter.
     Watchers,
     /// A bit for each ring to the owner that has ever been written.
     Senders,
@@ -195,15 +195,15 @@ impl NodeMemory {
             .then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
     }
 
-    /// Tells `receiver` that its ring number `index` is now in use.
-    pub fn open_ring(&self, receiver: Local, index: usize) -> ring::Writer {
+    /// Tells `receiver` that its ring number `index` is now in use by `sender`.
+    pub fn open_ring(&self, sender: Local, receiver: Local, index: usize) -> ring::Writer {
         let (word, bit) = bitmap::locate(index);
         let senders = self.word(receiver, Field::Senders, word);
         // The receiver polls this word, so a sender that moves between shared rings writes it only if it must.
         if senders.load(Relaxed) & bit == 0 {
             senders.fetch_or(bit, Relaxed);
         }
-        ring::Writer::new(self.ring(receiver, index), self.lap_bytes(index))
+        ring::Writer::new(self.ring(receiver, index), self.lap_bytes(index), sender)
     }
 
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.

@@ -5,25 +5,31 @@
 //! frame of up to eight bytes reaches it in one cache miss, and no stamp of an earlier lap can pass for new.
 //!
 //! ```text
-//! | bytes read | record | record | record ......... | overhang |
-//!              ^ a lap starts                       ^ and ends
+//! | bytes read, blocked writers | record | record | record ......... | overhang |
+//!                               ^ a lap starts                       ^ and ends
 //! ```
 //! The last record of a lap runs on into the overhang, so every payload is in one piece.
+//!
+//! A writer that finds the ring full sets its bit among the *blocked writers*, so that new room wakes nobody else.
 
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 
 use shoal_engine::wire::{HEADER_BYTES, Header};
 use shoal_os::Intent;
 use zerocopy::IntoBytes;
 
-// From the parent, so that tests/interleavings.rs can put its model checker's in its place.
 use super::limits::{
     APART_BYTES, CLAIMED_BYTES, LINE_BYTES, LONG_PAYLOAD_BYTES, PREFETCHED_BYTES, SHARED_RECORD_BYTES,
 };
-use super::{Region, StoreChoice};
+// From the parent, so that tests/interleavings.rs can put its model checker's in their place.
+use super::{Region, StoreChoice, bitmap, fence};
 
 const STAMP_BYTES: usize = size_of::<u64>();
 const HEAD_BYTES: usize = STAMP_BYTES + HEADER_BYTES;
+
+const BLOCKED_OFFSET: usize = size_of::<u64>();
+/// On a node of more processes than this, several have the same bit among the blocked writers.
+const BLOCKED_BITS: usize = 448;
 
 /// Where in its record a payload starts. One that does not fit the first line stays off it, since the reader polls
 /// that line, and would take it back between the writes of the payload and of the stamp.
@@ -62,6 +68,8 @@ impl Ring {
 
 pub struct Writer {
     ring: Ring,
+    /// This process's number among those of its node.
+    me: usize,
     written: u64,
     /// What the reader had released when last asked. Asking costs a cache miss.
     released: u64,
@@ -69,9 +77,10 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub fn new(memory: Region, lap_bytes: usize) -> Self {
+    pub fn new(memory: Region, lap_bytes: usize, me: usize) -> Self {
         Self {
             ring: Ring { memory, lap_bytes: lap_bytes as u64 },
+            me,
             written: 0,
             released: 0,
             store_choice: StoreChoice::default(),
@@ -92,11 +101,29 @@ impl Writer {
     fn has_room(&mut self, bytes: usize) -> bool {
         // Strictly less, so that the place of the following stamp is free too.
         let end = self.ring.after(self.written, bytes);
-        if end - self.released >= self.ring.lap_bytes {
+        end - self.released < self.ring.lap_bytes || self.ask_for_room(end)
+    }
+
+    /// Whether the reader has made room for a record up to `end`. If not, this becomes a blocked writer.
+    #[cold]
+    fn ask_for_room(&mut self, end: u64) -> bool {
+        let mut look = || {
             // Acquire: pairs with the release in `Reader::release`.
             self.released = self.ring.memory.word(0).load(Acquire);
+            end - self.released < self.ring.lap_bytes
+        };
+        if look() {
+            return true;
         }
-        end - self.released < self.ring.lap_bytes
+        let (word, bit) = bitmap::locate(self.me % BLOCKED_BITS);
+        let blocked = self.ring.memory.word(BLOCKED_OFFSET + word * size_of::<u64>());
+        if blocked.load(Relaxed) & bit != 0 {
+            return false;
+        }
+        blocked.fetch_or(bit, Relaxed);
+        // Pairs with the fence in `Reader::take_blocked`: either this sees the room, or the reader sees the bit.
+        fence(SeqCst);
+        look()
     }
 
     /// Writes a frame, unless the ring is too full.
@@ -199,5 +226,18 @@ impl Reader {
             self.ring.memory.word(0).store(self.read, Release);
         }
         is_due
+    }
+
+    /// After a release: names those of the node's `locals` processes that may have found the ring full.
+    pub fn take_blocked(&self, locals: usize, mut each: impl FnMut(usize)) {
+        fence(SeqCst);
+        for word in 0..bitmap::words(locals.min(BLOCKED_BITS)) {
+            let blocked = self.ring.memory.word(BLOCKED_OFFSET + word * size_of::<u64>());
+            if blocked.load(Relaxed) != 0 {
+                for bit in bitmap::ones(word, blocked.swap(0, Relaxed)) {
+                    (bit..locals).step_by(BLOCKED_BITS).for_each(&mut each);
+                }
+            }
+        }
     }
 }

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use shoal_engine::wire::Header;
 use shoal_os::Region;
 
+use super::LANES;
 use super::limits::{APART_BYTES, LOCK_TRIES, SHARED_RINGS};
 use super::node_memory::{Local, NodeMemory};
 use super::ring::Writer;
@@ -96,7 +97,7 @@ impl SharedWriter {
             origin,
             turn: origin,
             preamble: node_memory.preamble(receiver, index).expect("the node shares its rings"),
-            writer: node_memory.open_ring(receiver, index),
+            writer: node_memory.open_ring(origin / LANES.len(), receiver, index),
             end: 0,
             is_locked_out: false,
         }

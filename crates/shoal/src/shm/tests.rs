@@ -129,6 +129,26 @@ fn a_signal_wakes_only_those_who_await_its_writer() {
     assert_eq!(Node::observe(At(&watched, 128)), counter);
 }
 
+/// Waking all who wait for the reader took a flooded one 300 us for each message.
+#[test]
+fn room_in_a_ring_wakes_only_those_who_found_it_full() {
+    for locals in [64, 192] {
+        let ([mut receiver, mut served, mut other, watcher], _) = node(locals);
+        for sender in [&mut served, &mut other] {
+            while !sender.has_backlog() {
+                send(sender, 0, &[0; 480]);
+            }
+            sender.announce_sleep(&[]);
+        }
+        watcher.announce_sleep(&[0]);
+        receiver.gather();
+        while !is_rung(served.doorbell(), 0) {
+            assert!(receiver.next_frame().is_some(), "the sender was never woken");
+        }
+        assert!(!is_rung(other.doorbell(), 0) && !is_rung(watcher.doorbell(), 0));
+    }
+}
+
 #[test]
 fn one_process_wakes_more_sleepers_than_a_socket_can_have_rings_in_flight() {
     let secret = Secret::random().unwrap();

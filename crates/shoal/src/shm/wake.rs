@@ -15,8 +15,8 @@ use super::bitmap::{self, ones};
 use super::fence;
 use super::node_memory::{Field, Local, NodeMemory};
 
-/// Asks to be woken by any frame, and by whatever `awaited` do next. The caller must then look for work once
-/// more before it sleeps.
+/// Asks to be woken by any frame, by room in a ring that the caller finds full, and by the next signal of one of
+/// `awaited`. The caller must then look for work once more before it sleeps.
 pub fn announce_sleep(node_memory: &NodeMemory, me: Local, awaited: impl Iterator<Item = Local>) {
     // Release: pairs with the acquire in `claim`, so whoever takes the flag sees whether this sleep is a
     // short one.
@@ -34,14 +34,14 @@ pub fn withdraw_sleep(node_memory: &NodeMemory, me: Local) {
     node_memory.word(me, Field::Asleep, 0).store(0, Relaxed);
 }
 
-/// To be called after publishing frames for `receivers`.
+/// To be called after publishing frames or ring space for `receivers`.
 #[inline]
 pub fn receivers(node_memory: &NodeMemory, receivers: impl IntoIterator<Item = Local>, ring: impl Fn(Local)) {
     fence(SeqCst);
     receivers.into_iter().filter(|&receiver| claim(node_memory, receiver)).for_each(ring);
 }
 
-/// To be called after publishing a counter or ring space. Hands the watchers to `wake`, a word of a bitmap at a time.
+/// To be called after publishing a counter. Hands the watchers to `wake`, a word of a bitmap at a time.
 #[inline]
 pub fn watchers(node_memory: &NodeMemory, me: Local, wake: impl Fn(usize, u64)) {
     fence(SeqCst);
