@@ -41,3 +41,10 @@ Measured with a kernel bridge, in ms, as means of two runs. Each column includes
 
 Change 2 cannot touch messages of 16 KiB, so that row shows the noise. Column 3 also read 256 KiB at a time in place of 64, which was meant for that row, and was dropped.
 A message of 16 KiB is bound by TCP: 71% of the receiver's time is in the kernel, and 10% is the program's own check.
+
+## A flood among sleepers
+On a node of 64, 31 ranks each sent one rank 3,000 messages of 480 bytes, and then all waited in a barrier. Receiving them took 28 s on 16 cores, and the profile was all wake-ups.
+Room in any ring woke every process that waited for its reader, for whatever reason. A ring of 8 KiB makes room at every fourth message, and each time 63 sleepers were rung.
+
+Now a writer that finds a ring full sets [a bit in that ring](../crates/shoal/src/shm/ring.rs), and only those are woken. The flood takes 0.62 s, and 0.81 s on a node of 96, where senders share rings (measured once each, on a busy machine).
+Waking one writer of a shared ring at a time was not built: it may have nothing more to send, and then no further room would wake the rest.

@@ -17,6 +17,14 @@ pub enum Intent {
     Share,
 }
 
+impl Intent {
+    /// Starts moving the cache line in which `value` begins.
+    #[inline(always)]
+    pub fn hint<T>(self, value: &T) {
+        hint_line(std::ptr::from_ref(value).cast(), self);
+    }
+}
+
 impl Region {
     /// Starts moving the cache lines of a range to where they will be needed.
     #[inline]

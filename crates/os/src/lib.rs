@@ -18,6 +18,7 @@ pub mod libfabric;
 mod library;
 pub mod life;
 mod limits;
+mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
@@ -40,6 +41,7 @@ pub mod unwinding;
 
 pub use biased::{BiasedGuard, BiasedMutex};
 pub use hints::Intent;
+pub use lines::{Line, Lines};
 pub use loan::Loan;
 pub use mapped_file::MappedFile;
 pub use mapping::drop_with_pages;

@@ -21,30 +21,30 @@ use loom::thread;
 use shoal_engine::wire::Header;
 
 use self::node_memory::NodeMemory;
-use self::ring::{Reader, Writer};
+use self::ring::{Place, Reader, Writer};
 
 /// Whole words only. Each has a cell beside it, by which loom finds plain accesses that race.
 #[derive(Clone)]
-struct Region(Arc<[(AtomicU64, UnsafeCell<()>)]>);
+struct Region {
+    words: Arc<[AtomicU64]>,
+    cells: Arc<[UnsafeCell<()>]>,
+}
 
 impl Region {
     fn of(words: impl Iterator<Item = u64>) -> Self {
-        Self(words.map(|word| (AtomicU64::new(word), UnsafeCell::new(()))).collect())
-    }
-
-    fn word(&self, offset: usize) -> &AtomicU64 {
-        &self.0[offset / 8].0
+        let words: Arc<[_]> = words.map(AtomicU64::new).collect();
+        Self { cells: words.iter().map(|_| UnsafeCell::new(())).collect(), words }
     }
 
     fn read(&self, offset: usize, to: &mut [u8]) {
-        for ((word, cell), to) in self.0[offset / 8..].iter().zip(to.as_chunks_mut().0) {
-            *to = cell.with(|_| word.load(Relaxed).to_ne_bytes());
+        for (index, to) in (offset / 8..).zip(to.as_chunks_mut().0) {
+            *to = self.cells[index].with(|_| self.words[index].load(Relaxed).to_ne_bytes());
         }
     }
 
     fn write(&self, offset: usize, from: &[u8]) {
-        for ((word, cell), from) in self.0[offset / 8..].iter().zip(from.as_chunks().0) {
-            cell.with_mut(|_| word.store(u64::from_ne_bytes(*from), Relaxed));
+        for (index, from) in (offset / 8..).zip(from.as_chunks().0) {
+            self.cells[index].with_mut(|_| self.words[index].store(u64::from_ne_bytes(*from), Relaxed));
         }
     }
 
@@ -58,6 +58,28 @@ impl Region {
         let mut buffer = vec![0; bytes];
         self.read(offset, &mut buffer);
         to.write(to_offset, &buffer);
+    }
+}
+
+type Line = [AtomicU64; 8];
+
+struct Lines(Region);
+
+impl Lines {
+    fn new(region: Region) -> Self {
+        Self(region)
+    }
+
+    fn region(&self) -> &Region {
+        &self.0
+    }
+}
+
+impl std::ops::Deref for Lines {
+    type Target = [Line];
+
+    fn deref(&self) -> &[Line] {
+        self.0.words.as_chunks().0
     }
 }
 
@@ -89,11 +111,11 @@ mod node_memory {
         }
 
         pub fn locals(&self) -> usize {
-            self.0.0.len() / 2
+            self.0.words.len() / 2
         }
 
         pub fn word(&self, owner: Local, field: Field, _index: usize) -> &AtomicU64 {
-            self.0.word((2 * owner + field as usize) * 8)
+            &self.0.words[2 * owner + field as usize]
         }
     }
 }
@@ -113,10 +135,10 @@ fn push(writer: &mut Writer, bytes: usize) -> bool {
 
 /// The size of the next frame, which must be whole.
 fn pop(reader: &mut Reader) -> Option<usize> {
-    let (header, (memory, offset)) = reader.pop()?;
+    let (header, Place::InRing(offset)) = reader.pop()? else { panic!("no payload was swapped") };
     assert_eq!(header, Header::bare(header.length(), 7));
     let mut payload = vec![0; header.length()];
-    memory.read(offset, &mut payload);
+    reader.memory().read(offset, &mut payload);
     assert!(payload.as_chunks().0.iter().all(|&word| u64::from_ne_bytes(word) == LAP_BYTES as u64 + 64 + 1));
     Some(payload.len())
 }

@@ -64,6 +64,31 @@ impl Header {
             .with_checksum()
     }
 
+    /// The header as it lies in a ring. The halves are swapped, so that the compiler does not load two fields as one word,
+    /// which would wait for every earlier store.
+    #[inline(always)]
+    pub fn to_words(&self) -> [u64; 6] {
+        let join = |high: u32, low: u32| u64::from(high) << u32::BITS | u64::from(low);
+        let [a, b, c] = self.words;
+        [
+            self.comm,
+            a,
+            b,
+            c,
+            join(self.sequence, self.kind_and_length),
+            join(self.payload_checksum, self.header_checksum),
+        ]
+    }
+
+    /// The reverse of [`to_words`](Self::to_words).
+    #[inline(always)]
+    pub fn from_words([comm, a, b, c, numbers, checksums]: [u64; 6]) -> Self {
+        let split = |word: u64| ((word >> u32::BITS) as u32, word as u32);
+        let ((sequence, kind_and_length), (payload_checksum, header_checksum)) =
+            (split(numbers), split(checksums));
+        Self { comm, words: [a, b, c], sequence, kind_and_length, payload_checksum, header_checksum }
+    }
+
     /// The communicator that the frame belongs to.
     pub fn comm(&self) -> CommId {
         CommId(self.comm)
@@ -76,9 +101,9 @@ impl Header {
     }
 
     /// Whether the frame is a whole point-to-point message.
-    #[inline]
+    #[inline(always)]
     pub fn is_eager(&self) -> bool {
-        matches!(Frame::decode(self), Some(Frame::Sender(FromSender::Eager { .. })))
+        self.kind_and_length >> 24 == u32::from(SENDER + p2p::EAGER)
     }
 
     /// Whether the frame has a point-to-point message, or some of its data.
@@ -92,6 +117,7 @@ impl Header {
     }
 
     /// The size of the payload.
+    #[inline(always)]
     pub fn length(&self) -> usize {
         (self.kind_and_length & 0xff_ffff) as usize
     }

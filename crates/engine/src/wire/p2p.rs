@@ -21,7 +21,7 @@ pub(crate) enum FromSender {
     Backlog { holding: bool, turn: u64 },
     /// A part of a message that has had its CTS.
     Fragment { number: u64, offset: usize, guard: Option<BufferGuard> },
-    /// Credit beyond an allowance that has been lowered.
+    /// Credit beyond an allowance that has been lowered. `usize::MAX` is all that has been recalled.
     Refund { bytes: usize },
     /// Let no receive have the message of an RTS, unless it has been matched.
     Retract { number: u64 },
@@ -47,11 +47,14 @@ pub(crate) enum FromReceiver {
     Prefetch { number: u64, credit_bytes: usize },
 }
 
+/// The kind of an eager frame.
+pub(super) const EAGER: u8 = 0;
+
 impl FromSender {
     #[inline(always)]
     pub(super) fn encode(self) -> Encoded {
         match self {
-            Self::Eager { number, tag, credit_bytes } => (0, [number, tag, credit_bytes as u64]),
+            Self::Eager { number, tag, credit_bytes } => (EAGER, [number, tag, credit_bytes as u64]),
             Self::Rts { number, tag, bytes, asked: None } => (1, [number, tag, bytes as u64]),
             Self::Rts { number, tag, bytes, asked: Some(None) } => (2, [number, tag, bytes as u64]),
             Self::Rts { number, tag, bytes, asked: Some(Some(_)) } => (3, [number, tag, bytes as u64]),
@@ -73,7 +76,7 @@ impl FromSender {
     pub(super) fn decode((kind, [a, b, c]): Encoded) -> Option<Self> {
         let rts = |asked| Self::Rts { number: a, tag: b, bytes: c as usize, asked };
         Some(match kind {
-            0 => Self::Eager { number: a, tag: b, credit_bytes: c as usize },
+            EAGER => Self::Eager { number: a, tag: b, credit_bytes: c as usize },
             1 => rts(None),
             2 => rts(Some(None)),
             3 => rts(Some(Some(matched_part(b)))),

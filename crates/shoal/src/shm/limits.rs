@@ -25,6 +25,15 @@ pub const APART_BYTES: usize = 2 * LINE_BYTES;
 /// smallest would take more, so senders [share rings](super::shared_ring).
 pub const ALL_RINGS_BYTES: usize = 100 << 20;
 
+/// What a node's [swap buffers](super::swap) take at most, if every pair of its processes uses them.
+pub const ALL_SWAP_BYTES: usize = 18 << 20;
+
+/// The smallest swap buffer. A node with too many processes for that has none.
+pub const SMALLEST_SWAP_BYTES: usize = 2 << 10;
+
+/// The largest swap buffer, which takes the longest eager message.
+pub const LARGEST_SWAP_BYTES: usize = 64 << 10;
+
 /// How many shared rings a receiver has. It is a prime, so that neighbours in a grid seldom begin on the same one.
 pub const SHARED_RINGS: usize = 11;
 

@@ -15,14 +15,15 @@ mod single_copy;
 mod staging;
 mod store;
 mod store_choice;
+mod swap;
 #[cfg(test)]
 mod tests;
 mod wake;
 
-// The rings take `fence` and `Region` from here, so that the test of interleavings can supply its own.
+// The rings take `fence` and their memory from here, so that the test of interleavings can supply its own.
 use std::sync::atomic::fence;
 
-use shoal_os::Region;
+use shoal_os::{Line, Lines, Region};
 use shoal_plan::Lane;
 
 pub(crate) use self::doorbell::Doorbell;

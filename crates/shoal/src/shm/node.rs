@@ -21,10 +21,11 @@ use super::limits::{COUNTER_POLLS, LINE_BYTES, LOCKED_OUT_SLEEP, PREFETCHED_RING
 use super::lookout::{LARGEST_GROUP, Lookout};
 use super::node_memory::{Field, Local, NodeMemory};
 use super::poll_group::{self, PollGroup};
-use super::ring::{self, Reader, Writer};
+use super::ring::{self, Place, Reader, Writer};
 use super::ring_poller::RingPoller;
 use super::shared_ring::{Preamble, SharedWriter};
 use super::single_copy::{SingleCopy, Withdrawal};
+use super::swap::SwapBuffers;
 use super::{LANES, wake};
 use crate::directory::{Directory, Secret};
 
@@ -50,6 +51,7 @@ pub struct Node {
     /// The bits of [`Field::Senders`] that have an inbox.
     known_senders: Vec<u64>,
     ring_poller: RingPoller,
+    swap_buffers: SwapBuffers,
     has_exposed: bool,
     /// What [`Field::Waiting`] says.
     is_waiting: bool,
@@ -62,8 +64,18 @@ enum RingWriter {
 
 impl RingWriter {
     #[inline(always)]
-    fn push(&mut self, node_memory: &NodeMemory, header: &Header, payload: &Region, start: usize) -> bool {
+    fn push(
+        &mut self,
+        node_memory: &NodeMemory,
+        swap_buffers: &mut SwapBuffers,
+        to: Local,
+        header: &Header,
+        At(payload, start): At<Region>,
+    ) -> bool {
         match self {
+            Self::Pair(writer) if swap_buffers.suits(header.length()) && swap_buffers.has_any_for(to) => {
+                writer.push_line(header, || swap_buffers.fill(to, payload, start, header.length()))
+            }
             Self::Pair(writer) => writer.push(header, payload, start),
             Self::Shared(writer) => writer.push(node_memory, header, payload, start),
         }
@@ -87,15 +99,19 @@ struct Inbox {
 
 impl Inbox {
     #[inline(always)]
-    fn pop(&mut self, residents: &[Process]) -> Option<Event<Region>> {
-        let (header, payload) = self.reader.pop()?;
+    fn pop(&mut self, residents: &[Process], swap_buffers: &mut SwapBuffers) -> Option<Event<Region>> {
+        let (header, place) = self.reader.pop()?;
         let mut origin = self.index;
         if let Some(preamble) = &self.preamble {
             preamble.set_popped(self.reader.position());
             origin = header.origin() as usize;
         }
         let (from, lane) = (residents[origin / LANES.len()], LANES[origin % LANES.len()]);
-        Some(Event::Frame { from, lane, header, payload })
+        let (memory, offset) = match place {
+            Place::InRing(offset) => (self.reader.memory(), offset),
+            Place::Swapped(number) => swap_buffers.receive(origin / LANES.len(), number),
+        };
+        Some(Event::Frame { from, lane, header, payload: (memory.clone(), offset) })
     }
 
     /// Gives back the space of the frames that have been popped.
@@ -149,6 +165,7 @@ impl Node {
             inboxes: Vec::new(),
             known_senders: vec![0; bitmap::words(node_memory.rings())],
             ring_poller: RingPoller::default(),
+            swap_buffers: SwapBuffers::new(node_memory.swap_buffers(), me, residents.len()),
             has_exposed: false,
             is_waiting: false,
             node_memory,
@@ -263,23 +280,40 @@ impl Node {
         ring::payload_bytes(self.node_memory.ring_bytes())
     }
 
-    pub fn is_congested(&self, to: Local, lane: Lane) -> bool {
-        self.outboxes[ring_index(to, lane)].as_ref().is_some_and(|outbox| !outbox.queue.is_empty())
+    /// A bulk ring is congested a little before it is full, which spares a long frame the copy into the queue.
+    pub fn is_congested(&mut self, to: Local, lane: Lane) -> bool {
+        let Some(outbox) = &mut self.outboxes[ring_index(to, lane)] else { return false };
+        match &mut outbox.writer {
+            RingWriter::Pair(writer) if lane == Lane::Bulk && outbox.queue.is_empty() => {
+                !writer.has_ample_room()
+            }
+            _ => !outbox.queue.is_empty(),
+        }
     }
 
+    #[inline]
     pub fn has_backlog(&self) -> bool {
         !self.congested.is_empty()
     }
 
-    #[inline]
-    pub fn send(&mut self, to: Local, lane: Lane, header: &Header, At(payload, offset): At<Region>) {
+    #[inline(always)]
+    pub fn send(&mut self, to: Local, lane: Lane, header: &Header, payload: At<Region>) {
         let (node_memory, index) = (&self.node_memory, ring_index(to, lane));
         let outbox =
             self.outboxes[index].get_or_insert_with(|| open(node_memory, to, ring_index(self.me, lane)));
+        if outbox.queue.is_empty()
+            && outbox.writer.push(node_memory, &mut self.swap_buffers, to, header, payload)
+        {
+            self.notify(to);
+        } else {
+            self.enqueue(index, header, payload);
+        }
+    }
+
+    #[cold]
+    fn enqueue(&mut self, index: usize, header: &Header, At(payload, offset): At<Region>) {
+        let outbox = self.outboxes[index].as_mut().expect("it has been tried");
         if outbox.queue.is_empty() {
-            if outbox.writer.push(node_memory, header, payload, offset) {
-                return self.notify(to);
-            }
             self.congested.push(index);
         }
         let copy = Region::zeroed(header.length());
@@ -289,7 +323,7 @@ impl Node {
 
     /// Wakes the receiver of a frame if it is seen to sleep. Being sure takes a fence, which would wait for the frame's
     /// cache lines. So that is left to the next pass, which the service thread makes if the caller does not.
-    #[inline]
+    #[inline(always)]
     fn notify(&mut self, receiver: Local) {
         if wake::claim(&self.node_memory, receiver) {
             rouse(&self.node_memory, &self.doorbell, [receiver]);
@@ -341,7 +375,7 @@ impl Node {
         self.release();
         self.ring_poller.next(
             #[inline(always)]
-            |ring| self.inboxes[ring].pop(&self.residents),
+            |ring| self.inboxes[ring].pop(&self.residents, &mut self.swap_buffers),
         )
     }
 
@@ -363,7 +397,7 @@ impl Node {
                 Some(_) => inbox.last_words < self.node_memory.lap_bytes(inbox.index) / LINE_BYTES,
                 None => has_ended(inbox.index / LANES.len()),
             };
-            if may_have_some && let Some(frame) = inbox.pop(&self.residents) {
+            if may_have_some && let Some(frame) = inbox.pop(&self.residents, &mut self.swap_buffers) {
                 inbox.last_words += 1;
                 return Some(frame);
             }
@@ -396,13 +430,14 @@ impl Node {
     /// Gives back the space of the frame that was handed out last.
     #[inline(always)]
     fn release(&mut self) {
+        self.swap_buffers.release();
         if let Some(ring) = self.ring_poller.last_ring() {
             self.inboxes[ring].release(&self.node_memory, &self.doorbell);
         }
     }
 
     #[inline]
-    fn wake_watchers(&self) {
+    pub fn wake_watchers(&self) {
         wake::watchers(&self.node_memory, self.me, |index, bits| {
             self.wake((index, self.poll_group.delegate(&self.node_memory, index, bits)));
         });
@@ -467,7 +502,7 @@ impl Node {
         self.poll_group.stand_guard(&self.node_memory)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn stand_down(&mut self) {
         self.set_waiting(false);
         if let Some(orders) = self.poll_group.stand_down(&self.node_memory) {
@@ -478,13 +513,16 @@ impl Node {
     fn flush(&mut self) {
         self.congested.retain(|&index| {
             let Outbox { writer, queue } = &mut **self.outboxes[index].as_mut().expect("it has a queue");
+            let to = index / LANES.len();
             let sent = queue
                 .iter()
-                .take_while(|(header, payload)| writer.push(&self.node_memory, header, payload, 0))
+                .take_while(|(header, payload)| {
+                    writer.push(&self.node_memory, &mut self.swap_buffers, to, header, At(payload, 0))
+                })
                 .count();
             if sent > 0 {
                 queue.drain(..sent);
-                wake::receivers(&self.node_memory, [index / LANES.len()], |sleeper| {
+                wake::receivers(&self.node_memory, [to], |sleeper| {
                     rouse(&self.node_memory, &self.doorbell, [sleeper])
                 });
             }

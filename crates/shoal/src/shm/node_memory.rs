@@ -1,8 +1,8 @@
 //! The node's shared memory, and where everything lies in it.
 //!
 //! ```text
-//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | staging | segment | ...
-//! |                 head                  |                           body                           |
+//! | a few words | a slot for each process | a control block for each | a ring for each pair and lane | swap buffers | staging | segment | ...
+//! |                 head                  |                           body                                          |
 //! ```
 //! A dense node also has [shared rings](super::shared_ring), and keeps those of the pairs only as a reserve.
 //! All zeroes is the valid first state, so no process sets it up and none waits for another to.
@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use rustix::fs::fstat;
-use shoal_os::Region;
+use shoal_os::{Lines, Region};
 
 use super::limits::{
     ALL_RINGS_BYTES, APART_BYTES, LARGEST_RING_BYTES, LARGEST_SHARED_RING_BYTES, SHARED_RINGS,
@@ -24,7 +24,7 @@ use super::limits::{
 use super::shared_ring::{PREAMBLE_BYTES, Preamble};
 use super::staging::StagingPool;
 use super::store::{Lives, Store};
-use super::{LANES, bitmap, ring};
+use super::{LANES, bitmap, ring, swap};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::Slot;
 use crate::diagnose::recorder::limits::SLOT_BYTES;
@@ -63,7 +63,7 @@ const LEASES_OFFSET: usize = APART_BYTES - Leases::BYTES;
 pub struct NodeMemory {
     store: Arc<Store>,
     /// The store's body, cached here to save a pointer chase.
-    body: Region,
+    body: Lines,
     locals: usize,
     field_bytes: usize,
     rings: Rings,
@@ -120,9 +120,10 @@ impl NodeMemory {
         let rings = Rings::new(locals);
         let field_bytes = (rings.pairs + rings.shared).div_ceil(8).next_multiple_of(APART_BYTES);
         let control_blocks_bytes = locals * FIELDS * field_bytes;
-        let store = Store::open(file, slot_offset(locals), control_blocks_bytes + locals * rings.bytes())?;
+        let body_bytes = control_blocks_bytes + locals * rings.bytes() + swap::footprint_bytes(locals);
+        let store = Store::open(file, slot_offset(locals), body_bytes)?;
         store.head.word(LOCALS_OFFSET).store(locals as u64, Relaxed);
-        Ok(Self { body: store.body.clone(), store: Arc::new(store), locals, field_bytes, rings })
+        Ok(Self { body: Lines::new(store.body.clone()), store: Arc::new(store), locals, field_bytes, rings })
     }
 
     pub fn locals(&self) -> usize {
@@ -170,13 +171,13 @@ impl NodeMemory {
     /// One word of a field in `owner`'s control block.
     #[inline]
     pub fn word(&self, owner: Local, field: Field, index: usize) -> &AtomicU64 {
-        self.body.word(self.field_offset(owner, field) + index * size_of::<u64>())
+        &self.body.as_flattened()[self.field_offset(owner, field) / size_of::<u64>() + index]
     }
 
     /// One futex of a field in `owner`'s control block.
     #[inline]
     pub fn futex(&self, owner: Local, field: Field, index: usize) -> &AtomicU32 {
-        self.body.futex(self.field_offset(owner, field) + index * size_of::<u32>())
+        self.body.region().futex(self.field_offset(owner, field) + index * size_of::<u32>())
     }
 
     #[inline]
@@ -192,7 +193,7 @@ impl NodeMemory {
     /// `None` unless the node is dense.
     pub fn preamble(&self, receiver: Local, index: usize) -> Option<Preamble> {
         (self.rings.shared > 0)
-            .then(|| Preamble(self.body.slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
+            .then(|| Preamble(self.body.region().slice(self.ring_offset(receiver, index), PREAMBLE_BYTES)))
     }
 
     /// Tells `receiver` that its ring number `index` is now in use by `sender`.
@@ -209,12 +210,17 @@ impl NodeMemory {
     /// The memory of one of the rings to `receiver`, with its pages mapped so that no message meets a fault.
     pub fn ring(&self, receiver: Local, index: usize) -> Region {
         let offset = self.ring_offset(receiver, index) + self.rings.preamble_bytes;
-        let ring = self.body.slice(offset, ring::footprint_bytes(self.lap_bytes(index)));
+        let ring = self.body.region().slice(offset, ring::footprint_bytes(self.lap_bytes(index)));
         // The smallest are those of a node with thousands of rings, of which many carry only a few short frames.
         if self.ring_bytes() > SMALLEST_RING_BYTES {
             ring.populate();
         }
         ring
+    }
+
+    /// The swap buffers of all pairs. They start where one more receiver's rings would.
+    pub fn swap_buffers(&self) -> Region {
+        self.body.region().slice(self.ring_offset(self.locals, 0), swap::footprint_bytes(self.locals))
     }
 
     pub fn staging_pool(&self) -> StagingPool {

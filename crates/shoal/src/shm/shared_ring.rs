@@ -109,7 +109,7 @@ impl SharedWriter {
     }
 
     /// Writes a frame, unless no ring can take it yet.
-    #[inline]
+    #[inline(never)]
     pub fn push(
         &mut self,
         node_memory: &NodeMemory,

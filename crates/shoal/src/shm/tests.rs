@@ -96,12 +96,40 @@ fn frames_of_every_size_arrive_in_order_though_both_ends_sleep_at_once() {
 fn old_payload_is_never_taken_for_a_frame() {
     let ([mut sender, mut receiver], _) = node(64);
     let lap_bytes = sender.node_memory().ring_bytes();
+    // It is too long for a swap buffer.
+    let words = sender.frame_bytes() / 8;
     // Each word of this payload is the stamp that a record at its place would have in the next lap.
-    let stamps = (64..).step_by(8).take(100).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
+    let stamps =
+        (64..).step_by(8).take(words).flat_map(|offset| (lap_bytes as u64 + offset + 1).to_ne_bytes());
     send(&mut sender, 1, &stamps.collect::<Vec<u8>>());
     for _ in 0..2 * lap_bytes / 64 {
         assert_eq!(receive(&mut receiver).len(), 1);
         send(&mut sender, 1, &[]);
+    }
+}
+
+#[test]
+fn a_swapped_payload_stays_whole_while_its_receiver_sends_and_other_pairs_swap() {
+    let (mut nodes, _) = node::<3>(3);
+    let mut counts = [[[0; 2]; 3]; 3];
+    let payload =
+        |from: usize, to: usize, index: usize| vec![(index * 9 + from * 3 + to) as u8; index * 4099 % 80_000];
+    let mut next = |from: usize, to: usize, is_received: bool| {
+        counts[from][to][usize::from(is_received)] += 1;
+        payload(from, to, counts[from][to][usize::from(is_received)])
+    };
+    for turn in 0..300 {
+        let (me, node) = (turn % 3, &mut nodes[turn % 3]);
+        for other in (0..turn % 7).map(|index| (me + 1 + index % 2) % 3) {
+            send(node, other, &next(me, other, false));
+        }
+        node.gather();
+        while let Some(frame @ Event::Frame { from, .. }) = node.next_frame() {
+            if turn % 4 == 0 {
+                send(node, from, &next(me, from, false));
+            }
+            assert!(sender_and_payload(frame).1 == next(from, me, true), "in turn {turn}");
+        }
     }
 }
 
