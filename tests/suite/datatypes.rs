@@ -31,12 +31,7 @@ fn scattered_buffers_move_where_ranks_may_not_read_each_others_memory() {
 #[test]
 fn a_strided_buffer_is_not_packed_into_a_second_one() {
     passes_on("1x2", "block", "datatypes", "no_second_buffer");
-    // The windows of a fast link let even plain calls differ by more than the limit, as ranks happen to be scheduled.
-    // With narrow ones, all that varies is the 4 MiB that one channel keeps. A fast link would choose `ring` and `flat`.
-    let job = || {
-        let job = Program::test("datatypes").job("no_second_buffer").layout("2,1");
-        job.env("SHOAL_MACHINE", "hop=65us,link=600mbit")
-    };
+    let job = || Program::test("datatypes").job("no_second_buffer").layout("2,1");
     job().run().assert_passed();
     for algorithm in ["ring", "flat"] {
         job().env("SHOAL_ALGORITHM", algorithm).run().assert_passed();

@@ -25,6 +25,8 @@ pub(super) struct LaneMemory<M> {
     halves: [Option<Mapped<M>>; 2],
     /// What the running plan has leased, and where in its shared space that begins.
     pub staging: Option<(usize, Staging<M>)>,
+    /// The last lease, until all of the node's ranks are seen to have ended it.
+    pub last_claim: Option<StagingClaim>,
     scratch: Option<M>,
     scratch_bytes: usize,
     /// How much of the scratch is in [`LargeLanes::scratch_bytes`].
@@ -38,6 +40,7 @@ impl<M> Default for LaneMemory<M> {
         Self {
             halves: [None, None],
             staging: None,
+            last_claim: None,
             scratch: None,
             scratch_bytes: 0,
             counted_bytes: 0,
@@ -111,6 +114,7 @@ impl<M> LaneMemory<M> {
         let claim =
             StagingClaim { key: segment.1, offset: half_offset(lane, half) + start, bytes, sharers: locals };
         self.staging = fabric.lease_staging(note, claim)?.map(|staging| (start, staging));
+        self.last_claim = self.staging.is_some().then_some(claim);
         if self.staging.is_none() {
             self.map_half(fabric, segment, lane, half, start + bytes)?;
         }

@@ -176,7 +176,9 @@ impl<F: Fabric> LaneQueue<F> {
     /// Goes on from a plan that has finished. False if its call has no other.
     fn proceed(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> Result<bool, Failure> {
         self.finished = self.finished.wrapping_add(1);
-        self.memory.staging = None;
+        if let Some((_, staging)) = self.memory.staging.take() {
+            worker.fabric.end_lease(staging);
+        }
         match (self.current, &mut self.vector_coll) {
             (Some(Current::VectorColl), Some(vector_coll)) => {
                 vector_coll.proceed(worker, peer_table, &self.queue[0].invocation.call)
@@ -249,6 +251,13 @@ impl<F: Fabric> LaneQueue<F> {
             request: pending.request,
         };
         Some((running_plan, spaces))
+    }
+
+    /// Whether the next call waits for the node's other ranks to leave the last.
+    fn awaits_end_of_lease(&self) -> bool {
+        self.current.is_none()
+            && self.memory.last_claim.is_some()
+            && self.queue.front().is_some_and(|pending| !pending.is_held)
     }
 
     fn running_plan(&self) -> Option<&RunningPlan<F::Region>> {
@@ -438,7 +447,9 @@ impl<F: Fabric> Collectives<F> {
         while let (Some(segment), Some(pending)) = (&self.segment, lane_queue.queue.front()) {
             let request = pending.request;
             if lane_queue.current.is_none() {
-                if pending.is_held {
+                // A rank that ran ahead of its node would lease other staging memory, which is cold and may have no pages.
+                lane_queue.memory.last_claim.take_if(|claim| !worker.fabric.is_leased(*claim));
+                if pending.is_held || lane_queue.memory.last_claim.is_some() {
                     break;
                 }
                 lane_queue.start(worker, peer_table);
@@ -583,6 +594,9 @@ impl<F: Fabric> Collectives<F> {
     fn name_peers(&self, peer_table: &PeerTable, with_receivers: bool, mut each: impl FnMut(Rank)) {
         if self.segment.is_none() && !self.is_idle() {
             peer_table.neighbours().take(1).for_each(&mut each);
+        }
+        if self.lane_queues.iter().any(LaneQueue::awaits_end_of_lease) {
+            peer_table.neighbours().filter(|&rank| rank != peer_table.rank).for_each(&mut each);
         }
         for running_plan in self.lane_queues.iter().filter_map(LaneQueue::running_plan) {
             running_plan.awaited(peer_table, with_receivers, &mut each);

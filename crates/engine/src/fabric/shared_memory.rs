@@ -82,6 +82,12 @@ pub trait SharedMemory: Memory {
     ) -> std::io::Result<Option<Staging<Self::Region>>> {
         Ok(None)
     }
+    /// Drops a lease, and wakes whoever sleeps on this process.
+    fn end_lease(&mut self, _staging: Staging<Self::Region>) {}
+    /// Whether some process has yet to end its lease for a claim.
+    fn is_leased(&self, _claim: StagingClaim) -> bool {
+        false
+    }
     /// Writes a counter with release order, and wakes whoever sleeps on this process.
     fn signal(&mut self, at: At<Self::Region>, counter: Counter);
     /// Reads a counter with acquire order.

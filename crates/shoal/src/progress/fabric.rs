@@ -218,7 +218,7 @@ impl RealFabric {
     }
 
     /// Says that this process has stopped polling.
-    #[inline]
+    #[inline(always)]
     pub fn stand_down(&mut self) {
         self.node.stand_down();
     }
@@ -258,7 +258,7 @@ impl Memory for RealFabric {
         Region::zeroed(bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     fn copy(&mut self, from: At<Region>, to: At<Region>, bytes: usize) {
         from.0.copy_to(from.1, to.0, to.1, bytes);
     }
@@ -380,6 +380,15 @@ impl SharedMemory for RealFabric {
         claim: StagingClaim,
     ) -> io::Result<Option<Staging<Region>>> {
         self.staging_pool.lease(counters.slice(offset, size_of::<u64>()), claim).map(Some)
+    }
+
+    fn end_lease(&mut self, staging: Staging<Region>) {
+        drop(staging);
+        self.node.wake_watchers();
+    }
+
+    fn is_leased(&self, claim: StagingClaim) -> bool {
+        self.staging_pool.is_leased(claim)
     }
 
     #[inline]

@@ -132,6 +132,11 @@ impl StagingPool {
         Ok(Staging { mapped: Mapped { memory, offset, bytes }, lease: Region::default().guarded(lease) })
     }
 
+    /// See [`SharedMemory::is_leased`](shoal_engine::SharedMemory::is_leased).
+    pub fn is_leased(&self, claim: StagingClaim) -> bool {
+        self.store.chunks.tenants().iter().any(|word| word.load(Relaxed) == claim.key + claim.offset as u64)
+    }
+
     /// The chunks of a call, unless there is no room for it.
     fn agree(&self, note: &AtomicU64, tenant: u64, count: usize) -> Option<Range<usize>> {
         loop {
