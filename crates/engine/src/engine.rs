@@ -490,6 +490,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Whether a request has ended. The engine then no longer touches its buffers.
+    #[inline(always)]
     pub fn is_complete(&self, request: Request) -> bool {
         self.worker.requests.pending_in(request).is_none()
     }

@@ -27,8 +27,9 @@ impl<F: Fabric> Engine<F> {
         if let Some(bytes) = self.worker.pacing.allowance.read_bytes {
             self.worker.fabric.limit_bulk(bytes);
         }
-        while let Some(event) = self.worker.fabric.next_event() {
-            self.handle(&event);
+        // By reference. Moving an event that has just been written in pieces would stall the processor.
+        while let Some(event) = &self.worker.fabric.next_event() {
+            self.handle(event);
             events += 1;
             // A message that is taken in now has no receive yet, and would be copied twice.
             if is_for_requests && self.worker.requests.pending == 0 {

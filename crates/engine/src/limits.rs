@@ -59,6 +59,8 @@ pub(crate) const TRADE_ABSTENTIONS: u32 = 100_000;
 pub(crate) const TRADE_RECEIVES: usize = table(64, 2);
 /// The largest eager message to another node, where a CTS would queue behind the receiver's own messages.
 pub(crate) const FAR_EAGER_BYTES: usize = 2 * EAGER_BYTES;
+/// An allowance is raised to save frames of credit only if this much of the reserve is left for others.
+pub(crate) const KEPT_RESERVE_BYTES: usize = UNEXPECTED_BYTES / 4;
 /// Posted receives that a message has passed over are filed by their patterns, if there are more than this many.
 pub(crate) const SKIPPED_RECEIVES: usize = table(32, 2);
 /// Unexpected messages are indexed by their tags once a receive has passed over this many.
@@ -80,6 +82,8 @@ pub(crate) const SPARED_BYTES: usize = UNEXPECTED_BYTES - 2 * RAISED_ALLOWANCE_B
 pub(crate) const MANY_HOLDERS: usize = table(4, 2);
 /// It does the same for messages of which an allowance holds at least so many.
 pub(crate) const LAZY_MESSAGES: usize = 64;
+/// Within a node, credit rides only on messages of at least this size. For shorter ones it is seldom due.
+pub(crate) const RIDDEN_BYTES: usize = 2 << 10;
 /// For how many senders credit and asks may be queued in the fabric, and for how long each counts.
 pub(crate) const WINDOW_SENDERS: usize = table(256, 2);
 pub(crate) const WINDOW_TIMEOUT: Duration = Duration::from_secs(2);
@@ -128,10 +132,14 @@ pub(crate) const FRAGMENT_BYTES: usize = 128 << 10;
 pub(crate) const NEAR_FRAGMENT_BYTES: usize = 32 << 10;
 /// Where the rings take only smaller fragments than this, a single copy is faster.
 pub(crate) const LEAST_NEAR_FRAGMENT_BYTES: usize = 16 << 10;
-/// A single copy is also faster for a longer message than this between two busy ranks, whose buffers leave the caches.
+/// A longer message than this takes the ring only if one is going the other way too. Otherwise its sender may have many
+/// receivers, which can all read at once.
 pub(crate) const LONGEST_RING_BYTES: usize = 512 << 10;
 /// A single copy takes only so much at a time if its sender may come back to send the rest.
 pub(crate) const TENTATIVE_FETCH_BYTES: usize = 128 << 10;
+/// Before the first such read, and before each later one, a receiver that is waiting lets so many passes go by. A read takes
+/// twice as long as the fragments would, and holds up the receiver's other neighbours.
+pub(crate) const TENTATIVE_FETCH_PASSES: [u16; 2] = [table(256, 2) as u16, table(16, 1) as u16];
 /// It takes so much if it is summed, which is cheap while it is in the cache.
 pub(crate) const SUMMED_FETCH_BYTES: usize = 1 << 20;
 /// How many of one sender's messages have their first fragments posted in the transport.

@@ -142,18 +142,17 @@ impl Requests {
         if let Some(waiter) = slot.waiter {
             self.woken.push_back(waiter as usize);
         }
+        // There is no old result to drop. With a call in the way, the new one would pass through memory.
+        std::mem::forget(slot.result.replace(result));
         if slot.detached {
-            slot.serial = VACANT;
-            self.vacancies.push(request.index);
-            self.keep_any_error(request.index, result);
-        } else {
-            slot.result = Some(result);
+            self.keep_any_error(request);
         }
     }
 
-    /// For the result of a detached request.
+    /// Takes the result of a detached request, if it has ended.
     #[inline(never)]
-    fn keep_any_error(&mut self, index: usize, result: Result<Outcome, Error>) {
+    fn keep_any_error(&mut self, request @ Request { index, .. }: Request) {
+        let Some(result) = self.take(request) else { return };
         match result {
             Ok(Outcome::Truncated(Envelope { source, bytes, .. })) => {
                 let call = format!("a freed receive from rank {source}");
@@ -259,6 +258,7 @@ impl Requests {
     }
 
     /// The communicator of a request that has not ended.
+    #[inline(always)]
     pub fn pending_in(&self, request: Request) -> Option<CommId> {
         self.slot(request).filter(|slot| slot.result.is_none()).map(|slot| slot.comm)
     }
@@ -316,11 +316,10 @@ impl Requests {
         }
         let slot = &mut self.slots[request.index];
         (slot.detached, slot.unattended, slot.is_superseded) = (true, unattended, false);
-        if let Some(result) = self.take(request) {
-            self.keep_any_error(request.index, result);
-        }
+        self.keep_any_error(request);
     }
 
+    #[inline(always)]
     fn slot(&self, request: Request) -> Option<&Slot> {
         self.slots.get(request.index).filter(|slot| slot.serial == request.serial)
     }

@@ -85,6 +85,8 @@ pub(crate) struct Worker<F: Fabric> {
     pub config: JobConfig,
     /// All the job's processes, in order.
     pub everybody: Arc<Group>,
+    /// The processes of this node, if they follow each other.
+    node_run: Option<Range<Process>>,
     pub requests: Requests,
     pub single_copy: SingleCopy<F::Region>,
     pub large_lanes: LargeLanes,
@@ -164,6 +166,7 @@ pub(crate) struct Worker<F: Fabric> {
 }
 
 /// What a copy of `bytes` occupies.
+#[inline]
 pub(crate) fn footprint(bytes: usize) -> usize {
     bytes.next_power_of_two().max(64)
 }
@@ -171,7 +174,10 @@ pub(crate) fn footprint(bytes: usize) -> usize {
 impl<F: Fabric> Worker<F> {
     pub fn new(mut fabric: F, mut config: JobConfig, everybody: Arc<Group>) -> Self {
         config.machine.node_ranks = everybody.layout().most_locals();
+        let (layout, node) = (everybody.layout(), everybody.layout().node_of(config.me));
+        let run = layout.rank_at(node, 0)..layout.rank_at(node, layout.locals(node) - 1) + 1;
         Self {
+            node_run: (run.len() == layout.locals(node)).then_some(run),
             nothing: fabric.allocate(0),
             read_at: fabric.now(),
             fabric,
@@ -245,7 +251,10 @@ impl<F: Fabric> Worker<F> {
 
     #[inline(always)]
     pub fn is_remote(&self, process: Process) -> bool {
-        self.config.nodes.at(process) != self.config.nodes.at(self.config.me)
+        match &self.node_run {
+            Some(run) => !run.contains(&process),
+            None => self.config.nodes.at(process) != self.config.nodes.at(self.config.me),
+        }
     }
 
     pub fn node_of(&self, process: Process) -> Node {
@@ -373,7 +382,7 @@ impl<F: Fabric> Worker<F> {
     }
 
     /// An empty range need not lie inside its memory.
-    #[inline]
+    #[inline(always)]
     pub fn copy(&mut self, from: At<F::Region>, to: At<F::Region>, bytes: usize) {
         if bytes > 0 {
             self.fabric.copy(from, to, bytes);

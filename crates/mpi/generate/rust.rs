@@ -82,7 +82,7 @@ fn body(call: &Call) -> String {
         let reject = format!("crate::{module}::reject_{name}({})", inputs.join(", "));
         return format!("guard::call_or_reject({entry}, {}, || {work}, || {reject})", owner(signature));
     }
-    format!("guard::call({entry}, {}, || {work})", owner(signature))
+    format!("guard::call({entry}, {}, #[inline(always)] || {work})", owner(signature))
 }
 
 /// The work of a call that is not supported.

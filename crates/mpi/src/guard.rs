@@ -55,8 +55,14 @@ pub fn call_or_reject(
     reject: impl Fn(),
 ) -> c_int {
     let uncancellable = if entry.cancellable { None } else { init::put_off_cancellation() };
-    let result = if entry.anytime { work() } else { init::get().and_then(|_| work()) };
-    result.map_or_else(|error| raise(entry, owner, error, &reject, uncancellable), |()| SUCCESS)
+    let result = match if entry.anytime { Ok(()) } else { init::get().map(drop) } {
+        Ok(()) => work(),
+        refusal => refusal,
+    };
+    match result {
+        Ok(()) => SUCCESS,
+        Err(error) => raise(entry, owner, error, &reject, uncancellable),
+    }
 }
 
 pub fn unsupported() -> Result {

@@ -121,7 +121,7 @@ impl RankMap {
     }
 
     /// The number at `index`.
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, index: usize) -> usize {
         self.table.get(index).copied().unwrap_or_else(|| self.run_of(index).at(index)) as usize
     }

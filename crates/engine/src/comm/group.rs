@@ -164,7 +164,7 @@ impl Group {
     }
 
     /// The process that has `rank`.
-    #[inline]
+    #[inline(always)]
     pub fn process(&self, rank: Rank) -> Process {
         self.processes.at(rank)
     }
@@ -180,7 +180,7 @@ impl Group {
     }
 
     /// The rank of `process`, if it is a member.
-    #[inline]
+    #[inline(always)]
     pub fn rank_of(&self, process: Process) -> Option<Rank> {
         if process < self.size() && self.process(process) == process {
             return Some(process);

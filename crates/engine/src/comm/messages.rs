@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 use super::Comm;
 use crate::comm::peer_table::PeerTable;
 use crate::error::{Cause, Failure};
-use crate::limits::{POLLED_SOURCES, SEARCH_PAUSE, SHORTEST_SEARCH};
+use crate::limits::{POLLED_SOURCES, RIDDEN_BYTES, SEARCH_PAUSE, SHORTEST_SEARCH};
 use crate::p2p::{BufferGuard, Claim, Pattern, guard_of};
 use crate::worker::Worker;
 use crate::{Buffer, Envelope, Error, Fabric, Request, SendMode, Tag};
@@ -50,12 +50,18 @@ impl<F: Fabric> Comm<F> {
         if self.is_trade(worker, to, data.bytes) {
             return false;
         }
-        // A frame of credit to another node would cost as much as this message does.
-        let incoming = &mut self.incoming;
-        let owed_credit = |worker: &Worker<F>, peer_table: &PeerTable| {
-            if worker.is_remote(peer_table.group.process(to)) { incoming.take_owed_credit(to) } else { 0 }
-        };
-        self.outgoing.try_send(worker, &mut self.peer_table, to, tag, data, owed_credit)
+        self.outgoing.try_send(
+            worker,
+            &mut self.peer_table,
+            to,
+            tag,
+            data,
+            // A frame of credit to another node would cost as much as this message does.
+            #[inline(always)]
+            |is_remote| {
+                if is_remote || data.bytes >= RIDDEN_BYTES { self.incoming.take_owed_credit(to) } else { 0 }
+            },
+        )
     }
 
     #[inline(always)]

@@ -78,6 +78,11 @@ pub(crate) struct Comm<F: Fabric> {
     pub(crate) search: Option<Search>,
 }
 
+#[inline(never)]
+fn out_of_line(work: impl FnOnce()) {
+    work();
+}
+
 impl<F: Fabric> Comm<F> {
     pub fn new(worker: &mut Worker<F>, peer_table: PeerTable) -> Self {
         let mut comm = Self {
@@ -196,7 +201,7 @@ impl<F: Fabric> Comm<F> {
             });
         if lane == Lane::Bulk {
             moved |= self.outgoing.advance(worker, &mut self.peer_table)
-                | self.incoming.advance(worker, &mut self.peer_table);
+                | self.incoming.advance(worker, &mut self.peer_table, |to| self.outgoing.has_any_for(to));
         }
         if self.window_has_work() {
             moved |= self.advance_window(worker);
@@ -204,8 +209,25 @@ impl<F: Fabric> Comm<F> {
         moved
     }
 
+    /// Handles a frame. The compiler makes a copy of the handling for eager messages, with all that they do not need left out.
     #[inline(always)]
     pub fn deliver(
+        &mut self,
+        worker: &mut Worker<F>,
+        from: Rank,
+        lane: Lane,
+        header: &Header,
+        payload: At<F::Region>,
+    ) {
+        if header.is_eager() {
+            self.handle(worker, from, lane, header, payload);
+        } else {
+            out_of_line(move || self.handle(worker, from, lane, header, payload));
+        }
+    }
+
+    #[inline(always)]
+    fn handle(
         &mut self,
         worker: &mut Worker<F>,
         from: Rank,

@@ -115,6 +115,7 @@ fn first_allowance_bytes(size: usize) -> usize {
 }
 
 /// The credit that an eager message takes.
+#[inline(always)]
 fn eager_cost_bytes(bytes: usize) -> usize {
     ENVELOPE_BYTES + if bytes > ENCLOSED_BYTES { footprint(bytes) } else { 0 }
 }

@@ -32,6 +32,7 @@ use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     FETCH_BYTES, FRAGMENT_BYTES, HEAD_BYTES, LEAST_NEAR_FRAGMENT_BYTES, LONGEST_RING_BYTES,
     NEAR_FRAGMENT_BYTES, POSTED_RECEIVE_BYTES, POSTED_TRANSFERS, SUMMED_FETCH_BYTES, TENTATIVE_FETCH_BYTES,
+    TENTATIVE_FETCH_PASSES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender, Header};
 use crate::worker::Worker;
@@ -61,6 +62,8 @@ pub(super) struct Transfer<M> {
     pub awaits_head: bool,
     /// Set while the data is being read from the sender by single copy.
     pub exposed_buffer: Option<ExposedBuffer>,
+    /// For how many more passes the receiver waits for the sender to enter a call, and send fragments instead.
+    pub patience: u16,
     /// What `sums` must come to. The sums are of the data as it arrives, whatever becomes of it in the buffer.
     pub guard: Option<BufferGuard>,
     pub sums: Sums,
@@ -233,12 +236,13 @@ impl<M: Clone> Transfers<M> {
     }
 
     /// Reads a slice of the first exposed message, by single copy, or asks for the rest in fragments. False if there is
-    /// no such message.
+    /// no such message. `is_mutual` says that this rank has an unfinished message for the sender too.
     pub fn fetch<F: Fabric<Region = M>>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         from: Rank,
+        is_mutual: bool,
     ) -> bool {
         // A message that overtook one in fragments could not complete, and each completion would look at all such.
         let is_behind_fragments = self.list.front().is_some_and(|transfer| transfer.exposed_buffer.is_none());
@@ -252,7 +256,8 @@ impl<M: Clone> Transfers<M> {
         self.first_exposed = number;
         let (sender, is_ring_faster) = (
             peer_table.group.process(from),
-            transfer.buffer.bytes <= LONGEST_RING_BYTES && is_ring_faster(worker, peer_table, from),
+            (is_mutual || transfer.buffer.bytes <= LONGEST_RING_BYTES)
+                && is_ring_faster(worker, peer_table, from),
         );
         let slice_bytes = match transfer.guard {
             _ if is_ring_faster => TENTATIVE_FETCH_BYTES,
@@ -262,6 +267,15 @@ impl<M: Clone> Transfers<M> {
         let (to, bytes) =
             (At(&transfer.buffer.memory, offset), slice_bytes.min(transfer.buffer.bytes - offset));
         let wants_fragments = is_ring_faster && (is_behind_fragments || worker.fabric.is_waiting(sender));
+        if is_ring_faster
+            && !wants_fragments
+            && transfer.patience > 0
+            && worker.fabric.is_waiting(worker.config.me)
+        {
+            transfer.patience -= 1;
+            return true;
+        }
+        transfer.patience = TENTATIVE_FETCH_PASSES[1];
         let read = !wants_fragments && worker.fabric.fetch(sender, exposed_buffer, offset, to, bytes);
         if read {
             transfer.stored_bytes += bytes;

@@ -21,7 +21,7 @@ pub(crate) enum FromSender {
     Backlog { holding: bool, turn: u64 },
     /// A part of a message that has had its CTS.
     Fragment { number: u64, offset: usize, guard: Option<BufferGuard> },
-    /// Credit beyond an allowance that has been lowered. `usize::MAX` is all that has been recalled.
+    /// Credit beyond an allowance that has been lowered.
     Refund { bytes: usize },
     /// Let no receive have the message of an RTS, unless it has been matched.
     Retract { number: u64 },

@@ -18,7 +18,7 @@ use crate::datatype;
 use crate::error::{Result, fail};
 use crate::request::{Continuation, Mode};
 
-#[inline]
+#[inline(always)]
 pub fn send(
     buffer: Address,
     count: Count,
@@ -58,7 +58,7 @@ pub fn ssend(
     mode.perform(comm, action, Continuation::Nothing)
 }
 
-#[inline]
+#[inline(always)]
 pub fn recv(
     buffer: Address,
     count: Count,
@@ -94,13 +94,16 @@ pub fn sendrecv(
     mode: impl Mode,
 ) -> Result {
     let comm = comm::get(comm)?;
-    let mut send = sending(comm, (input, input_count, input_type), to, send_tag, SendMode::Standard)?;
-    let receive = receiving(comm, (output, output_count, output_type), from, receive_tag)?;
-    // MPI forbids it, but the receiver would get success and the wrong data.
-    if let (Action::Send { data, .. }, Action::Receive { space, .. }) = (&mut send, &receive)
-        && data.may_overlap(space)
-    {
-        *data = data.snapshot();
+    let (input, output) = ((input, input_count, input_type), (output, output_count, output_type));
+    if to == PROC_NULL || from == PROC_NULL {
+        let send = sending(comm, input, to, send_tag, SendMode::Standard)?;
+        return mode.perform_pair(comm, send, receiving(comm, output, from, receive_tag)?);
+    }
+    let mut send = to_rank(comm, input, to, send_tag, SendMode::Standard)?;
+    let receive = from_rank(comm, output, from, receive_tag)?;
+    // Only `MPI_Sendrecv_replace` may have that, but the receiver would get success and the wrong data.
+    if send.data.may_overlap(&receive.space) {
+        send.data = send.data.snapshot();
     }
     mode.perform_pair(comm, send, receive)
 }
@@ -116,13 +119,7 @@ pub fn sendrecv_replace(
     comm: Comm,
     mode: impl Mode,
 ) -> Result {
-    let comm = comm::get(comm)?;
-    let mut send = sending(comm, (buffer, count, datatype), to, send_tag, SendMode::Standard)?;
-    let receive = receiving(comm, (buffer, count, datatype), from, receive_tag)?;
-    if let (Action::Send { data, .. }, Action::Receive { .. }) = (&mut send, &receive) {
-        *data = data.snapshot();
-    }
-    mode.perform_pair(comm, send, receive)
+    sendrecv(buffer, count, datatype, to, send_tag, buffer, count, datatype, from, receive_tag, comm, mode)
 }
 
 pub fn probe(from: c_int, tag: c_int, comm: Comm, status: StatusOut) -> Result {

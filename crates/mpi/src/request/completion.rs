@@ -5,6 +5,7 @@ use std::ffi::c_int;
 use std::time::{Duration, Instant};
 use std::{iter, slice};
 
+use arrayvec::ArrayVec;
 use shoal::raw::{self, Outcome};
 
 use crate::abi::*;
@@ -20,6 +21,9 @@ type Statuses<'a> = &'a [Cell<Status>];
 type Int<'a> = &'a Cell<c_int>;
 /// A request's index, and its result.
 type Completed = (usize, raw::Result<Outcome>);
+
+/// The requests that `MPI_Waitall` looks at in every pass: their indices, and their results so far.
+type Watched = ArrayVec<(usize, raw::Request, Option<raw::Result<Outcome>>), WATCHED_REQUESTS>;
 
 thread_local! {
     /// Where a long list last had a complete request.
@@ -91,23 +95,21 @@ fn finish_one(requests: Requests, (found, result): Completed, index: Int, status
 /// return. It cannot wait for good, since a live rank may be waiting for this one to act on the failure.
 pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result {
     let (job, mut batch) = (init::get()?, Batch::new(statuses));
-    any_active(requests)?;
-    (0..statuses.len()).for_each(|index| set_empty(statuses.get(index)));
+    let (mut watched, mut next) = (Watched::new(), 0);
+    watch(requests, &mut next, &mut watched)?;
+    any_active(&requests[next..])?;
+    statuses.iter().for_each(|status| status.set(Status::EMPTY));
     for request in requests.iter().filter(|request| request.get() == request::DONE) {
         request.set(REQUEST_NULL);
     }
-    let mut unwatched = active(requests, 0);
-    let mut watched = Vec::with_capacity(requests.len().min(WATCHED_REQUESTS));
     let (mut samples, mut limit) = (raw::Samples::default(), None);
     loop {
-        while watched.len() < WATCHED_REQUESTS
-            && let Some((index, request)) = unwatched.next()
-        {
-            watched.push((index, request, None));
-        }
+        // A handle that is listed twice is bad by its second turn.
+        while next < requests.len() && watch(requests, &mut next, &mut watched).is_err() {}
         if watched.is_empty() || batch.is_doomed() {
             break;
         }
+        let unwatched = active(requests, next);
         if job.wait_all(&mut watched, unwatched.clone().map(|(_, request)| request), &mut samples, limit) {
             let completed = job.test_some(unwatched.clone());
             for failure in completed.iter().filter_map(|(_, result)| result.as_ref().err()) {
@@ -120,16 +122,41 @@ pub fn waitall(_count: c_int, requests: Requests, statuses: Statuses) -> Result 
             leave_pending(job, requests, &mut batch);
             break;
         }
-        watched.retain(|(index, _, result)| {
-            let Some(result) = result else { return true };
-            if let Err(failure) = result {
+        let mut pending = 0;
+        for place in 0..watched.len() {
+            let (index, request, ref mut result) = watched[place];
+            let Some(result) = result.take() else {
+                (watched[pending].0, watched[pending].1) = (index, request);
+                pending += 1;
+                continue;
+            };
+            if let Err(failure) = &result {
                 limit.get_or_insert_with(|| Instant::now() + wait_after(failure));
             }
-            batch.record(*index, |status| request::finish(&requests[*index], result, status));
-            false
-        });
+            batch.record(
+                index,
+                #[inline(always)]
+                |status| request::finish(&requests[index], &result, status),
+            );
+        }
+        watched.truncate(pending);
     }
     batch.result()
+}
+
+/// Adds the active requests from `next` on, until no more can be watched. It stops after a bad handle.
+#[inline(always)]
+fn watch(requests: Requests, next: &mut usize, watched: &mut Watched) -> Result {
+    while *next < requests.len() && !watched.is_full() {
+        let (index, handle) = (*next, requests[*next].get());
+        *next += 1;
+        if handle != request::DONE
+            && let Some(request) = request::get(handle)?
+        {
+            watched.push((index, request, None));
+        }
+    }
+    Ok(())
 }
 
 fn wait_after(failure: &shoal::Failure) -> Duration {

@@ -38,8 +38,8 @@ pub trait Mode: Sized {
         self.perform(comm, make(comm)?, continuation)
     }
 
-    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
-        self.perform(comm, Action::Pair(Box::new([send, receive])), Continuation::Receive)
+    fn perform_pair(self, comm: &Arc<Communicator>, send: impl Act, receive: impl Act) -> Result {
+        self.perform(comm, Action::Pair(Box::new([send.into(), receive.into()])), Continuation::Receive)
     }
 }
 
@@ -64,7 +64,7 @@ impl Mode for StatusOut<'_> {
 
     /// Halos are exchanged like this at every step, so it is spared the making of an engine task.
     #[inline(always)]
-    fn perform_pair(self, comm: &Arc<Communicator>, send: Action, receive: Action) -> Result {
+    fn perform_pair(self, comm: &Arc<Communicator>, send: impl Act, receive: impl Act) -> Result {
         Continuation::Receive.follow(comm, &comm.exchange(send, receive)?, self)
     }
 }
@@ -72,7 +72,9 @@ impl Mode for StatusOut<'_> {
 impl Mode for &Cell<Request> {
     #[inline(always)]
     fn perform(self, comm: &Arc<Communicator>, action: impl Act, continuation: Continuation) -> Result {
-        if action.as_short_send().is_some_and(|send| comm.try_send(send)) {
+        if let Some(send) = action.as_short_send()
+            && comm.try_send(send)
+        {
             self.set(DONE);
             return Ok(());
         }
@@ -112,6 +114,14 @@ pub enum Continuation {
 }
 
 impl Continuation {
+    #[inline(always)]
+    fn report(&self, comm: &Communicator, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
+        match result {
+            Ok(outcome) => self.follow(comm, outcome, status),
+            Err(error) => Err(Error::from(error.clone())),
+        }
+    }
+
     #[inline(always)]
     pub fn follow(&self, comm: &Communicator, outcome: &Outcome, status: StatusOut) -> Result {
         let report = match *outcome {
@@ -176,8 +186,7 @@ impl Pending {
         let followed = match (&self.kind, result) {
             (Kind::Generalized(generalized), _) => generalized.query(status),
             (Kind::File(access), Ok(_)) => access.report(status),
-            (_, Ok(outcome)) => self.continuation.follow(&self.comm, outcome, status),
-            (_, Err(error)) => Err(Error::from(error.clone())),
+            _ => self.continuation.report(&self.comm, result, status),
         };
         followed.map_err(|error| self.blame(error))
     }
@@ -218,7 +227,7 @@ pub fn blame(request: Request, error: Error) -> Result {
 }
 
 /// None if it is null or inactive.
-#[inline]
+#[inline(always)]
 pub fn get(request: Request) -> Result<Option<raw::Request>> {
     match request {
         REQUEST_NULL => Ok(None),
@@ -236,7 +245,10 @@ pub fn finish(request: &Cell<Request>, result: &raw::Result<Outcome>, status: St
         return finish_special(request, result, status);
     };
     request.set(REQUEST_NULL);
-    pending.report(result, status)
+    // Taken apart, so that it stays in registers. Its kind holds nothing to drop.
+    let Pending { comm, continuation, kind, .. } = pending;
+    std::mem::forget(kind);
+    continuation.report(&comm, result, status).map_err(|error| error.on(Arc::clone(&comm)))
 }
 
 /// Requests that are [`DONE`], persistent or generalized, and bad handles.

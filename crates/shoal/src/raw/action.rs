@@ -170,14 +170,17 @@ impl Act for Action {
 }
 
 /// It is the receive that waits for another rank's program.
-#[inline(never)]
+#[inline]
 pub(super) fn call_kind_of_pair(
-    send: &Action,
-    receive: &Action,
+    send: &impl Act,
+    receive: &impl Act,
     engine: &RealEngine,
     comm: CommId,
 ) -> CallKind {
-    if matches!(receive, Action::Nothing) { send } else { receive }.call_kind(engine, comm)
+    match receive.call_kind(engine, comm) {
+        CallKind::Nothing => send.call_kind(engine, comm),
+        call_kind => call_kind,
+    }
 }
 
 #[inline]
@@ -257,9 +260,12 @@ impl Request {
     /// A request that was done as soon as it started, with no more to say. Its result need not be taken.
     pub const DONE: Self = Self(None);
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn take(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
-        self.0.map_or(Some(Ok(Outcome::Done)), |request| engine.take(request))
+        match self.0 {
+            Some(request) => engine.take(request),
+            None => Some(Ok(Outcome::Done)),
+        }
     }
 
     pub(super) fn peek(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
@@ -267,7 +273,7 @@ impl Request {
     }
 
     /// Like `take`, for a caller that will wait for nothing else. It fails if its peer has left for good.
-    #[inline]
+    #[inline(always)]
     pub(super) fn insist(self, engine: &mut RealEngine) -> Option<Result<Outcome>> {
         if let Some(request) = self.0 {
             engine.block_on(request);

@@ -11,7 +11,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::action::call_kind_of_pair;
 use super::operator::{code, reduction};
-use super::{Act, Action, Operator, Request, Result};
+use super::{Act, Operator, Request, Result};
 use crate::diagnose::recorder::CallKind;
 use crate::progress::{RealEngine, RealFabric, Runtime};
 
@@ -137,7 +137,8 @@ impl Comm {
     }
 
     /// Carries out a send and a receive together, and returns the receive's outcome.
-    pub fn exchange(&self, send: Action, receive: Action) -> Result<Outcome> {
+    #[inline]
+    pub fn exchange(&self, send: impl Act, receive: impl Act) -> Result<Outcome> {
         let mut locked = self.runtime.lock_engine();
         let visit = locked.enter(self.comm, call_kind_of_pair(&send, &receive, &locked, self.comm));
         let receive = receive.start(&mut locked, self.comm);
@@ -251,7 +252,7 @@ impl Comm {
         self.runtime.poll(|engine| engine.probe(self.comm, from, tag))
     }
 
-    /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`].
+    /// Waits for a message that a receive would match, and keeps it for an [`Action::ReceiveClaimed`](super::Action::ReceiveClaimed).
     pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
         self.runtime.lock_engine().wait(self.comm, CallKind::Probe { from, tag }, |engine| {
             let found = engine.probe_insisting(self.comm, from, tag).transpose()?;

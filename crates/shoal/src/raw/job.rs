@@ -170,11 +170,13 @@ impl Job {
                 return None;
             }
             let (mut have_all_ended, mut has_failed) = (true, false);
-            for (_, request, result) in requests.iter_mut().filter(|entry| entry.2.is_none()) {
+            for (_, request, result) in requests.iter_mut() {
+                if result.is_some() {
+                    continue;
+                }
                 if request.0.is_none_or(|request| engine.is_complete(request)) {
                     // A request that is listed twice has no result the second time.
-                    *result = request.take(engine);
-                    let ended = result.get_or_insert(Ok(Outcome::Done));
+                    let ended = result.insert(request.take(engine).unwrap_or(Ok(Outcome::Done)));
                     has_failed |= matches!(ended, Err(_) | Ok(Outcome::Truncated(_)));
                 } else {
                     have_all_ended = false;

@@ -5,18 +5,21 @@
 
 use shoal_plan::Rank;
 
-use super::{Incoming, Pattern};
+use super::{Inbox, Incoming, Pattern};
 use crate::Fabric;
 use crate::comm::peer_table::PeerTable;
 use crate::limits::{
-    DEFERRED_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN, SPARED_BYTES,
-    SPARING_ALLOWANCE_BYTES,
+    DEFERRED_BYTES, KEPT_RESERVE_BYTES, LAZY_MESSAGES, MANY_HOLDERS, RAISED_ALLOWANCE_BYTES, RAISED_RUN,
+    SPARED_BYTES, SPARING_ALLOWANCE_BYTES,
 };
 use crate::wire::FromReceiver;
 use crate::worker::Worker;
 
 impl<M: Clone> Incoming<M> {
     /// Takes note that `bytes` of a sender's credit is no longer in use.
+    ///
+    /// Credit is returned once a quarter of the allowance is owed, or over half if the receiver is *lazy*. That is one whose
+    /// own messages carry the credit, or for which many senders wait, or whose messages are short for the allowance.
     #[inline(always)]
     pub(super) fn free_credit<F: Fabric<Region = M>>(
         &mut self,
@@ -25,47 +28,51 @@ impl<M: Clone> Incoming<M> {
         source: Rank,
         bytes: usize,
     ) {
-        self.free_credit_lazily(false, worker, peer_table, source, bytes);
-    }
-
-    /// Credit is returned once a quarter of the allowance is owed, or over half if the receiver `is_lazy`. One for which
-    /// many senders wait always is, since it is their bottleneck. So is one whose messages are short for the allowance.
-    #[inline(always)]
-    pub(super) fn free_credit_lazily<F: Fabric<Region = M>>(
-        &mut self,
-        is_lazy: bool,
-        worker: &mut Worker<F>,
-        peer_table: &mut PeerTable,
-        source: Rank,
-        bytes: usize,
-    ) {
-        let is_lazy = is_lazy || self.holders.len() >= MANY_HOLDERS;
         let (first_bytes, inbox) = (self.first_bytes, self.inbox(source));
         let bytes = bytes as u32;
         let repaid_bytes = bytes.min(inbox.recalled_bytes);
         inbox.recalled_bytes -= repaid_bytes;
         inbox.owed_bytes += bytes - repaid_bytes;
-        let allowance_bytes = first_bytes + inbox.raise_bytes as usize;
-        let is_lazy = is_lazy || (1..=allowance_bytes / LAZY_MESSAGES).contains(&(bytes as usize));
-        let is_due =
-            inbox.owed_bytes as usize >= if is_lazy { allowance_bytes / 2 + 1 } else { allowance_bytes / 4 };
-        if is_due && !self.may_defer(source) {
-            if self.window.has_room(worker, peer_table) {
-                self.pay(worker, peer_table, source);
-            } else {
-                self.unpaid.insert(source);
-            }
+        let (owed_bytes, allowance_bytes) =
+            (inbox.owed_bytes as usize, first_bytes + inbox.raise_bytes as usize);
+        let has_ridden = inbox.has_ridden;
+        let is_lazy = || {
+            has_ridden
+                || self.holders.len() >= MANY_HOLDERS
+                || (1..=allowance_bytes / LAZY_MESSAGES).contains(&(bytes as usize))
+        };
+        if owed_bytes >= allowance_bytes / 4 && (owed_bytes > allowance_bytes / 2 || !is_lazy()) {
+            self.pay_in_turn(worker, peer_table, source);
         }
         self.reserve_bytes += repaid_bytes as usize;
     }
 
+    #[inline(never)]
+    fn pay_in_turn<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        if self.may_defer(source) {
+            return;
+        }
+        if self.window.has_room(worker, peer_table) {
+            self.pay(worker, peer_table, source);
+        } else {
+            self.unpaid.insert(source);
+        }
+    }
+
     /// Hands over the credit that `source` is owed, for a message to it to carry.
     pub fn take_owed_credit(&mut self, source: Rank) -> usize {
-        if self.inboxes.get(source).owed_bytes == 0 {
+        if self.inboxes.get(source) == Inbox::default() {
             return 0;
         }
         self.unpaid.remove(source);
-        std::mem::take(&mut self.inbox(source).owed_bytes) as usize
+        let inbox = self.inbox(source);
+        inbox.has_ridden = true;
+        std::mem::take(&mut inbox.owed_bytes) as usize
     }
 
     pub(super) fn resume_paying<F: Fabric<Region = M>>(
@@ -100,6 +107,7 @@ impl<M: Clone> Incoming<M> {
         // It may be owed nothing any more, if its credit has been recalled.
         self.unpaid.remove(source);
         let (bytes, allowance_bytes) = (self.take_owed_credit(source), self.allowance_bytes(source));
+        self.inbox(source).has_ridden = false;
         self.window.tell(worker, peer_table, source, FromReceiver::Credit { bytes, allowance_bytes });
     }
 
@@ -122,6 +130,19 @@ impl<M: Clone> Incoming<M> {
             && let Some(&idle) = self.raised.iter().find(|&&rank| self.is_drained(rank))
         {
             self.lower_allowance(worker, peer_table, idle);
+        }
+    }
+
+    /// Raises the allowance of a sender that can do without, if that leaves enough of the reserve for others.
+    #[inline(never)]
+    pub(super) fn raise_allowance_if_ample<F: Fabric<Region = M>>(
+        &mut self,
+        worker: &mut Worker<F>,
+        peer_table: &mut PeerTable,
+        source: Rank,
+    ) {
+        if self.grantable_bytes() >= KEPT_RESERVE_BYTES + RAISED_ALLOWANCE_BYTES {
+            self.raise_allowance(worker, peer_table, source);
         }
     }
 

@@ -13,9 +13,13 @@ impl<M: Clone> Incoming<M> {
     /// Finds a message that is about to be matched, and gives other senders their turns at wildcards.
     #[inline(always)]
     pub fn choose(&mut self, pattern: Pattern) -> Option<Key> {
-        if self.unexpected.is_empty() {
-            return None;
-        }
+        if self.unexpected.is_empty() { None } else { self.choose_among_some(pattern.source, pattern.tag) }
+    }
+
+    /// It takes the pattern in halves, which fit in registers.
+    #[inline(never)]
+    fn choose_among_some(&mut self, source: Option<Rank>, tag: Option<Tag>) -> Option<Key> {
+        let pattern = Pattern { source, tag };
         let preferred = self.find_raised(pattern);
         let key = preferred.or_else(|| self.find(pattern))?;
         if preferred.is_some() {

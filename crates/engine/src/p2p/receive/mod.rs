@@ -5,6 +5,7 @@ mod claim;
 mod credit;
 mod credit_window;
 mod ending;
+mod line;
 mod matching;
 mod posted_queue;
 mod prefetch;
@@ -34,7 +35,7 @@ use super::{
 use crate::comm::peer_table::{Payload, PeerTable};
 use crate::limits::{
     DEFERRED_BYTES, EAGER_BYTES, ENVELOPE_BYTES, FAR_EAGER_BYTES, HEAD_BYTES, RAISED_ALLOWANCE_BYTES,
-    UNEXPECTED_BYTES,
+    RIDDEN_BYTES, TENTATIVE_FETCH_PASSES, UNEXPECTED_BYTES,
 };
 use crate::wire::{Frame, FromReceiver, FromSender};
 use crate::worker::Worker;
@@ -48,17 +49,25 @@ pub(crate) struct Pattern {
 }
 
 impl Pattern {
+    #[inline(always)]
     pub fn admits(self, source: Rank) -> bool {
         self.source.is_none_or(|wanted| wanted == source)
     }
 
+    #[inline(always)]
     fn matches(self, envelope: &Envelope) -> bool {
         self.admits(envelope.source)
             && self.tag.map_or(envelope.tag < FIRST_OWN_TAG, |wanted| wanted == matched_part(envelope.tag))
     }
 
+    #[inline(always)]
     pub fn describe(self) -> String {
-        self.source.map_or("receive from any rank".to_owned(), |source| format!("receive from rank {source}"))
+        #[cold]
+        fn of(source: Option<Rank>) -> String {
+            source.map_or("receive from any rank".to_owned(), |source| format!("receive from rank {source}"))
+        }
+
+        of(self.source)
     }
 }
 
@@ -91,6 +100,8 @@ struct Inbox {
     owed_bytes: u32,
     /// Credit that goes back to the reserve instead, as it is freed.
     recalled_bytes: u32,
+    /// Whether a message has gone to the sender since the last frame of credit, so that credit is likely to ride on the next.
+    has_ridden: bool,
 }
 
 /// The receiving side of one communicator: its posted and unexpected queues, and its senders' credit.
@@ -206,7 +217,7 @@ impl<M: Clone> Incoming<M> {
         Payload { at: payload, bytes, checksum }: Payload<M>,
     ) {
         match frame {
-            FromSender::Eager { number, tag, credit_bytes } => {
+            FromSender::Eager { number, tag, .. } => {
                 let (envelope, cost_bytes) = (Envelope { source, tag, bytes }, eager_cost_bytes(bytes));
                 let inbox = self.inboxes.entry(source);
                 // Most messages come in order to a posted receive, and need no record.
@@ -221,8 +232,11 @@ impl<M: Clone> Incoming<M> {
                     worker.copy(payload, At(&buffer.memory, 0), bytes);
                     worker.requests.complete(*request, Ok(Outcome::Received(envelope)));
                     self.posted.remove(place);
-                    // A sender that returns credit gets messages from this rank, on which its own can ride.
-                    return self.free_credit_lazily(credit_bytes > 0, worker, peer_table, source, cost_bytes);
+                    // Each such message would otherwise make a frame of credit due.
+                    if bytes > (self.first_bytes / 8).max(RIDDEN_BYTES) {
+                        self.raise_allowance_if_ample(worker, peer_table, source);
+                    }
+                    return self.free_credit(worker, peer_table, source, cost_bytes);
                 }
                 self.arrive(
                     worker,
@@ -359,6 +373,7 @@ impl<M: Clone> Incoming<M> {
             stored_bytes: 0,
             awaits_head: false,
             exposed_buffer: None,
+            patience: TENTATIVE_FETCH_PASSES[0],
             guard: None,
             sums: Sums::default(),
             any_tag,
@@ -458,14 +473,18 @@ impl<M: Clone> Incoming<M> {
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
+        is_sending_to: impl Fn(Rank) -> bool,
     ) -> bool {
         if self.awaits_window() && self.window.has_room(worker, peer_table) {
             self.resume_paying(worker, peer_table);
             self.resume_asking(worker, peer_table);
         }
         let mut exposers = std::mem::take(&mut self.exposers);
-        exposers
-            .retain(|&from| self.with_transfers(from, |transfers| transfers.fetch(worker, peer_table, from)));
+        exposers.retain(|&from| {
+            self.with_transfers(from, |transfers| {
+                transfers.fetch(worker, peer_table, from, is_sending_to(from))
+            })
+        });
         self.exposers = exposers;
         !self.exposers.is_empty()
     }

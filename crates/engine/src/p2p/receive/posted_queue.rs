@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 use shoal_plan::Rank;
 
 use super::Pattern;
+use super::line::Line;
 use crate::limits::SKIPPED_RECEIVES;
 use crate::p2p::{FIRST_OWN_TAG, matched_part};
 use crate::{Buffer, Envelope, Request, Tag};
@@ -21,7 +22,7 @@ pub(super) struct Posted<M> {
 }
 
 pub(super) struct PostedQueue<M> {
-    line: VecDeque<Posted<M>>,
+    line: Line<M>,
     /// The filed receives, by pattern. No list is empty.
     filed: FxHashMap<Pattern, VecDeque<Posted<M>>>,
     /// The patterns of the filed receives, by the serial numbers of their requests.
@@ -45,7 +46,7 @@ fn index_in<M>(list: &VecDeque<Posted<M>>, request: Request) -> Option<usize> {
 impl<M> Default for PostedQueue<M> {
     fn default() -> Self {
         Self {
-            line: VecDeque::new(),
+            line: Line::new(),
             filed: FxHashMap::default(),
             filed_patterns: FxHashMap::default(),
             has_filed_wildcards: false,
@@ -55,7 +56,7 @@ impl<M> Default for PostedQueue<M> {
 
 impl<M> PostedQueue<M> {
     pub fn is_empty(&self) -> bool {
-        self.line.is_empty() && self.filed.is_empty()
+        self.line.len() == 0 && self.filed.is_empty()
     }
 
     pub fn is_short(&self) -> bool {
@@ -78,59 +79,49 @@ impl<M> PostedQueue<M> {
 
     #[inline(always)]
     pub fn push(&mut self, posted: Posted<M>) {
-        self.line.push_back(posted);
+        self.line.push(posted);
     }
 
     /// The receive that a message would get.
     #[inline(always)]
     pub fn find(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
-        match self.line.front() {
-            Some(first) if self.filed.is_empty() && first.pattern.matches(envelope) => {
-                Some((Place::InLine(0), first))
-            }
-            _ => self.search(envelope),
-        }
-    }
-
-    #[inline(never)]
-    fn search(&self, envelope: &Envelope) -> Option<(Place, &Posted<M>)> {
         if !self.filed.is_empty()
-            && let Some(posted) = self.find_filed(envelope)
+            && let Some(posted) = self.find_filed(envelope.source, envelope.tag)
         {
             return Some((Place::FirstOf(posted.pattern), posted));
         }
-        let index = self.line.iter().position(|posted| posted.pattern.matches(envelope))?;
-        Some((Place::InLine(index), &self.line[index]))
+        let (place, posted) = self.line.find(
+            #[inline(always)]
+            |posted| posted.pattern.matches(envelope),
+        )?;
+        Some((Place::InLine(place), posted))
     }
 
-    fn find_filed(&self, envelope: &Envelope) -> Option<&Posted<M>> {
+    #[inline(never)]
+    fn find_filed(&self, source: Rank, whole_tag: Tag) -> Option<&Posted<M>> {
         let first_of = |source, tag| self.filed.get(&Pattern { source, tag })?.front();
-        let (source, tag) = (Some(envelope.source), Some(matched_part(envelope.tag)));
+        let (source, tag) = (Some(source), Some(matched_part(whole_tag)));
         if !self.has_filed_wildcards {
             return first_of(source, tag);
         }
         let any_tag =
-            [source, None].map(|source| first_of(source, None).filter(|_| envelope.tag < FIRST_OWN_TAG));
+            [source, None].map(|source| first_of(source, None).filter(|_| whole_tag < FIRST_OWN_TAG));
         let matches = [first_of(source, tag), first_of(None, tag)].into_iter().chain(any_tag);
         matches.flatten().min_by_key(|posted| posted.request.serial)
     }
 
     #[inline(always)]
     pub fn remove(&mut self, place: Place) -> Posted<M> {
-        // Receives mostly match in order, and `pop_front` is far shorter than `remove`.
-        let removed =
-            if let Place::InLine(0) = place { self.line.pop_front() } else { self.remove_other(place) };
-        removed.expect("it has just been found")
-    }
-
-    #[inline(never)]
-    fn remove_other(&mut self, place: Place) -> Option<Posted<M>> {
         match place {
-            Place::InLine(index) => self.line.remove(index).inspect(|_| self.file_if_many(index)),
-            Place::FirstOf(pattern) => self.remove_filed(pattern, 0),
+            Place::InLine(place) => {
+                self.file_if_many(place);
+                self.line.take(place)
+            }
+            Place::FirstOf(pattern) => self.remove_filed(pattern, 0).expect("it has just been found"),
         }
     }
 
+    #[inline(never)]
     fn remove_filed(&mut self, pattern: Pattern, index: usize) -> Option<Posted<M>> {
         let Entry::Occupied(mut list) = self.filed.entry(pattern) else { return None };
         let removed = list.get_mut().remove(index);
@@ -145,15 +136,21 @@ impl<M> PostedQueue<M> {
     /// Takes note that a message has matched no receive.
     #[inline]
     pub fn file_unmatched(&mut self) {
-        self.file_if_many(self.line.len());
+        self.file_if_many(self.line.end());
     }
 
-    fn file_if_many(&mut self, skipped: usize) {
-        if skipped <= SKIPPED_RECEIVES {
-            return;
+    /// Takes note that a search has come as far as this place in line, which keeps its receive.
+    #[inline(always)]
+    fn file_if_many(&mut self, place: usize) {
+        if self.line.is_far(place) {
+            self.file_before(place);
         }
+    }
+
+    #[cold]
+    fn file_before(&mut self, place: usize) {
         self.has_filed_wildcards &= !self.filed.is_empty();
-        for posted in self.line.drain(..skipped) {
+        for posted in self.line.clear_way_to(place) {
             self.has_filed_wildcards |= posted.pattern.source.is_none() || posted.pattern.tag.is_none();
             self.filed_patterns.insert(posted.request.serial, posted.pattern);
             self.filed.entry(posted.pattern).or_insert_with(|| VecDeque::with_capacity(1)).push_back(posted);
@@ -166,27 +163,28 @@ impl<M> PostedQueue<M> {
         if patterns.iter().any(|pattern| self.filed.contains_key(pattern)) {
             return true;
         }
-        let index = self.line.iter().position(|posted| patterns.contains(&posted.pattern));
-        self.file_if_many(index.unwrap_or(self.line.len()));
-        index.is_some()
+        let place = self.line.find(|posted| patterns.contains(&posted.pattern)).map(|found| found.0);
+        self.file_if_many(place.unwrap_or(self.line.end()));
+        place.is_some()
     }
 
     /// Whether the receive of a request is here, given its pattern.
     pub fn has(&self, request: Request, pattern: Pattern) -> bool {
-        let mut lists = [&self.line].into_iter().chain(self.filed.get(&pattern));
-        lists.any(|list| index_in(list, request).is_some())
+        self.line.find_request(request).is_some()
+            || self.filed.get(&pattern).is_some_and(|list| index_in(list, request).is_some())
     }
 
     /// The pattern of a request's receive, if that is here.
     pub fn pattern_of(&self, request: Request) -> Option<Pattern> {
-        let in_line = index_in(&self.line, request).map(|index| self.line[index].pattern);
+        let in_line = self.line.find_request(request).map(|(_, posted)| posted.pattern);
         in_line.or_else(|| self.filed_patterns.get(&request.serial).copied())
     }
 
     /// Removes the receive of a request. False if it is not here.
     pub fn withdraw(&mut self, request: Request) -> bool {
-        if let Some(index) = index_in(&self.line, request) {
-            return self.line.remove(index).is_some();
+        if let Some((place, _)) = self.line.find_request(request) {
+            self.line.take(place);
+            return true;
         }
         let Some(&pattern) = self.filed_patterns.get(&request.serial) else { return false };
         index_in(&self.filed[&pattern], request).and_then(|index| self.remove_filed(pattern, index)).is_some()

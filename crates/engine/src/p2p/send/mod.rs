@@ -115,6 +115,9 @@ fn would_idle<F: Fabric>(worker: &Worker<F>) -> bool {
 /// credit, `announced` after its RTS, and `cleared` after its CTS.
 struct Outbox<M> {
     to: Rank,
+    is_remote: bool,
+    /// The longest message that may go eagerly, credit allowing.
+    eager_bytes: usize,
     next_number: u64,
     credit_bytes: usize,
     allowance_bytes: usize,
@@ -132,12 +135,19 @@ struct Outbox<M> {
 }
 
 impl<M: Clone> Outbox<M> {
-    fn new(to: Rank, peer_table: &PeerTable) -> Self {
-        let allowance_bytes = first_allowance_bytes(peer_table.size());
+    fn new<F: Fabric>(worker: &Worker<F>, peer_table: &PeerTable, to: Rank) -> Self {
+        let (is_remote, allowance_bytes) =
+            (worker.is_remote(peer_table.group.process(to)), first_allowance_bytes(peer_table.size()));
         let (held, held_by_tag, wanted, announced, cleared) = Default::default();
         let credit_bytes = allowance_bytes;
         Self {
             to,
+            is_remote,
+            eager_bytes: peer_table.frame_bytes(worker, to).min(if is_remote {
+                FAR_EAGER_BYTES
+            } else {
+                EAGER_BYTES
+            }),
             next_number: 0,
             credit_bytes,
             allowance_bytes,
@@ -170,7 +180,7 @@ impl<M: Clone> Outbox<M> {
         message: Message<M>,
     ) -> Option<Message<M>> {
         let bytes = message.data.bytes;
-        if self.travels_whole(worker, peer_table, message.mode, bytes) {
+        if self.travels_whole(message.mode, bytes) {
             if self.credit_bytes < eager_cost_bytes(bytes) {
                 return Some(message);
             }
@@ -196,17 +206,9 @@ impl<M: Clone> Outbox<M> {
     }
 
     #[inline(always)]
-    fn travels_whole<F: Fabric<Region = M>>(
-        &self,
-        worker: &Worker<F>,
-        peer_table: &PeerTable,
-        mode: SendMode,
-        bytes: usize,
-    ) -> bool {
+    fn travels_whole(&self, mode: SendMode, bytes: usize) -> bool {
         mode == SendMode::Standard
-            && (bytes <= EAGER_BYTES
-                || bytes <= FAR_EAGER_BYTES && worker.is_remote(peer_table.group.process(self.to)))
-            && bytes <= peer_table.frame_bytes(worker, self.to)
+            && bytes <= self.eager_bytes
             && (eager_cost_bytes(bytes) <= self.allowance_bytes / 2 || self.may_stretch_for(bytes))
     }
 
@@ -229,14 +231,14 @@ impl<M: Clone> Outbox<M> {
         number: u64,
         tag: Tag,
         data: &Buffer<M>,
-        owed_credit: impl FnOnce(&Worker<F>, &PeerTable) -> usize,
+        owed_credit: impl FnOnce(bool) -> usize,
     ) -> bool {
         let Some(left_bytes) = self.credit_bytes.checked_sub(eager_cost_bytes(data.bytes)) else {
             return false;
         };
         self.credit_bytes = left_bytes;
         let frame =
-            Frame::Sender(FromSender::Eager { number, tag, credit_bytes: owed_credit(worker, peer_table) });
+            Frame::Sender(FromSender::Eager { number, tag, credit_bytes: owed_credit(self.is_remote) });
         peer_table.send(worker, self.to, Lane::Small, frame, At(&data.memory, 0), data.bytes);
         true
     }
@@ -250,11 +252,11 @@ impl<M: Clone> Outbox<M> {
         &Message { number, tag, ref data, guard, .. }: &Message<M>,
     ) -> bool {
         let Some(guard) = guard else {
-            return self.send_whole(worker, peer_table, number, tag, data, |_, _| 0);
+            return self.send_whole(worker, peer_table, number, tag, data, |_| 0);
         };
         let copy = worker.keep(At(&data.memory, 0), data.bytes);
         let has_left = guard_of(&mut worker.fabric, &copy) == guard
-            && self.send_whole(worker, peer_table, number, tag, &copy, |_, _| 0);
+            && self.send_whole(worker, peer_table, number, tag, &copy, |_| 0);
         worker.recycle(copy);
         has_left
     }
@@ -507,7 +509,7 @@ impl<M: Clone> Outgoing<M> {
     }
 
     /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it
-    /// carries the `owed_credit`.
+    /// carries the `owed_credit`, which is told whether the receiver is on another node.
     #[inline(always)]
     pub fn try_send<F: Fabric<Region = M>>(
         &mut self,
@@ -516,11 +518,11 @@ impl<M: Clone> Outgoing<M> {
         to: Rank,
         tag: Tag,
         data: &Buffer<M>,
-        owed_credit: impl FnOnce(&Worker<F>, &PeerTable) -> usize,
+        owed_credit: impl FnOnce(bool) -> usize,
     ) -> bool {
         let Some(outbox) = self.outboxes.get_mut(&to) else { return false };
         let has_left = outbox.held.is_empty()
-            && outbox.travels_whole(worker, peer_table, SendMode::Standard, data.bytes)
+            && outbox.travels_whole(SendMode::Standard, data.bytes)
             && outbox.send_whole(worker, peer_table, outbox.next_number, tag, data, owed_credit);
         if has_left {
             outbox.next_number += 1;
@@ -539,13 +541,13 @@ impl<M: Clone> Outgoing<M> {
         data: Buffer<M>,
         guard: Option<BufferGuard>,
     ) -> bool {
-        let outbox = self.outboxes.entry(to).or_insert_with(|| Outbox::new(to, peer_table));
+        let outbox = self.outboxes.entry(to).or_insert_with(|| Outbox::new(worker, peer_table, to));
         let number = outbox.next_number;
         outbox.next_number += 1;
         worker.message_balance += weight(tag, [peer_table.rank, to]);
         worker.requests.note_message(request, to, number);
-        let is_remote = worker.is_remote(peer_table.group.process(to));
-        let message = Message { is_remote, ..Message::new(number, tag, mode, data, guard, request) };
+        let message =
+            Message { is_remote: outbox.is_remote, ..Message::new(number, tag, mode, data, guard, request) };
         let unsent =
             if outbox.held.is_empty() { outbox.dispatch(worker, peer_table, message) } else { Some(message) };
         unsent.map(|message| outbox.hold(worker, peer_table, message)).is_some()

@@ -74,10 +74,16 @@ impl Recorder {
         }
         let entered_ticks = if self.is_crowded { self.watch.read() } else { 0 };
         let ticket = self.write(call_kind, comm, first_request, [entered_ticks, 0]);
-        if self.spared == 0 || (self.spared.count_ones() as usize) < SPARED_RECORDS {
+        if self.spared == 0 || self.may_spare_more() {
             self.spared |= 1 << ticket.index;
         }
         ticket
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn may_spare_more(&self) -> bool {
+        (self.spared.count_ones() as usize) < SPARED_RECORDS
     }
 
     /// Notes that the call has to wait.
