@@ -14,6 +14,13 @@ pub const SETTLING_SAMPLES: usize = 8;
 /// After this long, a series takes no further sample. It outlasts a stall of a few tens of milliseconds.
 pub const SERIES_TIME: Duration = Duration::from_millis(80);
 
+/// Samples of a transfer agree if they differ by at most one part in this many. That is a quarter of a step between rates.
+pub const AGREEMENT_ONE_IN: usize = 16;
+
+/// While they do not agree, a series goes on for so many samples and for so long.
+pub const DOUBTFUL_SAMPLES: usize = 24;
+pub const DOUBTFUL_SERIES_TIME: Duration = Duration::from_millis(250);
+
 /// The first and the longest message that load the link.
 pub const FIRST_LOAD_BYTES: usize = 32 << 10;
 pub const LONGEST_LOAD_BYTES: usize = 4 << 20;

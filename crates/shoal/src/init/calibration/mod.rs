@@ -28,7 +28,7 @@ use self::limits::{
     USUAL_FETCH_BYTES_PER_MS, USUAL_SIGNAL_NS, load_time,
 };
 use self::stack::Stack;
-use self::timing::{best, nanoseconds, preferred, settled, slope, typical, unless_unusual};
+use self::timing::{best, confirmed, nanoseconds, preferred, settled, slope, typical, unless_unusual};
 use crate::directory::Directory;
 use crate::init::settings::Settings;
 use crate::progress::Runtime;
@@ -200,7 +200,7 @@ fn one_way_ns(echo: &Echo) -> Result<usize, Failure> {
 fn link_bytes_per_ms(echo: &Echo, echoes: &Echoes, hop_ns: usize) -> Result<usize, Failure> {
     let (bytes, long_ns) = load(echo, hop_ns)?;
     // The slope cancels whatever each message pays or gains once: its round trips, and the burst that a shaper lets through.
-    let alone = slope(bytes - bytes / 4, long_ns, best(|| Ok(echo.trip(bytes / 4)?.round_ns))?);
+    let alone = slope(bytes - bytes / 4, long_ns, confirmed(|| Ok(echo.trip(bytes / 4)?.round_ns))?);
     let wanted = if bytes == LONGEST_LOAD_BYTES { LOADING_PAIRS } else { echoes.rails };
     let others = &echoes.pairs[..echoes.pairs.len().min(wanted - 1)];
     if others.is_empty() {
@@ -220,7 +220,7 @@ fn load(echo: &Echo, hop_ns: usize) -> Result<(usize, usize), Failure> {
         let is_last = bytes == LONGEST_LOAD_BYTES;
         let first_ns = time_ns(bytes)?;
         if is_last || first_ns >= enough_ns {
-            let long_ns = best(|| time_ns(bytes))?.min(first_ns);
+            let long_ns = confirmed(|| time_ns(bytes))?.min(first_ns);
             if is_last || long_ns >= enough_ns {
                 return Ok((bytes, long_ns));
             }

@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use super::limits::{
-    CORE_SPREAD, LARGEST_PARAMETER, LONG_SAMPLES, SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
+    AGREEMENT_ONE_IN, CORE_SPREAD, DOUBTFUL_SAMPLES, DOUBTFUL_SERIES_TIME, LARGEST_PARAMETER, LONG_SAMPLES,
+    SERIES_TIME, SETTLING_SAMPLES, SHORT_SAMPLES,
 };
 use crate::Failure;
 
@@ -18,6 +19,21 @@ pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, 
 /// The least of a few samples.
 pub fn best(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
     series(LONG_SAMPLES, sample).map(|samples| samples[0])
+}
+
+/// The least of as many samples as it takes for two more to come close to it. A link takes the same time again and again,
+/// and a wait for a core does not.
+pub fn confirmed(mut sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
+    let (start, mut samples) = (Instant::now(), series(LONG_SAMPLES, &mut sample)?);
+    let is_in_doubt = |samples: &[usize]| {
+        samples[LONG_SAMPLES.min(samples.len()) - 1] > samples[0] + samples[0] / AGREEMENT_ONE_IN
+    };
+    while is_in_doubt(&samples) && samples.len() < DOUBTFUL_SAMPLES && start.elapsed() < DOUBTFUL_SERIES_TIME
+    {
+        samples.push(sample()?);
+        samples.sort_unstable();
+    }
+    Ok(samples[0])
 }
 
 /// The least of enough samples for the scheduler to spread processes that have just woken over the cores.
@@ -62,6 +78,12 @@ pub fn preferred(value: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disturbed_series_goes_on_until_its_quickest_samples_agree() {
+        let mut samples = [7400, 11_000, 5200, 3400, 9000, 3450, 3380, 1].into_iter();
+        assert_eq!(confirmed(|| Ok(samples.next().unwrap())).unwrap(), 3380);
+    }
 
     #[test]
     fn nearby_measurements_give_one_figure() {
