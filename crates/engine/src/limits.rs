@@ -12,6 +12,9 @@ pub(crate) const fn table(usual: usize, small: usize) -> usize {
 
 // Collectives.
 
+/// One small call in this many tells the transport which frames have arrived. That is well before a channel would ask its peer.
+pub(crate) const IMPLIED_ACK_CALLS: u64 = 7;
+
 /// What one strand may copy, combine or send before the others, and the small lane, get a turn.
 pub(crate) const SLICE_BYTES: usize = 32 << 10;
 /// While no more communicators than this have work to do, each pass tries them all.

@@ -12,6 +12,7 @@ use crate::machine::overlapped_ns;
 use crate::node_barrier::NodeBarrier;
 use crate::pattern::{self, Link, Round};
 use crate::payload::{self, Role, knowledge_bytes};
+use crate::roster::Roster;
 use crate::{Algorithm, Call, Candidate, Collective, Cost, Layout, Node, Problem, Step, Strand};
 
 /// No stream uses this tag, so a hierarchical strand can run beside one.
@@ -40,6 +41,8 @@ pub(crate) struct Hierarchical {
     radices: Vec<usize>,
     /// The number of leaders, on nodes that have as many ranks.
     leaders: usize,
+    /// Whether the leaders follow a [`Roster`]. Otherwise each receives from the peers that it sends to.
+    has_roster: bool,
 }
 
 impl Hierarchical {
@@ -69,9 +72,14 @@ impl Hierarchical {
     fn variants(pattern: Pattern, problem: &Problem) -> impl Iterator<Item = (Self, Cost)> {
         let locals = problem.layout.most_locals();
         let with_leaders = move |radices: Vec<usize>| {
-            let most = radices.iter().max().map_or(locals, |radix| locals.min(radix - 1));
+            let nodes = problem.layout.nodes();
+            let has_roster = problem.machine.has_slow_sends()
+                && radices.len() == 1
+                && pattern(nodes, &radices, 0, 0).len() == 1;
+            let useful = |peers| if has_roster { Roster::most_leaders(peers, locals) } else { peers };
+            let most = radices.iter().max().map_or(locals, |radix| locals.min(useful(radix - 1)));
             let choices = [1].into_iter().chain((most > 1).then_some(most));
-            choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders })
+            choices.map(move |leaders| Self { pattern, radices: radices.clone(), leaders, has_roster })
         };
         let variants = pattern::radix_choices(problem.layout.nodes()).into_iter().flat_map(with_leaders);
         variants.filter_map(|hierarchical| hierarchical.cost(problem).map(|cost| (hierarchical, cost)))
@@ -80,6 +88,27 @@ impl Hierarchical {
     fn rounds(&self, layout: &Layout, call: &Call, node: Node) -> Vec<Round> {
         let root = layout.node_of(call.collective.root().unwrap_or(0));
         (self.pattern)(layout.nodes(), &self.radices, node, root)
+    }
+
+    fn roster(&self, layout: &Layout, node: Node) -> Option<Roster> {
+        Roster::new(layout.nodes() - 1, self.leaders.min(layout.locals(node))).filter(|_| self.has_roster)
+    }
+
+    /// Numbers the ends of a node's links by the rosters of the nodes that have one.
+    fn follow_rosters(&self, layout: &Layout, node: Node, round: &mut Round) {
+        let ends = |from: Node, to: Node| {
+            let message = (to + layout.nodes() - from) % layout.nodes() - 1;
+            let [sending, receiving] = [from, to].map(|node| self.roster(layout, node));
+            (sending.map(|roster| roster.sender(message)), receiving.map(|roster| roster.receiver(message)))
+        };
+        for link in &mut round.targets {
+            let (sender, receiver) = ends(node, link.peer);
+            (link.mine, link.theirs) = (sender.unwrap_or(link.mine), receiver.unwrap_or(link.theirs));
+        }
+        for link in round.parts.iter_mut().filter_map(|part| part.source.as_mut()) {
+            let (sender, receiver) = ends(link.peer, node);
+            (link.mine, link.theirs) = (receiver.unwrap_or(link.mine), sender.unwrap_or(link.theirs));
+        }
     }
 
     /// The cost as if the first node, whose parts are the largest and deepest, were the root. `None` if the data is
@@ -122,6 +151,9 @@ impl Hierarchical {
             if largest_bytes > MESSAGE_BYTES || cost.link_bytes > UNCREDITED_BYTES {
                 return None;
             }
+        }
+        if self.roster(layout, 0).is_some() {
+            cost.time_ns -= Roster::gain_ns(machine);
         }
         cost.time_ns += match self.leaders {
             1 => merge_ns(1, unmerged_bytes) + machine.node_barrier_ns(usize::from(locals > 1)),
@@ -180,9 +212,13 @@ impl Hierarchical {
     fn strand(&self, builder: &mut PlanBuilder, strand: usize) -> Strand {
         let (layout, call) = (builder.layout.clone(), builder.call.clone());
         let leaders_on = |node| self.leaders.min(layout.locals(node));
-        let rounds = self.rounds(&layout, &call, builder.node);
+        let mut rounds = self.rounds(&layout, &call, builder.node);
+        for round in &mut rounds {
+            self.follow_rosters(&layout, builder.node, round);
+        }
         let mut node_barrier = NodeBarrier::new(builder, strand);
         let (leaders, local, locals) = (leaders_on(builder.node), builder.local, builder.locals);
+        let receivers = self.roster(&layout, builder.node).map_or(leaders, Roster::receivers);
         let is_divided = payload::is_divided(builder, &rounds);
         // With no rounds to play, several leaders means that each rank finishes by itself.
         let readers = |round: usize| {
@@ -209,7 +245,10 @@ impl Hierarchical {
                 Role::Bystander
             };
             let (from, places) = payload.open(builder, round, role, &mut steps);
-            for link in round.targets.iter().filter(is_mine) {
+            // A message with data takes longer to arrive and to be read, so it leaves first.
+            let (full, empty): (Vec<_>, Vec<_>) =
+                round.targets.iter().filter(is_mine).partition(|link| carries(&call, link));
+            for link in full.into_iter().chain(empty) {
                 steps.push(Step::Send { to: rank_of(link), tag: TAG, from, bytes: bytes_of(link, &known) });
             }
             for (part, to) in round.parts.iter().zip(places) {
@@ -224,7 +263,7 @@ impl Hierarchical {
             }
             await_posted(&mut steps);
             payload.close(&mut steps);
-            node_barrier.hold(leaders, readers, &mut steps);
+            node_barrier.hold(receivers, readers, &mut steps);
             known = round.span();
         }
         if is_divided {

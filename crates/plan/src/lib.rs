@@ -23,6 +23,7 @@ mod pipeline;
 mod portions;
 mod rank_map;
 mod reduce_scatter_phase;
+mod roster;
 mod select;
 mod single_copy;
 mod slices;

@@ -186,6 +186,11 @@ impl Machine {
         self.link_bytes_per_ms >= FAST_LINK_BYTES_PER_MS
     }
 
+    /// Whether a message arrives before a send that began with it has ended, and a [free rank](crate::roster) could take it.
+    pub(crate) fn has_slow_sends(&self) -> bool {
+        self.hop_ns <= self.message_ns && self.crowding == 1
+    }
+
     /// How many ranks must write to sockets at once to fill the link, given that they may have to wait for a core.
     pub(crate) fn writers(&self) -> usize {
         self.writing_cores() * self.crowding

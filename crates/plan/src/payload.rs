@@ -393,8 +393,11 @@ impl Payload for Reduced {
 
     fn conclude_share(&mut self, builder: &mut PlanBuilder, steps: &mut Vec<Step>) {
         let result = *self.result.insert(builder.shared(builder.call.bytes));
-        let share =
-            cut_bytes(builder.call.bytes, self.reduction.element_bytes, builder.locals, builder.local);
+        // Shares are whole cache lines if elements allow, so that no two ranks write the same one.
+        let (bytes, unit_bytes) =
+            (builder.call.bytes, LINE_BYTES.next_multiple_of(self.reduction.element_bytes));
+        let share = cut_bytes(bytes.next_multiple_of(unit_bytes), unit_bytes, builder.locals, builder.local);
+        let share = share.start..share.end.min(bytes);
         self.merge_part(builder, share.clone(), result + share.start, steps);
     }
 

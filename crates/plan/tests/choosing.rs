@@ -70,9 +70,9 @@ fn whatever_came_before_a_call_gets_the_same_plan_and_that_is_a_candidate_nearly
 fn on_a_fast_network_the_main_job_gets_the_same_plans_whatever_rate_was_measured() {
     let min = Call::new(Collective::Allreduce(Reduction { element_bytes: 8, ordered: false }), 8);
     for (nodes, locals, step) in [
-        (2, 16, "exchange:radix=2,leaders=1"),
+        (2, 16, "exchange:radix=2,leaders=2"),
         (4, 4, "exchange:radix=4,leaders=3"),
-        (4, 8, "exchange:radix=4,leaders=3"),
+        (4, 8, "exchange:radix=4,leaders=6"),
         (8, 4, "exchange:radix=8,leaders=4"),
     ] {
         let layout = Arc::new(Layout::block(&vec![locals; nodes]));

@@ -12,8 +12,11 @@ use shoal_plan::Lane;
 /// stream.
 pub const HELLO_BYTES: usize = 32;
 
-/// The largest datagram. With IPv6's and UDP's headers it fits a packet of 1,450 bytes, as tunnels over Ethernet have.
-pub const DATAGRAM_BYTES: usize = 1400;
+/// The largest datagram. With IPv6's and UDP's headers it fits a jumbo packet of 8,950 bytes, as tunnels have.
+pub const DATAGRAM_BYTES: usize = 8900;
+
+/// The largest datagram that needs no jumbo packet. It fits one of 1,450 bytes, as tunnels over ordinary Ethernet have.
+pub const ORDINARY_DATAGRAM_BYTES: usize = 1400;
 
 /// A range of memory that others may reach too, and to which there can therefore be no slice.
 #[derive(Clone, Copy)]

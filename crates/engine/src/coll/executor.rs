@@ -900,7 +900,7 @@ impl<M: Clone> StrandState<M> {
         let wanted =
             Counter { value: spaces.counter_value(mark, peer_table)?, signature: spaces.signature.0 };
         let is_idle = worker.requests.pending == 1
-            && worker.requests.blocking == Some(spaces.request)
+            && worker.requests.insisted == Some(spaces.request)
             && worker.config.machine.crowding == 1;
         Ok(worker.fabric.count_leading(first, locals.len(), is_idle, |it| it.has_reached(wanted)))
     }

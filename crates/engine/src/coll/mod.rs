@@ -6,6 +6,7 @@
 
 pub(crate) mod buffer_guard;
 mod executor;
+mod implied_acks;
 mod memory;
 pub(crate) mod observation;
 mod plans;
@@ -22,6 +23,7 @@ use shoal_plan::{BufferOffset, Call, Collective, Flow, Lane, Rank, Space};
 
 use self::buffer_guard::BufferGuards;
 use self::executor::{Context, RunningPlan, Spaces, Unexpected};
+use self::implied_acks::ImpliedAcks;
 use self::memory::LaneMemory;
 pub(crate) use self::memory::{LargeLanes, SEGMENT_BYTES};
 use self::plans::Plans;
@@ -145,6 +147,7 @@ struct LaneQueue<F: Fabric> {
     queue: VecDeque<Pending<F>>,
     current: Option<Current>,
     finished: usize,
+    implied_acks: ImpliedAcks,
     plans: Plans<F::Region>,
     memory: LaneMemory<F::Region>,
     vector_coll: Option<Box<VectorColl<F>>>,
@@ -152,8 +155,8 @@ struct LaneQueue<F: Fabric> {
 
 impl<F: Fabric> Default for LaneQueue<F> {
     fn default() -> Self {
-        let (queue, plans, memory) = Default::default();
-        Self { queue, current: None, finished: 0, plans, memory, vector_coll: None }
+        let (queue, implied_acks, plans, memory) = Default::default();
+        Self { queue, current: None, finished: 0, implied_acks, plans, memory, vector_coll: None }
     }
 }
 
@@ -445,7 +448,7 @@ impl<F: Fabric> Collectives<F> {
     ) -> Result<bool, Failure> {
         let (lane_queue, mut moved) = (&mut self.lane_queues[lane as usize], false);
         while let (Some(segment), Some(pending)) = (&self.segment, lane_queue.queue.front()) {
-            let request = pending.request;
+            let Pending { request, signature, .. } = *pending;
             if lane_queue.current.is_none() {
                 // A rank that ran ahead of its node would lease other staging memory, which is cold and may have no pages.
                 lane_queue.memory.last_claim.take_if(|claim| !worker.fabric.is_leased(*claim));
@@ -471,6 +474,9 @@ impl<F: Fabric> Collectives<F> {
             if lane == Lane::Bulk {
                 worker.release_buffers(request);
                 worker.pacing.lateness.note_end();
+            } else if let Some(Current::Cached(plan)) = lane_queue.current {
+                let LaneQueue { implied_acks, plans, .. } = lane_queue;
+                implied_acks.end_call(&mut worker.fabric, peer_table, signature, &plans[plan]);
             }
             if lane_queue.proceed(worker, peer_table)? {
                 lane_queue.prepare(worker, peer_table, segment, lane)?;

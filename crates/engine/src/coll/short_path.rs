@@ -1,8 +1,9 @@
-//! The short path: a small blocking collective, in a process that has nothing else pending.
+//! The short path: a small blocking collective, in a process that has nothing else to do.
 //!
 //! Such a call comes after the program has computed, or another rank has had the core. The caches are cold then, so the
 //! call's time is set by how much code and data it touches. This path runs the plan's steps straight from the cache of
-//! plans, with no request, no queue and no pass over other communicators.
+//! plans, with no request, no queue and no pass over other communicators. Messages may be pending, as long as
+//! they only wait for frames.
 //!
 //! It knows only the usual case. At anything else, such as a long wait, a view, or a frame for another call, it queues
 //! the call as far as it has got, and the [executor](super::executor) goes on from that step. So every error is found
@@ -113,7 +114,8 @@ impl<F: Fabric> Engine<F> {
         invocation: Invocation<F>,
         mut rest: impl FnMut(&mut F, Awaited) -> std::ops::ControlFlow<(), Option<Sources>>,
     ) -> Option<Request> {
-        let is_alone = !self.is_busy() && self.worker.observations.is_none();
+        let watched = self.is_busy().then(|| self.sources_of_messages());
+        let is_alone = watched != Some(None) && self.worker.observations.is_none();
         let (comm, worker) = (self.comms.get_mut(&id).expect("the group exists"), &mut self.worker);
         debug_assert!(signature == invocation.signature().numbered(comm.collectives.calls + 1));
         let Some(plan) = is_alone.then(|| comm.begin_short(worker, &invocation, signature)).flatten() else {
@@ -123,15 +125,21 @@ impl<F: Fabric> Engine<F> {
         let unusual = 'steps: loop {
             match comm.run_short(worker, &call) {
                 Stop::Finished => {
-                    comm.collectives.lane_queues[Lane::Small as usize].end_short(worker, id);
+                    comm.collectives.lane_queues[Lane::Small as usize].end_short(
+                        worker,
+                        &comm.peer_table,
+                        &call,
+                    );
                     self.unmap_stale_lanes();
                     return None;
                 }
-                Stop::Waiting(awaited) => match rest(&mut worker.fabric, awaited).continue_value() {
-                    Some(Some(sources)) => worker.fabric.gather(sources),
-                    Some(None) => continue,
-                    None => break None,
-                },
+                Stop::Waiting(awaited) => {
+                    let Some(sources) = rest(&mut worker.fabric, awaited).continue_value() else {
+                        break None;
+                    };
+                    let Some(sources) = sources.max(watched.flatten()) else { continue };
+                    worker.fabric.gather(sources);
+                }
                 Stop::Unusual => break None,
             }
             while let Some(event) = worker.fabric.next_event() {
@@ -141,6 +149,20 @@ impl<F: Fabric> Engine<F> {
             }
         };
         Some(self.leave_short_path(id, (signature, plan), invocation, unusual))
+    }
+
+    /// If all that is pending are messages which only an event can move on: where such events come from. A rank on a
+    /// shared core sleeps on the short path, and would not see them.
+    #[inline(never)]
+    fn sources_of_messages(&self) -> Option<Sources> {
+        let Worker { requests, loopback, fabric, served_windows, config, .. } = &self.worker;
+        let is_passive = self.active_comms.is_empty()
+            && requests.woken.is_empty()
+            && loopback.is_empty()
+            && *served_windows == 0
+            && config.machine.crowding == 1
+            && !fabric.has_backlog();
+        is_passive.then(|| if self.needs_network() { Sources::Network } else { Sources::Node })
     }
 
     #[inline(never)]
@@ -178,9 +200,10 @@ impl<F: Fabric> Engine<F> {
 
 impl<F: Fabric> super::LaneQueue<F> {
     #[inline(always)]
-    fn end_short(&mut self, worker: &mut Worker<F>, id: CommId) {
+    fn end_short(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable, call: &ShortCall<F>) {
         self.finished = self.finished.wrapping_add(1);
-        self.note_memory(worker, id, Lane::Small);
+        self.implied_acks.end_call(&mut worker.fabric, peer_table, call.signature, &self.plans[call.plan]);
+        self.note_memory(worker, peer_table.id, Lane::Small);
         worker.requests.count_finished_call();
     }
 }

@@ -20,6 +20,7 @@ use crate::builder::{PlanBuilder, await_posted, copy};
 use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
 use crate::node_barrier::NodeBarrier;
 use crate::pattern::radix_choices;
+use crate::roster::Roster;
 use crate::{Algorithm, BufferOffset, Candidate, Collective, Cost, Lane, Node, Problem, Space, Step, Strand};
 
 const TAG: u8 = 0;
@@ -42,7 +43,11 @@ impl Algorithm for Bruck {
             radix_choices(nodes).iter().map(|radices| radices.first().map_or(2, |&radix| radix)).collect();
         radices.dedup();
         let candidate = |radix: usize| {
-            let digits = Digits { nodes, radix, leaders: locals.min(radix - 1) };
+            let has_roster = problem.machine.has_slow_sends()
+                && radix == nodes
+                && problem.call.lane(problem.layout.size()) == Lane::Small;
+            let useful = if has_roster { Roster::most_leaders(radix - 1, locals) } else { radix - 1 };
+            let digits = Digits { nodes, radix, leaders: locals.min(useful), has_roster };
             let build = move |builder: &mut PlanBuilder| vec![digits.strand(builder)];
             Some(
                 Candidate::new(
@@ -64,6 +69,8 @@ struct Digits {
     radix: usize,
     /// The number of leaders, on nodes that have as many ranks.
     leaders: usize,
+    /// Whether the leaders follow a [`Roster`]. Otherwise each receives the digits that it sends.
+    has_roster: bool,
 }
 
 impl Digits {
@@ -118,7 +125,8 @@ impl Digits {
             }
             await_posted(&mut steps);
             let is_last = unit * self.radix >= self.nodes;
-            node_barrier.hold(leaders, if is_last { builder.locals } else { leaders }, &mut steps);
+            let receivers = self.roster(leaders).map_or(leaders, Roster::receivers);
+            node_barrier.hold(receivers, if is_last { builder.locals } else { leaders }, &mut steps);
         }
         self.deliver(builder, &bundles, &mut steps);
         Strand::once(steps)
@@ -154,8 +162,21 @@ impl Digits {
         (node + self.nodes - distance) % self.nodes
     }
 
-    fn leader(self, builder: &PlanBuilder, node: Node, digit: usize) -> usize {
-        builder.layout.rank_at(node, (digit - 1) % self.leaders.min(builder.layout.locals(node)))
+    fn roster(self, leaders: usize) -> Option<Roster> {
+        Roster::new(self.nodes - 1, leaders).filter(|_| self.has_roster)
+    }
+
+    /// The rank of `node` that has a `role` for a digit.
+    fn leader(
+        self,
+        builder: &PlanBuilder,
+        node: Node,
+        digit: usize,
+        role: fn(Roster, usize) -> usize,
+    ) -> usize {
+        let leaders = self.leaders.min(builder.layout.locals(node));
+        let local = self.roster(leaders).map_or((digit - 1) % leaders, |roster| role(roster, digit - 1));
+        builder.layout.rank_at(node, local)
     }
 
     fn send(
@@ -166,7 +187,7 @@ impl Digits {
         bundles: &[BufferOffset],
         steps: &mut Vec<Step>,
     ) {
-        if self.leader(builder, builder.node, digit) != builder.rank {
+        if self.leader(builder, builder.node, digit, Roster::sender) != builder.rank {
             return;
         }
         let bytes = self.message_bytes(builder, builder.node, unit, digit);
@@ -180,7 +201,7 @@ impl Digits {
                 to = to + bytes;
             }
         }
-        let to = self.leader(builder, (builder.node + digit * unit) % self.nodes, digit);
+        let to = self.leader(builder, (builder.node + digit * unit) % self.nodes, digit, Roster::receiver);
         steps.push(Step::Send { to, tag: TAG, from, bytes });
     }
 
@@ -196,8 +217,13 @@ impl Digits {
         let sender = self.before(builder.node, digit * unit);
         let bytes = self.message_bytes(builder, sender, unit, digit);
         let mut to = builder.shared(bytes);
-        if self.leader(builder, builder.node, digit) == builder.rank {
-            steps.push(Step::PostReceive { from: self.leader(builder, sender, digit), tag: TAG, to, bytes });
+        if self.leader(builder, builder.node, digit, Roster::receiver) == builder.rank {
+            steps.push(Step::PostReceive {
+                from: self.leader(builder, sender, digit, Roster::sender),
+                tag: TAG,
+                to,
+                bytes,
+            });
         }
         for distance in self.distances(unit, digit) {
             bundles[distance] = to;

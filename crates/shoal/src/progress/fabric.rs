@@ -11,12 +11,12 @@ use shoal_engine::{
     StagingClaim, Transfer, Transport,
 };
 use shoal_os::descriptor::{Checked, await_input};
-use shoal_os::{Operator, Region};
+use shoal_os::{Intent, Operator, Region};
 use shoal_plan::Lane;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::flood::{Flood, Source};
-use super::limits::LOSS_PASSES;
+use super::limits::{LOSS_PASSES, PREFETCHED_ROW_BYTES};
 use crate::control::{EventFd, HeartbeatThread};
 use crate::diagnose::crash_report::Leases;
 use crate::diagnose::recorder::{self, Recorder, Slot};
@@ -296,6 +296,12 @@ impl Memory for RealFabric {
         to: At<Region>,
         bytes: usize,
     ) {
+        // Other cores have written the rows, and the kernel would wait for each in turn.
+        if PREFETCHED_ROW_BYTES.contains(&bytes) && count > 2 && !first.0.is_scattered() {
+            for row in 0..count {
+                first.0.hint(first.1 + row * stride, bytes, Intent::Read);
+            }
+        }
         operator.fold((first.0, first.1), stride, count, (to.0, to.1), bytes);
     }
 
@@ -571,6 +577,10 @@ impl Transport<Region> for RealFabric {
 
     fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
         self.network.is_unacknowledged(peer, picks)
+    }
+
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.network.note_received(peer, picks);
     }
 
     fn check_reach(&mut self) {

@@ -12,6 +12,10 @@ pub const NETWORK_PASS_WEIGHT: u32 = 8;
 /// A waiter with unacknowledged frames looks at the network after so many passes over shared memory alone.
 pub const LOSS_PASSES: u32 = 128;
 
+/// A fold asks for all rows of such a size at once. Shorter ones have come with their counters, and in longer ones the
+/// processor finds its own way.
+pub const PREFETCHED_ROW_BYTES: RangeInclusive<usize> = 41..=1024;
+
 /// A receiver is flooded once so many passes in a row have each completed all its requests.
 pub const FLOOD_PASSES: u32 = 8;
 

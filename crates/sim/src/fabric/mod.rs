@@ -475,6 +475,10 @@ impl Transport<Memory> for Port {
         self.channels.is_unacknowledged(peer, picks)
     }
 
+    fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.channels.note_received(peer, picks);
+    }
+
     fn check_reach(&mut self) {
         self.channels.check_reach();
     }

@@ -1,12 +1,12 @@
-//! Short messages that two ranks exchange again and again, which go as datagrams.
+//! Short messages and small collectives that ranks exchange again and again, which go as datagrams.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use fastrand::Rng;
 use shoal_engine::SendMode;
-use shoal_plan::Layout;
-use shoal_sim::fabric::{Damage, Hardware};
+use shoal_plan::{Call, Collective, Layout};
+use shoal_sim::fabric::{Damage, Hardware, Weather};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const LIMIT: Duration = Duration::from_secs(60);
@@ -50,6 +50,59 @@ fn a_dialogue_keeps_its_order_through_loss_resets_and_damage() {
                 assert!(simulation.step(LIMIT), "seed {seed}: stuck in round {}", rounds.get());
             }
             if rng.bool() { simulation.reset(0, 1) } else { simulation.damage(1, Damage::OneFrame) }
+        }
+    }
+}
+
+/// Makes checked allgathers of `bytes` a rank, for ever.
+async fn gather(caller: Caller, bytes: usize, rounds: &Cell<usize>) {
+    let (world, call) = (caller.world().await, Call::new(Collective::Allgather, bytes));
+    let (rank, size) = caller.place_in(world);
+    for round in 1.. {
+        let block = |rank: usize| vec![(round + rank) as u8; bytes];
+        let (_, all) = caller.finish(caller.collective(world, call.clone(), &block(rank))).await.unwrap();
+        assert_eq!(all, (0..size).flat_map(block).collect::<Vec<_>>());
+        rounds.set(round);
+    }
+}
+
+/// Two nodes, on each of which one rank only sends and the other only receives.
+fn with_free_receivers(seed: u64) -> Setup {
+    let mut setup = Setup::new(&Layout::block(&[2; 2]), seed);
+    setup.machine.hop_ns = setup.machine.message_ns;
+    Setup { algorithm: Some("exchange:radix=2,leaders=2".to_owned()), ..setup }
+}
+
+fn run_to(simulation: &mut Simulation, rounds: &Cell<usize>, goal: usize) {
+    while rounds.get() < goal {
+        assert!(simulation.step(LIMIT), "stuck in round {}", rounds.get());
+    }
+}
+
+#[test]
+fn datagrams_that_go_one_way_need_no_segments_even_if_they_are_jumbo() {
+    for bytes in [8, 4000] {
+        let (mut setup, rounds) = (with_free_receivers(1), Cell::new(0));
+        setup.hardware.weather = Some(Weather { packets_per_second: 1e6, queue: LIMIT, loss: 0.0 });
+        let mut simulation = Simulation::new(&setup, |caller| gather(caller, bytes, &rounds));
+        run_to(&mut simulation, &rounds, 20);
+        let before = simulation.packets().sent;
+        run_to(&mut simulation, &rounds, 1020);
+        let packets = simulation.packets().sent - before;
+        assert!(packets < 2 * 1000 + 50, "1,000 calls of {bytes} bytes took {packets} packets");
+    }
+}
+
+#[test]
+fn datagrams_that_go_one_way_are_repaired_after_loss_resets_and_damage() {
+    for seed in 0..20 {
+        let (rng, rounds) = (&mut Rng::with_seed(seed), Cell::new(0));
+        let setup = Setup { hardware: Hardware::random(rng), ..with_free_receivers(seed) };
+        let bytes = [8, 4000][seed as usize % 2];
+        let mut simulation = Simulation::new(&setup, |caller| gather(caller, bytes, &rounds));
+        for goal in (30..400).step_by(30) {
+            run_to(&mut simulation, &rounds, goal);
+            if rng.bool() { simulation.reset(1, 2) } else { simulation.damage(2, Damage::OneFrame) }
         }
     }
 }

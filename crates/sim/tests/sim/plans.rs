@@ -146,6 +146,25 @@ fn prove_partial() -> BTreeSet<String> {
 }
 
 #[test]
+fn small_calls_are_exact_where_free_ranks_receive() {
+    let machine = Machine { hop_ns: Machine::default().message_ns, ..Machine::default() };
+    prove_on_every_layout(35, |layout, rng| {
+        let root = rng.usize(..layout.size());
+        let collectives = rootless().into_iter().chain(rooted_at(root)).chain(partial(root));
+        let case = |collective| {
+            let elements = if collective == Collective::Barrier { 0 } else { rng.usize(1..8) };
+            let call = call_of_about(collective, elements, layout.size(), rng);
+            in_mode(
+                Case::of(layout.clone(), call).on(machine),
+                2 * usize::from(collective != Collective::Alltoall),
+                rng,
+            )
+        };
+        collectives.filter(|_| layout.size() <= MOST_RANKS / 2).map(case).collect()
+    });
+}
+
+#[test]
 fn every_reduction_is_exact_for_elements_of_any_size() {
     prove_on_every_layout(4, |layout, rng| {
         let element_bytes = 1 + (2f64.powf(25.0 * rng.f64()) as usize);

@@ -251,7 +251,7 @@ impl Outbox {
         }
     }
 
-    pub fn headers(&self) -> impl Iterator<Item = Header> {
+    pub fn headers(&self) -> impl DoubleEndedIterator<Item = Header> + ExactSizeIterator {
         self.frames.iter().map(|kept| kept.prefix().header)
     }
 

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use rustix::net::{self, RecvFlags, SendFlags};
 use shoal_engine::Process;
 use shoal_os::descriptor::above_standard;
@@ -25,6 +25,7 @@ fn open(interface: &Interface, dscp: u8) -> io::Result<Socket> {
     mark_urgent(&socket, dscp);
     // A datagram that is too large for the path then fails at once, and its frame goes by the connection.
     let _ = sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO);
+    let _ = sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO);
     Ok(socket)
 }
 

@@ -16,10 +16,10 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::channel::record::{PREFIX_BYTES, Prefix};
 use crate::directory::{MacTag, Secret};
-use crate::link::{DATAGRAM_BYTES, Span};
+use crate::link::Span;
 
-/// The largest payload that a datagram holds.
-pub const PAYLOAD_BYTES: usize = DATAGRAM_BYTES - size_of::<Head>() - PREFIX_BYTES;
+/// What a datagram holds besides its payload.
+pub const FRAMING_BYTES: usize = size_of::<Head>() + PREFIX_BYTES;
 
 /// What all of a job's datagrams begin with, so that the kernel can drop those of strangers.
 pub fn job_tag(secret: &Secret) -> [u8; 8] {
@@ -71,7 +71,7 @@ impl Cipher {
         payload: Span,
         room: &'a mut [u8],
     ) -> &'a [u8] {
-        let datagram = &mut room[..size_of::<Head>() + PREFIX_BYTES + payload.bytes];
+        let datagram = &mut room[..FRAMING_BYTES + payload.bytes];
         let (head, record) = Head::mut_from_prefix(datagram).expect("there is room for it");
         record[..PREFIX_BYTES].copy_from_slice(prefix.as_bytes());
         payload.region.read(payload.offset, &mut record[PREFIX_BYTES..]);
@@ -106,6 +106,7 @@ mod tests {
     use shoal_os::Region;
 
     use super::*;
+    use crate::link::DATAGRAM_BYTES;
 
     const PAYLOAD: &[u8] = b"the step size";
 

@@ -21,6 +21,7 @@ mod cipher;
 
 use std::time::Duration;
 
+use shoal_engine::Process;
 use shoal_engine::wire::Header;
 use shoal_plan::Lane;
 
@@ -36,7 +37,7 @@ use super::record::{ACK_NOW, DATAGRAM, Prefix, is_before};
 use super::state::Channel;
 use super::{Arrival, Channels, Context, Route};
 use crate::directory::MacTag;
-use crate::link::{Clock, Link, Span};
+use crate::link::{Clock, DATAGRAM_BYTES, Link, ORDINARY_DATAGRAM_BYTES, Span};
 
 /// What a connection knows of the datagrams beside it.
 #[derive(Default)]
@@ -51,6 +52,9 @@ pub(super) struct Datagrams {
     miss_debt: u32,
     /// It sends none before this running time.
     paused_until: Duration,
+    /// The same for those that need jumbo packets. One failure is enough: the path may not carry them, or they may have
+    /// filled the peer's socket.
+    jumbos_paused_until: Duration,
     /// Whether it has sent any since the last tick.
     has_sent: bool,
     /// How much the connection had written at the last tick, if it had sent datagrams before that.
@@ -65,6 +69,7 @@ impl Datagrams {
     /// The peer has needed the connection's copy of a datagram.
     #[cold]
     pub fn note_miss(&mut self, running: Duration) {
+        self.jumbos_paused_until = running + DATAGRAM_PAUSE;
         self.miss_debt += DATAGRAMS_PER_MISS;
         if self.miss_debt > TOLERATED_MISSES * DATAGRAMS_PER_MISS {
             (self.miss_debt, self.paused_until) = (0, running + DATAGRAM_PAUSE);
@@ -87,17 +92,21 @@ impl<S> Channel<S> {
         header: &Header,
         payload: Span,
     ) -> bool {
+        let bytes = cipher::FRAMING_BYTES + payload.bytes;
+        let is_jumbo = bytes > ORDINARY_DATAGRAM_BYTES;
         let suits = self.route.lane == Lane::Small
-            && payload.bytes <= cipher::PAYLOAD_BYTES
-            && (header.is_collective() || header.is_eager() && !cx.is_coalescing && self.is_in_dialogue());
+            && bytes <= DATAGRAM_BYTES
+            && (header.is_collective()
+                || header.is_eager() && !is_jumbo && !cx.is_coalescing && self.is_in_dialogue());
         let is_ready = |open: &&mut Connection<S>| {
             suits
                 && !self.is_retiring
                 && open.has_heard
- && open.path == Path::Direct
- && !cx.advice(self.route.peer).get().is_detour()
+                && open.path == Path::Direct
+                && !cx.advice(self.route.peer).get().is_detour()
                 && !open.wants_to_write(&self.outbox)
                 && open.datagrams.paused_until <= cx.running
+                && (!is_jumbo || open.datagrams.jumbos_paused_until <= cx.running)
                 // After a lone frame no acknowledgement would come in time, and the copy would always follow.
                 && open.loss_timer.is_recent(&cx.loss_clock)
         };
@@ -108,6 +117,7 @@ impl<S> Channel<S> {
         let prefix = Prefix::new(number, self.received, flags, *header);
         let datagram = cx.cipher.encrypt(&open.datagrams.connection, &prefix, payload, &mut cx.datagram_room);
         if !cx.link.send_datagram(&mut open.stream, self.route.peer, datagram) {
+            open.datagrams.jumbos_paused_until = cx.running + DATAGRAM_PAUSE;
             return false;
         }
         self.outbox.push(&prefix, payload, cx.running, &mut cx.store);
@@ -196,6 +206,18 @@ impl<L: Link, C: Clock> Channels<L, C> {
             self.are_datagrams_announced = self.cx.link.announce_datagrams(false);
         }
         has_read
+    }
+
+    /// See [`Transport::note_received`](shoal_engine::Transport::note_received). It spares datagrams that go only one way
+    /// their acknowledgements.
+    pub fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
+        self.update(Route { peer, lane: Lane::Small }, |channel, cx| {
+            if channel.connection.as_ref().is_some_and(|open| open.datagrams.skipped > 0)
+                && let Some(index) = { channel.outbox.headers().rposition(|header| picks(&header)) }
+            {
+                channel.take_ack(cx, channel.outbox.first.wrapping_add(index as u32 + 1), false);
+            }
+        });
     }
 
     pub(super) fn announce_datagrams(&mut self) {
