@@ -11,9 +11,10 @@ use crate::Failure;
 /// Renard's R10 series: ten steps of about a quarter to each decade. Common link rates lie on it.
 const PREFERRED: [usize; 10] = [100, 125, 160, 200, 250, 315, 400, 500, 630, 800];
 
-/// The lower quartile of many samples: neither a disturbed one nor a lucky one.
+/// The lower quartile of many samples: neither a disturbed one nor a lucky one. On busy cores most are disturbed,
+/// so it counts for at most twice the least.
 pub fn typical(sample: impl FnMut() -> Result<usize, Failure>) -> Result<usize, Failure> {
-    series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4])
+    series(SHORT_SAMPLES, sample).map(|samples| samples[samples.len() / 4].min(2 * samples[0]))
 }
 
 /// The least of a few samples.
@@ -78,6 +79,12 @@ pub fn preferred(value: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_quick_round_trip_shows_that_the_slow_ones_waited_for_a_core() {
+        let mut samples = [120_000].into_iter().chain(std::iter::repeat(8_000_000));
+        assert_eq!(typical(|| Ok(samples.next().unwrap())).unwrap(), 240_000);
+    }
 
     #[test]
     fn a_disturbed_series_goes_on_until_its_quickest_samples_agree() {
