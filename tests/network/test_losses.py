@@ -65,14 +65,21 @@ class Losses(JobTest):
         self.assert_all_fail_in_time("outcome", range(2))
         self.assertLessEqual(max(event.exit_s for event in self.events("outcome")) - self.outcome.fault_s, ERROR_S)
 
-    def test_status_names_the_host_whose_link_loses_packets(self) -> None:
+    def verdict(self, fault: Callable[[rig.Network], None]) -> str:
         def run() -> str:
             job = Job(4, 1, f"steps-with-halos {ENDLESS}")
-            meet_while_stepping(job, lambda network: network.black_hole([2], [0, 1, 3], "numgen random mod 100 < 2"))
+            meet_while_stepping(job, fault)
             command = job.network.on(0, BUILD / "prefix/bin/shoal", "status", "--json", job.launchers[0].pid)
             return json.loads(rig.run(*command))["verdict"]
 
-        self.assertRegex(rig.isolated(run), r"^LOSSY LINK: \d+ packets were lost between host2 and the other nodes")
+        return rig.isolated(run)
+
+    def test_status_names_the_host_whose_link_loses_packets(self) -> None:
+        verdict = self.verdict(lambda network: network.black_hole([2], [0, 1, 3], "numgen random mod 100 < 2"))
+        self.assertRegex(verdict, r"^LOSSY LINK: \d+ packets were lost between host2 and the other nodes")
+
+    def test_a_datagram_that_comes_after_its_copy_is_not_called_lost(self) -> None:
+        self.assertNotIn("LOSSY", self.verdict(lambda network: network.shuffle(["udp"], 5, 1, passes_originals=False)))
 
 
 if __name__ == "__main__":

@@ -261,6 +261,7 @@ impl<S> Channel<S> {
         let (was_welcomed, was_proved, age) = (open.is_welcomed(), open.is_proved(), open.flow.age);
         // A frame in the inbox may have the first claim to a posted receive.
         let posted = if cx.inbox.is_empty() { cx.posted.of(self.route) } else { &[] };
+        let mut copies = 0;
         let outcome =
             open.read(&mut cx.link, &cx.secret, &mut cx.pool, (self.received, posted), |record: Record| {
                 let Prefix { number, flags: its_flags, .. } = record.prefix;
@@ -279,10 +280,12 @@ impl<S> Channel<S> {
                         cx.inbox.push_back(Arrival::Frame(self.route, record));
                         if its_flags & DATAGRAM != 0 {
                             self.due_flags |= MISSED;
+                            copies += 1;
                         }
                     }
                 }
             });
+        open.datagrams.absent += copies;
         let is_first_record = has_heard && !open.has_heard;
         if is_first_record {
             (open.has_heard, self.watchdog.peer_has_inflow) = (true, flags & INFLOW != 0);
@@ -308,7 +311,6 @@ impl<S> Channel<S> {
         }
         if flags & MISSED != 0 {
             open.datagrams.note_miss(cx.running);
-            cx.note_losses(self.route.peer, 1);
         }
         self.take_ack(cx, ack, is_first_record);
         if flags & YIELD != 0 {

@@ -59,6 +59,10 @@ pub(super) struct Datagrams {
     has_sent: bool,
     /// How much the connection had written at the last tick, if it had sent datagrams before that.
     awaited_bytes: Option<u64>,
+    /// The peer's datagrams whose copies came first, less those that arrived and were of no use.
+    pub absent: i32,
+    /// How many were absent at the last tick.
+    overdue: i32,
 }
 
 impl Datagrams {
@@ -74,6 +78,14 @@ impl Datagrams {
         if self.miss_debt > TOLERATED_MISSES * DATAGRAMS_PER_MISS {
             (self.miss_debt, self.paused_until) = (0, running + DATAGRAM_PAUSE);
         }
+    }
+
+    /// For each tick. A datagram may only be late or unread, so it is lost once it has been absent for a whole tick.
+    fn take_losses(&mut self) -> u32 {
+        let lost = self.absent.clamp(0, self.overdue);
+        self.absent = (self.absent - lost).max(0);
+        self.overdue = self.absent;
+        lost as u32
     }
 
     #[inline]
@@ -146,15 +158,21 @@ impl<S> Channel<S> {
     ) {
         let Some(open) = &mut self.connection else { return };
         if is_before(prefix.number, self.received) || is_before(self.outbox.end(), prefix.ack) {
+            open.datagrams.absent -= 1;
             return;
         }
         if prefix.number != self.received || !open.admits_datagram() {
             if open.datagrams.early.len() < EARLY_DATAGRAMS {
                 open.datagrams.early.push((prefix, payload.to_vec()));
+            } else {
+                open.datagrams.absent -= 1;
             }
             return;
         }
-        let Some(record) = cx.pool.record_of(prefix, payload) else { return };
+        let Some(record) = cx.pool.record_of(prefix, payload) else {
+            open.datagrams.absent -= 1;
+            return;
+        };
         cx.inbox.push_back(Arrival::Frame(self.route, record));
         self.received = self.received.wrapping_add(1);
         self.is_ack_due |= prefix.flags & ACK_NOW != 0;
@@ -179,6 +197,9 @@ impl<S> Channel<S> {
     /// repaired or reported before a lost datagram needs it.
     pub(super) fn check_fallback(&mut self, cx: &mut Context<impl Link<Stream = S>, impl Clock>) {
         let Some(open) = &mut self.connection else { return };
+        if let lost @ 1.. = open.datagrams.take_losses() {
+            cx.note_losses(self.route.peer, lost);
+        }
         if let Some(bytes) = open.datagrams.awaited_bytes.take()
             && cx.link.receipt(&mut open.stream).undelivered_bytes as u64 > open.written_bytes - bytes
         {
