@@ -59,7 +59,8 @@ VERSION := $(shell sed -n 's/^version = "\(.*\)"/\1/p' Cargo.toml)
 # These flags come after the user's -L, so they name the library as no other MPI does.
 pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/; s|@FLAGS@|$(2)|' crates/mpi/shoal.pc.in
 
-FORTRAN_LIBRARY := libmpi_fortran.so.1 mpi_fortran_blocks.o
+FORTRAN_FILES := $(RELEASE)/libmpi_fortran.so.1 build/fortran/mpi_fortran_blocks.o
+FORTRAN_LIBRARY := $(notdir $(FORTRAN_FILES))
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
@@ -78,7 +79,7 @@ define install_tree
 	@$(call put,$(RELEASE)/libmpi_abi.so,"$(1)/lib/libmpi_abi.so.1")
 	@$(call put,build/mpi.h,"$(1)/include/mpi.h")
 	@$(call put,crates/mpi/mpi-ext.h,"$(1)/include/mpi-ext.h")
-	@for name in $(FORTRAN_LIBRARY); do $(call put,build/fortran/$$name,"$(1)/lib/$$name"); done
+	@for file in $(FORTRAN_FILES); do $(call put,$$file,"$(1)/lib/$$(basename $$file)"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(PROMOTIONS))
@@ -118,7 +119,7 @@ release:
 
 # A make of its own, which sees the dates of what Cargo has just built.
 fortran: release
-	@$(MAKE) --silent --no-print-directory $(addprefix build/fortran/,$(FORTRAN_LIBRARY))
+	@$(MAKE) --silent --no-print-directory $(FORTRAN_FILES)
 	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
 
 build/fortran/mpi.o: build/fortran/mpi.f90
@@ -129,7 +130,7 @@ build/fortran/mpi.o: build/fortran/mpi.f90
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c
 	$(CC) -O2 -fPIC -c $< -o $@
 
-build/fortran/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
+$(RELEASE)/libmpi_fortran.so.1: $(RELEASE)/libmpi_fortran.a $(FORTRAN_OBJECT) crates/mpi/fortran/exports.map
 	$(CC) -shared -o $@ $(FORTRAN_OBJECT) -Wl,--whole-archive $< -Wl,--no-whole-archive,--gc-sections,--strip-debug \
 		-Wl,--version-script=crates/mpi/fortran/exports.map,-soname,$(@F),-rpath,'$$ORIGIN',--disable-new-dtags,--no-undefined \
 		-L$(RELEASE) -lmpi_abi -pthread -ldl -lm
@@ -147,18 +148,29 @@ build/wheel/tree build/deb/shoal-mpi/tree: fortran
 	strip --strip-debug $@/bin/shoal $@/lib/libmpi_abi.so.1
 	python3 packaging/licences.py '$(CARGO)' $(RELEASED) > $@/share/doc/shoal/THIRD-PARTY-LICENSES
 
-# The build has make fill build/wheel/tree. Then auditwheel tags the wheel with the oldest glibc that it runs on.
-wheel: build/wheel-tools/installed
-	rm -rf build/untagged build/packages/*.whl
-	$(<D)/bin/python -m build --wheel --outdir build/untagged
-	PATH="$(abspath $(<D))/bin:$$PATH" auditwheel repair --wheel-dir build/packages build/untagged/*.whl
+# Packages are compiled and linked by a cc that has glibc 2.28, so that they load on RHEL 8.
+FOR_OLD_GLIBC := PATH="$(abspath build/sysroot)/wrapper:$$PATH" CARGO_TARGET_DIR=$(TARGET)/packages
+build/sysroot/wrapper/cc: packaging/sysroot.py build/wheel-tools/installed
+	build/wheel-tools/bin/python $< build/sysroot
 
-deb: build/deb/shoal-mpi/tree
+# The build has make fill build/wheel/tree. Then auditwheel tags the wheel, and fails if it needs a newer glibc.
+wheel: build/wheel-tools/installed build/sysroot/wrapper/cc
+	rm -rf build/untagged build/packages/*.whl
+	$(FOR_OLD_GLIBC) $(<D)/bin/python -m build --wheel --outdir build/untagged
+	PATH="$(abspath $(<D))/bin:$$PATH" auditwheel repair --plat manylinux_2_28_x86_64 --wheel-dir build/packages build/untagged/*.whl
+
+# Whoever builds a Debian package is its maintainer. The default is the author of the last commit.
+MAINTAINER ?= $(shell git log -1 --format='%an <%ae>')
+DEB := build/deb/shoal-mpi
+deb: build/sysroot/wrapper/cc
+	$(if $(MAINTAINER),,$(error say who maintains the package, as in MAINTAINER='Name <address>'))
 	tests/install.sh deb
-	cp -R packaging/debian $(<D)
+	$(FOR_OLD_GLIBC) $(MAKE) $(DEB)/tree
+	cp -R packaging/debian $(DEB)
+	sed -i "1a Maintainer: $(MAINTAINER)" $(DEB)/debian/control
 	printf 'shoal-mpi (%s) unstable; urgency=medium\n\n  * See CHANGELOG.md.\n\n -- %s  %s\n' \
-		$(VERSION) "$$(sed -n 's/^Maintainer: //p' $(<D)/debian/control)" "$$(date -R)" > $(<D)/debian/changelog
-	cd $(<D) && DEB_BUILD_OPTIONS=noautodbgsym dpkg-buildpackage --build=binary --no-sign
+		$(VERSION) "$(MAINTAINER)" "$$(date -R)" > $(DEB)/debian/changelog
+	cd $(DEB) && DEB_BUILD_OPTIONS=noautodbgsym dpkg-buildpackage --build=binary --no-sign
 	mkdir -p build/packages && rm -f build/packages/*.deb && mv build/deb/*.deb build/packages
 
 package-tests: wheel deb hydra

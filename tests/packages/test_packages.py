@@ -57,6 +57,15 @@ class Packages(unittest.TestCase):
         self.assertTrue(undisturbed)
         self.assertEqual(self.use(ring.format("--fault kill:node=1@1s")), undisturbed)
 
+    def assert_runs_on_glibc_2_28(self, prefix: str, pages: str) -> None:
+        """The launcher, both libraries and the model run under that version's own loader."""
+        sysroot = ROOT / "build/sysroot"
+        old = sysroot / "x86_64-conda-linux-gnu/sysroot/lib64"
+        loader = f"'{old}/ld-linux-x86-64.so.2' --inhibit-cache --library-path '{old}:{sysroot}/lib'"
+        flags = "-Wl,--no-as-needed -lmpi_fortran -lm"
+        self.use(f"SHOAL_CC='{sysroot}/wrapper/cc' mpicc -O2 {pages}/examples/tidal/*.c {flags} -o old")
+        self.assertIn("digest", self.use(f"LD_BIND_NOW=1 {loader} {prefix}/bin/shoal run --layout 3,1 -- {loader} ./old"))
+
     def load_module(self, folder: str) -> None:
         self.profile += f'\neval "$(MODULEPATH=$PWD/{folder} modulecmd bash load shoal)"'
 
@@ -69,6 +78,7 @@ class Packages(unittest.TestCase):
         self.use(f"pip install --no-index '{ROOT}'/build/packages/*-manylinux_*.whl")
         self.use("test -s python/share/man/man1/shoal.1; grep -q rustix python/share/doc/shoal/THIRD-PARTY-LICENSES")
         self.assert_works("python", "python/share/doc/shoal")
+        self.assert_runs_on_glibc_2_28("python", "python/share/doc/shoal")
         self.assert_gives_mpi4py("python/share/doc/shoal")
         self.assertEqual(self.use("pip uninstall --quiet --yes shoal-mpi; find python -type f -path '*shoal*'"), "")
 
@@ -79,6 +89,7 @@ class Packages(unittest.TestCase):
         self.make_python()
         self.load_module("usr/share/modules/modulefiles")
         self.assert_works("usr/lib/shoal", "usr/share/doc/shoal-mpi")
+        self.assert_runs_on_glibc_2_28("usr/lib/shoal", "usr/share/doc/shoal-mpi")
         self.assert_gives_mpi4py("usr/share/doc/shoal-mpi")
 
     def test_the_module_of_a_tree_that_has_been_moved(self) -> None:
