@@ -69,7 +69,7 @@ FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_
 PROMOTIONS := default-real-8 real-4-real-8
 PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
-FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs -fno-inline-arg-packing
+FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs
 endif
 
 define install_tree

@@ -60,6 +60,8 @@ to a quarter at the least. The gap is filled from its top first. A limit of 131,
 | A thread's own table of descriptors, or `io_uring`'s | The program's threads send too, and sites forbid `io_uring` |
 | Lowering the limit again after the program has raised it | It asked for those numbers. New descriptors take the highest free ones, and are checked |
 
+Listeners and the node's memory are seldom used, so they take none of that room. Each use copies the descriptor above the limit, and checks the copy, which leaves no race.
+
 With `--nofile=1024:1024`, `reopens_just_before_a_send` wrote to the program's socket before, and passes now. The older tests that overwrite the library's descriptors must now raise their limit first, and demand what they did.
 
 **What is left.** Linux makes each new descriptor on the lowest free number, so for a few microseconds a thread that closes what it does not own can replace it. So it can between the check and the use,

@@ -39,7 +39,9 @@ Before a call without an interface, gfortran gives the descriptor to `_gfortran_
 | The linker's `--wrap` | By reasoning: a weak reference to the original is null with `-static-libgfortran`, and a strong one fails in a C++ program that CMake links with the Fortran flags |
 | The library exports that function and its inverse | Chosen. It needs no flag at the link. With a static libgfortran it makes the copies itself |
 
-At `-O1` and above other arrays are packed inline, so the flags now have `-fno-inline-arg-packing`. A copy is refused only if it is unpacked right after the nonblocking call that kept it.
+At `-O1` and above other arrays are packed inline, which `-fno-inline-arg-packing` prevents. At first every file got that. But a call that passes a column of 4 doubles then took 12 ns and not 3.4 to 5.0,
+and one of 64 took 32 to 35 ns and not 28 to 45 (measured, twice each). So only files with a nonblocking call get it, except under CMake's `FindMPI`, where nothing can tell them apart.
+ A copy is refused only if it is unpacked right after the nonblocking call that kept it.
 A routine that is given a copy, and waits for its own request, is valid.
 
 `names(2:3)` is wrong because gfortran works out the size of an element as the procedure begins, before it has a length. Its descriptor equals that of a right `fixed(1:2)`, and models do broadcast arrays of names.

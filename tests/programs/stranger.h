@@ -32,8 +32,8 @@ static inline Victim find_own_sockets(void) {
     for (int file = 0; file < FILES; file++) {
         int domain = socket_option(file, SO_DOMAIN), type = socket_option(file, SO_TYPE);
         if (domain == AF_INET && socket_option(file, SO_ACCEPTCONN)) {
-            /* The first is the one for plain calls. */
-            victim.listener = victim.listener ? victim.listener : file;
+            /* The last is the one for plain calls. */
+            victim.listener = file;
             getsockname(file, (struct sockaddr *)&victim.address, &(socklen_t){sizeof victim.address});
         } else if (domain == AF_UNIX && type == SOCK_DGRAM && !victim.doorbell_bytes) {
             victim.doorbell_bytes = sizeof victim.doorbell;

@@ -127,6 +127,14 @@ impl<T: AsFd> Checked<T> {
         Self::at(copy.into(), true)
     }
 
+    /// Like [`new`](Self::new), but it takes no room from the program. Each use should be [through a copy](Self::through_copy).
+    pub fn seldom_used(descriptor: T) -> Self
+    where
+        T: From<OwnedFd>,
+    {
+        if file_limit::has_spare_room() { Self::new(descriptor) } else { Self::at(descriptor, false) }
+    }
+
     /// Notes what the descriptor stands for.
     fn at(descriptor: T, is_moved: bool) -> Self {
         let about = fstat(&descriptor).ok();
@@ -138,8 +146,25 @@ impl<T: AsFd> Checked<T> {
 
     /// Fails if the number stands for something else. If it is closed, either this fails or its use does. A sandbox that forbids asking fails nothing.
     pub fn get(&self) -> io::Result<&T> {
-        let is_safe = self.is_moved && file_limit::is_above_limit(self.unchecked().as_raw_fd());
-        if !is_safe && self.is_lost() { Err(io::Error::other(LOST)) } else { Ok(&self.descriptor) }
+        if !self.is_safe() && self.is_lost(self.unchecked()) {
+            Err(io::Error::other(LOST))
+        } else {
+            Ok(&self.descriptor)
+        }
+    }
+
+    /// Uses a copy above the limit, which the program cannot replace after the check. That takes about a dozen system calls.
+    pub fn through_copy<R>(&self, work: impl FnOnce(BorrowedFd) -> R) -> io::Result<R> {
+        let copy = if self.is_safe() { None } else { file_limit::copy_above_limit(self.unchecked()) };
+        let Some(copy) = copy else { return Ok(work(self.get()?.as_fd())) };
+        let outcome =
+            if self.is_lost(copy.as_fd()) { Err(io::Error::other(LOST)) } else { Ok(work(copy.as_fd())) };
+        file_limit::release(copy.as_raw_fd());
+        outcome
+    }
+
+    fn is_safe(&self) -> bool {
+        self.is_moved && file_limit::is_above_limit(self.unchecked().as_raw_fd())
     }
 
     /// For polling, and for passing it on at start-up.
@@ -147,17 +172,18 @@ impl<T: AsFd> Checked<T> {
         self.descriptor.as_fd()
     }
 
-    fn is_lost(&self) -> bool {
+    /// Whether this descriptor, or a copy of it, stands for something else.
+    fn is_lost(&self, descriptor: BorrowedFd) -> bool {
         let is_another = |about| self.identity.is_some_and(|ours| identity(about) != ours);
-        fstat(self.unchecked()).map_or_else(|error| error == Errno::BADF, is_another)
-            || self.is_marked && fcntl_getfl(self.unchecked()).is_ok_and(|flags| !flags.contains(MARK))
+        fstat(descriptor).map_or_else(|error| error == Errno::BADF, is_another)
+            || self.is_marked && fcntl_getfl(descriptor).is_ok_and(|flags| !flags.contains(MARK))
     }
 }
 
 impl<T: AsFd> Drop for Checked<T> {
     fn drop(&mut self) {
         let number = self.unchecked().as_raw_fd();
-        if !self.is_lost() {
+        if !self.is_lost(self.unchecked()) {
             // SAFETY: this is its last use.
             unsafe { ManuallyDrop::drop(&mut self.descriptor) };
         }

@@ -12,8 +12,8 @@
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::ptr;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once};
 
 use libc::rlimit;
@@ -28,6 +28,13 @@ static OWNED: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
 /// The highest soft limit that the program was seen to have, and when its limit was last read.
 static HIGHEST_LIMIT: AtomicU64 = AtomicU64::new(0);
 static READ_AT_NS: AtomicU64 = AtomicU64::new(0);
+
+static HAS_LOWERED: AtomicBool = AtomicBool::new(false);
+
+/// Whether there is room above the limit that was not taken from the program.
+pub fn has_spare_room() -> bool {
+    !HAS_LOWERED.load(SeqCst) && read_limit().is_some_and(|it| highest_limit() < raised(it).rlim_cur)
+}
 
 /// How many descriptors the process can have, with those above its soft limit. None if no more can be put there.
 pub fn limit_with_room() -> Option<u64> {
@@ -65,6 +72,7 @@ fn lower(usual: rlimit) -> Option<()> {
         usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= ceiling(usual) / 4)?;
     swap_limit(Some(rlimit { rlim_cur: lowered, ..usual }))?;
     HIGHEST_LIMIT.store(lowered, SeqCst);
+    HAS_LOWERED.store(true, SeqCst);
     Some(())
 }
 

@@ -77,7 +77,7 @@ impl Store {
         let head = Region::map(&file, 0, head_bytes)?.leak();
         let allocations = head.slice(head_bytes - ALLOCATIONS_BYTES, ALLOCATIONS_BYTES);
         let backing = Backing::choose(entry(&allocations, CHOICE), file_bytes)?;
-        let file = Checked::new(file);
+        let file = Checked::seldom_used(file);
         let body = backing.map(&file, head_bytes as u64, body_bytes)?.leak();
         let chunks = Chunks(head.slice(head_bytes - ALLOCATIONS_BYTES - Chunks::BYTES, Chunks::BYTES));
         Ok(Self { head, body, lives: OnceLock::new(), chunks, allocations, backing, file })
@@ -138,7 +138,9 @@ impl Store {
         }
         if let Backing::File { .. } = self.backing {
             let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            return Ok(fallocate(self.file.get()?, punch, key, footprint_bytes as u64)?);
+            return Ok(self
+                .file
+                .through_copy(|file| fallocate(file, punch, key, footprint_bytes as u64))??);
         }
         let whole = self.backing.map(&self.file, key, footprint_bytes)?;
         whole.discard()?;
@@ -183,7 +185,9 @@ impl Backing {
     fn map(&self, file: &Checked, offset: u64, bytes: usize) -> io::Result<Region> {
         let end = offset.saturating_add(bytes as u64);
         match self {
-            Self::File { bytes: most } if end <= *most => Region::map(file.get()?, offset, bytes),
+            Self::File { bytes: most } if end <= *most => {
+                file.through_copy(|file| Region::map(file, offset, bytes))?
+            }
             Self::SystemV(node_memory) if end <= node_memory.len() as u64 => {
                 Ok(node_memory.slice(offset as usize, bytes))
             }

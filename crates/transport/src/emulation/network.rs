@@ -142,7 +142,7 @@ impl EmulatedNetwork {
         fs::ftruncate(&descriptor, bytes as u64)?;
         let network = Self {
             memory: Region::map(&descriptor, 0, bytes)?,
-            descriptor: Arc::new(Checked::new(descriptor)),
+            descriptor: Arc::new(Checked::seldom_used(descriptor)),
             nodes,
         };
         network.preamble(Preamble::Magic).store(MAGIC, Relaxed);
@@ -173,7 +173,7 @@ impl EmulatedNetwork {
         if read(Preamble::Magic) != MAGIC || bytes != size_bytes(nodes) {
             return Err(invalid());
         }
-        Ok(Self { descriptor: Arc::new(Checked::new(descriptor)), memory, nodes })
+        Ok(Self { descriptor: Arc::new(Checked::seldom_used(descriptor)), memory, nodes })
     }
 
     /// The link that it emulates.

@@ -65,9 +65,11 @@ impl Tcp {
             twins.push(twin);
         }
         listeners::open_twins(&twins.iter().collect::<Vec<_>>(), &secret)?;
-        let (listener, twins) =
-            (poller.adopt(listener), twins.into_iter().map(|it| poller.adopt(it)).collect());
-        let other_rails = other_rails.into_iter().map(|it| poller.adopt(it)).collect();
+        let (listener, twins) = (
+            poller.adopt_listener(listener),
+            twins.into_iter().map(|it| poller.adopt_listener(it)).collect(),
+        );
+        let other_rails = other_rails.into_iter().map(|it| poller.adopt_listener(it)).collect();
         let mut reserve = options.stream_socket(domain).ok().map(|socket| poller.adopt(socket));
         reserve.iter_mut().for_each(|stream| stream.is_reserve = true);
         Ok(Self {
@@ -142,9 +144,10 @@ impl Link for Tcp {
             let listener = self.twins.iter().chain(&self.other_rails).nth(self.next_listener);
             let listener = listener.unwrap_or(&self.listener);
             self.next_listener = (self.next_listener + 1) % count;
-            let listener = listener.socket()?;
-            let accept = || net::accept_with(listener, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK);
-            match shoal_os::descriptor::above_standard(accept) {
+            let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+            match listener
+                .through_copy(|it| shoal_os::descriptor::above_standard(|| net::accept_with(it, flags)))?
+            {
                 Err(Errno::AGAIN) => {}
                 outcome => return Ok(self.poller.adopt(outcome?.into())),
             }

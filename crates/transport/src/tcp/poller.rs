@@ -74,8 +74,16 @@ impl Poller {
 
     /// Takes charge of a socket, which waits for nothing so far.
     pub fn adopt(&self, socket: Socket) -> Watched {
+        self.adopt_checked(Checked::new(socket))
+    }
+
+    pub fn adopt_listener(&self, socket: Socket) -> Watched {
+        self.adopt_checked(Checked::seldom_used(socket))
+    }
+
+    fn adopt_checked(&self, socket: Checked<Socket>) -> Watched {
         Watched {
-            socket: Checked::new(socket),
+            socket,
             poller: self.clone(),
             token: Token::Listener,
             events: Events::NONE,
@@ -127,6 +135,11 @@ pub(crate) struct Watched {
 }
 
 impl Watched {
+    /// See [`Checked::through_copy`].
+    pub fn through_copy<R>(&self, work: impl FnOnce(BorrowedFd) -> R) -> io::Result<R> {
+        self.socket.through_copy(work)
+    }
+
     /// Fails if the program has taken its number. A channel treats that as any broken connection, and
     /// connects again.
     #[inline]
