@@ -292,7 +292,7 @@ pub const SETTINGS: &[Setting] = &[
     Setting {
         name: "SHOAL_PROGRAM",
         takes: "a number",
-        default: "0",
+        default: "the first",
         about: "`MPI_APPNUM`, if the launcher gives none. Set by `mpiexec` when it hands over to `srun`.",
         apply: |settings, text| text.parse().ok().map(|number| settings.program = Some(number)),
     },
