@@ -83,3 +83,9 @@ At ecd425c, from the README alone, on 16x64: all five faults named the right cul
 - With 128 ranks to a core and equal work, the page says that the work is uneven.
 - The chart of links does not mark the slow node, which the headline and the table name.
 - For a killed node, the first line names one rank, and only the second the node.
+
+## A late datagram passed for a lost one
+
+A sender counted a loss whenever its peer had read the copy by TCP first. With every datagram delayed by up to 5 ms and none dropped, the verdict was `LOSSY LINK`, for 35 and 41 packets in two runs.
+Now the receiver counts. It takes one off for each datagram that comes after all, and calls the rest lost once they have been absent for a tick of 200 ms.
+Reading the datagrams before each read of a connection would have cost a system call, and mended only loopback.

@@ -1,4 +1,4 @@
-"""sysroot.py FOLDER: installs glibc 2.28's headers and libraries from conda-forge there, and a `cc` in FOLDER/wrapper that uses them."""
+"""sysroot.py FOLDER: installs glibc 2.28 from conda-forge there, and a `cc` in FOLDER/wrapper that uses it."""
 
 import asyncio
 import shlex
