@@ -202,6 +202,25 @@ That run showed three faults.
 - **The median survivor held 7.1 MiB.** Each communicator had a hash entry for each lost rank, and the lists that a shrink frees stayed in the heap.
   Lost ranks are now kept as runs, and the heap is trimmed after a recovery.
 
+### 1,000 machines
+
+One run of f84ba9f3, with two ranks on each machine of one core. A hop took 1.1 ms, and one stream got 310 Mbit/s. Every result was exact, and all 999 launchers that were left ended with 0.
+
+| | |
+|---|---|
+| Start, from the last launch | 1.8 s |
+| A step: mean and p99 | 27 and 74 ms |
+| A transpose of 2 MiB a rank | About 15 s for the first, and 9.2 s for the survivors' |
+| The survivors' last error, after one machine was destroyed | 11.3 s after the order to destroy it. Rank 0's call had waited 7.2 s |
+| All 1,998 stepping again | 15.5 s after that order |
+| Private memory at the end: median and worst | **5.5 and 6.3 MiB**, with up to 3,004 sockets |
+
+**This run cannot show the 10 s.** The order took 22 s to be confirmed, and we do not know when in that time the machine stopped. Rank 0's last good step ended 4.0 s after the order.
+The judge counts from the confirmation, so it found every promise held, but not its bar that the fault falls in a transpose. Rank 0 was in one when it had its error.
+
+The network between these machines was not whole: its own monitor listed nine machines with missing links, to hundreds of others. Shoal announced 1,529 detours, and gave no error for them.
+We did not match the detours to those links.
+
 ## Not done
 
-Nothing has run on more than 220 machines. So no job of 512 nodes has had a link and 64 cores for each node, and its speed is only [forecast](forecast.md).
+No job of 512 nodes has had a link and 64 cores for each node, so its speed is only [forecast](forecast.md).
