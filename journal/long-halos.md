@@ -76,7 +76,7 @@ Emulated on Zen 3 with a kernel bridge. Each row is one change by itself, in us,
 | Fragments of 256 KiB | 4x8, 256 KiB | 1,480 | 1,619 | No |
 | Sends linger for their acknowledgement | 4x8, 256 KiB | 1,577 to 1,876 | 1,641 | No |
 | Eager messages up to 1 MiB, with 4 MB of credit | 4x8, 256 KiB | 1,577 to 1,876 | 1,640 | No |
-| The same | 4x8, 32 KiB | 211 | 178 | No. [Raising only the allowance](credit-and-stamps.patch) may gain that, and is untimed |
+| The same | 4x8, 32 KiB | 211 | 178 | No. [Raising only the allowance](swap-buffers.md#what-each-change-gains) came later |
 
 - **A checksum by the CRC instruction and the multiplier side by side** sums 29 GB/s of a megabyte where it was 25, and gains nothing on 32 KiB. Forced on Zen 5, it went from 18 to 24.
 - **A short send that leaves at once reserves no handle**, and a lock no longer calls the C library. On Zen 5, a typical exchange of 8 bytes went from 2.76 to 2.56.

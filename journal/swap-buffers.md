@@ -20,3 +20,51 @@ A bare exchange on 16 cores, with no MPI. Medians of seven batches, with the var
 
 A ring's line crosses between the cores twice for each use. A [swap buffer](../crates/shoal/src/shm/swap.rs) is written by whoever read it last, and crosses once.
 Zen 5 gave the same order, except that single copy lost at 1 MiB too: 4,348 against 2,790. Prefetching for writing, `rep movsb`, hand-written loops and pieces of 16 or 64 KiB gained nothing over `memcpy`.
+
+## What each change gains
+Builds took turns, and the figures are medians of three runs on Zen 5, unless a row says otherwise. The new builds had 16 code generation units, where a release has one.
+
+| Change | Halo | Without | With | Kept |
+|---|---|--:|--:|---|
+| Swap buffers, with the first cuts in instructions | 1x16, 4 KiB | 11.3 | 8.4 | Yes |
+| | 1x16, 32 KiB | 58 | 43.5 | |
+| Holes in the posted queue, a ring's first line as words, no allocation in `MPI_Waitall` | 1x16, 8 B | 4.09 | 3.56 | Yes |
+| Those, and four stalled copies removed | 1x16, 8 B | 3.61 | 3.15 | Yes |
+| A receiver waits 256 passes for fragments, and a mutual exchange takes the ring at any size | 1x16, 256 KiB | 528 | 444 | Yes |
+| The same on Zen 3, four runs | 1x16, 256 KiB; 1 MiB | 650; 5,390 | 649; 5,020 | |
+| Credit rides in a dialogue, whose allowance is raised. Zen 3, four runs, with all the other changes | 4x8, 32 KiB | 231 | 169 | Yes |
+| Of that, raising the allowance | 4x8, 32 KiB | 177 | 169 | Yes |
+| A fragment waits for room, where it was copied into a queue. Zen 3, two runs | 1x16, 256 KiB | 602, 701 | 588, 620 | Yes |
+| A fragment waits for a swap buffer | 1x16, 256 KiB; 1 MiB | 547; 3,509 | 603; 4,250 | No |
+| The same for only 128 passes. Zen 3, four runs | 1x16, 256 KiB; 1 MiB | 649; 5,020 | 622; 5,375 | No |
+| [Eager messages up to 512 KiB](eager-long-halos.patch), with credit to match. Zen 3, four runs | 4x8, 256 KiB | 2,080 | 2,190 | No |
+| Fragments of 244 KiB between nodes. Zen 3, four runs | 4x8, 256 KiB | 2,080 | 2,005 | No |
+| `MPI_Irecv` prefetches the ring to its source for writing. Five runs | 1x16, 8 B | 3.03 | 3.07 | No |
+| A waiter spins on its rings alone between passes | 1x16, 8 B | 3.15 | 2.95 to 3.12 | No. It lost 10% on Zen 3 |
+
+Runs of the long halos differ by 20% or more, so their smaller gains are not proved. The patch's own test in the simulator never got a message to go eagerly, though real runs did.
+Reading the clock at every 60th return, in place of every 15th, was in these builds. It was taken out, since it made calls without a pass starve a request for longer than a test allows.
+
+## Eight bytes
+We had expected a short path to halve the time. There is no task machinery on a message's path to go round, though. Callgrind counted 12,400 instructions an exchange, and counts about 8,900 now, which are spread thinly over
+the recorder, the handles, the checks of arguments, the lock, two hash lookups, the frame's number, the match and the credit. A bare exchange takes 0.6 us, for two transfers of one line a message.
+Prefetching either line gained nothing, so the rest is instructions. A second copy of the logic, without the recorder and the table of handles, was not built.
+
+The four stalls were wide loads of what had just been stored in pieces: the event, the result, the pattern and the header. Each waits for all earlier stores, among them a message's to another core.
+
+Other patterns on 1x8, before and after, in us:
+
+| | 8 B | 512 B | 32 KiB | 1 MiB |
+|---|--:|--:|--:|--:|
+| Ping-pong, both ways | 1.32, 1.14 | 1.59, 1.53 | 9.5, 6.5 | 199, 162 |
+| `MPI_Sendrecv` round a ring | 0.79, 0.67 | 0.95, 0.83 | 5.7, 5.7 | 285, 298 |
+| A stream, for each message | 0.28, 0.22 | 0.34, 0.27 | 3.4, 2.4 | 121, 112 |
+
+## What bounds long halos
+| Passes over each byte | Shoal | The best peer |
+|---|---|---|
+| Within a node | The guard's sum, a copy in, a copy out that is fused with a sum | One copy by the kernel at 1 MiB |
+| Between nodes | The guard's sum, the frame's sum, TCP's two copies, a copy for resending, the receiver's sum | TCP's two copies |
+
+On Zen 3, the best bare exchange of 1 MiB that makes the guard's pass has about 0.9 of the speed of a single copy without it. Shoal is 25 to 45% slower than that bare one.
+Between nodes, neither fewer frames nor dropping the rendezvous and its guard gained anything. We think that 32 ranks are bound by memory there, but have not shown it.

@@ -150,7 +150,11 @@ its copy. Sent again, the frame would never pass its checksum, on a channel that
 | Always copy | Gives up the gain of held slots |
 | **Copy until all the node's ranks have been seen in the call** | Nobody waits. It reads each rank's counter about once a call. Not timed |
 
-## The test of strided memory still needs its slow cost model
+## The test of strided memory, and its slow cost model
 
 It was run without that model for a while, since it had passed so by hand. Under load it then failed in 5 runs of 8, with 12 to 31 MB more for strided calls than for plain ones, where 6.3 MB are allowed (measured, on 2,1).
-With the model it passed 8 of 8, so the test is as it was before. The likely cause is that a fast link's wide windows fill to different depths, but that was not traced.
+With the model it passed 8 of 8, so the test kept it for a while. We blamed a fast link's wide windows, and were wrong.
+
+The growth was shared memory. A rank that ran ahead into the next call found the last call's staging still leased, and took the chunks after it. So which pages a call touched was a race, and a node's two ranks reached 52 MB where 26 do.
+Now a lane's next call [waits](../crates/engine/src/coll/mod.rs) until the node has ended the last lease. Those ranks must all enter the call before it can end anyway. Leasing alternate calls from the two ends would be as steady, but would always take twice the memory.
+The test now runs on the measured model. Private memory still varies with what channels keep: by up to 4.2 of the 6 MiB, in twelve runs of the old build with a barrier between the calls. The new build passed eight runs of eight under load, where the old failed three of four. The wait's effect on speed was not timed.
