@@ -17,7 +17,9 @@ need() {
 [ $# -gt 0 ] || set -- test long-tests lint
 for target; do
     case $target in
-        test) need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin ;;
+        test)
+            need ip:iproute2 hostname:hostname ps:procps mount:mount gfortran:gfortran c++:g++ cmake:cmake pkg-config:pkgconf perl:perl fi_info:libfabric-bin
+            [ -e /usr/include/rdma/fabric.h ] || missing="$missing libfabric-dev" ;;
         long-tests)
             need slurmctld:slurmctld slurmd:slurmd srun:slurm-client nft:nftables
             # Slurm's plugin loads it by its name for linking. It brings hwloc.

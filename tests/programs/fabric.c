@@ -6,6 +6,8 @@
 
 enum { BLOCK_BYTES = 400000, HALO_BYTES = 20000, STEPS_PER_LEG = 10, CALM_LEGS = 3, POISON = 0xbad, ERROR_S = 10 };
 
+enum { SETTLING_S = 3 };
+
 typedef struct {
     Trial transpose, step;
     char *halo_in, *halo_out;
@@ -180,8 +182,8 @@ static void children(void) {
     run_calm_legs(WORLD, "true");
 }
 
-/* Rank 0 trades short and long messages with all others at once, and prints its memory. */
-static void memory(void) {
+/* Rank 0 trades short and long messages with all others at once. */
+static void trade_with_all(void) {
     for (int bytes = 8; bytes <= 1 << 18; bytes *= 8) {
         char *data = guarded(bytes);
         MPI_Request sends[size];
@@ -194,9 +196,32 @@ static void memory(void) {
             MPI_Send(data, bytes, MPI_BYTE, 0, 0, WORLD);
         release(data, bytes);
     }
-    /* Pinned pages are resident, so RssAnon includes them. */
-    if (rank == 0)
-        CHECK(system("grep -E 'RssAnon|VmPin' /proc/$PPID/status >&2") == 0, "no figures");
+}
+
+/* Prints rank 0's memory straight after its trades, and once idle buffers have been given back. RssAnon includes VmPin. */
+static void memory(void) {
+    trade_with_all();
+    const char *command = "echo $(grep -E 'RssAnon|VmPin' /proc/$PPID/status) >&2";
+    if (rank == 0) {
+        CHECK(system(command) == 0, "no figures");
+        for (double end_s = MPI_Wtime() + SETTLING_S; MPI_Wtime() < end_s; usleep(10000))
+            MPI_Iprobe(MPI_ANY_SOURCE, 0, WORLD, &(int){0}, MPI_STATUS_IGNORE);
+        CHECK(system(command) == 0, "no figures");
+    }
+    /* The peers keep their connections until now. */
+    MPI_Barrier(WORLD);
+}
+
+/* However many peers it has, the program can still open a quarter of its limit on files. */
+static void spare_files(void) {
+    trade_with_all();
+    long count = rank == 0 ? sysconf(_SC_OPEN_MAX) / 4 : 1;
+    int files[count];
+    for (long i = 0; i < count; i++)
+        CHECK((files[i] = dup(STDERR_FILENO)) >= 0, "only %ld files could be opened", i);
+    for (long i = 0; i < count; i++)
+        close(files[i]);
+    MPI_Barrier(WORLD);
 }
 
 int main(int argc, char **argv) {
@@ -204,6 +229,6 @@ int main(int argc, char **argv) {
     for (int number = 1; number <= SIGSYS; number++)
         sigaction(number, NULL, &actions_before[number]);
     const Case cases[] = {CASE(main_job),         CASE(recovers), CASE(poisoned_buffers),
-                          CASE(changed_handlers), CASE(children), CASE(memory)};
+                          CASE(changed_handlers), CASE(children), CASE(memory), CASE(spare_files)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

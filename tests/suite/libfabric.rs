@@ -94,6 +94,83 @@ fn one_rank_without_the_provider_is_named() {
     );
 }
 
+fn with_flaw(job: Job, flaw: &str) -> Job {
+    let shim = Program::fortran("libfaulty_libfabric.so", "-shared -fPIC tests/programs/faulty_libfabric.c");
+    job.env("LD_PRELOAD", shim.path().to_str().unwrap()).env("FLAW", flaw)
+}
+
+#[track_caller]
+fn assert_passes_on_tcp_with_one_line(job: Job, reason: &str) {
+    let run = job.run();
+    run.assert_passed();
+    let lines = Vec::from_iter(run.stderr.lines().filter(|it| it.starts_with("shoal:")));
+    assert!(
+        matches!(lines[..], [line] if line.contains("the job uses TCP") && line.contains(reason)),
+        "{run}"
+    );
+}
+
+#[test]
+fn auto_takes_a_provider_that_passes_its_checks() {
+    for transport in ["auto:tcp", "auto:udp;ofi_rxd"] {
+        passes_without_tcp(fabric("main_job", transport).layout("2,1,1"));
+    }
+}
+
+#[test]
+fn auto_falls_back_from_a_provider_that_fails_or_ends_the_process() {
+    let flaws = [
+        ("has_no_endpoints", "fi_endpoint failed"),
+        ("aborts", "crashed with signal 6"),
+        ("exits", "ended early"),
+    ];
+    for (flaw, reason) in flaws {
+        assert_passes_on_tcp_with_one_line(
+            with_flaw(fabric("main_job", "auto:tcp").layout("2x1"), flaw),
+            reason,
+        );
+    }
+}
+
+/// Each job waits for its check's timeout, so they run side by side.
+#[test]
+fn auto_falls_back_from_a_provider_that_would_stall_the_job() {
+    let flaws = [
+        ("damages_middling_messages", "does not work (a test message failed"),
+        ("damages_messages_to_others", "do not pass to and from node1"),
+        ("wakes_nobody", "waking for a test message failed"),
+    ];
+    std::thread::scope(|scope| {
+        for (flaw, reason) in flaws {
+            let job = with_flaw(fabric("main_job", "auto:tcp").layout("2x1"), flaw);
+            scope.spawn(move || assert_passes_on_tcp_with_one_line(job, reason));
+        }
+    });
+}
+
+#[test]
+fn an_endpoint_is_not_closed_while_it_receives() {
+    passes_without_tcp(with_flaw(
+        fabric("main_job", "ofi:tcp").layout("2x1"),
+        "crashes_if_closed_while_receiving",
+    ));
+}
+
+#[test]
+fn the_providers_sockets_stay_within_the_limit_on_files() {
+    let run = passes_without_tcp(fabric("spare_files", "ofi:tcp").layout("1,30").open_files(128));
+    assert!(!run.stderr.contains("shoal:"), "{run}");
+}
+
+#[test]
+fn a_limit_that_leaves_the_provider_no_sockets_is_named() {
+    let [demanded, allowed] =
+        ["ofi:tcp", "auto:tcp"].map(|it| fabric("main_job", it).layout("2x1").open_files(64));
+    let run = demanded.run();
+    assert!(!run.status.success() && run.stderr.contains("`ulimit -n` of at least 112"), "{run}");
+    assert_passes_on_tcp_with_one_line(allowed, "`ulimit -n` of at least 112");
+}
+
 #[test]
 fn the_doctor_and_the_report_say_which_transport_and_why() {
     let doctor = |transport| {

@@ -8,6 +8,7 @@ mod biased;
 mod crc;
 pub mod cycles;
 pub mod descriptor;
+pub mod dry_run;
 pub mod exit;
 mod file_limit;
 mod hints;

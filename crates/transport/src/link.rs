@@ -185,6 +185,10 @@ pub trait Link {
     fn has_rdma(&self) -> bool {
         false
     }
+    /// How many descriptors it may take besides one for each stream.
+    fn extra_files(&self) -> u64 {
+        0
+    }
     /// Ends a stream.
     fn close(&mut self, stream: Self::Stream, ending: Ending);
     /// Says that the process is ending, and has closed its streams. Only this method may block, and only briefly.

@@ -165,10 +165,11 @@ fn transport(setting: &Transport, interface: &Interface) -> Finding {
         Some(Unavailable::NoProvider(_)) => {
             "see what `fi_info -t FI_EP_RDM` lists, and whether the adapter's port is up"
         }
+        Some(Unavailable::OpenFiles) => "raise ulimit -n",
         Some(Unavailable::LockedMemory(_)) => {
             "ulimit -l unlimited, or LimitMEMLOCK=infinity for the service that starts the ranks"
         }
-        Some(Unavailable::Failed(..) | Unavailable::Unreachable(_)) => {
+        Some(Unavailable::Failed(..) | Unavailable::DryRun(_) | Unavailable::Unreachable(..)) => {
             "run this again with FI_LOG_LEVEL=warn, for libfabric's own account"
         }
     };

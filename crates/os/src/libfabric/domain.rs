@@ -4,6 +4,7 @@
 
 use std::cell::UnsafeCell;
 use std::ffi::{c_int, c_void};
+use std::mem;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 use std::ptr::{self, null_mut};
@@ -47,7 +48,7 @@ pub struct Completion<T> {
     pub bytes: Option<usize>,
 }
 
-/// One of libfabric's objects, which all begin with a [`Fid`].
+/// One of libfabric's objects, which all begin with a [`Fid`]. Null once it has been abandoned.
 struct Object<T>(*mut T);
 
 impl<T> Object<T> {
@@ -87,8 +88,10 @@ impl<T> Object<T> {
 
 impl<T> Drop for Object<T> {
     fn drop(&mut self) {
-        // SAFETY: it is open, and this is its last use.
-        unsafe { ((*(*self.fid()).ops).close)(self.fid()) };
+        if !self.0.is_null() {
+            // SAFETY: it is open, and this is its last use.
+            unsafe { ((*(*self.fid()).ops).close)(self.fid()) };
+        }
     }
 }
 
@@ -97,6 +100,13 @@ struct Endpoint {
     ep: Object<abi::Ep>,
     mr: Object<abi::Mr>,
     pool: Region,
+}
+
+struct Operation<T> {
+    label: T,
+    /// For a receive that has not been cancelled: its endpoint.
+    cancellable_on: Option<usize>,
+    is_receive: bool,
 }
 
 /// An open device. Each operation carries a label of type `T` until it completes.
@@ -111,7 +121,7 @@ pub struct Domain<T> {
     addresses: Vec<u64>,
     /// These two have a place for each operation. libfabric knows an operation by the address of its scratch.
     scratches: Box<[UnsafeCell<Scratch>]>,
-    labels: Vec<Option<T>>,
+    operations: Vec<Option<Operation<T>>>,
     vacancies: Vec<usize>,
 }
 
@@ -156,7 +166,7 @@ impl<T> Domain<T> {
                 wait_fd: (fd >= 0).then_some(fd),
                 addresses: Vec::new(),
                 scratches: (0..operations).map(|_| UnsafeCell::default()).collect(),
-                labels: (0..operations).map(|_| None).collect(),
+                operations: (0..operations).map(|_| None).collect(),
                 vacancies: (0..operations).rev().collect(),
             })
         })
@@ -233,9 +243,13 @@ impl<T> Domain<T> {
         let (Endpoint { ep, mr, pool }, to) = (&self.endpoints[endpoint], self.addresses[to.0]);
         let (ep, mr, start) = (ep.0, mr.0, pool.source(range.start, range.len()));
         // SAFETY: the range is checked, and it and the scratch outlast the endpoint.
-        self.begin("fi_tsend", label, |scratch| unsafe {
-            ((*(*ep).tagged).send)(ep, start, range.len(), (*mr).mem_desc, to, tag, scratch)
-        })
+        self.begin(
+            "fi_tsend",
+            Operation { label, cancellable_on: None, is_receive: false },
+            |scratch| unsafe {
+                ((*(*ep).tagged).send)(ep, start, range.len(), (*mr).mem_desc, to, tag, scratch)
+            },
+        )
     }
 
     /// Offers a range of an endpoint's pool for anybody's next message whose tag equals `tag` in the bits of `mask`.
@@ -251,31 +265,35 @@ impl<T> Domain<T> {
         let Endpoint { ep, mr, pool } = &self.endpoints[endpoint];
         let (ep, mr, start) = (ep.0, mr.0, pool.target(range.start, range.len()));
         // SAFETY: as in `send`.
-        self.begin("fi_trecv", label, |scratch| unsafe {
-            ((*(*ep).tagged).recv)(
-                ep,
-                start,
-                range.len(),
-                (*mr).mem_desc,
-                abi::FI_ADDR_UNSPEC,
-                tag,
-                !mask,
-                scratch,
-            )
-        })
+        self.begin(
+            "fi_trecv",
+            Operation { label, cancellable_on: Some(endpoint), is_receive: true },
+            |scratch| unsafe {
+                ((*(*ep).tagged).recv)(
+                    ep,
+                    start,
+                    range.len(),
+                    (*mr).mem_desc,
+                    abi::FI_ADDR_UNSPEC,
+                    tag,
+                    !mask,
+                    scratch,
+                )
+            },
+        )
     }
 
     #[inline]
     fn begin(
         &mut self,
         call: &'static str,
-        label: T,
+        operation: Operation<T>,
         begin: impl FnOnce(*mut c_void) -> isize,
     ) -> Result<(), Error> {
         let &index = self.vacancies.last().ok_or(Error { call, code: libc::EAGAIN })?;
         check(call, begin(self.scratches[index].get().cast()))?;
         self.vacancies.pop();
-        self.labels[index] = Some(label);
+        self.operations[index] = Some(operation);
         Ok(())
     }
 
@@ -303,31 +321,27 @@ impl<T> Domain<T> {
     #[inline]
     fn end(&mut self, scratch: usize, bytes: Option<usize>) -> Option<Completion<T>> {
         let index = scratch.checked_sub(self.scratches.as_ptr().addr())? / size_of::<Scratch>();
-        let label = self.labels.get_mut(index)?.take()?;
+        let label = self.operations.get_mut(index)?.take()?.label;
         self.vacancies.push(index);
         Some(Completion { label, bytes })
     }
 
-    /// Closes the device if that is safe, and returns whether it was. `ofi_rxm` crashes if a long message finishes arriving while
-    /// it is being closed. So all receives are cancelled, and if any has begun, the device stays open for good.
-    ///
-    /// `receiver_of` gives the endpoint for the label of a receive.
-    pub fn close(mut self, receiver_of: impl Fn(&T) -> Option<usize>) -> bool {
-        for index in 0..self.labels.len() {
-            if let Some(endpoint) = self.labels[index].as_ref().and_then(&receiver_of) {
+    /// Cancels all receives, and returns whether they have ended. One that has begun cannot be cancelled.
+    pub fn cancel_receives(&mut self) -> bool {
+        for (operation, scratch) in self.operations.iter_mut().zip(&self.scratches) {
+            if let Some(endpoint) = operation.as_mut().and_then(|it| it.cancellable_on.take()) {
                 let ep = self.endpoints[endpoint].ep.0;
                 // SAFETY: the endpoint is open, and only compares the scratch's address with those that it has.
-                unsafe { ((*(*ep).ops).cancel)(ep, self.scratches[index].get().cast()) };
+                unsafe { ((*(*ep).ops).cancel)(ep, scratch.get().cast()) };
             }
         }
         // A poll takes one cancellation, or a batch of completions.
-        for _ in 0..=self.labels.len() {
-            if self.labels.iter().flatten().all(|label| receiver_of(label).is_none()) {
+        for _ in 0..=self.operations.len() {
+            if !self.operations.iter().flatten().any(|it| it.is_receive) {
                 return true;
             }
             self.poll(&mut Vec::new());
         }
-        std::mem::forget(self);
         false
     }
 
@@ -343,5 +357,17 @@ impl<T> Domain<T> {
         // SAFETY: the list holds one open queue, which has a descriptor.
         self.wait_fd.is_none()
             || unsafe { ((*(*fabric).ops).trywait)(fabric, ptr::from_mut(&mut cq), 1) } != -libc::EAGAIN
+    }
+}
+
+/// `ofi_rxm` crashes if a long message finishes arriving while its endpoint is being closed. So a device with a receive that
+/// has begun is abandoned: it stays open for good, and keeps its memory.
+impl<T> Drop for Domain<T> {
+    fn drop(&mut self) {
+        if !self.cancel_receives() {
+            mem::forget((mem::take(&mut self.endpoints), mem::take(&mut self.scratches)));
+            (self.av.0, self.cq.0, self.domain.0, self.fabric.0) =
+                (null_mut(), null_mut(), null_mut(), null_mut());
+        }
     }
 }

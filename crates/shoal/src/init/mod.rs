@@ -193,7 +193,7 @@ fn join_under(
         .filter(|_| settings.join != Join::Alone)
     {
         Some(pmi) => {
-            let wants_check = settings.transport == Transport::Auto && myself.provider.is_some();
+            let wants_check = matches!(settings.transport, Transport::Auto(_)) && myself.provider.is_some();
             let proposal = terms::text(settings) + if wants_check { CHECK_RDMA } else { "" };
             let (own_secret, first_terms) = records::share_secret(pmi, &proposal)?;
             let checked = first_terms.ends_with(CHECK_RDMA).then_some(&mut attempt);

@@ -101,8 +101,8 @@ pub enum Address {
 /// What is to carry data between nodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Transport {
-    /// RDMA if every node has it, and otherwise TCP.
-    Auto,
+    /// Like `Ofi` if that works on every node, and otherwise TCP.
+    Auto(Option<String>),
     /// TCP.
     Tcp,
     /// libfabric, with the provider of this name or else that of the RDMA adapter. Start-up fails without it.
@@ -112,7 +112,8 @@ pub enum Transport {
 impl fmt::Display for Transport {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Self::Auto => write!(formatter, "auto"),
+            Self::Auto(None) => write!(formatter, "auto"),
+            Self::Auto(Some(provider)) => write!(formatter, "auto:{provider}"),
             Self::Tcp => write!(formatter, "tcp"),
             Self::Ofi(None) => write!(formatter, "ofi"),
             Self::Ofi(Some(provider)) => write!(formatter, "ofi:{provider}"),
@@ -354,7 +355,7 @@ pub const SETTINGS: &[Setting] = &[
     },
     Setting {
         name: "SHOAL_TRANSPORT",
-        takes: "auto, tcp, ofi, or ofi with a provider such as ofi:verbs",
+        takes: "auto, tcp, ofi, or auto or ofi with a provider, such as ofi:verbs",
         default: "auto",
         about: "What carries data between nodes. `auto` takes RDMA if every node has it, and otherwise TCP. `ofi` insists on libfabric. Start-up fails unless every process has the same.",
         apply: |settings, text| transport(text).map(|transport| settings.transport = transport),
@@ -410,7 +411,7 @@ impl Default for Settings {
             startup_deadline: Duration::from_secs(10 * 60),
             timeouts: true,
             trace: None,
-            transport: Transport::Auto,
+            transport: Transport::Auto(None),
             vacancies: 64,
             warnings: Vec::new(),
         }
@@ -541,11 +542,15 @@ fn transport(text: &str) -> Option<Transport> {
         (1..=64).contains(&name.len())
             && name.chars().all(|it| it.is_ascii_alphanumeric() || "_;".contains(it))
     };
-    match text {
-        "auto" => Some(Transport::Auto),
-        "tcp" => Some(Transport::Tcp),
-        "ofi" => Some(Transport::Ofi(None)),
-        _ => Some(Transport::Ofi(Some(text.strip_prefix("ofi:").filter(is_name)?.into()))),
+    let (kind, provider) = match text.split_once(':') {
+        Some((kind, name)) => (kind, Some(Some(name).filter(is_name)?.to_owned())),
+        None => (text, None),
+    };
+    match kind {
+        "auto" => Some(Transport::Auto(provider)),
+        "tcp" if provider.is_none() => Some(Transport::Tcp),
+        "ofi" => Some(Transport::Ofi(provider)),
+        _ => None,
     }
 }
 

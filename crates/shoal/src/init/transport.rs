@@ -33,7 +33,7 @@ impl Attempt {
     pub fn new(setting: &Transport, ip: IpAddr) -> Self {
         Self(match setting {
             Transport::Tcp => None,
-            Transport::Auto => Some(Device::open(None, ip)),
+            Transport::Auto(provider) => Some(Device::open_after_dry_run(provider.as_deref(), ip)),
             Transport::Ofi(provider) => Some(Device::open(provider.as_deref(), ip)),
         })
     }
@@ -72,14 +72,14 @@ impl Attempt {
         let node =
             drafts.iter().position(|draft| draft.residents == own.residents).ok_or(StartupError::Damaged)?;
         let neighbours = [node + drafts.len() - 1, node + 1].map(|node| &drafts[node % drafts.len()]);
-        if !TransportChoice::new(&drafts, &Transport::Auto).uses_libfabric {
+        if !TransportChoice::new(&drafts, &Transport::Auto(None)).uses_libfabric {
             return Ok(());
         }
         let mut names = neighbours.map(|it| it.name.as_str()).to_vec();
         names.dedup();
         let check = |device: Device| {
             let outcome = device.check(&neighbours.map(|it| it.endpoint_names.clone()), RDMA_CHECK_TIMEOUT);
-            outcome.map_err(|_| Unavailable::Unreachable(names.join(" or ")))
+            outcome.map_err(|error| Unavailable::Unreachable(names.join(" or "), error))
         };
         self.0 = self.0.take().map(|device| device.and_then(check));
         if self.obstacle().is_some() {
@@ -127,7 +127,8 @@ impl TransportChoice {
             records.iter().flat_map(|record| record.residents.iter().map(move |it| (record, it)));
         // A job of one process does not even try.
         let is_moot = *setting == Transport::Tcp
-            || records.len() == 1 && (*setting == Transport::Auto || records[0].residents.len() == 1);
+            || records.len() == 1
+                && (matches!(setting, Transport::Auto(_)) || records[0].residents.len() == 1);
         let dissent = residents.find(|(_, it)| !is_moot && (wanted.is_none() || it.provider != wanted));
         let first = &records[0].transport;
         let description = match (setting, dissent) {
@@ -139,8 +140,8 @@ impl TransportChoice {
             (_, Some((_, resident))) => {
                 format!("TCP, because rank {} lacks the provider that others have", resident.process)
             }
-            (Transport::Auto, None) => format!("libfabric's {first}, because every node has RDMA"),
-            (Transport::Ofi(_), None) => format!("libfabric's {first}, because SHOAL_TRANSPORT says so"),
+            (Transport::Auto(None), None) => format!("libfabric's {first}, because every node has RDMA"),
+            (_, None) => format!("libfabric's {first}, because SHOAL_TRANSPORT says so"),
         };
         Self {
             uses_libfabric: wanted.is_some() && dissent.is_none() && records.len() > 1,

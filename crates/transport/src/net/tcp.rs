@@ -81,10 +81,11 @@ impl<L: Link> ChannelNetwork<L> {
             io::Error::other(format!("this machine lets too few callers wait at a port; run `{remedy}`"))
         })?;
         let tcp = Tcp::new(endpoint, queues, poller.clone(), me, directory.clone(), secret.clone())?;
-        let link = Emulated::new(wrap(tcp), port);
-        let has_rdma = link.has_rdma();
+        let link = wrap(tcp);
+        let (has_rdma, extra_files) = (link.has_rdma(), link.extra_files());
+        let link = Emulated::new(link, port);
         let files = limit_with_room().or(getrlimit(Resource::Nofile).current);
-        let caps = Self::caps(files, queues, &directory);
+        let caps = Self::caps(files.map(|files| files.saturating_sub(2 * extra_files)), queues, &directory);
         let mut channels = Channels::new(link, Timer::new(&poller)?, me, directory, secret, caps)?;
         channels.warn = Some(warn);
         Ok(Self { poller, has_rdma, channels })

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -10,7 +10,7 @@ use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provid
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{ABANDONED_DEVICES, JAM_TIME, LANES, PEERS, POOL_BYTES, SENDS, SHORTEST_SLEEP};
+use super::limits::{ABANDONED_DEVICES, ADDRESSES, JAM_TIME, LANES, POOL_BYTES, SENDS};
 use crate::link::Span;
 
 /// What peers know an endpoint by.
@@ -77,7 +77,7 @@ impl Device {
     /// there the lanes share one.
     pub(super) fn new(mut provider: Provider) -> Result<Self, Error> {
         let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum();
-        let mut domain = Domain::open(&provider, operations, PEERS)?;
+        let mut domain = Domain::open(&provider, operations, ADDRESSES)?;
         let [small, bulk] = LANES.each_ref().map(|lane| lane.pool_bytes());
         let places = if provider.name().ends_with("ofi_rxm") {
             let name = domain.add_endpoint(&mut provider, TrafficClass::Any, POOL_BYTES)?;
@@ -111,21 +111,13 @@ impl Device {
 
     /// Closes the endpoints and opens new ones. Nothing else gets back a buffer that waits for a peer which has failed.
     pub(super) fn renew(self) -> Result<Self, Error> {
-        let abandoned = self.abandoned;
-        let (provider, is_closed) = self.close();
-        if !is_closed && abandoned == ABANDONED_DEVICES {
+        let Self { mut domain, provider, abandoned, .. } = self;
+        let abandoned = abandoned + usize::from(!domain.cancel_receives());
+        drop(domain);
+        if abandoned > ABANDONED_DEVICES {
             return Err(Error { call: "fi_cancel", code: Errno::BUSY.raw_os_error() });
         }
-        Ok(Self { abandoned: abandoned + usize::from(!is_closed), ..Self::new(provider)? })
-    }
-
-    /// Also returns whether the endpoints could be closed.
-    pub(super) fn close(self) -> (Provider, bool) {
-        let receiver_of = |label: &Label| match *label {
-            Label::Receive { lane, .. } => Some(self.lanes[lane as usize].endpoint),
-            Label::Send { .. } => None,
-        };
-        (self.provider, self.domain.close(receiver_of))
+        Ok(Self { abandoned, ..Self::new(provider)? })
     }
 
     /// The provider, and the adapter that it drives.
@@ -137,16 +129,11 @@ impl Device {
         self.lanes[lane as usize].name
     }
 
-    /// Whether the address of another peer would be taken.
-    pub(super) fn takes_peers(&self) -> bool {
-        self.addresses.len() < PEERS
-    }
-
     /// The address for a name, which is inserted when first needed.
     pub(super) fn address(&mut self, name: Name) -> Result<Address, Error> {
         if let Some(&address) = self.addresses.get(&name) {
             return Ok(address);
-        } else if !self.takes_peers() {
+        } else if self.addresses.len() == ADDRESSES {
             return Err(Error { call: "fi_av_insert", code: Errno::NOSPC.raw_os_error() });
         }
         let address = self.domain.insert(name)?;
@@ -245,58 +232,5 @@ impl Device {
     /// Asks the provider to announce its next work by [`wait_fd`](Self::wait_fd). False if a poll has something to do.
     pub(super) fn may_sleep(&self) -> bool {
         self.lanes.iter().all(|buffers| buffers.unposted.is_empty()) && self.domain.may_sleep()
-    }
-
-    /// What another device needs in order to [`check`](Self::check) with this one.
-    pub fn names(&self) -> Vec<u8> {
-        self.lanes.iter().flat_map(|buffers| buffers.name).collect()
-    }
-
-    /// Sends the longest message on each lane to each of `partners`, and sees that as many come intact. So they must do the
-    /// same for this device. It can be its own partner.
-    pub fn check(mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<Self, Error> {
-        if let Err(error) = self.trade_messages(partners, timeout) {
-            self.close();
-            return Err(error);
-        }
-        Ok(self)
-    }
-
-    fn trade_messages(&mut self, partners: &[Vec<u8>], timeout: Duration) -> Result<(), Error> {
-        let failure = |errno: Errno| Err(Error { call: "a test message", code: errno.raw_os_error() });
-        let pattern =
-            |lane: Lane| Vec::from_iter((0..LANES[lane as usize].message_bytes).map(|at| (at % 251) as u8));
-        let lanes =
-            partners.iter().flat_map(|names| [Lane::Small, Lane::Bulk].into_iter().zip(names.as_chunks().0));
-        let mut unsent =
-            lanes.map(|(lane, &name)| Ok((lane, self.address(name)?))).collect::<Result<Vec<_>, _>>()?;
-        let (deadline, mut awaited, mut events) = (Instant::now() + timeout, unsent.len(), Vec::new());
-        while awaited > 0 || !unsent.is_empty() || self.is_sending() {
-            if Instant::now() >= deadline {
-                return failure(Errno::TIMEDOUT);
-            } else if let Some(&(lane, to)) = unsent.last() {
-                let bytes = pattern(lane);
-                match self.send((lane, to), 0, bytes.len(), |room| room.region.write(room.offset, &bytes)) {
-                    Ok(()) => _ = unsent.pop(),
-                    Err(error) if error.is_transient() => {}
-                    Err(error) => return Err(error),
-                }
-            }
-            self.poll(&mut events);
-            for event in events.drain(..) {
-                match event {
-                    Event::Received(message) => {
-                        let Span { region, offset, bytes } = self.contents(&message);
-                        awaited = awaited
-                            .saturating_sub((region.to_vec(offset, bytes) == pattern(message.lane)).into());
-                        self.give_back(message);
-                    }
-                    Event::Sent { has_failed: true, .. } => return failure(Errno::IO),
-                    Event::Sent { .. } => {}
-                }
-            }
-            std::thread::sleep(SHORTEST_SLEEP);
-        }
-        Ok(())
     }
 }

@@ -226,7 +226,12 @@ impl Flow {
             (Kind::Offer, Outlet::Undecided { has_offered })
                 if note.is_genuine(&cx.secret, [self.peer, cx.me]) =>
             {
-                let Some(address) = cx.device.as_mut().and_then(|device| device.address(note.name).ok())
+                let is_admitted = cx.admits((self.peer, self.lane));
+                let Some(address) = cx
+                    .device
+                    .as_mut()
+                    .filter(|_| is_admitted)
+                    .and_then(|device| device.address(note.name).ok())
                 else {
                     return self.decline(cx);
                 };

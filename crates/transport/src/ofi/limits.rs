@@ -36,8 +36,16 @@ pub const LOCKED_BYTES: u64 = 8 << 20;
 /// How many sends of one lane may be incomplete. One stream may have half.
 pub const SENDS: usize = 64;
 
-/// The most peers that a process reaches by libfabric. A provider keeps a connection to each, so further peers get TCP.
-pub const PEERS: usize = 1024;
+/// The most *routes*, which are pairs of a peer and a lane, on which a process uses libfabric. A provider keeps a connection
+/// for each, so further ones get TCP.
+pub const ROUTES: usize = 1024;
+/// The most names in the address vector. A peer that has renewed its device has new ones.
+pub const ADDRESSES: usize = 2 * ROUTES;
+
+/// The descriptors that a provider on TCP sockets takes before it has any peer.
+pub const PROVIDER_FILES: u64 = 24;
+/// What it may take for each route. While both ends connect at once there are two sockets.
+pub const ROUTE_FILES: u64 = 2;
 
 /// How often a process that keeps polling looks at its sockets too, while no data goes by them.
 pub const SOCKET_INTERVAL: Duration = Duration::from_micros(50);
@@ -67,3 +75,7 @@ pub const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 
 /// How long the messages may take with which a new device checks itself.
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// In a check between two devices, one holds its last message back for this long, so that the other has to be woken.
+pub const LAST_MESSAGE_DELAY: Duration = Duration::from_millis(20);
+/// How long a child process may take to load libfabric, and to open, check and close a device.
+pub const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(30);

@@ -8,6 +8,7 @@
 //! docs/design/libfabric.md has the protocol.
 
 mod arena;
+mod check;
 mod device;
 mod flow;
 mod limits;
@@ -55,6 +56,9 @@ struct Context {
     device: Option<Device>,
     me: Process,
     secret: Secret,
+    /// The peers and lanes that have been offered the device, and how many may be. A provider never lets go of one.
+    routes: FxHashSet<(Process, Lane)>,
+    most_routes: usize,
     /// How many flows are plain TCP.
     tcp_flows: usize,
     is_jammed: bool,
@@ -65,6 +69,14 @@ struct Context {
 }
 
 impl Context {
+    /// Whether a stream may use the device. If not, it is plain TCP.
+    fn admits(&mut self, route: (Process, Lane)) -> bool {
+        if self.routes.len() < self.most_routes {
+            self.routes.insert(route);
+        }
+        self.routes.contains(&route)
+    }
+
     /// Notes that data waits for the buffers of a lane, and returns whether the device is jammed.
     #[cold]
     fn note_wait(&mut self, lane: Lane, direction: Direction) -> bool {
@@ -103,6 +115,8 @@ impl Ofi {
         Self {
             cx: Context {
                 tcp,
+                routes: FxHashSet::default(),
+                most_routes: provider::most_routes(device.provider()),
                 device: Some(device),
                 me,
                 secret,
@@ -273,16 +287,14 @@ impl Link for Ofi {
             std::thread::yield_now();
         }
         self.watch_device(Events::NONE);
-        if let Some(device) = self.cx.device.take() {
-            device.close();
-        }
+        self.cx.device = None;
     }
 
     fn connect(&mut self, peer: Process, lane: Lane, connect: Connect) -> io::Result<Stream> {
         let socket = self.cx.tcp.connect(peer, lane, connect)?;
         let may_offer = !matches!(connect, Connect::OnRail(_))
             && self.directory.node_of(peer) != self.directory.node_of(self.cx.me)
-            && self.cx.device.as_ref().is_some_and(Device::takes_peers);
+            && self.cx.admits((peer, lane));
         Ok(self.add_flow(socket, (peer, lane), Outlet::Hello { may_offer }))
     }
 
@@ -380,6 +392,10 @@ impl Link for Ofi {
 
     fn has_rdma(&self) -> bool {
         true
+    }
+
+    fn extra_files(&self) -> u64 {
+        self.cx.device.as_ref().and_then(|it| provider::file_share(it.provider())).unwrap_or(0)
     }
 
     fn close(&mut self, stream: Stream, ending: Ending) {

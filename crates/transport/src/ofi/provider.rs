@@ -5,14 +5,20 @@ use std::net::IpAddr;
 
 use rustix::process::{Resource, getrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
-use shoal_os::libfabric::{self, Library};
+use shoal_os::dry_run::dry_run;
+use shoal_os::libfabric::{self, Library, Provider};
 
 use super::Device;
-use super::limits::{CHECK_TIMEOUT, LANES, LOCKED_BYTES};
+use super::limits::{
+    CHECK_TIMEOUT, DRY_RUN_TIMEOUT, LANES, LOCKED_BYTES, PROVIDER_FILES, ROUTE_FILES, ROUTES,
+};
 
 /// The providers for RDMA adapters, in the order in which they are tried. `verbs` can drive some of the others' adapters too,
 /// but more slowly. All other providers are used only when named.
 const HARDWARE_PROVIDERS: [&str; 5] = ["cxi", "efa", "opx", "psm2", "verbs;ofi_rxm"];
+
+/// The software providers that open a socket for each peer.
+const SOCKET_PROVIDERS: [&str; 3] = ["tcp", "net", "sockets"];
 
 /// Where Linux lists the adapters of those providers.
 const ADAPTER_CLASSES: [&str; 2] = ["/sys/class/infiniband", "/sys/class/cxi"];
@@ -28,16 +34,28 @@ pub enum Unavailable {
     NoProvider(Option<String>),
     /// The limit on locked memory, in bytes, is too low.
     LockedMemory(u64),
+    /// The limit on open files leaves the provider no room for a peer's sockets.
+    OpenFiles,
     /// The provider of this name has failed to open, or has failed its check.
     Failed(String, libfabric::Error),
+    /// What went wrong in a child process that tried the provider first.
+    DryRun(String),
     /// The names of the nodes with which a check has failed.
-    Unreachable(String),
+    Unreachable(String, libfabric::Error),
 }
 
 impl Unavailable {
     /// Whether the machine is meant to have RDMA, so that its user should be told.
     pub fn is_fault(&self) -> bool {
-        matches!(self, Self::LockedMemory(_) | Self::Failed(..) | Self::Unreachable(_))
+        matches!(
+            self,
+            Self::NoProvider(Some(_))
+                | Self::LockedMemory(_)
+                | Self::OpenFiles
+                | Self::Failed(..)
+                | Self::DryRun(_)
+                | Self::Unreachable(..)
+        )
     }
 }
 
@@ -58,8 +76,13 @@ impl fmt::Display for Unavailable {
                 bytes >> 10,
                 LOCKED_BYTES >> 10
             ),
-            Self::Unreachable(nodes) => {
-                write!(formatter, "test messages by RDMA do not pass to and from {nodes}")
+            Self::OpenFiles => {
+                let least = 4 * (PROVIDER_FILES + LANES.len() as u64 * ROUTE_FILES);
+                write!(formatter, "the provider's sockets need `ulimit -n` of at least {least}")
+            }
+            Self::DryRun(text) => write!(formatter, "{text}"),
+            Self::Unreachable(nodes, error) => {
+                write!(formatter, "test messages by RDMA do not pass to and from {nodes} ({error})")
             }
             Self::Failed(name, error) => write!(formatter, "provider `{name}` does not work ({error})"),
         }
@@ -109,7 +132,37 @@ fn check_locked_memory() -> Result<(), Unavailable> {
     }
 }
 
+/// The descriptors that are set aside for a provider which needs some for each peer: half of the network's half.
+pub(super) fn file_share(provider: &Provider) -> Option<u64> {
+    let has_sockets = provider.name().split(';').any(|layer| SOCKET_PROVIDERS.contains(&layer));
+    let limit = getrlimit(Resource::Nofile).current.filter(|_| has_sockets)?;
+    Some((limit / 4).min(PROVIDER_FILES + ROUTES as u64 * ROUTE_FILES))
+}
+
+/// On how many [routes](ROUTES) a provider may be used.
+pub(super) fn most_routes(provider: &Provider) -> usize {
+    file_share(provider).map_or(ROUTES, |files| (files.saturating_sub(PROVIDER_FILES) / ROUTE_FILES) as usize)
+}
+
 impl Device {
+    /// Like [`open`](Self::open), but a child process goes first, and closes the device too. Some providers end or hang a
+    /// process whose adapter they dislike, and that must not befall a job which would run on TCP.
+    pub fn open_after_dry_run(name: Option<&str>, ip: IpAddr) -> Result<Self, Unavailable> {
+        if name.is_some() || has_adapter() {
+            let failure = dry_run(DRY_RUN_TIMEOUT, || match Self::open(name, ip) {
+                Err(failure @ Unavailable::Failed(..)) => failure.to_string(),
+                // Any other obstacle is quickly met again.
+                _ => String::new(),
+            });
+            let failure =
+                failure.unwrap_or_else(|error| format!("a child process that tried libfabric {error}"));
+            if !failure.is_empty() {
+                return Err(Unavailable::DryRun(failure));
+            }
+        }
+        Self::open(name, ip)
+    }
+
     /// Opens and checks the provider of this `name`, or else the best for the machine's adapter. If the machine has none,
     /// libfabric is not even loaded. A device that has the address `ip` is preferred.
     pub fn open(name: Option<&str>, ip: IpAddr) -> Result<Self, Unavailable> {
@@ -124,6 +177,8 @@ impl Device {
         let name = provider.name();
         if HARDWARE_PROVIDERS.contains(&name.as_str()) {
             check_locked_memory()?;
+        } else if most_routes(&provider) < LANES.len() {
+            return Err(Unavailable::OpenFiles);
         }
         let checked = Self::new(provider).and_then(|device| {
             let own = device.names();

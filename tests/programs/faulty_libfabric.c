@@ -1,0 +1,103 @@
+/* For LD_PRELOAD: gives the real libfabric the flaw that FLAW names, as an untried provider might have it. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <rdma/fi_endpoint.h>
+#include <rdma/fi_tagged.h>
+#include <stdbool.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/eventfd.h>
+
+/* Points an object at a copy of one of its tables, in which one function is replaced. */
+#define PATCH(table, member, name)                                                                                     \
+    do {                                                                                                               \
+        static __typeof__(*(table)) copy;                                                                              \
+        copy = *(table), real_##name = copy.member, copy.member = name, (table) = &copy;                               \
+    } while (0)
+
+static bool has(const char *flaw) {
+    return !strcmp(getenv("FLAW"), flaw);
+}
+
+static __typeof__(fi_tsend) *real_send_tagged;
+static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, void *descriptor, fi_addr_t to,
+                           uint64_t tag, void *context) {
+    /* A process's first two addresses are its own. */
+    bool is_damaged = (has("damages_middling_messages") && bytes > 500 && bytes < 1000) ||
+                      (has("damages_messages_to_others") && to > 1);
+    if (is_damaged)
+        ((char *)data)[bytes - 1] ^= 1;
+    return real_send_tagged(ep, data, bytes, descriptor, to, tag, context);
+}
+
+static ssize_t (*real_refuse_to_cancel)(fid_t, void *);
+static ssize_t refuse_to_cancel(fid_t ep, void *context) {
+    (void)ep, (void)context;
+    return 0;
+}
+
+static int (*real_crash)(fid_t);
+static int crash(fid_t ep) {
+    (void)ep;
+    abort();
+}
+
+static __typeof__(fi_endpoint) *real_open_endpoint;
+static int open_endpoint(struct fid_domain *domain, struct fi_info *info, struct fid_ep **ep, void *context) {
+    if (has("aborts"))
+        abort();
+    if (has("exits"))
+        exit(EXIT_FAILURE);
+    int code = has("has_no_endpoints") ? -FI_ENOSPC : real_open_endpoint(domain, info, ep, context);
+    if (code)
+        return code;
+    PATCH((*ep)->tagged, send, send_tagged);
+    /* As `ofi_rxm` behaves on verbs while long messages are arriving. */
+    if (has("crashes_if_closed_while_receiving")) {
+        PATCH((*ep)->ops, cancel, refuse_to_cancel);
+        PATCH((*ep)->fid.ops, close, crash);
+    }
+    return 0;
+}
+
+static int (*real_give_silent_descriptor)(fid_t, int, void *);
+static int give_silent_descriptor(fid_t queue, int command, void *descriptor) {
+    if (command != FI_GETWAIT)
+        return real_give_silent_descriptor(queue, command, descriptor);
+    *(int *)descriptor = eventfd(0, EFD_CLOEXEC);
+    return 0;
+}
+
+static __typeof__(fi_cq_open) *real_open_queue;
+static int open_queue(struct fid_domain *domain, struct fi_cq_attr *attr, struct fid_cq **queue, void *context) {
+    int code = real_open_queue(domain, attr, queue, context);
+    if (!code && has("wakes_nobody"))
+        PATCH((*queue)->fid.ops, control, give_silent_descriptor);
+    return code;
+}
+
+static __typeof__(fi_domain) *real_open_domain;
+static int open_domain(struct fid_fabric *fabric, struct fi_info *info, struct fid_domain **domain, void *context) {
+    int code = real_open_domain(fabric, info, domain, context);
+    if (!code) {
+        PATCH((*domain)->ops, endpoint, open_endpoint);
+        PATCH((*domain)->ops, cq_open, open_queue);
+    }
+    return code;
+}
+
+static __typeof__(fi_fabric) *real_open_fabric;
+static int open_fabric(struct fi_fabric_attr *attr, struct fid_fabric **fabric, void *context) {
+    int code = real_open_fabric(attr, fabric, context);
+    if (!code)
+        PATCH((*fabric)->ops, domain, open_domain);
+    return code;
+}
+
+void *dlvsym(void *library, const char *name, const char *version) {
+    void *symbol = ((__typeof__(dlvsym) *)dlsym(RTLD_NEXT, "dlvsym"))(library, name, version);
+    if (strcmp(name, "fi_fabric"))
+        return symbol;
+    real_open_fabric = symbol;
+    return open_fabric;
+}
