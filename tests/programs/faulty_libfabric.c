@@ -7,6 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 /* Points an object at a copy of one of its tables, in which one function is replaced. */
 #define PATCH(table, member, name)                                                                                     \
@@ -27,6 +28,9 @@ static ssize_t send_tagged(struct fid_ep *ep, const void *data, size_t bytes, vo
                       (has("damages_messages_to_others") && to > 1);
     if (is_damaged)
         ((char *)data)[bytes - 1] ^= 1;
+    /* Even on a busy machine, the receiver of a check's last message is asleep by then. */
+    if (has("wakes_nobody") && to > 1 && bytes == 8)
+        usleep(500000);
     return real_send_tagged(ep, data, bytes, descriptor, to, tag, context);
 }
 

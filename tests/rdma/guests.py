@@ -2,7 +2,7 @@
 """Two emulated machines with soft-RoCE adapters: guests.py SCRIPT runs a shell script on both, and prints their consoles.
 
 They boot Debian's kernel under QEMU, see this machine's files read-only, and have no network but a socket between the
-two emulators. The script finds its machine's number, 0 or 1, in GUEST. Their addresses are 10.77.0.1 and 10.77.0.2.
+two emulators. The script finds its machine's number, 0 or 1, in GUEST. Their addresses are 192.0.2.1 and 192.0.2.2.
 """
 
 import os
@@ -33,7 +33,7 @@ mount -t tmpfs run /files/run
 cp /script /files/run/script
 hostname "guest$GUEST"
 ip link set lo up
-ip address add "10.77.0.$((GUEST + 1))/24" dev eth0
+ip address add "192.0.2.$((GUEST + 1))/24" dev eth0
 ip link set eth0 mtu 9000 up
 ulimit -l unlimited
 ulimit -n 16384

@@ -7,6 +7,6 @@ export SHOAL_TRANSPORT=ofi SHOAL_TIMEOUTS=off SHOAL_MACHINE=hop=3ms,link=30mbit
 for peers in 1 16 256; do
     echo "$peers peers"
     # shellcheck disable=SC2016 # The rank's shell expands it.
-    build/prefix/bin/shoal run --machines 2 --machine "$GUEST" --rendezvous 10.77.0.1:7000 --secret-file /run/secret \
+    build/prefix/bin/shoal run --machines 2 --machine "$GUEST" --rendezvous 192.0.2.1:7000 --secret-file /run/secret \
         --job "memory$peers" -n $((GUEST ? peers : 1)) -- sh -c 'sleep "$PMI_RANK"; exec build/fabric memory' > /dev/null
 done

@@ -18,7 +18,7 @@ job() {
     name=$1 ranks=$((GUEST ? $3 : $2)) before=$(packets)
     shift 3
     echo "job $name"
-    $WRAPPER build/prefix/bin/shoal run --machines 2 --machine $GUEST --rendezvous 10.77.0.1:7000 \\
+    $WRAPPER build/prefix/bin/shoal run --machines 2 --machine $GUEST --rendezvous 192.0.2.1:7000 \\
         --secret-file /run/secret --job $name -n $ranks -- build/fabric "$@" 2>&1
     echo "packets $(($(packets) - before))"
 }

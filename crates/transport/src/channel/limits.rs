@@ -230,6 +230,10 @@ pub const KEPT_BYTES: usize = 2 << 20;
 /// A channel that keeps this much is congested. At 100 Gbit/s it is a round trip of 330 us.
 pub const WINDOW_BYTES: usize = 4 << 20;
 
+/// With RDMA all streams share one small pool, and a frame that finds it full is copied. So once this many bulk channels
+/// have a backlog, all are congested. Each that moves nothing admits as many more, so paused peers hold up nobody for long.
+pub const RDMA_BACKLOGS: u32 = 4;
+
 /// A frame longer than this has a buffer from a pool, on its way in and while it is kept for resending.
 pub const LARGE_FRAME_BYTES: usize = 16 << 10;
 

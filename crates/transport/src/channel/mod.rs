@@ -377,6 +377,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
     #[inline]
     pub fn is_congested(&self, route: Route) -> bool {
         self.channels.get(&route).is_some_and(|channel| channel.is_congested())
+            || route.lane == Lane::Bulk && self.cx.link.has_rdma() && self.counts.fill_rdma_pool()
     }
 
     /// Whether anything waits that should not be left to the next tick.

@@ -10,8 +10,9 @@ use std::cmp::Reverse;
 use std::io;
 
 use rustix::io::Errno;
+use shoal_plan::Lane;
 
-use super::limits::{HURRY_AFTER, STANDBY_DELAY};
+use super::limits::{HURRY_AFTER, RDMA_BACKLOGS, STANDBY_DELAY};
 use super::state::{Channel, Wait};
 use super::{Channels, Route};
 use crate::link::{Clock, Link};
@@ -27,6 +28,9 @@ pub(super) struct ConnectionCounts {
     pub retiring: u32,
     /// Channels with something to write, unless their link is broken.
     pub backlogs: u32,
+    /// Of those on the bulk lane: the ones that have been used lately, and the rest.
+    pub moving_backlogs: u32,
+    pub idle_backlogs: u32,
     /// Channels that are in the list of those with an acknowledgement due.
     pub acks_due: u32,
     /// What the channels keep whose frames are on their way in envelopes.
@@ -37,15 +41,25 @@ impl ConnectionCounts {
     #[inline]
     fn of<S>(channel: &Channel<S>) -> Self {
         let streams = channel.streams() as u32;
+        let has_backlog = channel.is_congested() && !channel.watchdog.is_broken();
+        let has_bulk_backlog = has_backlog && channel.route.lane == Lane::Bulk;
         Self {
             connections: streams.min(1),
             unanswered: u32::from(streams > 0 && !channel.is_welcomed()),
             standbys: streams.saturating_sub(1),
             retiring: channel.is_retiring.into(),
-            backlogs: u32::from(channel.is_congested() && !channel.watchdog.is_broken()),
+            backlogs: has_backlog.into(),
+            moving_backlogs: u32::from(has_bulk_backlog && channel.idle < STANDBY_DELAY),
+            idle_backlogs: u32::from(has_bulk_backlog && channel.idle >= STANDBY_DELAY),
             acks_due: channel.is_ack_deferred().into(),
             forwarded_bytes: channel.forwarded_end().map_or(0, |_| channel.outbox.bytes as u32),
         }
+    }
+
+    /// See [`RDMA_BACKLOGS`].
+    #[inline]
+    pub fn fill_rdma_pool(&self) -> bool {
+        self.moving_backlogs >= RDMA_BACKLOGS * (1 + self.idle_backlogs)
     }
 
     fn replace(&mut self, old: Self, new: Self) {
@@ -54,6 +68,8 @@ impl ConnectionCounts {
         self.standbys = self.standbys + new.standbys - old.standbys;
         self.retiring = self.retiring + new.retiring - old.retiring;
         self.backlogs = self.backlogs + new.backlogs - old.backlogs;
+        self.moving_backlogs = self.moving_backlogs + new.moving_backlogs - old.moving_backlogs;
+        self.idle_backlogs = self.idle_backlogs + new.idle_backlogs - old.idle_backlogs;
         self.acks_due = self.acks_due + new.acks_due - old.acks_due;
         self.forwarded_bytes = self.forwarded_bytes + new.forwarded_bytes - old.forwarded_bytes;
     }

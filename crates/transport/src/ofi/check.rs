@@ -67,8 +67,10 @@ impl Device {
         }
         let awaited = bursts.iter().chain(&prompt).chain(&held).map(|it| (it.route.0, it.bytes)).collect();
         let mut check = Check { device: self, deadline: Instant::now() + timeout, awaited };
-        check.send(&[bursts, prompt].concat())?;
+        check.send(&bursts)?;
         check.poll_while(|it| it.awaited.iter().any(|&(_, bytes)| bytes != LAST_MESSAGE_BYTES))?;
+        check.send(&prompt)?;
+        check.poll_while(|it| it.awaited.len() > prompt.len())?;
         let due = Instant::now() + LAST_MESSAGE_DELAY;
         check.poll_while(|_| !held.is_empty() && Instant::now() < due)?;
         check.send(&held)?;

@@ -73,13 +73,13 @@ pub struct Device {
 }
 
 impl Device {
-    /// Each lane has an endpoint of its own traffic class. But `ofi_rxm` ignores classes, and its endpoints take megabytes, so
+    /// Each lane has an endpoint of its own traffic class. But `verbs` ignores classes, and its endpoints pin megabytes, so
     /// there the lanes share one.
     pub(super) fn new(mut provider: Provider) -> Result<Self, Error> {
         let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum();
         let mut domain = Domain::open(&provider, operations, ADDRESSES)?;
         let [small, bulk] = LANES.each_ref().map(|lane| lane.pool_bytes());
-        let places = if provider.name().ends_with("ofi_rxm") {
+        let places = if provider.name().starts_with("verbs") {
             let name = domain.add_endpoint(&mut provider, TrafficClass::Any, POOL_BYTES)?;
             [(0, name, 0), (0, name, small)]
         } else {

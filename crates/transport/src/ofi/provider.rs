@@ -103,14 +103,14 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_MR_CACHE_MAX_COUNT", "0"),
         ("FI_MR_CACHE_MONITOR", "disabled"),
         // With its defaults `ofi_rxm` pins 33 MiB, and 2 MiB more for each peer.
-        ("FI_OFI_RXM_BUFFER_SIZE", "1024"),
-        ("FI_OFI_RXM_SAR_LIMIT", "1024"),
+        ("FI_OFI_RXM_BUFFER_SIZE", "512"),
+        ("FI_OFI_RXM_SAR_LIMIT", "512"),
         ("FI_OFI_RXM_USE_SRX", "1"),
         ("FI_OFI_RXM_MSG_RX_SIZE", "256"),
         ("FI_OFI_RXM_MSG_TX_SIZE", "32"),
         ("FI_OFI_RXM_RX_SIZE", "64"),
         ("FI_OFI_RXM_TX_SIZE", "256"),
-        ("FI_UNIVERSE_SIZE", "64"),
+        ("FI_UNIVERSE_SIZE", "16"),
         // It is unsafe for `ofi_rxm` to close a dead peer's connection before it has read that peer's completions.
         ("FI_OFI_RXM_COMP_PER_PROGRESS", "1024"),
         // In microseconds. Each step of a new connection would wait for up to 10 ms.

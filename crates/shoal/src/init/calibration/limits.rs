@@ -56,8 +56,6 @@ pub const USUAL_MESSAGE_NS: usize = 10_000;
 pub const USUAL_COPY_BYTES_PER_MS: usize = 16_000_000;
 pub const USUAL_FETCH_BYTES_PER_MS: usize = 12_500_000;
 pub const USUAL_SOCKET_BYTES_PER_MS: usize = 4_000_000;
-pub const USUAL_RDMA_MESSAGE_NS: usize = 1000;
-pub const USUAL_RDMA_BYTES_PER_MS: usize = 8_000_000;
 pub const CORE_SPREAD: usize = 4;
 
 /// A hop of at most this many times the cost of a message is all spent in the two hosts, and counts as that cost.

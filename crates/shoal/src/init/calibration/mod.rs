@@ -164,7 +164,7 @@ fn measure(runtime: &Runtime, echoes: &Echoes, mut known: Given) -> Result<Machi
         let empty_ns = typical(|| Ok(echo.trip(0)?.sending_ns))?;
         // Receiving is taken to cost what sending does, but a hop includes both.
         let message_ns = hop_ns.min(2 * empty_ns);
-        let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()), message_ns);
+        let stack = Stack::new(runtime.with(|engine| engine.fabric().has_rdma()));
         let message_ns = fill(&mut known[Message], || Ok(stack.message_ns(message_ns)))?;
         let hop_ns = stack.hop_ns(hop_ns, message_ns);
         // On a slow link nearby, hop times rate would make a window of less than a packet.

@@ -1,37 +1,27 @@
 //! Steadying what was measured between nodes, according to what moves the data.
 
-use super::limits::{
-    CORE_SPREAD, HOP_SPREAD, USUAL_MESSAGE_NS, USUAL_RDMA_BYTES_PER_MS, USUAL_RDMA_MESSAGE_NS,
-    USUAL_SOCKET_BYTES_PER_MS,
-};
+use super::limits::{HOP_SPREAD, USUAL_MESSAGE_NS, USUAL_SOCKET_BYTES_PER_MS};
 use super::timing::unless_unusual;
 
 /// What does the work of sending.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stack {
     Kernel,
+    /// Adapters differ too much to have usual figures, so every measurement counts.
     Adapter,
 }
 
 impl Stack {
-    /// libfabric's software providers go through the kernel, and show that by what a message costs.
-    pub fn new(has_rdma: bool, message_ns: usize) -> Self {
-        if has_rdma && message_ns <= CORE_SPREAD * USUAL_RDMA_MESSAGE_NS {
-            Self::Adapter
-        } else {
-            Self::Kernel
-        }
+    pub fn new(has_rdma: bool) -> Self {
+        if has_rdma { Self::Adapter } else { Self::Kernel }
     }
 
     pub fn message_ns(self, measured: usize) -> usize {
-        unless_unusual(if self == Self::Kernel { USUAL_MESSAGE_NS } else { USUAL_RDMA_MESSAGE_NS }, measured)
+        if self == Self::Kernel { unless_unusual(USUAL_MESSAGE_NS, measured) } else { measured }
     }
 
     pub fn socket_bytes_per_ms(self, measured: usize) -> usize {
-        unless_unusual(
-            if self == Self::Kernel { USUAL_SOCKET_BYTES_PER_MS } else { USUAL_RDMA_BYTES_PER_MS },
-            measured,
-        )
+        if self == Self::Kernel { unless_unusual(USUAL_SOCKET_BYTES_PER_MS, measured) } else { measured }
     }
 
     /// Much of an adapter's hop is on the bus and the wire, however short it is.
@@ -48,16 +38,16 @@ impl Stack {
 mod tests {
     use super::*;
 
-    fn steadied(has_rdma: bool, [hop_ns, message_ns]: [usize; 2]) -> [usize; 2] {
-        let stack = Stack::new(has_rdma, message_ns);
-        [stack.hop_ns(hop_ns, stack.message_ns(message_ns)), stack.message_ns(message_ns)]
+    fn steadied(stack: Stack, [hop_ns, message_ns, bytes_per_ms]: [usize; 3]) -> [usize; 3] {
+        let message_ns = stack.message_ns(message_ns);
+        [stack.hop_ns(hop_ns, message_ns), message_ns, stack.socket_bytes_per_ms(bytes_per_ms)]
     }
 
     #[test]
-    fn an_adapters_short_hop_is_not_taken_for_a_lucky_one_of_the_kernel() {
-        assert_eq!(steadied(true, [2000, 1400]), [2000, 1000]);
-        assert_eq!(steadied(true, [3000, 2600]), [3000, 1000]);
-        assert_eq!(steadied(false, [3000, 2600]), [10_000; 2]);
-        assert_eq!(steadied(true, [14_000, 12_000]), [10_000; 2]);
+    fn an_adapters_costs_are_those_that_were_measured() {
+        for measured in [[2000, 400, 12_500_000], [3000, 2600, 5_000_000], [14_000, 6300, 2_000_000]] {
+            assert_eq!(steadied(Stack::Adapter, measured), measured);
+        }
+        assert_eq!(steadied(Stack::Kernel, [3000, 2600, 5_000_000]), [10_000, 10_000, 4_000_000]);
     }
 }
