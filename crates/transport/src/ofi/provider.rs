@@ -113,6 +113,8 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_UNIVERSE_SIZE", "16"),
         // It is unsafe for `ofi_rxm` to close a dead peer's connection before it has read that peer's completions.
         ("FI_OFI_RXM_COMP_PER_PROGRESS", "1024"),
+        // A message that finds no receive stays in its socket. `tcp` would allocate a buffer, and copy it once more.
+        ("FI_TCP_MAX_SAVED", "0"),
         // In microseconds. Each step of a new connection would wait for up to 10 ms.
         ("FI_OFI_RXM_CM_PROGRESS_INTERVAL", "500"),
     ];
