@@ -185,6 +185,10 @@ pub trait Link {
     fn has_rdma(&self) -> bool {
         false
     }
+    /// Whether bulk data that it has taken may get no further unless it is polled.
+    fn is_sending(&self) -> bool {
+        false
+    }
     /// How many descriptors it may take besides one for each stream.
     fn extra_files(&self) -> u64 {
         0

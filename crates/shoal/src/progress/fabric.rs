@@ -523,7 +523,7 @@ impl Transport<Region> for RealFabric {
         self.local_passes = self.local_passes.wrapping_add(1);
         // The neighbour that this process waits for may be waiting, by way of others, for a packet that it has lost.
         let may_have_lost = self.local_passes.is_multiple_of(LOSS_PASSES) && self.network.has_loss_timers();
-        if sources >= Sources::Network || may_have_lost || self.network.has_backlog() {
+        if sources >= Sources::Network || may_have_lost || self.network.needs_driving() {
             self.local_passes = 0;
             self.network.gather(sources);
         }
@@ -589,7 +589,7 @@ impl Transport<Region> for RealFabric {
 
     #[inline]
     fn has_backlog(&self) -> bool {
-        self.node.has_backlog() || self.network.has_backlog()
+        self.node.has_backlog() || self.network.needs_driving()
     }
 }
 

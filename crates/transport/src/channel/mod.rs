@@ -386,6 +386,12 @@ impl<L: Link, C: Clock> Channels<L, C> {
         self.counts.backlogs > 0 || !self.acks_due.is_empty()
     }
 
+    /// See [`Network::needs_driving`](crate::net::Network::needs_driving).
+    #[inline]
+    pub fn needs_driving(&self) -> bool {
+        self.has_backlog() || self.cx.link.is_sending()
+    }
+
     /// See [`Transport::is_stuck`](shoal_engine::Transport::is_stuck).
     pub fn is_stuck(&self, peer: Process) -> bool {
         let mut channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));

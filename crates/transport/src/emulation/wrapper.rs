@@ -597,6 +597,10 @@ impl<L: Link> Link for Emulated<L> {
         self.inner.mtu()
     }
 
+    fn is_sending(&self) -> bool {
+        self.inner.is_sending()
+    }
+
     fn has_rdma(&self) -> bool {
         self.inner.has_rdma()
     }

@@ -27,6 +27,8 @@ pub trait Network: Transport<Region> + Send {
     /// How soon there will be an event that neither descriptor shows: one already found, or one that an
     /// emulated link is delaying.
     fn next_due(&self) -> Option<Duration>;
+    /// Whether frames need a `gather` to get any further: those that are queued, and those that a provider is still sending.
+    fn needs_driving(&self) -> bool;
     /// Whether its data goes by libfabric.
     fn has_rdma(&self) -> bool;
     /// Says how many ranks there are to a core.

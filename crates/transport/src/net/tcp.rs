@@ -196,6 +196,10 @@ impl<L: Link<Stream: Send> + Send> Network for ChannelNetwork<L> {
         self.channels.next_due()
     }
 
+    fn needs_driving(&self) -> bool {
+        self.channels.needs_driving()
+    }
+
     fn has_rdma(&self) -> bool {
         self.has_rdma
     }

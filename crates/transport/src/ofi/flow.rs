@@ -330,6 +330,7 @@ impl Flow {
             Ok(()) => {
                 counts.written += bytes as u64;
                 (self.sends, self.sending_bytes) = (self.sends + 1, self.sending_bytes + message_bytes);
+                cx.sends[self.lane as usize] += 1;
                 cx.has_worked = true;
             }
             Err(error) if error.is_transient() => {}
@@ -426,6 +427,7 @@ impl Flow {
             self.report(cx, Kind::Finish);
         }
         self.drop_unread(cx);
+        cx.sends[self.lane as usize] -= self.sends;
         cx.tcp_flows -= usize::from(self.reads_tcp);
         cx.tcp.close(self.socket, ending);
     }

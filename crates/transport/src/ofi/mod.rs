@@ -61,6 +61,8 @@ struct Context {
     most_routes: usize,
     /// How many flows are plain TCP.
     tcp_flows: usize,
+    /// The incomplete sends on each lane, without those of flows that have been closed.
+    sends: [usize; 2],
     is_jammed: bool,
     /// Whether a message has left, or a stream has begun, since the last poll.
     has_worked: bool,
@@ -121,6 +123,7 @@ impl Ofi {
                 me,
                 secret,
                 tcp_flows: 0,
+                sends: [0; 2],
                 is_jammed: false,
                 has_worked: false,
                 drained_at: Duration::ZERO,
@@ -200,6 +203,7 @@ impl Ofi {
                 Event::Sent { key, bytes, has_failed } => {
                     let Some(flow) = self.flows.get_mut(&key) else { continue };
                     flow.note_sent(bytes, has_failed);
+                    self.cx.sends[flow.lane as usize] -= 1;
                     if has_failed {
                         self.active.insert(key);
                     }
@@ -388,6 +392,10 @@ impl Link for Ofi {
 
     fn mtu(&self) -> Option<usize> {
         self.cx.tcp.mtu()
+    }
+
+    fn is_sending(&self) -> bool {
+        self.cx.sends[Lane::Bulk as usize] > 0
     }
 
     fn has_rdma(&self) -> bool {

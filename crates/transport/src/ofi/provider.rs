@@ -107,12 +107,11 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_OFI_RXM_SAR_LIMIT", "512"),
         ("FI_OFI_RXM_USE_SRX", "1"),
         ("FI_OFI_RXM_MSG_RX_SIZE", "256"),
-        ("FI_OFI_RXM_MSG_TX_SIZE", "32"),
+        // Each peer has a send queue, whose length plus one is rounded up to a power of two.
+        ("FI_OFI_RXM_MSG_TX_SIZE", "15"),
         ("FI_OFI_RXM_RX_SIZE", "64"),
         ("FI_OFI_RXM_TX_SIZE", "256"),
         ("FI_UNIVERSE_SIZE", "16"),
-        // It is unsafe for `ofi_rxm` to close a dead peer's connection before it has read that peer's completions.
-        ("FI_OFI_RXM_COMP_PER_PROGRESS", "1024"),
         // A message that finds no receive stays in its socket. `tcp` would allocate a buffer, and copy it once more.
         ("FI_TCP_MAX_SAVED", "0"),
         // In microseconds. Each step of a new connection would wait for up to 10 ms.

@@ -4,7 +4,7 @@ use shoal_engine::Transfer;
 use shoal_plan::limits::MESSAGE_BYTES;
 
 use super::*;
-use crate::channel::limits::HURRY_AFTER;
+use crate::channel::limits::{HURRY_AFTER, RDMA_BACKLOGS};
 use crate::ofi::{Device, Ofi};
 
 const POISON: u8 = 0xdb;
@@ -37,6 +37,7 @@ macro_rules! on_every_transport {
 
 on_every_transport!(
     frames_of_every_size_arrive_whole_and_in_order,
+    a_sender_that_needs_no_driving_may_go_away,
     crossed_dials_end_in_one_connection,
     everyone_reaches_everyone_through_the_smallest_table,
     closing_loses_nothing_and_breaks_nothing,
@@ -55,6 +56,15 @@ fn frames_of_every_size_arrive_whole_and_in_order<L: RealLink>(job: fn(usize) ->
     assert!(members[0].network.is_congested(1, Lane::Bulk));
     deliver_all(&mut members);
     assert!(!members[0].network.has_backlog());
+}
+
+fn a_sender_that_needs_no_driving_may_go_away<L: RealLink>(job: fn(usize) -> Vec<Member<L>>) {
+    let mut members = job(2);
+    members[0].send(1, Lane::Bulk, 8);
+    deliver_all(&mut members);
+    members[0].send(1, Lane::Bulk, 300_000);
+    run_until(&mut members, |members| !members[0].network.needs_driving());
+    run_until(&mut members[1..], |members| members[0].frames() == 2);
 }
 
 fn crossed_dials_end_in_one_connection<L: RealLink>(job: fn(usize) -> Vec<Member<L>>) {
@@ -195,4 +205,19 @@ fn a_strangers_messages_by_libfabric_change_nothing() {
     run_until(&mut members, |_| strangers.iter().all(|stranger| stranger.is_finished()));
     send_on_both_lanes(&mut members);
     assert_eq!(members[1].network.channels.accepts().0, 2, "a connection had to be replaced");
+}
+
+#[test]
+fn a_few_backlogs_congest_all_bulk_channels_but_only_for_a_while() {
+    let paused = RDMA_BACKLOGS as usize;
+    let mut members = job_on(2 + paused, None, private_copy, |tcp| ofi(tcp, "tcp"));
+    for peer in 2..2 + paused {
+        assert!(!members[0].network.is_congested(1, Lane::Bulk));
+        members[0].send(peer, Lane::Bulk, MESSAGE_BYTES);
+    }
+    assert!(
+        members[0].network.is_congested(1, Lane::Bulk) && !members[0].network.is_congested(1, Lane::Small)
+    );
+    run_until(&mut members[..2], |members| !members[0].network.is_congested(1, Lane::Bulk));
+    deliver_all(&mut members);
 }
