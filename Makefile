@@ -234,6 +234,7 @@ build/fabric: tests/programs/fabric.c $(wildcard tests/programs/*.h) all
 
 rdma-tests: build/fabric
 	tests/install.sh rdma-tests
+	$(CARGO) build --locked -p shoal-transport --example device_memory
 	python3 tests/rdma/test_verbs.py --verbose
 
 rails: all

@@ -89,6 +89,13 @@ class Verbs(unittest.TestCase):
         self.assert_passed_by_rdma(outputs["poison"], 5, legs=3)
         self.assert_passed_by_rdma(outputs["children"], 5, legs=6)
 
+    def test_pinned_memory_grows_with_neither_peers_nor_messages(self) -> None:
+        output = run("echo job devices; [ $GUEST = 1 ] || target/debug/examples/device_memory")["devices"]
+        self.assertIn("256 devices", output)
+        self.assertEqual(len(set(numbers("VmPin:", output))), 1)
+        self.assertLessEqual(64 * numbers("VmPin:", output)[0], 256 << 10)
+        self.assertLessEqual(max(numbers("RssAnon:", output)), 8 << 10)
+
     def test_too_low_a_limit_on_locked_memory_means_tcp_and_one_line(self) -> None:
         enough, low = (f"WRAPPER='setpriv --bounding-set -ipc_lock prlimit --memlock={size}'" for size in (8 << 20, 64 << 10))
         outputs = run(f"{enough} job enough 1 1 main_job; [ $GUEST = 0 ] || {low}; job low 3 2 main_job")

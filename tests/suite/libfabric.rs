@@ -4,7 +4,8 @@ use std::process::Command;
 
 use shoal_tests::{Job, Program, Run, built, repository};
 
-const TRANSPORTS: [&str; 2] = ["ofi:tcp", "ofi:udp;ofi_rxd"];
+/// The last is used in the same way as verbs.
+const TRANSPORTS: [&str; 3] = ["ofi:tcp", "ofi:udp;ofi_rxd", "ofi:net;ofi_rxm"];
 
 fn fabric(case: &str, transport: &str) -> Job {
     Program::test("fabric").job(case).env("SHOAL_TRANSPORT", transport)

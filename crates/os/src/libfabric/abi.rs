@@ -5,9 +5,12 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
+pub const FI_RMA: u64 = 1 << 2;
 pub const FI_TAGGED: u64 = 1 << 3;
+pub const FI_READ: u64 = 1 << 8;
 pub const FI_RECV: u64 = 1 << 10;
 pub const FI_SEND: u64 = 1 << 11;
+pub const FI_REMOTE_READ: u64 = 1 << 12;
 pub const FI_REMOTE_COMM: u64 = 1 << 52;
 pub const FI_CONTEXT: u64 = 1 << 59;
 pub const FI_CONTEXT2: u64 = 1 << 52;
@@ -165,6 +168,7 @@ pub struct MrOps {
 pub struct Mr {
     _fid: Fid,
     pub mem_desc: *mut c_void,
+    pub key: u64,
 }
 
 #[derive(Default)]
@@ -236,7 +240,8 @@ pub struct Ep {
     _fid: Fid,
     pub ops: *const EpOps,
     pub cm: *const CmOps,
-    _unused: Unused<2>,
+    _msg: Unused<1>,
+    pub rma: *const RmaOps,
     pub tagged: *const TaggedOps,
 }
 
@@ -253,6 +258,13 @@ pub struct CmOps {
 }
 
 #[repr(C)]
+pub struct RmaOps {
+    _size: usize,
+    /// The numbers are the peer, the address in its memory, and the key to that.
+    pub read: unsafe extern "C" fn(*mut Ep, *mut u8, usize, *mut c_void, u64, u64, u64, Context) -> isize,
+}
+
+#[repr(C)]
 pub struct TaggedOps {
     _size: usize,
     /// The numbers are the source, the tag and the bits of it to ignore.
@@ -260,4 +272,6 @@ pub struct TaggedOps {
     _unused: Unused<2>,
     /// The numbers are the destination and the tag.
     pub send: unsafe extern "C" fn(*mut Ep, *const u8, usize, *mut c_void, u64, u64, Context) -> isize,
+    _other_sends: Unused<2>,
+    pub inject: unsafe extern "C" fn(*mut Ep, *const u8, usize, u64, u64) -> isize,
 }

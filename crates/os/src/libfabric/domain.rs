@@ -37,10 +37,13 @@ pub enum TrafficClass {
 }
 
 /// A peer's endpoint, as one [`Domain`] knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Address(usize);
 
-/// The end of a send or a receive.
+/// What peers know a place in a pool by: its address, and the key to the pool.
+pub type RemoteAddress = [u64; 2];
+
+/// The end of a send, a receive or a read.
 pub struct Completion<T> {
     /// What was given when it began.
     pub label: T,
@@ -100,6 +103,8 @@ struct Endpoint {
     ep: Object<abi::Ep>,
     mr: Object<abi::Mr>,
     pool: Region,
+    /// The address by which peers know the start of the pool.
+    base: u64,
 }
 
 struct Operation<T> {
@@ -180,10 +185,14 @@ impl<T> Domain<T> {
         pool_bytes: usize,
     ) -> Result<[u8; NAME_BYTES], Error> {
         let (info, domain, pool) = (provider.info.as_ptr(), self.domain.0, Region::sparse(pool_bytes));
-        let (access, key) = (abi::FI_SEND | abi::FI_RECV, self.endpoints.len() as u64 | 1 << 24);
+        let (directions, key) = (abi::FI_SEND | abi::FI_RECV, self.endpoints.len() as u64 | 1 << 24);
         // SAFETY: as in `open`. The pool outlasts its registration.
         keeping_signals(|| unsafe {
             (*(*info).tx_attr).tclass = class as u32;
+            let has_reads = (*info).caps & abi::FI_RMA != 0;
+            let access = directions | if has_reads { abi::FI_READ | abi::FI_REMOTE_READ } else { 0 };
+            let is_virtual = (*(*info).domain_attr).mr_mode & abi::FI_MR_VIRT_ADDR != 0;
+            let base = if is_virtual { pool.source(0, pool_bytes).addr() as u64 } else { 0 };
             let mr = Object::open("fi_mr_reg", |new| {
                 ((*(*domain).mr).reg)(
                     domain,
@@ -201,7 +210,7 @@ impl<T> Domain<T> {
                 ((*(*domain).ops).endpoint)(domain, info, new, null_mut())
             })?;
             ep.bind(&self.av, 0)?;
-            ep.bind(&self.cq, access)?;
+            ep.bind(&self.cq, directions)?;
             ep.enable()?;
             if (*(*info).domain_attr).mr_mode & abi::FI_MR_ENDPOINT != 0 {
                 mr.bind(&ep, 0)?;
@@ -209,7 +218,7 @@ impl<T> Domain<T> {
             }
             let (mut name, mut bytes) = (AlignedName([0; NAME_BYTES]), NAME_BYTES);
             check("fi_getname", ((*(*ep.0).cm).getname)(ep.0, name.0.as_mut_ptr(), &raw mut bytes))?;
-            self.endpoints.push(Endpoint { ep, mr, pool });
+            self.endpoints.push(Endpoint { ep, mr, pool, base });
             Ok(name.0)
         })
     }
@@ -240,7 +249,7 @@ impl<T> Domain<T> {
         tag: u64,
         label: T,
     ) -> Result<(), Error> {
-        let (Endpoint { ep, mr, pool }, to) = (&self.endpoints[endpoint], self.addresses[to.0]);
+        let (Endpoint { ep, mr, pool, .. }, to) = (&self.endpoints[endpoint], self.addresses[to.0]);
         let (ep, mr, start) = (ep.0, mr.0, pool.source(range.start, range.len()));
         // SAFETY: the range is checked, and it and the scratch outlast the endpoint.
         self.begin(
@@ -250,6 +259,40 @@ impl<T> Domain<T> {
                 ((*(*ep).tagged).send)(ep, start, range.len(), (*mr).mem_desc, to, tag, scratch)
             },
         )
+    }
+
+    /// Sends a copy of a message of a few words. It has no completion.
+    #[inline]
+    pub fn inject(&mut self, endpoint: usize, message: &[u8], to: Address, tag: u64) -> Result<(), Error> {
+        let (ep, to) = (self.endpoints[endpoint].ep.0, self.addresses[to.0]);
+        // SAFETY: the endpoint is open, and has done with the message when it returns.
+        check("fi_tinject", unsafe { ((*(*ep).tagged).inject)(ep, message.as_ptr(), message.len(), to, tag) })
+            .map(drop)
+    }
+
+    /// What a peer needs in order to [`read`](Self::read) an endpoint's pool from `offset` on.
+    #[inline]
+    pub fn remote_address(&self, endpoint: usize, offset: usize) -> RemoteAddress {
+        let Endpoint { mr, base, .. } = &self.endpoints[endpoint];
+        // SAFETY: the registration is open.
+        [base + offset as u64, unsafe { (*mr.0).key }]
+    }
+
+    /// Starts to fill a range of an endpoint's pool from a peer's.
+    #[inline]
+    pub fn read(
+        &mut self,
+        endpoint: usize,
+        range: Range<usize>,
+        (peer, [address, key]): (Address, RemoteAddress),
+        label: T,
+    ) -> Result<(), Error> {
+        let (Endpoint { ep, mr, pool, .. }, peer) = (&self.endpoints[endpoint], self.addresses[peer.0]);
+        let (ep, mr, start) = (ep.0, mr.0, pool.target(range.start, range.len()));
+        // SAFETY: as in `send`.
+        self.begin("fi_read", Operation { label, cancellable_on: None, is_receive: true }, |scratch| unsafe {
+            ((*(*ep).rma).read)(ep, start, range.len(), (*mr).mem_desc, peer, address, key, scratch)
+        })
     }
 
     /// Offers a range of an endpoint's pool for anybody's next message whose tag equals `tag` in the bits of `mask`.
@@ -262,7 +305,7 @@ impl<T> Domain<T> {
         mask: u64,
         label: T,
     ) -> Result<(), Error> {
-        let Endpoint { ep, mr, pool } = &self.endpoints[endpoint];
+        let Endpoint { ep, mr, pool, .. } = &self.endpoints[endpoint];
         let (ep, mr, start) = (ep.0, mr.0, pool.target(range.start, range.len()));
         // SAFETY: as in `send`.
         self.begin(

@@ -88,14 +88,14 @@ impl Library {
     }
 
     /// Each device on which the provider of this name has reliable unconnected endpoints that match tagged messages in
-    /// the order of their sending. The best comes first.
-    pub fn providers(&'static self, name: &str) -> Vec<Provider> {
+    /// the order of their sending. The best comes first. With `needs_reads` they can also [read](super::Domain::read) each other's pools.
+    pub fn providers(&'static self, name: &str, needs_reads: bool) -> Vec<Provider> {
         let (Ok(name), Some(hints)) = (CString::new(name), self.copy(ptr::null())) else { return Vec::new() };
         let mut list = ptr::null_mut();
         // SAFETY: a new description has all its parts, and owns its strings. The list is read before it is freed.
         unsafe {
             let wanted = hints.info.as_ptr();
-            (*wanted).caps = abi::FI_TAGGED | abi::FI_REMOTE_COMM;
+            (*wanted).caps = abi::FI_TAGGED | abi::FI_REMOTE_COMM | if needs_reads { abi::FI_RMA } else { 0 };
             (*wanted).mode = abi::FI_CONTEXT | abi::FI_CONTEXT2;
             (*(*wanted).ep_attr).r#type = abi::FI_EP_RDM;
             (*(*wanted).tx_attr).msg_order = abi::FI_ORDER_SAS;

@@ -7,7 +7,7 @@ mod library;
 use std::ffi::c_int;
 use std::{fmt, io};
 
-pub use self::domain::{Address, Completion, Domain, NAME_BYTES, TrafficClass};
+pub use self::domain::{Address, Completion, Domain, NAME_BYTES, RemoteAddress, TrafficClass};
 pub use self::library::{Library, Provider};
 
 /// A call to libfabric that has failed.

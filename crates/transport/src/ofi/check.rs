@@ -75,6 +75,7 @@ impl Device {
         check.poll_while(|_| !held.is_empty() && Instant::now() < due)?;
         check.send(&held)?;
         check.sleep_until_all_have_come()?;
+        check.poll_while(|it| it.device.is_sending())?;
         Ok(check.device)
     }
 }

@@ -10,7 +10,9 @@ use shoal_os::libfabric::{Address, Completion, Domain, Error, NAME_BYTES, Provid
 use shoal_plan::Lane;
 
 use super::arena::Arena;
-use super::limits::{ABANDONED_DEVICES, ADDRESSES, JAM_TIME, LANES, POOL_BYTES, SENDS};
+use super::limits::{ABANDONED_DEVICES, ADDRESSES, JAM_TIME, LANES, PACKET_RECEIVES, SENDS};
+use super::provider::needs_rendezvous;
+use super::rendezvous::{Announced, PACKET_AREA, PACKET_HEADER_BYTES, Rendezvous};
 use crate::link::Span;
 
 /// What peers know an endpoint by.
@@ -19,10 +21,30 @@ pub(super) type Name = [u8; NAME_BYTES];
 /// A message's tag is its lane. No other bit is compared, so a stranger's message is taken and dropped, and cannot pile up in the provider.
 const TAG_MASK: u64 = 1;
 
+/// What is left free before each message that is sent.
+const HEADROOM_BYTES: usize = PACKET_HEADER_BYTES;
+
 /// An operation, and its range of the pool.
-enum Label {
-    Send { lane: Lane, range: Range<usize>, key: u64, bytes: usize },
-    Receive { lane: Lane, start: usize },
+pub(super) enum Label {
+    Send {
+        lane: Lane,
+        range: Range<usize>,
+        key: u64,
+        bytes: usize,
+    },
+    Receive {
+        lane: Lane,
+        start: usize,
+    },
+    /// The last two are the [`Rendezvous`]'s own.
+    Packet {
+        start: usize,
+    },
+    Read {
+        lane: Lane,
+        start: usize,
+        message: Announced,
+    },
 }
 
 /// A message that has come. Its buffer takes no other until it is [given back](Device::give_back).
@@ -65,7 +87,8 @@ pub(super) enum Direction {
 pub struct Device {
     domain: Domain<Label>,
     provider: Provider,
-    lanes: Vec<Buffers>,
+    lanes: [Buffers; 2],
+    rendezvous: Option<Rendezvous>,
     addresses: FxHashMap<Name, Address>,
     completions: Vec<Completion<Label>>,
     /// How many of its forerunners could not be closed.
@@ -73,20 +96,23 @@ pub struct Device {
 }
 
 impl Device {
-    /// Each lane has an endpoint of its own traffic class. But `verbs` ignores classes, and its endpoints pin megabytes, so
-    /// there the lanes share one.
+    /// Each lane has an endpoint of its own traffic class. But `ofi_rxm` ignores classes, and on an adapter its endpoints pin
+    /// megabytes, so there the lanes share one.
     pub(super) fn new(mut provider: Provider) -> Result<Self, Error> {
-        let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum();
+        let operations = LANES.iter().map(|lane| lane.receives + SENDS).sum::<usize>() + PACKET_RECEIVES;
         let mut domain = Domain::open(&provider, operations, ADDRESSES)?;
         let [small, bulk] = LANES.each_ref().map(|lane| lane.pool_bytes());
-        let places = if provider.name().starts_with("verbs") {
-            let name = domain.add_endpoint(&mut provider, TrafficClass::Any, POOL_BYTES)?;
+        let mut rendezvous = None;
+        let places = if needs_rendezvous(&provider.name()) {
+            let mut name = domain.add_endpoint(&mut provider, TrafficClass::Any, PACKET_AREA.end)?;
+            rendezvous = Some(Rendezvous::new(&mut name));
             [(0, name, 0), (0, name, small)]
         } else {
             let first = domain.add_endpoint(&mut provider, TrafficClass::LowLatency, small)?;
             [(0, first, 0), (1, domain.add_endpoint(&mut provider, TrafficClass::BulkData, bulk)?, 0)]
         };
-        let lanes = LANES.iter().zip(places).map(|(limits, (endpoint, name, start))| {
+        let lanes = std::array::from_fn(|lane| {
+            let (limits, (endpoint, name, start)) = (&LANES[lane], places[lane]);
             let sends_end = start + limits.send_bytes;
             let unposted =
                 (0..limits.receives).map(|index| sends_end + index * limits.message_bytes).collect();
@@ -102,7 +128,8 @@ impl Device {
         Ok(Self {
             domain,
             provider,
-            lanes: lanes.collect(),
+            lanes,
+            rendezvous,
             addresses: FxHashMap::default(),
             completions: Vec::new(),
             abandoned: 0,
@@ -138,6 +165,9 @@ impl Device {
         }
         let address = self.domain.insert(name)?;
         self.addresses.insert(name, address);
+        if let Some(rendezvous) = &mut self.rendezvous {
+            rendezvous.add_peer(&name, address);
+        }
         Ok(address)
     }
 
@@ -145,7 +175,7 @@ impl Device {
     #[inline]
     pub(super) fn has_room(&self, lane: Lane, bytes: usize) -> bool {
         let buffers = &self.lanes[lane as usize];
-        buffers.sends < SENDS && buffers.arena.has_room(bytes)
+        buffers.sends < SENDS && buffers.arena.has_room(HEADROOM_BYTES + bytes)
     }
 
     /// Sends a message, which `fill` writes, for the stream with this `key`. There must be [room](Self::has_room).
@@ -158,11 +188,15 @@ impl Device {
         fill: impl FnOnce(Span),
     ) -> Result<(), Error> {
         let buffers = &mut self.lanes[lane as usize];
-        let range = buffers.arena.take(bytes).expect("there is room");
-        fill(Span { region: self.domain.pool(buffers.endpoint), offset: range.start, bytes });
-        let label = Label::Send { lane, range: range.clone(), key, bytes };
-        let outcome =
-            self.domain.send(buffers.endpoint, range.start..range.start + bytes, to, lane as u64, label);
+        let range = buffers.arena.take(HEADROOM_BYTES + bytes).expect("there is room");
+        let offset = range.start + HEADROOM_BYTES;
+        fill(Span { region: self.domain.pool(buffers.endpoint), offset, bytes });
+        let (message, label) =
+            (offset..offset + bytes, Label::Send { lane, range: range.clone(), key, bytes });
+        let outcome = match &mut self.rendezvous {
+            Some(rendezvous) => rendezvous.send(&mut self.domain, message, (lane, to), label),
+            None => self.domain.send(buffers.endpoint, message, to, lane as u64, label),
+        };
         match outcome {
             Ok(()) => buffers.sends += 1,
             Err(_) => buffers.arena.give_back(range),
@@ -182,9 +216,8 @@ impl Device {
         self.lanes[message.lane as usize].unposted.push(message.start);
     }
 
-    /// Lets the provider make progress, and appends some of what has happened.
     #[inline]
-    pub(super) fn poll(&mut self, events: &mut Vec<Event>) {
+    fn post_receives(&mut self) {
         for (lane, buffers) in [Lane::Small, Lane::Bulk].into_iter().zip(&mut self.lanes) {
             while let Some(&start) = buffers.unposted.last() {
                 let (range, label) =
@@ -195,7 +228,18 @@ impl Device {
                 buffers.unposted.pop();
             }
         }
-        self.domain.poll(&mut self.completions);
+    }
+
+    /// Lets the provider make progress, and appends some of what has happened.
+    #[inline]
+    pub(super) fn poll(&mut self, events: &mut Vec<Event>) {
+        if let Some(rendezvous) = &mut self.rendezvous {
+            let free = self.lanes.each_mut().map(|buffers| &mut buffers.unposted);
+            rendezvous.poll(&mut self.domain, free, &mut self.completions);
+        } else {
+            self.post_receives();
+            self.domain.poll(&mut self.completions);
+        }
         for completion in self.completions.drain(..) {
             match (completion.label, completion.bytes) {
                 (Label::Send { lane, range, key, bytes }, outcome) => {
@@ -212,6 +256,7 @@ impl Device {
                     events.push(Event::Received(Message { lane, start, bytes }));
                 }
                 (Label::Receive { lane, start }, _) => self.lanes[lane as usize].unposted.push(start),
+                (Label::Packet { .. } | Label::Read { .. }, _) => unreachable!("the rendezvous takes them"),
             }
         }
     }
@@ -223,6 +268,7 @@ impl Device {
 
     pub(super) fn is_sending(&self) -> bool {
         self.lanes.iter().any(|buffers| buffers.sends > 0)
+            || self.rendezvous.as_ref().is_some_and(Rendezvous::needs_polling)
     }
 
     pub(super) fn wait_fd(&self) -> Option<BorrowedFd<'_>> {
@@ -231,6 +277,8 @@ impl Device {
 
     /// Asks the provider to announce its next work by [`wait_fd`](Self::wait_fd). False if a poll has something to do.
     pub(super) fn may_sleep(&self) -> bool {
-        self.lanes.iter().all(|buffers| buffers.unposted.is_empty()) && self.domain.may_sleep()
+        let has_free = self.lanes.each_ref().map(|buffers| !buffers.unposted.is_empty());
+        let has_work = self.rendezvous.as_ref().map_or(has_free.contains(&true), |it| it.has_work(has_free));
+        !has_work && self.domain.may_sleep()
     }
 }

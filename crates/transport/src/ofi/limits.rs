@@ -27,8 +27,15 @@ pub const LANES: [LaneLimits; 2] = [
     LaneLimits { message_bytes: (128 << 10) + HEADERS_BYTES, receives: 6, send_bytes: 772 << 10 },
 ];
 
-/// All the memory that Shoal registers in a process.
+/// The memory that Shoal registers in a process for its lanes.
 pub const POOL_BYTES: usize = LANES[0].pool_bytes() + LANES[1].pool_bytes();
+
+/// The longest packet of the [rendezvous](super::rendezvous). `ofi_rxm` pins 2,048 buffers of this size.
+pub const PACKET_BYTES: usize = 512;
+/// How many receives are posted for packets. More wait in the provider.
+pub const PACKET_RECEIVES: usize = 32;
+/// The rendezvous gives a message up once the provider has put it off for this long.
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The least limit on locked memory with which an adapter is used. It covers the provider's own buffers too.
 pub const LOCKED_BYTES: u64 = 8 << 20;

@@ -15,6 +15,7 @@ mod limits;
 mod note;
 mod provider;
 mod receipts;
+mod rendezvous;
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};

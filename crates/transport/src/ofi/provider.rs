@@ -10,7 +10,7 @@ use shoal_os::libfabric::{self, Library, Provider};
 
 use super::Device;
 use super::limits::{
-    CHECK_TIMEOUT, DRY_RUN_TIMEOUT, LANES, LOCKED_BYTES, PROVIDER_FILES, ROUTE_FILES, ROUTES,
+    CHECK_TIMEOUT, DRY_RUN_TIMEOUT, LANES, LOCKED_BYTES, PACKET_BYTES, PROVIDER_FILES, ROUTE_FILES, ROUTES,
 };
 
 /// The providers for RDMA adapters, in the order in which they are tried. `verbs` can drive some of the others' adapters too,
@@ -103,8 +103,7 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
         ("FI_MR_CACHE_MAX_COUNT", "0"),
         ("FI_MR_CACHE_MONITOR", "disabled"),
         // With its defaults `ofi_rxm` pins 33 MiB, and 2 MiB more for each peer.
-        ("FI_OFI_RXM_BUFFER_SIZE", "512"),
-        ("FI_OFI_RXM_SAR_LIMIT", "512"),
+        ("FI_OFI_RXM_BUFFER_SIZE", &PACKET_BYTES.to_string()),
         ("FI_OFI_RXM_USE_SRX", "1"),
         ("FI_OFI_RXM_MSG_RX_SIZE", "256"),
         // Each peer has a send queue, whose length plus one is rounded up to a power of two.
@@ -119,6 +118,11 @@ fn environment(is_tcp: bool) -> Vec<(&'static str, String)> {
     ];
     let eager = is_tcp.then(|| ("FI_OFI_RXM_EAGER_LIMIT", LANES[1].message_bytes.to_string()));
     fixed.map(|(name, value)| (name, value.to_owned())).into_iter().chain(eager).collect()
+}
+
+/// Whether a provider's long messages go by Shoal's own [rendezvous](super::rendezvous). On `tcp` all messages are eager.
+pub(super) fn needs_rendezvous(name: &str) -> bool {
+    name.strip_suffix(";ofi_rxm").is_some_and(|core| core != "tcp")
 }
 
 fn has_adapter() -> bool {
@@ -173,7 +177,13 @@ impl Device {
         let core = name.and_then(|name| name.split(';').next());
         let library = Library::load(&environment(core == Some("tcp"))).map_err(Unavailable::NoLibrary)?;
         let names = if name.is_some() { name.as_slice() } else { &HARDWARE_PROVIDERS };
-        let best = |name: &&str| library.providers(name).into_iter().min_by_key(|it| it.ip() != Some(ip));
+        let best_with = |name: &str, needs_reads| {
+            library.providers(name, needs_reads).into_iter().min_by_key(|it| it.ip() != Some(ip))
+        };
+        let best = |name: &&str| match best_with(name, false)? {
+            found if needs_rendezvous(&found.name()) => best_with(&found.name(), true),
+            found => Some(found),
+        };
         let provider = names.iter().find_map(best).ok_or(Unavailable::NoProvider(name.map(str::to_owned)))?;
         let name = provider.name();
         if HARDWARE_PROVIDERS.contains(&name.as_str()) {

@@ -1,5 +1,7 @@
 //! What every transport must do. Each test runs on TCP, and on libfabric's `tcp` and `udp;ofi_rxd` providers.
 
+use std::cell::Cell;
+
 use shoal_engine::Transfer;
 use shoal_plan::limits::MESSAGE_BYTES;
 
@@ -8,6 +10,9 @@ use crate::channel::limits::{HURRY_AFTER, RDMA_BACKLOGS};
 use crate::ofi::{Device, Ofi};
 
 const POISON: u8 = 0xdb;
+
+/// A software provider that is used in the same way as `verbs`.
+const BY_RENDEZVOUS: &str = "net;ofi_rxm";
 
 fn device(provider: &str) -> Device {
     Device::open(Some(provider), Ipv4Addr::LOCALHOST.into()).expect("tests/install.sh installs libfabric")
@@ -22,6 +27,7 @@ macro_rules! on_every_transport {
     ($($test:ident),*) => {
         on_every_transport!(@ on_tcp, |tcp| tcp, $($test),*);
         on_every_transport!(@ on_ofi_tcp, |tcp| super::ofi(tcp, "tcp"), $($test),*);
+        on_every_transport!(@ on_ofi_rendezvous, |tcp| super::ofi(tcp, super::BY_RENDEZVOUS), $($test),*);
         on_every_transport!(@ on_ofi_rxd, |tcp| super::ofi(tcp, "udp;ofi_rxd"), $($test),*);
     };
     (@ $transport:ident, $wrap:expr, $($test:ident),*) => {
@@ -186,9 +192,17 @@ fn survivors_go_on_after_many_peers_have_died_in_the_middle_of_frames<L: RealLin
 /// Endpoints that are not the job's send more messages than a member has buffers.
 #[test]
 fn a_strangers_messages_by_libfabric_change_nothing() {
+    strangers_change_nothing("tcp");
+    strangers_change_nothing(BY_RENDEZVOUS);
+}
+
+fn strangers_change_nothing(provider: &'static str) {
+    thread_local!(static PROVIDER: Cell<&str> = const { Cell::new("") });
+
     thread_local!(static NAMES: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    PROVIDER.set(provider);
     let mut members = job_on(2, None, private_copy, |tcp| {
-        let device = device("tcp");
+        let device = device(PROVIDER.get());
         NAMES.set(device.names());
         Ofi::new(tcp, device, drop)
     });
@@ -199,7 +213,7 @@ fn a_strangers_messages_by_libfabric_change_nothing() {
     };
     send_on_both_lanes(&mut members);
     let strangers = [(); 3].map(|()| {
-        let (stranger, victim) = (device("tcp"), vec![NAMES.with_borrow(Vec::clone); 7]);
+        let (stranger, victim) = (device(provider), vec![NAMES.with_borrow(Vec::clone); 7]);
         std::thread::spawn(move || stranger.check(&victim, 5 * A_WHILE))
     });
     run_until(&mut members, |_| strangers.iter().all(|stranger| stranger.is_finished()));
