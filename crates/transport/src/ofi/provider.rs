@@ -140,7 +140,9 @@ fn check_locked_memory() -> Result<(), Unavailable> {
 /// The descriptors that are set aside for a provider which needs some for each peer: half of the network's half.
 pub(super) fn file_share(provider: &Provider) -> Option<u64> {
     let has_sockets = provider.name().split(';').any(|layer| SOCKET_PROVIDERS.contains(&layer));
-    let limit = getrlimit(Resource::Nofile).current.filter(|_| has_sockets)?;
+    let limits = has_sockets.then(|| getrlimit(Resource::Nofile))?;
+    // Its descriptors stay below the soft limit, and leave the program half of that.
+    let limit = limits.maximum?.min(2 * limits.current?);
     Some((limit / 4).min(PROVIDER_FILES + ROUTES as u64 * ROUTE_FILES))
 }
 
