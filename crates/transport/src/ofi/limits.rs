@@ -84,5 +84,6 @@ pub const LONGEST_SLEEP: Duration = Duration::from_millis(50);
 pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// In a check between two devices, one holds its last message back for this long, so that the other has to be woken.
 pub const LAST_MESSAGE_DELAY: Duration = Duration::from_millis(20);
-/// How long a child process may take to load libfabric, and to open, check and close a device.
-pub const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a child process may take to load libfabric, and to open, check and close a device. Loading is slow when
+/// thousands of ranks read the libraries from one file server, and one late rank would put the whole job on TCP.
+pub const DRY_RUN_TIMEOUT: Duration = Duration::from_secs(120);
