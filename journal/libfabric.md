@@ -89,7 +89,7 @@ The leg is within a quarter of TCP's, and on 2.5 it is ahead of MPICH's. The bar
 | Two bulk receives in place of six, for the cache | Nothing |
 | `ofi_rxm`'s rendezvous on `tcp` | A transpose took 68 and 73 ms, against 55 and 50 |
 
-Two early runs of `tidal` on 4x8 printed nothing in their 20 s, just before one in which MPICH's allreduce took 25 times as long as usual. Over 60 later runs of it on 4x4 all ended. So the likely cause is a slow host, but that is not shown.
+Two early runs of `tidal` on 4x8 printed nothing in their 20 s, just before one in which MPICH's allreduce took 25 times as long as usual. Some 50 later runs of it on 4x4 all ended. So the likely cause is a slow host, but that is not shown.
 
 Messages of 64 KiB would save 0.5 MiB. On 4x4 with libfabric 2.5 they took a transpose from 26 and 27 ms to 33 and 34, so they stay at 128 KiB.
 The bare allreduce loses most, since Shoal's own goes by UDP. Datagrams beside libfabric would hide that, and be wrong on an adapter.
