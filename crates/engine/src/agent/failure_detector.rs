@@ -650,11 +650,18 @@ impl FailureDetector {
             let at_rest = self.finalizing(job, node).union(&self.idle_beside_a_pause(job, node));
             gone.union(&at_rest).covers_range(job.on(node))
         };
+        // Nobody evicts idle spares, so a lost node that has any never fails, and its last heartbeat is never taken back.
+        let has_lost_its_workers = |node| {
+            self.is_absent(job, node, clock, SILENCE)
+                && self.idle_spares(job).union(self.failed()).covers_range(job.on(node))
+        };
         let is_idle = |node: Node| {
             let Heard { work, status, .. } = &self.heard[node];
             let has_stopped =
                 *work >= enough || status.is_some() && timeout == SILENCE && works_only_in_silence(node);
-            has_stopped && self.has_counted_recruits(job, node) || self.is_absent(job, node, clock, timeout)
+            has_stopped && self.has_counted_recruits(job, node)
+                || self.is_absent(job, node, clock, timeout)
+                || has_lost_its_workers(node)
         };
         self.failure_log.is_finished || (0..job.nodes()).all(is_idle) && !self.may_have_heirs(job, clock)
     }
@@ -669,10 +676,13 @@ impl FailureDetector {
         job.spares.within(job.on(node)).without(&recruited)
     }
 
+    fn idle_spares(&self, job: &JobMap) -> RangeSet {
+        job.spares.within(0..job.size()).without(&self.failure_log.recruited).without(self.failed())
+    }
+
     /// Whether the last known worker has only just failed. It may have given ranks to spares, who have yet to say so.
     fn may_have_heirs(&self, job: &JobMap, clock: Duration) -> bool {
-        let idle_spares =
-            job.spares.within(0..job.size()).without(&self.failure_log.recruited).without(self.failed());
+        let idle_spares = self.idle_spares(job);
         clock < self.failed_at + SUCCESSION
             && !idle_spares.is_empty()
             && self.failed().len() + idle_spares.len() == job.size()

@@ -138,3 +138,23 @@ fn a_spare_that_was_promised_to_a_group_that_dies_goes_to_another() {
     });
     assert_eq!(outcomes.collect::<BTreeSet<_>>().len(), 2, "the deaths do not span the rebuild");
 }
+
+/// Nobody evicts the idle spare of the lost node, so that node's last heartbeat would go on saying that it works.
+#[test]
+fn idle_spares_leave_with_a_job_that_has_lost_a_worker_beside_a_spare() {
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.compute(REBUILD_AT).await;
+        caller.run(|engine| engine.shrink(world)).await.unwrap();
+        caller.run(|engine| engine.finalize()).await.unwrap();
+    };
+    let setup = Setup { nodes: vec![0, 1, 2, 2, 3], spares: 2, ..Setup::new(&Layout::block(&[1]), 1) };
+    let mut simulation = Simulation::new(&setup, program);
+    while simulation.step(SECOND) {}
+    for node in [0, 1, 3] {
+        simulation.set_cut(2, node, true);
+    }
+    simulation.kill(2);
+    simulation.kill(3);
+    simulation.run(15 * SECOND);
+}
