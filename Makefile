@@ -369,9 +369,9 @@ large-simulations:
 	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)
 
 # The fault simulator at length. SOAK=--help lists its options, such as SOAK='--replay 1363'.
-# TABLES=small cuts every fixed table of the engine to a few entries.
+# TABLES=small cuts every fixed table of the engine to a few entries. Freed memory is kept, or clearing new pages would take most of the time.
 soak:
-	$(CARGO) run --locked --profile soak --package shoal-sim --bin soak $(TABLES:%=--features %-tables) -- $(SOAK)
+	MIMALLOC_PURGE_DELAY=-1 $(CARGO) run --locked --profile soak --package shoal-sim --bin soak $(TABLES:%=--features %-tables) -- $(SOAK)
 
 # Each proof has a process of its own, so one that runs out of memory fails alone. Arenas count against the limit unused.
 proofs:

@@ -28,8 +28,11 @@ struct Options {
     /// new nodes join
     #[arg(long, default_value_t = 0)]
     first: u64,
+    /// Mix those kinds, but for slow networks and large jobs. --first then counts from the first seed of each
+    #[arg(long)]
+    mixed: bool,
     /// Run only this seed, and print every call, fault, frame and datagram
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "first", "mixed"])]
     replay: Option<u64>,
     /// Print each seed as it ends, with the time that it took
     #[arg(long)]
@@ -37,14 +40,15 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    let Options { seeds, first, replay, each } = Options::parse();
+    let Options { seeds, first, mixed, replay, each } = Options::parse();
     if replay.is_none() {
         // Failures are listed at the end, each with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
     let range = replay.map_or(first..first.saturating_add(seeds), |seed| seed..seed + 1);
     let start = Instant::now();
-    let run = |seed| {
+    let run = |index| {
+        let seed = if mixed { faults::mixed_seed(index) } else { index };
         let (start, result) = (Instant::now(), faults::run(seed, replay.is_some()));
         match &result {
             _ if !each => {}

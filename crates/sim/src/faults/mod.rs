@@ -81,6 +81,23 @@ pub const FIRST_WITH_OUTAGES: u64 = 9_000_000_000_000;
 /// From this seed on, new nodes apply to join, on every side of the faults.
 pub const FIRST_WITH_JOINS: u64 = 9_500_000_000_000;
 
+/// The first seed of each kind in a [mixed](mixed_seed) soak, and its share in percent. Seeds with weather or many nodes cost too much for one.
+const MIX: [(u64, u64); 7] = [
+    (FIRST_WITH_BLACK_HOLES, 15),
+    (FIRST_WITH_EVERY_CALL, 39),
+    (FIRST_WITH_OVERLAPS, 1),
+    (FIRST_WITH_EXCHANGES, 5),
+    (FIRST_WITH_DETOURS, 30),
+    (FIRST_WITH_OUTAGES, 3),
+    (FIRST_WITH_JOINS, 7),
+];
+
+/// Seed number `index` of a soak that takes many kinds in turn. Indices below a billion give different seeds.
+pub fn mixed_seed(index: u64) -> u64 {
+    let mut kinds = MIX.iter().flat_map(|&(first, percent)| (0..percent).map(move |_| first));
+    kinds.nth((index % 100) as usize).expect("the shares add up to 100") + index
+}
+
 /// The most ranks on a node.
 const FULL_NODE: usize = 64;
 
