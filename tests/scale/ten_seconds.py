@@ -58,6 +58,9 @@ def stage(trial, nodes, fault_after_s, log, output):
     command += ["--fault", f"{trial.fault}@{fault_after_s}s", "--", BUILD / "scale-trial", log, *trial.program]
     # The transpose then has one slab for each pair of nodes, whatever start-up would have measured.
     environment = {**os.environ, "SHOAL_MACHINE": "hop=50us,link=6600mbit"}
+    if "checked" in trial.program:
+        # Short blocks would go by Bruck's algorithm, which uses few of the links.
+        environment["SHOAL_ALGORITHM"] = "streamed"
     with open(output, "w") as file:
         launcher = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, env=environment)
     started_s = time.monotonic()
