@@ -10,7 +10,11 @@
 
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
-[ "${SLURM_RESTART_COUNT:-0}" = 0 ] || export SHOAL_RESUME=on
+if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
+    export SHOAL_RESUME=on
+    # If new spares may join the job, its old ticket would keep it from starting.
+    [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || rm -f "$SHOAL_JOIN_DIR/ticket"
+fi
 
 # With --no-kill, Slurm 22.05 only drops that node from the job. So a few others watch for that, and ask.
 # shellcheck disable=SC2016 # Each watcher expands it.

@@ -126,7 +126,7 @@ fn a_job_that_has_no_spares_or_no_survivors_is_not() {
 #[test]
 fn a_job_that_loses_its_batch_host_resumes_from_disk() {
     let job = resilient("0").env("TWIST", "idles");
-    for manner in ["power", "order"] {
+    for (manner, job) in [("power", job.clone()), ("order", job.env("SHOAL_JOIN_DIR", "/run/join"))] {
         let run = job
             .run_under_slurm(&format!("tests/slurm/lose-batch-host.sh {manner} examples/slurm/job.sbatch"));
         assert_eq!(run.value("state"), "COMPLETED", "{run}");
@@ -134,5 +134,18 @@ fn a_job_that_loses_its_batch_host_resumes_from_disk() {
             run.stdout.contains("from 10\n") && run.stdout.matches("of 12 passed").count() == 12,
             "{run}"
         );
+    }
+}
+
+/// The lost tasks have the numbers 0 to 3, and so have the new ones in their own job.
+#[test]
+fn a_job_of_one_node_replaces_a_lost_node_of_another_and_answers_for_its_own_tasks() {
+    for (wrapper, states) in
+        [("", "COMPLETED,COMPLETED"), ("tests/slurm/fail-newcomer.sh", "COMPLETED,FAILED")]
+    {
+        let command = format!("tests/slurm/join.sh examples/slurm/job.sbatch {wrapper}");
+        let run = resilient("0xf").run_under_slurm(&command);
+        assert_eq!(run.value("states"), states, "{run}");
+        assert_eq!(run.stdout.matches("of 12 passed").count(), 12, "{run}");
     }
 }

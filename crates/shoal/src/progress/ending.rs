@@ -26,6 +26,7 @@ use super::limits::{
 use super::membership::Standing;
 use super::{Runtime, report};
 use crate::init::holder;
+use crate::init::settings::{Join, Settings};
 
 /// The status of a process that ends because another has failed. It is the least, since Slurm reports the greatest.
 pub const SURVIVOR_STATUS: i32 = 1;
@@ -170,8 +171,9 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
 }
 
 /// Writes `SHOAL_EXCUSED` for a batch script, since its launcher reports the worst status of any process. The first to come does it for all.
+/// A newcomer does not, since its launcher has other processes under those numbers.
 fn list_excused(runtime: &Runtime) {
-    let Some(path) = crate::init::settings::Settings::from_env().ok().and_then(|it| it.excused) else {
+    let Ok(Settings { excused: Some(path), join: Join::Off, .. }) = Settings::from_env() else {
         return;
     };
     let lines: String = runtime.with(|engine| engine.excused()).iter().map(|it| format!("{it}\n")).collect();
