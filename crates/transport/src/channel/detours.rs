@@ -133,7 +133,7 @@ impl<S> Channel<S> {
     }
 
     /// Whether a full link may explain the stall.
-    fn is_crowded<L, C>(&self, cx: &Context<L, C>) -> bool {
+    pub(super) fn is_crowded<L, C>(&self, cx: &Context<L, C>) -> bool {
         self.is_on_full_link(cx) && !self.watchdog.is_damaged()
     }
 
@@ -359,6 +359,10 @@ impl<L: Link, C: Clock> Channels<L, C> {
             channel.watchdog.tried_advice = None;
             self.note_path(route.peer, path);
             return self.cx.link.close(stream, Ending::Abort);
+        }
+        // What has held the trial up, a queue or a wait for a core, will hold up the frames too.
+        if trial_time > TICK && !channel.watchdog.is_damaged() {
+            channel.watchdog.excuse_slow_path();
         }
         self.end_attempts(|attempt| attempt.route == Some(route));
         self.detours.searches += 2;

@@ -634,6 +634,10 @@ impl<S> Channel<S> {
         if path != Path::Direct {
             // This calls off a standby that is already planned.
             self.watchdog.since_connect = Duration::ZERO;
+            // Its trial has just carried packets of full size both ways, so only the full port can hold it up.
+            if self.is_crowded(cx) {
+                self.watchdog.excuse_slow_path();
+            }
         }
         // The new connection starts at the oldest frame, and writes from the outbox alone.
         self.outbox.copy_payloads(&mut cx.store);

@@ -206,7 +206,7 @@ pub(super) struct Watchdog {
     replacements: u32,
     /// How much has been taken off `stall` because the link was full, since the last progress.
     excused: Duration,
-    /// How much has been taken off `stall` because the link's queue was seconds deep.
+    /// How much has been taken off `stall` because the link's queue was seconds deep, or a slow detour has passed its trial.
     excused_by_depth: Duration,
     /// How much of `stall` this process has spent waiting for a core, and not on tries.
     absence: Duration,
@@ -484,9 +484,14 @@ impl Watchdog {
         if has_stream && !(has_connect && self.since_connect >= MISSED_CONNECT_TIME) {
             return has_connect;
         }
+        self.excuse_slow_path();
+        has_connect
+    }
+
+    /// Gives the channel time for another try on a path that is known to work, however slowly.
+    pub fn excuse_slow_path(&mut self) {
         let excuse = self.stall.saturating_sub(HURRY_AFTER).min(LONGEST_DEEP_EXCUSE - self.excused_by_depth);
         (self.stall, self.excused_by_depth) = (self.stall - excuse, self.excused_by_depth + excuse);
-        has_connect
     }
 
     /// How long a connection must work before its receipts count as progress. That grows without bound in the

@@ -192,3 +192,25 @@ fn a_detour_bears_a_long_and_lossy_way() {
         job.deliver_within(MINUTE);
     }
 }
+
+/// Each trial takes about a second, as it does into a full port or between processes that wait for a core.
+#[test]
+fn no_link_is_reported_while_one_slow_detour_after_another_passes_its_trial() {
+    for seed in seeds(4) {
+        let mut job = Job::new(8, Weather { latency: ms(100), ..Weather::FINE }, seed);
+        job.spoil(&[[0, 1]], CUT);
+        job.send(0, 1, 5000);
+        for _ in 0..2 {
+            let running_relay = |job: &Job| {
+                let path = job.members[0].channels.channels.values().next()?.connection.as_ref()?.path;
+                let crate::channel::Path::Relay { node, .. } = path else { return None };
+                Some(usize::from(node)).filter(|&it| job.members[it].mode != Mode::Stopped)
+            };
+            assert!(job.run_until(MINUTE, |job| running_relay(job).is_some()), "seed {seed}");
+            let relay = running_relay(&job).unwrap();
+            job.members[relay].mode = Mode::Stopped;
+        }
+        job.deliver_within(LINK_TIMEOUT);
+        assert!(job.reports.is_empty(), "seed {seed}");
+    }
+}
