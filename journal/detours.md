@@ -61,6 +61,19 @@ A later check saw one more false alarm in three jobs, at a load of 140, and did 
 
 In simulation, a bad link into a full port now has its way round. Before, it was reported as broken.
 
+### Traced
+
+A build that printed each stalled channel at every tick ran the same job on two cores of a loaded machine. In each of three jobs that failed, a channel was reported
+within about 2 s of taking a relay whose trial had just passed. The stall before it still counted, and a relayed connection shows no progress until the peer's process answers.
+The first detours came at 2.4 s, before any standby had opened to show the queue. Relayed flows then filled the port further, and up to 191 moves followed.
+
+| Option | Outcome |
+|---|---|
+| A detour on a link that is known to be full sets the stall back to 2.4 s | Kept, but not enough: 2 jobs of 6 still failed, on channels that had not timed the queue |
+| So does any trial of over a tick | Kept. A quick trial earns nothing, so a fault that passes only the start of each connection is reported as before on a quick network |
+| Ignore the node's advice on a full link | 91, 12 and 2 moves in three jobs, against 0 to 191 without. No clear gain, so not kept |
+| A direct trial as a control | Not built. Relays pass the full port by luck among many tries, and one control would mostly be lost too |
+
 ## The tests that were replaced
 
 "Exact" means that the same fault must now give the exact result, with no stall of over 10 s. `refuse_relays` takes the way round away in the simulator.
@@ -112,3 +125,10 @@ The real test `strangers::a_replayed_handshake...` had 1,836 replays answered. I
 With the window, the unchanged test had exactly one replay answered, in 4 runs of 4. The listener had never seen that hello, and it came from its own address and port, so it looked like a true one that was late.
 A channel's hello is no different until its initiator connects again, which the test waits for. But nobody repeats a check to the same process.
 So the test now passes over trials, and steals the channel's hello that it was written for. `a_trial_is_answered_once_even_if_a_later_one_has_overtaken_it` replays trials.
+
+## The size of failure handling, counted again
+
+Without tests, `agent`, `fault`, `channel` and `control` had 13,393 lines and 100 named durations in 0.1.0. They now have about 18,500 and 103. Some of that has moved in from other folders,
+and forwarding, datagrams and joining are new. **The aim of fewer lines and timers is missed.** The probes, soundings and lists of links that detours replaced are gone, and no more was found to delete.
+
+Of the 31 known issues of 0.1.0 that were about links, 8 are gone, most with those mechanisms. The aim was 20. The rest are full ports, crowded cores and links with no way round, which no detour cures.

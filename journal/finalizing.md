@@ -73,3 +73,13 @@ The other 15 passed when they were run once more, 26 seeds at a time. Most had b
 
 The launcher could excuse a cut-off rank when another has succeeded. But that rank's error may hide a lost message of its own, and its program may have skipped its last work for it.
 Forgiving every communicator that holds a lost rank would hide a result that was never received in `MPI_COMM_WORLD`.
+
+## A node that is cut off inside `MPI_Finalize`, judged again
+
+The status stays 1. Success there promises that every rank has finished, and a rank that is cut off cannot know that. It must have its error within 10 s.
+That error ends it, or may make it skip what follows the call, so it has not finished, and status 0 would say that it had.
+
+| Option, none built | Against it |
+|---|---|
+| Wait out the outage | The error would be late. And once the others have exited, a healed network tells nothing |
+| Ask the launcher whether the job has finished | A machine that is really cut off has lost its launcher's tree too. It would also help only if the others finish within 7 s |

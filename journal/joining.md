@@ -46,3 +46,17 @@ a shared one anyway. Newcomers add their own addresses to it, since after 100 fa
 
 Two failures were the tests' own. The history check's program first waited for spares on the wrong class of error. And the storm killed only one process of a paused node,
 so that node's launcher waited for the other. In the tidal run those four were killed by hand, after the model had finished.
+
+## An idle spare outlasted its job
+
+In 2 runs of 18, a newcomer was still waiting a minute after the job had ended. Joining was not the cause. A node had been lost with a worker and an idle spare on it.
+Only members are evicted, so that node never failed as a whole, and its last heartbeat went on saying that it worked. Other spares then waited out the outage deadline.
+A silent node now counts as idle once all but its idle spares have failed. Evicting those too would cost the job its spares when the node is only paused.
+A simulated test stages this with founders alone, and failed before.
+
+## Under Slurm
+
+A second batch job of one node joined at the first try. Two things were wrong beside it:
+
+- A newcomer wrote the list of excused founders, so its own batch script excused its tasks of the same numbers. A job whose four tasks all failed after `MPI_Finalize` was COMPLETED. Newcomers now write no list.
+- A job that is queued again after the loss of its batch host would have been refused for its own old ticket. The script removes that.

@@ -49,6 +49,9 @@ The floor is the time on the wire: at 2,500 Mbit/s, 4.8% with 3 ranks a node and
 With the image captured between the commit's two collectives, the testbed gave 4.4% on 4x3 and 6.4% on 3x4, which is the wire's floor (one run each, with CUBIC and bound ranks).
 Compressing, or sending only changed blocks, was not built. Either would flatter this benchmark, whose state is all zeroes, while a step of a model changes nearly every word.
 
+On a quiet machine of 32 cores, with priorities (one run each): 5.7% on 8x3 and 7.3% on 6x4, where the wire alone takes 4.8 and 6.4%. **Both miss the aim of 5%.** On 4x8 over a bridge with no limit it is 1.3%.
+The call takes 22 to 30 ms. On 64 nodes there, the job stepped again 0.52 s after a crash and 7.7 s after a pause.
+
 ## Recovery
 
 On 64 nodes of one rank, over loopback TCP on 16 cores, with 48 MiB a rank: stepping again 0.74 and 0.70 s after a crash, and 8.0 s after a pause.

@@ -79,3 +79,15 @@ Beyond those of the tests, 60,000 seeds without weather passed. Of 2,600 with we
 The other is 2000000002050, in which a black hole parts two of 26 nodes. From the ninth generation on, the job makes 2,000 to 10,000 connects a second.
 Node 14 takes in 375 packets a second, and its workers are sent 555 first SYNs a second. It is left out of an agreement. The seed failed on the old model too, with
 a vote that took 31 s. It is a known issue. Why the channels go on connecting at that rate has not been looked into.
+
+## The cost of a long soak
+
+Measured on 100 seeds of each kind, in milliseconds of a core for each:
+
+| Black holes | Every call | Detours | Exchanges | Overlaps | Joins | Outages | Weather |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 25 | 27 | 47 | 67 | 151 | 247 | 378 | 511 |
+
+Beyond that, clearing new pages took 16 and 86% of two short runs. With freed memory kept, it took 2% of a longer one. The rest of the profile is flat: allocating has 6%, and no function of Shoal's over 4%.
+Ticking waiting engines every 200 ms, and not every 20, made joins and outages only a fifth cheaper. It is less like the runtime, so it was not kept.
+`--mixed` gives the dear kinds smaller shares. It leaves out weather, where 1 of those 100 seeds (2000100000081) had a call of 70 s, as the four slow seeds do.
