@@ -83,7 +83,7 @@ define install_tree
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
 	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(PROMOTIONS))
-	@for name in gfortran.specs check-sections; do $(call put,crates/mpi/fortran/$$name,"$(1)/include/shoal/$$name"); done
+	@for name in gfortran.specs check-sections sections.awk; do $(call put,crates/mpi/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
 	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done

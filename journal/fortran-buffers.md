@@ -46,7 +46,9 @@ A routine that is given a copy, and waits for its own request, is valid.
 
 `names(2:3)` is wrong because gfortran works out the size of an element as the procedure begins, before it has a length. Its descriptor equals that of a right `fixed(1:2)`, and models do broadcast arrays of names.
 So [a script](../crates/mpi/fortran/check-sections) reads gfortran's parse tree. For 100 routines that include `mpif.h`, that doubled the time to compile (6.2 to 14.1 s of processor time, on a crowded machine).
-So only a file with an MPI call, and with `character(:)` or a component, is parsed twice. CMake's `FindMPI` drops `-specs`, and nothing that it keeps can run a script but `-fplugin`.
+Trying 22 kinds of valid argument for false refusals found none, but a fifth wrong answer: after `associate (r => u(1, :))` or `select rank`, gfortran passes `r` to a call without an interface unpacked.
+The script refuses that too, even where the selector is a pointer or of assumed shape and might have had no gaps.
+Only a file with an MPI call, and with `character(:)`, a component or such a construct, is parsed twice. CMake's `FindMPI` drops `-specs`, and nothing that it keeps can run a script but `-fplugin`.
 
 ## `MPI_REAL`
 

@@ -137,6 +137,21 @@ fn nor_does_a_section_of_strings_of_deferred_length_that_gfortran_would_misplace
 }
 
 #[test]
+fn nor_without_an_interface_does_an_associate_name_that_may_have_gaps() {
+    let with = |flag, selector| compile("associated.F90", flag, &format!("-DSELECTOR={selector}"));
+    for selector in ["u(column,:)", "u(::2,1)", "u(1:2,:)", "shaped", "held%borrowed", "held%owned(1,:)"] {
+        assert!(
+            with("-UINTERFACE", selector).is_err_and(|it| it.contains("associate name buffer")),
+            "{selector}"
+        );
+    }
+    for selector in ["u", "u(:,column)", "u(2:3,1)", "u(:,2:column)", "u(1,1)", "held%owned"] {
+        assert_eq!(with("-UINTERFACE", selector), Ok(()), "{selector}");
+    }
+    assert_eq!(with("-DINTERFACE", "u(column,:)"), Ok(()));
+}
+
+#[test]
 fn in_every_binding_a_loosely_described_buffer_works_if_its_data_are_not_in_doubt() {
     for (name, binding) in BINDINGS {
         passes(&format!("loose-{name}"), binding, "loose.F90");
