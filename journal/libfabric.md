@@ -108,6 +108,16 @@ On TCP, calibration replaces a figure by the usual one unless it is four times o
 On libfabric every measurement now counts as it is. The price is that two starts may choose different plans, with the same results.
 The simulator charges TCP's costs for each message, so it cannot show that the choices are right for an adapter.
 
+## Against the aims
+
+| Aim | Outcome |
+|---|---|
+| Conformance, exactness, the history check and mpi4py on `tcp` and `udp;ofi_rxd` | Holds, in their short forms |
+| The main job and its faults on verbs | Each test has passed, but not all in one run: see below |
+| Poisoned buffers stay untouched | Holds |
+| 8 MiB a rank and 256 MiB a node | Holds for pinned memory without the queue pairs. A rank's private memory misses by 0.9 MiB after a flood with 16 peers. 64 ranks' private memory misses by far, since the pool and `ofi_rxm`'s buffers alone take 247 |
+| The leg within a quarter of TCP's, and ahead of MPICH's | Holds on 4x4 with libfabric 2.5. With 1.17 it is level with MPICH |
+
 ## What went wrong
 
 - **Closing an endpoint crashed ranks on verbs,** three times, on an overloaded machine. The one backtrace showed `ofi_rxm` answering a finished read, inside `fi_close`, on a connection that it had just freed.
@@ -121,5 +131,6 @@ The simulator charges TCP's costs for each message, so it cannot show that the c
 - The test of a cut on verbs first timed the error from before a barrier, the filling of buffers and the start of `ip`. That gave 9.3 s, and 11.9 s at a load of over 1,000.
   It now starts the clock one barrier before the fault, and has the same limit. That gave 8.4 s, a pause 8.1 s, and a kill 1.7 s.
 - With a tenth of a core for each of theirs, the guests failed four of eight tests. Three fell back to TCP, by a stall or the dry run's first limit, and a cut gave its error after 10.2 s. No answer was wrong.
-  With free cores the cut took 7.7 s, and at a lower load the poisoned buffers passed. The other two, of locked memory and of adapters that do not reach each other, were not run again.
+  With free cores the cut took 7.7 s, and at a lower load the other three passed. In a second starved run, three of four jobs met that first limit. On TCP, their pause and cut then took 10.5 and 11.5 s.
+  No build with the longer limit has been run.
 - The members of the network's unit tests shared one directory, so one's word on its reach was another's advice on a path. They took detours with no fault, at times to rails that did not exist.
