@@ -122,7 +122,7 @@ impl Cluster {
             let job = JobConfig {
                 me,
                 nodes: NODES.into_iter().collect(),
-                node_names: vec![String::new(); NODES.len()],
+                node_names: vec![String::new(); NODES.len()].into(),
                 spares: 1,
                 vacancies: 0,
                 machine: Machine::default(),
