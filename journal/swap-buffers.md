@@ -68,3 +68,16 @@ Other patterns on 1x8, before and after, in us:
 
 On Zen 3, the best bare exchange of 1 MiB that makes the guard's pass has about 0.9 of the speed of a single copy without it. Shoal is 25 to 45% slower than that bare one.
 Between nodes, neither fewer frames nor dropping the rendezvous and its guard gained anything. We think that 32 ranks are bound by memory there, but have not shown it.
+
+## Against the targets
+None holds. These are speeds over the best of Open MPI, Intel MPI and MPICH, emulated on Zen 3: medians of three runs on 1x16, and one run of the others. MPICH on UCX was not run.
+The build had 16 code generation units, and [one small change](uneven.md#few-neighbours-again) that was not kept. "Before" is from [an earlier set](bars.md), and such figures move by 0.1 between sets.
+
+| Run | Target | Before | Geometric mean | Least, of which the target is 0.9 |
+|---|--:|--:|--:|---|
+| `halos`, 1x16 | 1.2 | 0.76 | 0.96 | 0.64 at 8 B, and 0.72 at 1 MiB. The sizes between have 1.02 to 1.26 |
+| `halos`, 4x8 | 1.1 | 0.78 | 0.84 | 0.73 at 1 MiB |
+| `uneven`, 6x4 | 1.2 | 0.81 | 0.86 | 0.57 with few neighbours |
+| `uneven`, cyclic | 1.2 | 0.91 | 0.78 | 0.50 with few neighbours |
+
+Nothing here changed the plans of an alltoallv. The old build also had 0.78 on the cyclic layout when it was run again, and 0.86 and 0.70 on the two sets of halos.

@@ -102,8 +102,28 @@ If one rank gets most of a full run, that is staged, and the rank's neighbours c
 
 On an uneven, cyclic layout, sparing the hot rank lost: 4,116 against 3,581 in two runs, though two like variants took 3,727 and 4,003. On 4x4 with Zen 5 it gained a seventh or more.
 We had expected it to halve the time. But the copy from another core's cache is most of that rank's work either way.
-[Sending an empty run's stamp as a datagram](credit-and-stamps.patch) took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each). It is left out.
+[Sending an empty run's stamp as a datagram](bare-stamps.patch) took few neighbours from 335 to 300 on the cyclic layout, and changed nothing on 6x4 (two runs each). It is left out.
 
 **Both rows still lose**, at 0.4 to 0.7 of the best peer. In a last series few neighbours had not gained at all: 291 against 311 before on 6x4, and 336 against 305 on the cyclic layout.
 With few neighbours each rank writes as much data as under the peers. It also adds up counts with its node, which took about 45 us in a trace,
 takes part in a barrier, and so waits for the slowest rank of all.
+
+## Few neighbours again
+A trace on 4x4 with Zen 5 shows where a call of about 170 us goes, where the peers take 94 to 111. Adding up the counts and planning take 20 to 45. The three blocks take 15 to 30 each to write.
+Three ranks of four also write a stamp, for 10 to 20 more. Then each rank waits for the last stamp, and so for the slowest node.
+
+Emulated on Zen 3, in us, as medians of four runs of 300 calls in turn. Each row includes those above it.
+
+| | 6x4 | Cyclic |
+|---|--:|--:|
+| As it is | 249 | 311 |
+| [All of a rank's short sends before its first read](sends-first.patch) | 245 | 297 |
+| [A bare stamp as a datagram](bare-stamps.patch) | 255 | 280 |
+| Open MPI | 144 | |
+
+Neither is kept: like runs differ by more than they gain, and the second makes the executor guess from earlier steps what a send is.
+
+We designed, and did not build, a first stage in which sparse ranks send at once and a sum of their digests says whether all were sparse. It would save the counts' 20 to 45 us, but not the stamps or the wait.
+Those are the price of the promise that no rank finishes before all have entered. By the trace, that would leave 0.6 to 0.7 of the best peer's speed.
+
+With hot ranks, the trace shows the second hottest finishing last. It sends ten grants, and carries its node's slabs for the hottest besides its own data. Sparing it would need both nodes to know who is busy on the sending side. That was not tried.
