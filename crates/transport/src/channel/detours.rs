@@ -256,11 +256,9 @@ impl<L: Link, C: Clock> Channels<L, C> {
 
     /// For each node, whether it has a process that has not failed.
     fn living_nodes(&self) -> Vec<bool> {
-        let mut living = vec![false; self.cx.directory.nodes().len()];
-        for process in (0..self.cx.directory.size()).filter(|&process| !self.forgotten.get(process)) {
-            living[self.cx.directory.node_of(process)] |= self.cx.directory.exists(process);
-        }
-        living
+        let directory = &self.cx.directory;
+        let is_living = |process| directory.exists(process) && !self.forgotten.get(process);
+        (0..directory.nodes().len()).map(|node| directory.residents(node).any(is_living)).collect()
     }
 
     /// Any process of `node` that has not failed.
