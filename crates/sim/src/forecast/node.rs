@@ -12,6 +12,8 @@ use super::link::{Link, Packet, Way};
 use super::{Hardware, Network};
 use crate::fabric::Agenda;
 
+const PAGE_LINES: usize = 1024;
+
 pub enum Happening {
     /// A local rank gets a turn, unless it has had one since this was planned.
     Turn(usize),
@@ -49,6 +51,12 @@ struct Line {
     watchers: u64,
 }
 
+fn line_in(pages: &mut [Vec<Line>], line: usize) -> &mut Line {
+    let page = &mut pages[line / PAGE_LINES];
+    page.resize_with(PAGE_LINES, Line::default);
+    &mut page[line % PAGE_LINES]
+}
+
 pub struct Node {
     pub layout: Arc<Layout>,
     pub hardware: Hardware,
@@ -65,7 +73,8 @@ pub struct Node {
     is_interface_busy: bool,
     /// The local rank that wrote last, on whose core the kernel sets its timers.
     last_writer: usize,
-    lines: Vec<Line>,
+    /// The counters, in pages that are empty until they are used. Most never are.
+    pages: Vec<Vec<Line>>,
 }
 
 impl Node {
@@ -82,7 +91,7 @@ impl Node {
             link_free_at: None,
             is_interface_busy: false,
             last_writer: 0,
-            lines: Vec::new(),
+            pages: Vec::new(),
         }
     }
 
@@ -147,14 +156,14 @@ impl Node {
 
     /// Sets aside `count` counters, and returns the number of the first.
     pub fn add_lines(&mut self, count: usize) -> usize {
-        let first = self.lines.len();
-        self.lines.resize(first + count, Line::default());
+        let first = self.pages.len() * PAGE_LINES;
+        self.pages.resize((first + count).div_ceil(PAGE_LINES), Vec::new());
         first
     }
 
     /// Raises a counter, and wakes those who watch it.
     pub fn signal(&mut self, line: usize, counter: Counter, visible_at: Duration) {
-        let line = &mut self.lines[line];
+        let line = line_in(&mut self.pages, line);
         if line.visible_at <= self.agenda.now() {
             line.old = line.new;
         }
@@ -169,13 +178,15 @@ impl Node {
     }
 
     pub fn observe(&self, line: usize, at: Duration) -> Counter {
-        let line = &self.lines[line];
+        let Some(line) = self.pages[line / PAGE_LINES].get(line % PAGE_LINES) else {
+            return Counter::default();
+        };
         if at < line.visible_at { line.old } else { line.new }
     }
 
     /// Wakes a local rank when a counter has changed from what it saw at `seen_at`.
     pub fn watch(&mut self, local: usize, line: usize, seen_at: Duration) {
-        let line = &mut self.lines[line];
+        let line = line_in(&mut self.pages, line);
         line.watchers |= 1 << (local % 64);
         let visible_at = line.visible_at;
         if seen_at < visible_at {
