@@ -156,6 +156,24 @@ fn it_does_so_among_196_608_ranks_at_full_size() {
     send_all_kinds(Flood::among(1024 * 192, 192));
 }
 
+/// The second message to each needs the credit that came back for the first, and the next number.
+#[test]
+fn a_rank_that_sends_to_all_others_stays_small_too() {
+    let mut flood = Flood::new();
+    for (number, to) in (0..2).flat_map(|number| (64..SIZE).map(move |to| (number, to))) {
+        let buffer = Buffer { memory: memory(vec![0; 8]), bytes: 8 };
+        let receive = flood.engines[to].receive(WORLD, Some(0), None, buffer.clone());
+        flood.at_receiver(|root| {
+            let data = Buffer { memory: memory(contents(to, number, 8)), bytes: 8 };
+            let send = root.send(WORLD, to, 1, data, SendMode::Standard);
+            root.detach(send);
+        });
+        assert!(flood.carry_one_back() && flood.engines[to].take(receive).is_some());
+        assert!(*buffer.memory.borrow() == contents(to, number, 8));
+    }
+    flood.check();
+}
+
 /// Every other receive is too short, so some messages are truncated while their data is on its way.
 #[test]
 fn a_rank_that_receives_from_each_in_turn_does_not_wait_a_round_trip_for_each() {

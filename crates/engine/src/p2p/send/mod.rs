@@ -1,6 +1,7 @@
 //! The sender's half of point to point: eager sends, holding messages that lack credit, and the sender's side of the
 //! [rendezvous](super::rendezvous).
 
+mod accounts;
 mod trade;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -497,6 +498,8 @@ impl<M: Clone> Outbox<M> {
 /// The sending side of one communicator: an [`Outbox`] for each receiver.
 pub(crate) struct Outgoing<M> {
     outboxes: FxHashMap<Rank, Outbox<M>>,
+    /// What is left of idle ones, once there have been many. This rank's own always stays.
+    accounts: Option<Box<accounts::Accounts>>,
     /// The receivers that have sent a CTS and are still due fragments.
     streaming: Vec<Rank>,
     /// How many more messages are not to be [traded](trade).
@@ -505,7 +508,7 @@ pub(crate) struct Outgoing<M> {
 
 impl<M: Clone> Outgoing<M> {
     pub fn new() -> Self {
-        Self { outboxes: FxHashMap::default(), streaming: Vec::new(), abstentions: 0 }
+        Self { outboxes: FxHashMap::default(), accounts: None, streaming: Vec::new(), abstentions: 0 }
     }
 
     /// Sends a standard message if it can leave eagerly and at once, and so needs no record. If so, it
@@ -541,7 +544,10 @@ impl<M: Clone> Outgoing<M> {
         data: Buffer<M>,
         guard: Option<BufferGuard>,
     ) -> bool {
-        let outbox = self.outboxes.entry(to).or_insert_with(|| Outbox::new(worker, peer_table, to));
+        let outbox = match self.outboxes.get_mut(&to) {
+            Some(outbox) => outbox,
+            None => self.open_outbox(worker, peer_table, to),
+        };
         let number = outbox.next_number;
         outbox.next_number += 1;
         worker.message_balance += weight(tag, [peer_table.rank, to]);
@@ -561,6 +567,7 @@ impl<M: Clone> Outgoing<M> {
         from: Rank,
         bytes: usize,
     ) {
+        self.unpack_outbox(worker, peer_table, from);
         let Some(outbox) = self.outboxes.get_mut(&from) else { return };
         outbox.credit_bytes = outbox.credit_bytes.saturating_add(bytes);
         if outbox.credit_bytes > outbox.allowance_bytes {
@@ -578,6 +585,7 @@ impl<M: Clone> Outgoing<M> {
         from: Rank,
         frame: FromReceiver,
     ) {
+        self.unpack_outbox(worker, peer_table, from);
         let Some(outbox) = self.outboxes.get_mut(&from) else { return };
         match frame {
             FromReceiver::Credit { bytes, allowance_bytes } => {
@@ -710,9 +718,9 @@ impl<M: Clone> Outgoing<M> {
         })
     }
 
-    /// How many messages to a receiver have been numbered.
-    pub fn messages_sent(&self, to: Rank) -> u64 {
-        self.outboxes.get(&to).map_or(0, |outbox| outbox.next_number)
+    /// How many of this rank's messages to itself have been numbered.
+    pub fn messages_sent(&self, own_rank: Rank) -> u64 {
+        self.outboxes.get(&own_rank).map_or(0, |outbox| outbox.next_number)
     }
 
     /// Whether the program still holds the request of any message for `to`.
