@@ -9,7 +9,7 @@
 # make rdma-tests           the main job and its faults on verbs, between two emulated machines with soft-RoCE
 # make budget               measure control packets on the wire, as root; BUDGET=--help lists the options
 # make ten-seconds          time the errors of cuts, pauses and kills on 1,000 emulated nodes, and simulated at 512x64
-# make largest-job          simulate a paused node and a shrink at 1,024x192, which takes 50 GB
+# make largest-job          simulate a paused node, a shrink and a flood at 1,024x192, which takes 40 GB
 # make forecast             simulate the main job at 512x64; FORECAST=--help lists the options
 # make test                 the quick tests; first installs any Debian package that they miss (docs/testing.md)
 # make long-tests           the other tests that CI runs, some of them as root

@@ -62,3 +62,20 @@ trial's calls. With 32 ranks to a core that is about half a second, so it was le
   to 5.9 MiB, and 60 of 96 bytes to 7.4.
 - Neighbours that were lent the reserve while a receiver kept up can still fill it later: 4 MiB.
 - In the largest groups a blocking receiver pays a dial and a round trip for each message of over 8 bytes in a flood.
+
+## Six times the senders
+
+At 41 bytes a sender, 196,608 would take 8 MiB. **Simulated** by the same test, as the most that the receiver has held, in KiB:
+
+| Change, each on top of the last | 32,768 ranks, 1 x 8 B | All five floods | 196,608 ranks, 1 x 8 B | All five |
+|---|--:|--:|--:|--:|
+| Neighbours with like announcements share an entry, and above 40,000 ranks even 8 bytes are only announced | 1,534 | 1,847 | 2,541 | |
+| A packed page keeps two alternating values once each | 1,377 | 1,578 | 1,311 | 1,965 |
+
+The second matters because a flood arrives in no order, so halfway through every page is a mix of two counts. We first blamed senders' second messages, which stayed in the tree.
+Moving those into the emptied hole changed no figure among 32,768, and was kept for the larger job, where it was not measured alone. Senders whose tags or lengths all differ still take about 30 bytes each.
+
+**The other direction** had been overlooked: a rank kept an outbox of over 200 bytes for each rank that it had ever sent to. Idle ones are now packed too, and a rank that has sent to 32,704 holds 646 KiB.
+
+**On real machines rank 0 peaked at 10 MiB,** which this test could not see. By the code, it kept an envelope of 204 bytes for each acknowledgement, since the gateway's confirmations queue behind the flood.
+Beyond 4 MiB it dropped them, and those senders connected. Acknowledgements now go to the gateway in lists of 8 bytes each. That run was not repeated.

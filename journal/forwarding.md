@@ -54,6 +54,29 @@ some channels then waited for seconds and took needless detours, before this cha
 | 16x64 | 107 | 9.3 and 9.5 | 118 | 14 and 18 | 3,752 | 1,580 |
 | 48x128 | 720 | 66 | 5,250 | 965 | 60,628 | 7,813 |
 
-**The bar, that a message on 48x128 costs at most twice what it does on 16x64, is missed: it costs seven times as much.** Rank 0 opens no connection on either. But on 48x128 the message is a rendezvous,
-which is up to four frames and their acknowledgements, and rank 0 spins for senders that share a core with 191 others. Neither part was measured alone.
-Letting an eager message take a sender's whole allowance would only move that step from 4,700 ranks to 9,400, so it was not done.
+A message on 48x128 then cost seven times what it did on 16x64, where the bar is two. There it was a rendezvous, which is up to four frames and their acknowledgements, each with a write of its own.
+
+## A cheaper rendezvous, and fewer of them
+
+**Measured** once each on 12x40 with 200 files, at a load of about 300. The first allowance was forced to that of 6,144 ranks. With its own allowance, a message took 15 us.
+
+| Each on top of the last | Rank 0's processor time a message, us |
+|---|--:|
+| Prefetches are asked for in batches, and late senders are not passed over | 79 |
+| A prefetch returns the credit of its RTS, so the sender's next message is not held | 49 |
+| Envelopes wait for the next poll, and share a write | 36 |
+| A message of up to 4 KiB goes eagerly if its sender has the credit, even over half of its allowance | 36, and a third less wall time |
+
+The last only moves the step from 4,700 ranks to 8,192, beyond which the credit would pass the budget. It costs memory: a first flood there is now held whole. The others serve any size.
+[Lists of acknowledgements](flood.md#six-times-the-senders) came next. Without them a message on 16x64 took 95 us, and with them 57 and 74, on a slow machine.
+
+| **Measured** on 32 cores with 1,024 files, once each, us a message | 16x64 | 48x128 | Ratio |
+|---|--:|--:|--:|
+| Rank 0's processor time before, on the slow machine | 65 | 76 | |
+| Now, on the same | | 42 | |
+| Now, on a quiet one | 20 | 32 | **1.6** |
+| Wall time there | 34 | 104 | **3.1** |
+
+**The bar holds in processor time, and not in wall time,** in which rank 0 waits for senders that share a core with 191 others.
+The 20 us is twice the 9.4 above, which had fewer rounds and another machine. The old build was not run on this one, so a loss on 16x64 is not ruled out, though the slow machine showed none.
+One run of 48x128 on the slow machine, without the last change, took a healthy rank for paused in its first barrier.

@@ -73,3 +73,17 @@ One did, at f897085. It too was run once, with the machine to itself:
 That is a known issue, and no mend was tried. Whether the [checks of sockets](bugs/replaced-descriptors.md), which cost the crowded cores more system calls, have a part in it is not known.
 
 With detours in place of probes, the three trials of a transpose were run once more on 32 idle cores. A cut took 7.2 s, a paused node 8.1, and a killed one 1.2. The other trials were not run.
+
+## With forwarding and datagrams
+
+**Emulated** once each on 1,000x1, on 32 idle cores. The other six trials were not run.
+
+| Trial | Result |
+|---|---|
+| A paused node in a transpose | 7.7 s |
+| A node without TCP in a transpose | 7.8 s |
+| A cut link in a halo exchange | No error, and a stall of 2.3 s |
+| A cut link in a transpose of 2 KiB a pair | **A false alarm in the first transpose, before the fault** |
+
+So the 10.4 s went with the probes, and the margin is over 2 s. But `make ten-seconds` still fails. The last trial had never run at this size. It connects all 500,000 pairs at once,
+over links of 2 Mbit/s that it declares to have 6,600. The links that it named were all between nodes about 500 apart. Whether deep queues or the cores are the cause was not traced.

@@ -139,7 +139,7 @@ fn stepping_resumes_on_a_few_dozen_nodes() {
 #[test]
 #[ignore = "takes 50 GB"]
 fn stepping_resumes_among_196_608_ranks_at_full_size() {
-    stepping_resumes_in_time(std::env::var("NODES").map_or(1024, |it| it.parse().unwrap()), 192);
+    stepping_resumes_in_time(1024, 192);
 }
 
 /// A rank holds its plan, and one round of each strand.
