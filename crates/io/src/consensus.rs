@@ -65,6 +65,11 @@ impl<'a> Consensus<'a> {
         Ok(std::array::from_fn(|index| numbers[index]))
     }
 
+    /// The sum of each number over all ranks. Only a step that cannot fail on one rank alone may end in this.
+    pub fn sums<const N: usize>(&self, own: [u64; N]) -> Result<[u64; N]> {
+        reduce(self.comm, Operation::Sum, false, own)
+    }
+
     /// The sum of the lower ranks' numbers.
     pub fn sum_below(&self, own: u64) -> Result<u64> {
         Ok(reduce(self.comm, Operation::Sum, true, [own])?[0].wrapping_sub(own))

@@ -14,6 +14,24 @@ pub const STAGED_BLOCKS: u64 = 16;
 /// No aggregator is given less than a block divided by this, so a small collective call involves few of them.
 pub const DOMAINS_PER_BLOCK: u64 = 4;
 
+/// Nodes keep their own data if its stretches average a block divided by this: 256 KiB, which repays a request to a file server.
+pub const STRETCHES_PER_BLOCK: u64 = 16;
+
+/// A stretch goes on over holes of up to a block divided by this: 32 KiB.
+pub const GAPS_PER_BLOCK: u64 = 128;
+
+/// The most stretches that the ranks of a node list together, at 16 bytes each.
+pub const MAX_STRETCHES: usize = 1 << 18;
+
+/// At how many offsets nodes compare their stretches.
+pub const OVERLAP_PROBES: usize = 125;
+
+/// Nodes keep their own data only if fewer than one in so many of those offsets is in the stretches of a second node.
+pub const PROBES_PER_OVERLAP: u64 = 4;
+
+/// How many ranks of a node that keeps its own data go to the disk. They share the memory of one block.
+pub const OWN_AGGREGATORS: usize = 4;
+
 /// If every rank's runs are this long on average, aggregating would only add copies.
 pub const LONG_RUN_BYTES: u64 = 1 << 20;
 

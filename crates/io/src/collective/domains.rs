@@ -31,6 +31,16 @@ pub struct Share {
     pub positions: Range<u64>,
 }
 
+/// What a rank does in one round.
+pub struct Turn {
+    /// By domain. None is empty.
+    pub shares: Vec<Share>,
+    /// Where the rank's block starts, if it is an aggregator.
+    pub own_block_start: u64,
+    /// The next round that the rank needs, or [`NOTHING`].
+    pub next_round: u64,
+}
+
 impl Domains {
     pub fn new(span: Range<u64>, Tuning { aggregators, block_bytes, stripe_bytes, .. }: Tuning) -> Self {
         let start = span.start - span.start % stripe_bytes;
@@ -56,7 +66,7 @@ impl Domains {
 
 impl Shares<'_> {
     /// The first round in which the rank has anything left.
-    pub fn next_round(&self) -> u64 {
+    fn next_round(&self) -> u64 {
         let round = |(domain, positions): &(usize, Range<u64>)| {
             (self.view.offset_of(positions.start) - self.domains.block_start(*domain, 0))
                 / self.domains.block_bytes
@@ -64,8 +74,7 @@ impl Shares<'_> {
         self.left.iter().map(round).min().unwrap_or(NOTHING)
     }
 
-    /// The rank's shares in a round, by domain. None is empty.
-    pub fn take_round(&mut self, round: u64) -> Vec<Share> {
+    pub fn take_round(&mut self, round: u64, own_domain: Option<usize>) -> Turn {
         let mut shares = Vec::new();
         self.left.retain_mut(|&mut (domain, ref mut left)| {
             let block_start = self.domains.block_start(domain, round);
@@ -75,12 +84,13 @@ impl Shares<'_> {
             }
             !left.is_empty()
         });
-        shares
+        let own_block_start = self.domains.block_start(own_domain.unwrap_or(0), round);
+        Turn { shares, own_block_start, next_round: self.next_round() }
     }
 }
 
 /// Splits off the positions that lie before `offset`.
-fn take_before(offset: u64, view: &View, positions: &mut Range<u64>) -> Range<u64> {
+pub fn take_before(offset: u64, view: &View, positions: &mut Range<u64>) -> Range<u64> {
     let end = view.first_at(offset, positions.clone());
     std::mem::replace(&mut positions.start, end)..end
 }

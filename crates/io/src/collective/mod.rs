@@ -14,17 +14,21 @@
 //!
 //! Rounds in which nobody has data are skipped. In each of the others a rank talks only to its leader, a leader sends a
 //! summary to each aggregator, and one allreduce spreads any error.
+//!
+//! If each node's data already fills long stretches of the file, the same rounds run [inside each node](own_blocks).
 
 mod block;
 mod coverage;
 mod domains;
+mod own_blocks;
 mod round;
 mod routes;
 
 use std::ops::Range;
 
 use self::block::Block;
-use self::domains::Domains;
+use self::domains::{Domains, Turn};
+use self::own_blocks::OwnBlocks;
 use self::round::{Round, Staging};
 use self::routes::Routes;
 use crate::access::{Access, Direction};
@@ -45,22 +49,44 @@ pub fn transfer(
     may_go_on: &dyn Fn() -> Result,
 ) -> Result<Option<u64>> {
     let Some(span) = span_to_aggregate(consensus, access)? else { return Ok(None) };
-    let domains = Domains::new(span, tuning);
-    let routes = Routes::new(consensus.comm, domains.count);
-    let mut positions = access.positions.clone();
+    let (comm, mut positions) = (consensus.comm, access.positions.clone());
     if access.direction() == Direction::Read {
-        let size = if routes.is_leader() { disk.metadata().map(|it| [!it.len()]) } else { Ok([NOTHING]) };
+        let is_leader = comm.group().layout().local_of(comm.rank()) == 0;
+        let size = if is_leader { disk.metadata().map(|it| [!it.len()]) } else { Ok([NOTHING]) };
         positions.end = access.view.first_at(!consensus.minima(size)?[0], positions.clone());
     }
+    let call = Call { consensus, disk, tuning, access, may_go_on };
+    if let Some(mut blocks) = OwnBlocks::find(consensus, tuning, &span, (access, positions.clone()))? {
+        let routes = Routes::within_node(comm, blocks.aggregators);
+        run_rounds(call, &routes, &mut |number| blocks.take_round(number, routes.own_domain()))?;
+    } else {
+        let domains = Domains::new(span, tuning);
+        let routes = Routes::new(comm, domains.count);
+        let mut shares = domains.share_out(&access.view, positions.clone());
+        run_rounds(call, &routes, &mut |number| shares.take_round(number, routes.own_domain()))?;
+    }
+    Ok(Some(positions.end))
+}
 
-    let mut shares = domains.share_out(&access.view, positions.clone());
+/// The arguments of [`transfer`].
+struct Call<'a> {
+    consensus: &'a Consensus<'a>,
+    disk: &'a Disk,
+    tuning: Tuning,
+    access: &'a Access,
+    may_go_on: &'a dyn Fn() -> Result,
+}
+
+fn run_rounds(call: Call, routes: &Routes, take_round: &mut dyn FnMut(u64) -> Turn) -> Result {
+    let Call { consensus, disk, tuning, access, may_go_on } = call;
     let (mut block, mut staging) = (Block::default(), Staging::default());
     let (mut number, mut outcome) = (0, Ok(()));
     while number != NOTHING {
-        let round = Round::announce(&routes, access, shares.take_round(number))?;
+        let Turn { shares, own_block_start, next_round } = take_round(number);
+        let round = Round::announce(routes, access, shares)?;
         let own_steps = round.steps_within(STAGED_BLOCKS * tuning.block_bytes).unwrap_or(u64::MAX);
-        let [next, not_steps] = consensus.minima(outcome.map(|()| [shares.next_round(), !own_steps]))?;
-        block.reset(domains.block_start(routes.own_domain().unwrap_or(0), number), round.span());
+        let [next, not_steps] = consensus.minima(outcome.map(|()| [next_round, !own_steps]))?;
+        block.reset(own_block_start, round.span());
         outcome = match (!not_steps, access.direction()) {
             (u64::MAX, _) => {
                 round.positions().try_for_each(|part| transfer_whole(disk, access, part, may_go_on))
@@ -77,7 +103,7 @@ pub fn transfer(
         };
         number = next;
     }
-    consensus.check(outcome.map(|()| Some(positions.end)))
+    consensus.check(outcome)
 }
 
 /// From the first offset of any rank to the last. `None` if all runs are long, or if some rank's do not ascend.

@@ -112,7 +112,7 @@ impl<'a> Round<'a> {
         };
         let shares = shares.into_iter().map(describe).collect();
         let of_locals = trade(routes, domains, (&own, &[routes.leader]), &routes.locals)?;
-        let aggregators = if routes.is_leader() { &routes.aggregators[..] } else { &[] };
+        let aggregators = if routes.locals.is_empty() { &[] } else { &routes.aggregators[..] };
         let sum = |domain| Summary::total(of_locals.iter().skip(domain).step_by(domains));
         let of_node: Vec<_> = (0..aggregators.len()).map(sum).collect();
         let of_leaders = trade(routes, 1, (&of_node, aggregators), &routes.leaders)?;
@@ -184,7 +184,8 @@ impl<'a> Round<'a> {
             Payload::Lists => (peer, summary.list_bytes as usize),
             Payload::Data => (peer, summary.data_bytes as usize),
         };
-        let domains = (step.index..self.of_node.len()).step_by(step.count);
+        let is_alone = self.routes.is_alone();
+        let domains = (step.index..if is_alone { 0 } else { self.of_node.len() }).step_by(step.count);
         let by_aggregator =
             domains.clone().map(|domain| sized((&aggregators[domain], &self.of_node[domain])));
         let by_local = domains.flat_map(|domain| {
@@ -193,14 +194,18 @@ impl<'a> Round<'a> {
         let relayed = room(relayed, by_aggregator.clone().map(|(_, bytes)| bytes).sum());
         scope(|scope| {
             let shares = self.shares.iter().filter(|(share, _)| step.serves(share.domain));
-            let with_leader: Messages = shares
+            let peer = |share: &Share| if is_alone { aggregators[share.domain] } else { *leader };
+            let own: Messages = shares
                 .map(|(share, list)| match payload {
-                    Payload::Lists => (*leader, scope.borrow(list)),
-                    Payload::Data => (*leader, self.access.memory(&share.positions)),
+                    Payload::Lists => (peer(share), scope.borrow(list)),
+                    Payload::Data => (peer(share), self.access.memory(&share.positions)),
                 })
                 .collect();
             let relayed = scope.borrow_mut(relayed);
-            let (with_locals, with_aggregators) = (cut(&relayed, by_local), cut(&relayed, by_aggregator));
+            let [with_leader, with_locals, with_aggregators] = match is_alone {
+                true => [Vec::new(), Vec::new(), own],
+                false => [own, cut(&relayed, by_local), cut(&relayed, by_aggregator)],
+            };
             let with_leaders =
                 cut(&scope.borrow_mut(aggregated), leaders.iter().zip(self.aggregated(step)).map(sized));
             if (payload, self.access.direction()) == (Payload::Data, Direction::Read) {

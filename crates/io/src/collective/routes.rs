@@ -37,8 +37,19 @@ impl<'a> Routes<'a> {
         Self { comm, leader: leader_of(node), aggregators, locals, leaders }
     }
 
-    pub fn is_leader(&self) -> bool {
-        self.leader == self.comm.rank()
+    /// Routes on which nothing leaves its node. Each rank is its own leader, and the aggregators are spread over the node's ranks.
+    pub fn within_node(comm: &'a Comm, aggregators: usize) -> Self {
+        let (layout, rank) = (comm.group().layout(), comm.rank());
+        let ranks: Vec<_> = layout.ranks_on(layout.node_of(rank)).collect();
+        let aggregators: Vec<_> =
+            (0..aggregators).map(|index| ranks[index * ranks.len() / aggregators]).collect();
+        let leaders = if aggregators.contains(&rank) { ranks } else { Vec::new() };
+        Self { comm, leader: rank, aggregators, locals: vec![rank], leaders }
+    }
+
+    /// Whether this rank leads only itself, and so has nothing to relay.
+    pub fn is_alone(&self) -> bool {
+        self.locals.len() == 1
     }
 
     pub fn own_domain(&self) -> Option<usize> {
