@@ -76,6 +76,9 @@ impl<F: Fabric> Comm<F> {
     #[inline(never)]
     pub fn advance_window(&mut self, worker: &mut Worker<F>) -> bool {
         let Some(window) = &mut self.window else { return false };
+        if window.arriving.is_empty() {
+            return self.send_open_batch(worker);
+        }
         // Confirmations match in order, so each origin's must keep theirs. A slow origin holds up no other.
         let (mut behind, mut ended) = (Vec::new(), Vec::new());
         window.arriving.retain(|&(origin, receive)| {

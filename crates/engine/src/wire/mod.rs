@@ -106,6 +106,12 @@ impl Header {
         self.kind_and_length >> 24 == u32::from(SENDER + p2p::EAGER)
     }
 
+    /// Whether the frame is a whole message, or a batch of one-sided commands that will be answered.
+    #[inline]
+    pub fn may_be_in_dialogue(&self) -> bool {
+        self.is_eager() || Frame::decode(self) == Some(Frame::Rma(RmaFrame::BatchForReply))
+    }
+
     /// Whether the frame has a point-to-point message, or some of its data.
     pub(crate) fn carries_message(&self) -> bool {
         matches!(

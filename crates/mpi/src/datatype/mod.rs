@@ -61,13 +61,18 @@ pub enum Access {
 
 #[inline(always)]
 pub fn get(datatype: Datatype) -> Result<Type> {
-    match named::get(datatype) {
-        Some(Named::Basic(scalar, element)) => {
-            Ok(Type { size_bytes: scalar.bytes(), element, typemap: None })
-        }
+    match basic(datatype) {
+        Some(basic) => Ok(basic),
         // Rewrapped, or both arms would pass through the memory of its result, which stalls the plain case.
-        _ => Ok(get_composite(datatype)?),
+        None => Ok(get_composite(datatype)?),
     }
+}
+
+/// A predefined type of one value, or `None`.
+#[inline(always)]
+pub fn basic(datatype: Datatype) -> Option<Type> {
+    let Named::Basic(scalar, element) = named::get(datatype)? else { return None };
+    Some(Type { size_bytes: scalar.bytes(), element, typemap: None })
 }
 
 /// The type of `count` elements. Programs leave that of an empty buffer null, and other libraries let them.

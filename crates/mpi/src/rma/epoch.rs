@@ -91,6 +91,14 @@ impl Window {
         }
     }
 
+    /// Whether the latest epoch allows an access to `target`, which is on this node.
+    #[inline(always)]
+    pub fn admits_neighbour(&self, target: Rank) -> bool {
+        self.latest.is(target)
+            || self.latest.is(LatestEpoch::FENCE)
+            || self.latest.is(LatestEpoch::ALL_LOCKED)
+    }
+
     fn admit_by_any_epoch(&self, target: Rank) -> Result {
         let epochs = lock(&self.epochs);
         if let Some(Hold::Locked(_)) = epochs.lock_all {

@@ -59,8 +59,19 @@ struct Target {
 }
 
 impl Target {
-    /// Checks the arguments and the epoch, and gives `act` the place and the size of the data there.
+    /// The short way for the commonest access: of a basic type, to shared memory. Gives the type, the part and the offset in it.
+    /// Any other access is left to [`access`](Self::access), as are all mistakes.
     #[inline(always)]
+    fn mapped<'call>(&self) -> Option<(Type, &'call Region, usize)> {
+        let (datatype, target) = (datatype::basic(self.datatype)?, usize::try_from(self.rank).ok()?);
+        let window = rma::get(self.window).ok().filter(|window| window.admits_neighbour(target))?;
+        let bytes = usize::try_from(self.count).ok()?.checked_mul(datatype.size_bytes)?;
+        let (part, offset) = window.raw.locate(target, self.displacement, bytes)?;
+        Some((datatype, part, offset))
+    }
+
+    /// Checks the arguments and the epoch, and gives `act` the place and the size of the data there.
+    #[inline(never)]
     fn access(&self, mode: impl Mode, act: impl FnOnce(&Window, Place, usize) -> Result) -> Result {
         let window = rma::get(self.window)?;
         let datatype = datatype::get_for(self.count, self.datatype)?;
@@ -87,7 +98,15 @@ pub fn put(
     window: Win,
     mode: impl Mode,
 ) -> Result {
-    Target { rank, displacement, count, datatype, window }.access(mode, |window, place, bytes| {
+    let target = Target { rank, displacement, count, datatype, window };
+    if (origin_count, origin_type) == (count, datatype)
+        && let Some((datatype, part, offset)) = target.mapped()
+    {
+        let data = datatype.input(origin, count)?;
+        data.copy_to(0, part, offset, data.len());
+        return mode.perform(window, None, || Ok(()));
+    }
+    target.access(mode, move |window, place, bytes| {
         let data = datatype::get_for(origin_count, origin_type)?.input(origin, origin_count)?;
         check_fit(data.len(), bytes)?;
         Ok(window.raw.put(place, &data)?)
@@ -105,7 +124,15 @@ pub fn get(
     window: Win,
     mode: impl Mode,
 ) -> Result {
-    Target { rank, displacement, count, datatype, window }.access(mode, |window, place, bytes| {
+    let target = Target { rank, displacement, count, datatype, window };
+    if (origin_count, origin_type) == (count, datatype)
+        && let Some((datatype, part, offset)) = target.mapped()
+    {
+        let space = datatype.output(origin, count)?;
+        part.copy_to(offset, &space, 0, space.len());
+        return mode.perform(window, None, || Ok(()));
+    }
+    target.access(mode, move |window, place, bytes| {
         let space = datatype::get_for(origin_count, origin_type)?.output(origin, origin_count)?;
         Ok(window.raw.get(place, &start_of(space, bytes)?)?)
     })
@@ -179,12 +206,22 @@ pub fn fetch_and_op(
     op: Op,
     window: Win,
 ) -> Result {
-    Target { rank, displacement, count: 1, datatype, window }.access(Blocking, |window, place, bytes| {
-        let datatype = datatype::get(datatype)?;
-        let operand = if op == NO_OP { Region::default() } else { datatype.input(origin, 1)? };
-        let previous = datatype.output(result, 1)?;
-        Ok(window.raw.accumulate(place, &Update { operand, previous, ..update(op, datatype, bytes)? })?)
+    let target = Target { rank, displacement, count: 1, datatype, window };
+    if let Some((datatype, part, offset)) = target.mapped()
+        && update_of_one(origin, result, op, datatype)?.try_apply_to_word(part, offset)
+    {
+        return Ok(());
+    }
+    target.access(Blocking, move |window, place, _| {
+        Ok(window.raw.accumulate(place, &update_of_one(origin, result, op, datatype::get(datatype)?)?)?)
     })
+}
+
+#[inline(always)]
+fn update_of_one(origin: Address, result: Address, op: Op, datatype: Type) -> Result<Update> {
+    let operand = if op == NO_OP { Region::default() } else { datatype.input(origin, 1)? };
+    let previous = datatype.output(result, 1)?;
+    Ok(Update { operand, previous, ..update(op, datatype, datatype.size_bytes)? })
 }
 
 pub fn compare_and_swap(

@@ -42,6 +42,15 @@ struct Span<'a> {
 type Piece = ([Region; 2], Sequel<Region>);
 
 impl Window {
+    /// The mapped part in which dense `bytes` lie, and their offset in it. `None` unless they can be reached there at once.
+    #[inline(always)]
+    pub fn locate(&self, target: Rank, displacement: isize, bytes: usize) -> Option<(&Region, usize)> {
+        let part = self.mapped(target)?;
+        let offset = usize::try_from(displacement).ok()?.checked_mul(self.share(target).unit_bytes)?;
+        let is_open = self.flavour.is_shared() && !self.status.has_failed();
+        (is_open && offset.checked_add(bytes)? <= part.len()).then_some((part, offset))
+    }
+
     /// Stores `data`, which must stay as it is until the target has been flushed.
     #[inline(always)]
     pub fn put(&self, place: Place, data: &Region) -> Checked {

@@ -1,4 +1,4 @@
-//! A short cut for the frames of small collectives and of halos: a datagram beside the connection.
+//! A short cut for the frames of small collectives, halos and one-sided calls: a datagram beside the connection.
 //!
 //! The datagram holds the very record that the connection would have carried. The connection passes over that record,
 //! and goes back for it if no acknowledgement has come when the [loss timer](super::loss_timer) runs out, or before it
@@ -109,7 +109,7 @@ impl<S> Channel<S> {
         let suits = self.route.lane == Lane::Small
             && bytes <= DATAGRAM_BYTES
             && (header.is_collective()
-                || header.is_eager() && !is_jumbo && !cx.is_coalescing && self.is_in_dialogue());
+                || header.may_be_in_dialogue() && !is_jumbo && !cx.is_coalescing && self.is_in_dialogue());
         let is_ready = |open: &&mut Connection<S>| {
             suits
                 && !self.is_retiring
