@@ -5,6 +5,7 @@
 #include "check.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 enum { MOST_BYTES = 1 << 20, BACKGROUND = 0xee, UNREAD = 0xdd };
 
@@ -20,6 +21,9 @@ typedef struct {
 } Part;
 
 static uint64_t state;
+
+/* If set, the first rank of each rank's node. Each node's data then starts at a place of its own. */
+static int *leaders;
 
 static int below(int bound) { return (state = mix(state, 1)) % bound; }
 
@@ -84,6 +88,8 @@ static Part draw_any_part(uint64_t seed, int owner, bool may_be_illegal) {
     state = mix(seed, is_common ? 1 : 1 + owner);
     part.pattern = draw_pattern(below(4), part.unit, may_descend);
     part.displacement = below(is_spread ? 100000 : 300);
+    if (leaders)
+        part.displacement = part.displacement % 30 + 2000 * leaders[owner];
     long units = part.pattern.bytes / part.unit, most = part.pattern.extent < 50 ? 40 * units : 2 * units;
     part.first = below(units + 1) * part.unit, part.bytes = below(most + 1) * part.unit;
     return part;
@@ -214,7 +220,56 @@ static void random_views(void) {
     MPI_File_close(&file);
 }
 
+static MPI_Comm find_leaders(void) {
+    MPI_Comm node;
+    int leader = rank;
+    MPI_Comm_split_type(WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+    MPI_Bcast(&leader, 1, MPI_INT, 0, node);
+    MPI_Allgather(&leader, 1, MPI_INT, leaders = malloc(size * sizeof(int)), 1, MPI_INT, WORLD);
+    return node;
+}
+
+static void views_by_node(void) { find_leaders(), random_views(); }
+
+static long written_bytes;
+
+/* This takes the place of the C library's function. */
+ssize_t pwrite(int file, const void *data, size_t bytes, off_t at) {
+    written_bytes += bytes;
+    return syscall(SYS_pwrite64, file, data, bytes, at);
+}
+
+/* In each level a node has one band, whose rows its ranks share. It must write just those bytes. */
+static void bands(void) {
+    enum { RUN = 1000, ROWS = 600, LEVELS = 3, BYTES = RUN * ROWS * LEVELS };
+    MPI_Comm node = find_leaders();
+    MPI_Datatype column, level;
+    MPI_File file;
+    int locals, local = rank - leaders[rank];
+    MPI_Comm_size(node, &locals);
+    MPI_Type_vector(ROWS, RUN, locals * RUN, MPI_BYTE, &column);
+    MPI_Type_create_resized(column, 0, size * RUN * ROWS, &level), MPI_Type_commit(&level);
+    CHECK(chdir(getenv("FOLDER")) == 0, "no folder");
+    MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+    MPI_File_open(WORLD, "field", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    long start = (leaders[rank] * ROWS + local) * RUN;
+    MPI_File_set_view(file, start, MPI_BYTE, level, "native", MPI_INFO_NULL);
+    fill(buffer, BYTES, rank);
+    MPI_File_write_at_all(file, 0, buffer, BYTES, MPI_BYTE, MPI_STATUS_IGNORE);
+    MPI_Allreduce(MPI_IN_PLACE, &written_bytes, 1, MPI_LONG, MPI_SUM, node);
+    CHECK(written_bytes == locals * BYTES, "the node wrote %ld bytes", written_bytes);
+    int descriptor = open("field", O_RDONLY);
+    for (long row = 0; row < ROWS * LEVELS; row++) {
+        long offset = start + (row / ROWS * size * ROWS + row % ROWS * locals) * RUN;
+        CHECK(pread(descriptor, found, RUN, offset) == RUN && !memcmp(found, buffer + row * RUN, RUN), "row %ld", row);
+    }
+    memset(buffer, 0, BYTES);
+    MPI_File_read_at_all(file, 0, buffer, BYTES, MPI_BYTE, MPI_STATUS_IGNORE);
+    CHECK(is_filled(buffer, BYTES, rank), "read other data");
+    MPI_File_close(&file);
+}
+
 int main(int argc, char **argv) {
-    static const Case CASES[] = {CASE(random_views)};
+    static const Case CASES[] = {CASE(random_views), CASE(views_by_node), CASE(bands)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -36,6 +36,13 @@ fn a_thousand_random_views_write_and_read_what_a_serial_reference_does() {
 }
 
 #[test]
+fn a_node_whose_data_lies_apart_writes_and_reads_it_itself() {
+    for case in ["bands", "views_by_node 1000"] {
+        in_folder(Program::test("file_views").job(case).layout("5,1,2")).0.run().assert_passed();
+    }
+}
+
+#[test]
 fn a_file_is_made_sized_viewed_appended_to_and_deleted() {
     passes("life", &["1x1", "3,2"]);
 }

@@ -29,9 +29,7 @@ impl MappedFile {
         }?;
         // Reading ahead makes large folios, and the fault on each of their pages then prepares the whole folio for writing.
         // SAFETY: this is the whole mapping, and the advice changes none of its bytes.
-        if std::env::var("XNORAND").is_err() {
-            let _ = unsafe { mm::madvise(address, (end - start) as usize, mm::Advice::Random) };
-        }
+        let _ = unsafe { mm::madvise(address, (end - start) as usize, mm::Advice::Random) };
         Ok(Self { address, offsets: start..end })
     }
 

@@ -79,7 +79,7 @@ impl<'a> OwnBlocks<'a> {
 
         let mut stretches = spread(&routes, &stretches)?;
         stretches.reverse();
-        let aggregators = locals.min(std::env::var("XK").map_or(OWN_AGGREGATORS, |it| it.parse().unwrap()));
+        let aggregators = locals.min(OWN_AGGREGATORS);
         let stripe_bytes = tuning.stripe_bytes;
         let block_bytes = tuning.block_bytes.div_ceil(aggregators as u64).next_multiple_of(stripe_bytes);
         Ok(Some(Self { stretches, block_bytes, stripe_bytes, aggregators, view, positions }))
