@@ -25,7 +25,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [kernels](kernels.md): the same bits in any floating-point mode.
 - [resilient-loop](resilient-loop.md): the library calls the model and jumps out of it, and a restore takes an inventory of the copies.
 - [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
-- [files](files.md): collective I/O goes through leaders to aggregators, and never rewrites a hole.
+- [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
 
 ## Messages, memory and waiting
 - [connections](connections.md): direct and capped, since a relay fails for a third party.

@@ -95,10 +95,50 @@ Shoal's cells are the median of three runs, with the slowest in brackets. Each p
 | MPICH on libfabric | 158 | 129 | 556 | 372 | 501 | 362 |
 | Intel MPI | 185 | 166 | 143 | 115 | 115 | 111 |
 
-**Both aims are missed.** Shoal has 0.76 to 0.99 of the best peer's speed, where the aims were 2 with land and 1 without. The tables above flattered it: MPICH is the slowest on a mask.
+**Both aims were missed.** Shoal had 0.76 to 0.99 of the best peer's speed, where the aims were 2 with land and 1 without. The tables above flattered it: MPICH is the slowest on a mask.
 Intel MPI aborts only through its standard ABI, so its row is from a build for its own ABI.
+
+### Nodes keep their own data
+
+**Twice the best peer's speed was beyond the links.** With land masked out, a node sends about 13 MB, which takes 41 ms, and the aims were 30 to 55 ms. No tuning of the
+rounds could do. But on 6x4 a node holds 120 whole rows: 691 kB in one piece of each level. Only its ranks' runs are short.
+
+So nodes now [compare their stretches](../crates/io/src/collective/own_blocks.rs) at 125 offsets, in one allreduce. If those are long and apart, the rounds run inside each node.
+An allgather of all stretches would be exact, but grows with the job. A sum of their lengths cannot tell overlap from a sparse file. A wrong verdict costs only time.
+
+Milliseconds on a quiet machine, as above. Medians of three alternated runs, with the slowest in brackets; rows without brackets ran once.
+
+| 6x4 | Whole: write | read | Holes: write | read | Sea only: write | read |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 118 (126) | 96 (105) | 139 (142) | 85 (86) | 84 (87) | 71 (74) |
+| **Four aggregators in each node** | 54 (61) | 11 (11) | 92 (93) | 9 (10) | 40 (41) | 7 (7) |
+| Two | 52 (54) | 12 (12) | 90 (93) | 11 (12) | 38 (39) | 9 (9) |
+| One | 53 (54) | 13 (16) | 96 (100) | 12 (15) | 39 (40) | 11 (13) |
+| Four, without `MADV_RANDOM` on the mapping | 52 | 10 | 112 | 15 | 35 | 8 |
+| Open MPI with ROMIO | 106 (156) | 80 (96) | 108 (129) | 67 (68) | 75 (76) | 62 (62) |
+| MPICH on UCX | 104 | 81 | 377 | 324 | 372 | 318 |
+| The best peer's time over Shoal's | 1.9 | 7.3 | **1.2** | 7.4 | **1.9** | 8.9 |
+| The aim | 1 | 1 | 2 | 2 | 2 | 2 |
+
+**Both masked writes still miss, and ext4 bounds them.** A C program without MPI put the 133 MB into a new file in 32 to 55 ms with one process, and in 35 to 85 ms
+with 4 to 16, since writes take the file's lock in turn. Through mappings, 4 to 16 processes took 84 to 125 ms, at a fault for each page. `MADV_POPULATE_WRITE` and `fallocate` gained
+nothing there, and `MADV_WILLNEED` about a tenth. Without `MADV_RANDOM`, reading ahead makes large folios, and one process took 900 ms instead of 330. ROMIO avoids all that by rewriting the holes, which Shoal must not.
+
+These figures flatter the gain on a real cluster. There the file system is behind the network too, so data then crosses it once instead of twice.
+
+**A layout that splits rows between nodes gains nothing.** On 8x3 (the mean of two runs), Shoal has 0.64 to 0.87 of ROMIO's speed:
+
+| 8x3 | Whole: write | read | Holes: write | read | Sea only: write | read |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 101 | 77 | 124 | 71 | 81 | 73 |
+| Now | 106 | 81 | 132 | 66 | 81 | 70 |
+| With the disk beside the network | 97 | 85 | 129 | 72 | 82 | 77 |
+| Open MPI with ROMIO | 93 | 66 | 84 | 57 | 68 | 54 |
+
+The next step would be to give each block to the node that holds most of it. That was not built.
 
 ### The disk beside the network
 
 An aggregator's link is idle while it writes or reads a block. [This patch](disk-beside-network.patch) gives it a second block, and a thread for the disk.
-With it, two layouts of the random views and 14 seeds of the audit pass. It has not been timed, so it is not applied.
+As the last table shows, it makes one write 9% faster and every read 5 to 10% slower, so it is not applied. A page cache costs only processor time, and the thread
+shares its rank's core. Try it again on a file system whose calls really wait.
