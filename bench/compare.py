@@ -138,7 +138,9 @@ def main():
             print(f"{label:44}{plot.Row(runs_us)}")
     figures = {trial.title: figures[trial.title] for trial in TRIALS.values() if trial.title in figures}
     record.write_text(re.sub(r"\[[^]]*]", lambda runs: json.dumps(json.loads(runs[0])), json.dumps(figures, indent=1)) + "\n")
-    (BUILD / "compare.svg").write_text(plot.draw(figures))
+    runs = min(len(runs_us["shoal"]) for rows in figures.values() for runs_us in rows.values())
+    method = "One run each" if runs == 1 else f"Medians of {runs} runs, with a dot for each of Shoal's"
+    (BUILD / "compare.svg").write_text(plot.draw(figures, f"One machine; links of 50 µs and 2,500 Mbit/s. {method}"))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,12 @@
-"""Draws the comparison: a bar for each figure, from level with the best peer to Shoal's speed-up over it."""
+"""Draws the comparison: a bar for each figure, from level with the best peer to Shoal's speed-up over it.
 
+`python3 bench/plot.py journal/tuned.json > bench/tuned.svg` draws medians that `testbed/accept` has printed."""
+
+import json
 import math
+import sys
 from html import escape
+from pathlib import Path
 from statistics import median
 
 WIDTH, TOP, ROW_HEIGHT = 860, 78, 17
@@ -57,11 +62,10 @@ def bar(y, label, row):
     yield text(PEER_X + 10, y, row.peer, fill=FAINT)
 
 
-def frame(height, runs):
+def frame(height, method):
     yield f'<rect width="{WIDTH}" height="{height}" fill="white"/>'
     yield text(12, 22, "Shoal against the best of MPICH, Open MPI and Intel MPI in each row (emulated)", size=15, weight="bold")
-    method = "One run each" if runs == 1 else f"Medians of {runs} runs, with a dot for each of Shoal's"
-    yield text(12, 39, f"One machine; links of 50 µs and 2,500 Mbit/s. {method}. Grey is within 10%.", fill=FAINT)
+    yield text(12, 39, f"{method}. Grey is within 10%.", fill=FAINT)
     yield text(LEVEL_X - 24, 58, "← slower", "end", SLOWER, weight="bold")
     yield text(LEVEL_X + 24, 58, "faster →", fill=FASTER, weight="bold")
     yield text(SHOAL_X, TOP - 5, "Shoal", "end", weight="bold")
@@ -72,9 +76,8 @@ def frame(height, runs):
         yield text(x_of(speedup), TOP - 5, label, "middle", FAINT, size=11)
 
 
-def draw(figures):
+def draw(figures, method):
     """`figures` holds, by title and then by label, each library's runs in microseconds."""
-    runs = min(len(runs_us["shoal"]) for rows in figures.values() for runs_us in rows.values())
     shapes, y = [], TOP - 6
     for title, rows in figures.items():
         y += ROW_HEIGHT + 3
@@ -85,3 +88,8 @@ def draw(figures):
     size = f'width="{WIDTH}" height="{y + 12}" viewBox="0 0 {WIDTH} {y + 12}"'
     opening = f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="Helvetica, Arial, sans-serif">'
     return "\n".join([opening, *frame(y + 12, runs), *shapes, "</svg>\n"])
+
+
+if __name__ == "__main__":
+    recorded = json.loads(Path(sys.argv[1]).read_text())
+    sys.stdout.write(draw(recorded["figures"], recorded["method"]))
