@@ -96,3 +96,12 @@ fn on_a_fast_network_the_main_job_gets_the_same_plans_whatever_rate_was_measured
         }
     }
 }
+
+/// Slices of 10 KiB took up to 1.4 times as long, since each has a grant and acknowledgements.
+#[test]
+fn a_long_reduce_on_a_slow_link_is_cut_coarsely() {
+    let call = Call::new(Collective::Reduce { root: 5, reduction: SUM }, 8 << 20);
+    let machine = Machine { hop_ns: 63_000, link_bytes_per_ms: 315_000, ..Machine::default() };
+    let chosen = choose(&Arc::new(Layout::block(&[4; 6])), &call, &machine, None);
+    assert_eq!(chosen.name, "reduce-scatter:chunks=36");
+}

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use crate::builder::PlanBuilder;
 use crate::hierarchical::Hierarchical;
-use crate::limits::MESSAGE_BYTES;
+use crate::limits::{MESSAGE_BYTES, UNCREDITED_BYTES};
 use crate::machine::overlapped_ns;
 use crate::order::count_values;
 use crate::reduce_scatter_phase::{self, Division, FINISH, REDUCE_SCATTER_PHASE_STRANDS, ReduceScatterPhase};
@@ -28,6 +28,9 @@ use crate::{Algorithm, Candidate, Collective, Cost, Node, Problem, Reduction, St
 
 const GATHER: usize = REDUCE_SCATTER_PHASE_STRANDS;
 const BARRIER: usize = GATHER + GATHERING_STRANDS;
+
+/// What a slab takes of the link besides its data: its headers, its grant, and TCP's acknowledgements of both.
+const SLAB_OVERHEAD_BYTES: usize = 400;
 
 pub(super) struct ReduceScatter;
 
@@ -56,8 +59,7 @@ impl Algorithm for ReduceScatter {
         });
         let candidate = |slices: Slices| {
             let barrier = root.map(|_| Hierarchical::barrier(problem));
-            // In an allreduce, both streams reach every node.
-            let window_bytes = machine.window_bytes() / if root.is_some() { 1 } else { 2 };
+            let window_bytes = windows_bytes(machine.window_bytes(), root.is_some());
             let cost = cost(problem, slices, link_shares(slices, &counts, root));
             let counts = counts.clone();
             let build = move |builder: &mut PlanBuilder| {
@@ -73,6 +75,17 @@ impl Algorithm for ReduceScatter {
             .into_iter()
             .map(candidate)
             .collect()
+    }
+}
+
+/// The windows of the values that go to the owners, and of the results, given a node's window.
+fn windows_bytes(window_bytes: usize, has_root: bool) -> [usize; 2] {
+    if has_root {
+        // On its owner's link a result queues behind values, so its credit takes longer to come back.
+        [window_bytes * 3 / 4, (2 * window_bytes).min(UNCREDITED_BYTES).max(window_bytes)]
+    } else {
+        // Both streams reach every node.
+        [window_bytes / 2; 2]
     }
 }
 
@@ -97,7 +110,9 @@ fn cost(Problem { layout, call, machine }: &Problem, slices: Slices, link_shares
     let sockets_ns = machine.socket_ns(messages, link_bytes, stream::leaders(locals, peers));
     let copies_ns = machine.together_ns(locals, machine.copy_ns(3 * call.bytes));
     let rounds_ns = slices.rounds * machine.chunk_ns(locals);
-    let steady_ns = machine.shared_link_ns(peers, link_bytes).max(sockets_ns + copies_ns + rounds_ns);
+    let framing_ns = machine.link_ns(messages * SLAB_OVERHEAD_BYTES);
+    let steady_ns =
+        (machine.shared_link_ns(peers, link_bytes) + framing_ns).max(sockets_ns + copies_ns + rounds_ns);
     // In an allreduce, later chunks use the link while the first is between its two hops. In a reduce, the last chunk
     // has yet to reach the root when the others are done.
     let (chunk_ns, hop_ns) = (steady_ns / slices.rounds, peers.min(1) * machine.hop_ns);
@@ -116,15 +131,15 @@ fn strands(
     reduction: Reduction,
     slices: Slices,
     counts: &[usize],
-    window_bytes: usize,
+    [values_bytes, results_bytes]: [usize; 2],
 ) -> Vec<Strand> {
     let (layout, here, node) = (builder.layout.clone(), builder.clone(), builder.node);
     let root = builder.call.collective.root().map(|root| layout.node_of(root));
     let await_own = move |round: usize, steps: &mut Vec<Step>| steps.push(here.await_all(FINISH, round + 1));
     let wants = |node| root.is_none_or(|root| root == node);
-    let gathering = Gathering::new(builder, slices, window_bytes, GATHER, wants, await_own);
+    let gathering = Gathering::new(builder, slices, results_bytes, GATHER, wants, await_own);
     let chunks = gathering.clone();
-    let phase = ReduceScatterPhase::new(builder, reduction, slices, counts, window_bytes, FINISH);
+    let phase = ReduceScatterPhase::new(builder, reduction, slices, counts, values_bytes, FINISH);
     let mut strands = phase.strands(move |phase, round, share, steps| {
         chunks.await_vacant(round, steps);
         phase.reduce(round, share, chunks.place(round, node), steps);
