@@ -61,10 +61,12 @@ class Packages(unittest.TestCase):
         """The launcher, both libraries and the model run under that version's own loader."""
         sysroot = ROOT / "build/sysroot"
         old = sysroot / "x86_64-conda-linux-gnu/sysroot/lib64"
-        loader = f"'{old}/ld-linux-x86-64.so.2' --inhibit-cache --library-path '{old}:{sysroot}/lib'"
-        flags = "-Wl,--no-as-needed -lmpi_fortran -lm"
+        loader = f"'{old}/ld-linux-x86-64.so.2'"
+        flags = f"-Wl,--dynamic-linker={loader},--no-as-needed -lmpi_fortran -lm"
         self.use(f"SHOAL_CC='{sysroot}/wrapper/cc' mpicc -O2 {pages}/examples/tidal/*.c {flags} -o old")
-        self.assertIn("digest", self.use(f"LD_BIND_NOW=1 {loader} {prefix}/bin/shoal run --layout 3,1 -- {loader} ./old"))
+        self.use(f"cp {prefix}/bin/shoal shoal; '{ROOT}/build/wheel-tools/bin/patchelf' --set-interpreter {loader} shoal")
+        run = f"LD_BIND_NOW=1 LD_LIBRARY_PATH='{old}:{sysroot}/lib' ./shoal run --layout 3,1 -- ./old"
+        self.assertIn("digest", self.use(run))
 
     def load_module(self, folder: str) -> None:
         self.profile += f'\neval "$(MODULEPATH=$PWD/{folder} modulecmd bash load shoal)"'
