@@ -148,7 +148,13 @@ static void aborted(void) {
         pause();
 }
 
+static void numbered(void) {
+    int *program, is_found;
+    MPI_Comm_get_attr(WORLD, MPI_APPNUM, &program, &is_found);
+    CHECK(is_found && *program == argument, "MPI_APPNUM is %d", *program);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(nodes), CASE(killed_rank), CASE(paused_node), CASE(replaced_rank), CASE(aborted)};
+    const Case cases[] = {CASE(nodes), CASE(killed_rank), CASE(paused_node), CASE(replaced_rank), CASE(aborted), CASE(numbered)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -86,6 +86,7 @@ fn mpiexec_in_a_batch_script_spreads_one_job_over_the_allocation() {
         PATH=$PWD/build/prefix/bin:$PATH
         mpiexec "$1" nodes 0
         mpiexec -n 12 --map-by node "$1" nodes 1
+        mpiexec -n 2 "$1" numbered 0 : -n 3 "$1" numbered 1
         mpiexec "$1" killed_rank 6 || echo "status $?"
         HWLOC_SYNTHETIC='package:2 pu:2' mpiexec -l --report-bindings --map-by ppr:1:socket \
             -n 3 true : -env WHO server -wdir /usr sh -c 'echo $WHO on $SLURMD_NODENAME in $PWD'
