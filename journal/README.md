@@ -10,6 +10,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [size-classes](size-classes.md): the choice is made once for similar sizes, so a new count is cheap.
 - [machine](machine.md): one process measures the hardware at start-up, and all take its figures.
 - [window](window.md): how much bulk data may be in flight, against the tail of a step.
+- [even-pace](even-pace.md): a search over the rules of pacing, which dropped bursts; what a bare prototype reaches on the same wire.
 - [bursts](bursts.md): where a step's time goes beside a transpose; slabs as their own grants, sent while the program computes.
 - [pacing](pacing.md): bulk work fits into a step's waits, and a node sends by the clock.
 - [quiet-ranks](quiet-ranks.md): the library's threads and timers keep off a stepping rank's core.

@@ -1,5 +1,7 @@
 # Slabs as their own grants, sent in bursts
 
+Bursts and the rule on late calls have since been [replaced](even-pace.md). Slabs are still grants.
+
 **Problem.** After [pacing](pacing.md), a computing step on 6x4 with priorities still took 970 us beside a transpose, and 616 alone. A leg took 522 ms, where the aim is 410.
 
 **Result.** A trial reached 440 ms, but the leg as built is no shorter than the noise can explain, and **the aims are still missed.** Figures are emulated on the testbed with `--tuned`, 50 us and 2,500 Mbit/s, on 32 cores of a virtual machine.
@@ -37,8 +39,8 @@ So no leg can take less than about 375 ms. Each node must move 5.3 slabs in each
 
 - **[A slab is a grant](../crates/plan/src/stream.rs)** for the one that comes back some rounds later, and its acknowledgement too. The sender keeps the window, by what has reached its own node.
   This needs a ring that holds four rounds, so **it does nothing at 512 nodes.**
-- **[Bursts](../crates/engine/src/pacing/mod.rs).** Where frames are short, a computing program sends only in its last wait, and books ahead only in the last 100 us of that. Links of 100 Gbit/s have long frames, and are as before.
-- **No bursts after [a late call](../crates/engine/src/pacing/lateness.rs).** Bursts leave the link idle at times, which cost the uneven leg a tenth. The one comparison of this rule shows no gain: 546 ms with it, 552 without.
+- **Bursts.** Where frames are short, a computing program sends only in its last wait, and books ahead only in the last 100 us of that. Links of 100 Gbit/s have long frames, and are as before.
+- **No bursts after a late call.** Bursts leave the link idle at times, which cost the uneven leg a tenth. The one comparison of this rule shows no gain: 546 ms with it, 552 without.
 - A single `MPI_Test` between two steps does no bulk work. This was not timed by itself.
 
 ## What each gains

@@ -5,7 +5,7 @@ It read its input twice: once for the [guard](cheap-guards.md), and once for a c
 
 ## What was built
 
-On a fast link, the direct route of an alltoall splices the input's pages to its sockets. A guarded frame takes its checksum from the guards, so the sender reads each byte once.
+On a fast link, an alltoall that packs nothing splices the input's pages to its sockets. A guarded frame takes its checksum from the guards, so the sender reads each byte once.
 
 | Danger | Chosen | Rejected |
 |---|---|---|
@@ -46,3 +46,17 @@ Emulated on a quiet machine of 32 cores, in turns with the build without it. It 
 | 4x8 direct: the transpose | 82 to 109 | 62 to 82 | |
 | 8x4 direct: the transpose | 95 to 100 | 67 to 82 | |
 | 4x8 direct: a leg of `forecast` | 285 to 302 | 275 to 284 | 314 to 333 |
+
+## The staged route, and shared cores
+
+Where each rank carries its own slabs, the staged route splices them too. On 4x64 with 48 KiB a pair, the cost model had charged the direct route for grants that it does not send, and chose the slower one.
+Emulated, in ms; medians of three to five calls that took turns in one job.
+
+| | Copied | Spliced | Beside steps, spliced | p99 of those steps |
+|---|--:|--:|--:|--:|
+| 4x4, staged by force (Open MPI: 43) | 68 | 61 | | |
+| 4x64, staged (the first figure from another machine) | 317 | 278 | 421 | 10 |
+| **4x64, direct** | 246 | 233 | 303 | 109 |
+| With naps of 1.5 ms; of 4 ms | | 222; 215 | 301 | 82 |
+
+The direct route on shared cores all but stops the steps, as the peers do. Longer naps were again left out: they cost the staged route a third.

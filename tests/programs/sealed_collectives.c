@@ -113,6 +113,14 @@ static void transposes(void) {
             try(ALLTOALL, PLAIN, 0, misdeed), try(ALLTOALL, PLAIN, 0, NOTHING);
 }
 
+/* Goes on for a second, in which the launcher harms the connections. */
+static void many_transposes(void) {
+    prepare();
+    double end = MPI_Wtime() + 1;
+    for (int goes_on = true; goes_on; MPI_Bcast(&goes_on, 1, MPI_INT, 0, WORLD))
+        try(ALLTOALL, PLAIN, 0, NOTHING), goes_on = MPI_Wtime() < end;
+}
+
 /* The root of a scatter in place does not send its own block, and works on it while the call waits behind another. */
 static void own_block_changed(void) {
     size_t words = (size_t)size * argument;
@@ -180,7 +188,7 @@ static void changed_beside_a_thread(void) {
 }
 
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(transposes),
+    const Case cases[] = {CASE(changed), CASE(scribbled), CASE(intact), CASE(transposes), CASE(many_transposes),
                           CASE(own_block_changed), CASE(changed_beside_a_thread)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

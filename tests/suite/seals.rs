@@ -67,9 +67,22 @@ fn no_kind_of_collective_fails_for_a_write_that_mpi_allows() {
 
 #[test]
 fn a_changed_block_that_is_sent_without_a_copy_fails_only_its_own_call() {
-    for layout in ["2x1", "2x2"] {
+    for (layout, algorithm) in [("2x1", "flat"), ("2x2", "flat"), ("2x2", "streamed")] {
         let job = Program::test("sealed_collectives").job("transposes 600001").layout(layout);
-        job.env("SHOAL_ALGORITHM", "flat").env("SHOAL_MACHINE", "link=100000mbit").run().assert_passed();
+        job.env("SHOAL_ALGORITHM", algorithm).env("SHOAL_MACHINE", "link=100000mbit").run().assert_passed();
+    }
+}
+
+#[test]
+fn blocks_that_are_sent_without_a_copy_are_repaired() {
+    let faults =
+        "--fault corrupt:node=1:frames=5@100ms --fault reset:node=0@300ms --fault reset:node=1@500ms";
+    for algorithm in ["flat", "streamed"] {
+        let job =
+            Program::test("sealed_collectives").job("many_transposes 600001").layout("2x2").options(faults);
+        let run = job.env("SHOAL_ALGORITHM", algorithm).env("SHOAL_MACHINE", "link=100000mbit").run();
+        run.assert_passed();
+        assert_eq!(run.stderr.matches(" applied at ").count(), 3, "{run}");
     }
 }
 

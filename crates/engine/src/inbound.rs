@@ -31,6 +31,9 @@ impl<F: Fabric> Engine<F> {
         while let Some(event) = &self.worker.fabric.next_event() {
             self.handle(event);
             events += 1;
+            if self.worker.pacing.allowance.gives_way_to(event) {
+                self.worker.fabric.limit_bulk(0);
+            }
             // A message that is taken in now has no receive yet, and would be copied twice.
             if is_for_requests && self.worker.requests.pending == 0 {
                 self.worker.fabric.cut_pass_short();

@@ -30,6 +30,7 @@ mod slices;
 mod step;
 mod stream;
 mod vector;
+mod zero_copy;
 
 pub use algorithms::ALGORITHMS;
 pub use call::{Call, Collective, Reduction};

@@ -78,15 +78,7 @@ fn on_a_fast_network_the_main_job_gets_the_same_plans_whatever_rate_was_measured
         let layout = Arc::new(Layout::block(&vec![locals; nodes]));
         let transpose = Call::new(Collective::Alltoall, (48 << 20) / layout.size());
         for link_bytes_per_ms in [1_000_000, 1_600_000, 2_000_000, 3_150_000].map(|each| each * locals) {
-            let machine = Machine {
-                hop_ns: 10_000,
-                message_ns: 10_000,
-                link_bytes_per_ms,
-                socket_bytes_per_ms: 4_000_000,
-                copy_bytes_per_ms: 16_000_000,
-                fetch_bytes_per_ms: 12_500_000,
-                ..Machine::default()
-            };
+            let machine = bridged(link_bytes_per_ms);
             let chosen = [&min, &transpose].map(|call| choose(&layout, call, &machine, None).name);
             assert_eq!(
                 chosen,
@@ -104,4 +96,29 @@ fn a_long_reduce_on_a_slow_link_is_cut_coarsely() {
     let machine = Machine { hop_ns: 63_000, link_bytes_per_ms: 315_000, ..Machine::default() };
     let chosen = choose(&Arc::new(Layout::block(&[4; 6])), &call, &machine, None);
     assert_eq!(chosen.name, "reduce-scatter:chunks=36");
+}
+
+#[test]
+fn shared_cores_on_a_fast_link_send_long_blocks_directly_and_stage_short_ones() {
+    let layout = Arc::new(Layout::block(&[64; 4]));
+    for link_bytes_per_ms in [4_000_000, 8_000_000, 12_500_000] {
+        let machine = Machine { crowding: 8, ..bridged(link_bytes_per_ms) };
+        let is_direct = |bytes| {
+            choose(&layout, &Call::new(Collective::Alltoall, bytes), &machine, None).answers_to("flat")
+        };
+        assert_eq!([1536, 48 << 10].map(is_direct), [false, true], "{link_bytes_per_ms} bytes a millisecond");
+    }
+}
+
+/// What start-up measures over a kernel bridge.
+fn bridged(link_bytes_per_ms: usize) -> Machine {
+    Machine {
+        hop_ns: 10_000,
+        message_ns: 10_000,
+        link_bytes_per_ms,
+        socket_bytes_per_ms: 4_000_000,
+        copy_bytes_per_ms: 16_000_000,
+        fetch_bytes_per_ms: 12_500_000,
+        ..Machine::default()
+    }
 }

@@ -461,7 +461,7 @@ pub(super) struct StrandState<M> {
     pub next: usize,
     /// At an `Await`: how many of its ranks have been seen.
     pub ready: usize,
-    /// At a `Send` or a `Fetch`: how much of it has been done.
+    /// At a `Send`, a `Fetch` or a `Copy`: how much of it has been done.
     done_bytes: usize,
     /// Where the [awaiter](Strand::awaiter) is among the plan's states.
     awaiter: Option<usize>,
@@ -512,7 +512,9 @@ impl<M: Clone> StrandState<M> {
                 {
                     break;
                 }
-                Some(step) if context.lane == Lane::Bulk && !self.is_admitted(context, step) => break,
+                Some(step) if context.lane == Lane::Bulk && !self.is_admitted(context, step, work_bytes) => {
+                    break;
+                }
                 Some(_) => match self.perform(context) {
                     Ok(Some(bytes)) => work_bytes += bytes,
                     Ok(None) => break,
@@ -530,9 +532,14 @@ impl<M: Clone> StrandState<M> {
         Ok(self.position() != start)
     }
 
-    /// Whether the pass's allowance has room for a step, or for its next part.
+    /// Whether the pass's allowance has room for a step, or for its next part, after `work_bytes` in this turn.
     #[inline(always)]
-    fn is_admitted<F: Fabric>(&self, Context { worker, spaces, .. }: &mut Context<F>, step: &Step) -> bool {
+    fn is_admitted<F: Fabric>(
+        &self,
+        Context { worker, spaces, .. }: &mut Context<F>,
+        step: &Step,
+        work_bytes: usize,
+    ) -> bool {
         if step.work_bytes() == 0 {
             return true;
         }
@@ -541,12 +548,11 @@ impl<M: Clone> StrandState<M> {
             Step::Send { bytes, .. } => {
                 *bytes = self.next_part(worker, spaces.request, *bytes, FRAME_BYTES).len()
             }
-            Step::Fetch { bytes, .. } => {
-                *bytes = self.next_part(worker, spaces.request, *bytes, FETCHED_BYTES).len()
-            }
+            Step::Fetch { bytes, .. } => *bytes = self.next_fetch(worker, spaces.request, *bytes).len(),
+            Step::Copy { count: 1, bytes, .. } => *bytes = self.next_copy(worker, *bytes).len(),
             _ => {}
         }
-        worker.pacing.allowance.admits(&part)
+        worker.pacing.allowance.admits(&part, work_bytes)
     }
 
     #[inline(always)]
@@ -588,6 +594,18 @@ impl<M: Clone> StrandState<M> {
         self.done_bytes..if fits(usual) { bytes } else { self.done_bytes + usual }
     }
 
+    #[inline(always)]
+    fn next_fetch<F: Fabric>(&self, worker: &Worker<F>, request: Request, bytes: usize) -> Range<usize> {
+        let usual = FETCHED_BYTES.map(|bytes| bytes.min(worker.pacing.allowance.copy_bytes));
+        self.next_part(worker, request, bytes, usual)
+    }
+
+    /// The next part of a copy. Only one that has to fit into a wait is cut.
+    #[inline(always)]
+    fn next_copy<F: Fabric>(&self, worker: &Worker<F>, bytes: usize) -> Range<usize> {
+        self.done_bytes..bytes.min(self.done_bytes.saturating_add(worker.pacing.allowance.copy_bytes))
+    }
+
     /// Notes that `part` of a step of `bytes` is done, and returns its length.
     #[inline(always)]
     fn finish_part(&mut self, part: Range<usize>, bytes: usize) -> usize {
@@ -604,6 +622,12 @@ impl<M: Clone> StrandState<M> {
             worker.store_fence();
         }
         let work_bytes = match self.steps[self.next] {
+            Step::Copy { from, to, count: 1, bytes } if context.lane == Lane::Bulk => {
+                let part = self.next_copy(worker, bytes);
+                let ends = [from.first + part.start, to.first + part.start];
+                spaces.copy(worker, peer_table, ends, part.len(), self.is_output_uncached)?;
+                return Ok(Some(self.finish_part(part, bytes)));
+            }
             Step::Copy { from, to, count, bytes } => {
                 for row in 0..count {
                     spaces.copy(
@@ -709,7 +733,7 @@ impl<M: Clone> StrandState<M> {
             Step::Fetch { local, offset, to, bytes } => {
                 let exposer =
                     peer_table.layout().rank_at(peer_table.layout().node_of(peer_table.rank), local);
-                let part = self.next_part(worker, spaces.request, bytes, FETCHED_BYTES);
+                let part = self.next_fetch(worker, spaces.request, bytes);
                 let is_uncached = self.is_uncached(to);
                 let (board, to) = (spaces.board(self.locals, local), spaces.at(to + part.start));
                 let reading = Reading {

@@ -473,7 +473,6 @@ impl<F: Fabric> Collectives<F> {
             worker.single_copy.settle(request);
             if lane == Lane::Bulk {
                 worker.release_buffers(request);
-                worker.pacing.lateness.note_end();
             } else if let Some(Current::Cached(plan)) = lane_queue.current {
                 let LaneQueue { implied_acks, plans, .. } = lane_queue;
                 implied_acks.end_call(&mut worker.fabric, peer_table, signature, &plans[plan]);

@@ -2,12 +2,10 @@
 //!
 //! Every core has a rank, and every step waits for the slowest. But each rank is idle while a step's messages are on
 //! their way. So a rank that waits for something else does its bulk work in slices that [fit into that wait](waits), and
-//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait. On a slow link it sends in
-//! [bursts](Pacing::is_bursting), which cross while the program computes.
+//! a node hands its link only [what it can carry](Pacing::may_send) until the next wait.
 //!
 //! None of this orders anything, and [`Engine::progress`] ignores it. So a wrong prediction costs only time.
 
-mod lateness;
 mod limits;
 mod waits;
 
@@ -15,16 +13,16 @@ use std::time::Duration;
 
 use shoal_plan::{Lane, Machine, Step};
 
-use self::lateness::Lateness;
 use self::limits::{
-    BOOKED_PER_MILLE, BURST_NS, CREDIT_WRITES, FRAMING_BYTES, LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS,
-    PART_BYTES, PASS_BYTES, SHORT_HOP_NS, URGENT_FRAME_BYTES,
+    BOOKED_PER_MILLE, COPY_PART_BYTES, CREDIT_ABSENCES, CREDIT_WRITES, FRAMING_BYTES, HELD_SHIFT_PERCENT,
+    LEAD_WRITES, LONG_LEAD_WRITES, LONGEST_GAP_NS, PART_BYTES, PASS_BYTES, SHIFT_PERCENT, SHORT_HOP_NS,
+    URGENT_FRAME_BYTES,
 };
 pub(crate) use self::waits::Stage;
 use self::waits::{Room, Waits};
 use crate::limits::SLICE_BYTES;
 use crate::worker::Worker;
-use crate::{Engine, Fabric, Request, Sources};
+use crate::{Engine, Event, Fabric, Request, Sources};
 
 /// What a process knows of its steps, and what the present pass may do for large collectives.
 #[derive(Default)]
@@ -38,10 +36,11 @@ pub(crate) struct Pacing {
     unbooked_bytes: isize,
     /// The size of the last large frame that was to be sent. The next read is taken to be as long.
     frame_bytes: usize,
+    /// The time for which that frame occupies the link.
+    frame_link_ns: u64,
     held_until_ns: Option<u64>,
     /// Whether the last pass was in a step's wait.
     has_just_waited: bool,
-    pub lateness: Lateness,
     speed: Speed,
     waits: Waits,
 }
@@ -79,15 +78,21 @@ impl Speed {
 pub(crate) struct Allowance {
     /// The largest step that would end in time.
     step_bytes: usize,
-    /// The size of the parts into which a long step is cut.
+    /// The size of the parts into which a long send is cut.
     pub part_bytes: usize,
+    /// The same for a long copy or fetch.
+    pub copy_bytes: usize,
+    /// Whether the pass ends its bulk work when something comes for the step.
+    gives_way: bool,
+    /// A frame of up to this size is sent whether or not it would end in time.
+    urgent_bytes: usize,
     /// No step starts once this much has been spent.
     pass_bytes: usize,
     spent_bytes: usize,
     /// How much may be read from the bulk lane's connections, if that is limited.
     pub read_bytes: Option<usize>,
-    /// How far ahead the link may be booked. `None` if nothing may be sent.
-    lead_ns: Option<u64>,
+    /// How far ahead the link may be booked.
+    lead_ns: u64,
     /// Whether anything has been left for lack of time.
     is_exceeded: bool,
     /// If a send has been left because the link is booked too far ahead: by how much.
@@ -99,10 +104,13 @@ impl Default for Allowance {
         Self {
             step_bytes: usize::MAX,
             part_bytes: usize::MAX,
+            copy_bytes: usize::MAX,
+            gives_way: false,
+            urgent_bytes: 0,
             pass_bytes: usize::MAX,
             spent_bytes: 0,
             read_bytes: None,
-            lead_ns: Some(u64::MAX),
+            lead_ns: u64::MAX,
             is_exceeded: false,
             overbooked_ns: None,
         }
@@ -115,13 +123,24 @@ impl Allowance {
         self.spent_bytes >= self.pass_bytes
     }
 
-    /// Whether there is time for a step.
+    /// Whether there is time for a step, after `unspent_bytes` of work that have yet to be [spent](Self::spend).
     #[inline]
-    pub fn admits(&mut self, step: &Step) -> bool {
-        let is_urgent = matches!(*step, Step::Send { bytes, .. } if bytes <= URGENT_FRAME_BYTES);
-        let fits = is_urgent || step.work_bytes() <= self.step_bytes;
+    pub fn admits(&mut self, step: &Step, unspent_bytes: usize) -> bool {
+        let is_urgent = matches!(*step, Step::Send { bytes, .. } if bytes <= self.urgent_bytes);
+        let fits = is_urgent || self.spent_bytes + unspent_bytes + step.work_bytes() <= self.step_bytes;
         self.is_exceeded |= !fits;
         fits
+    }
+
+    /// Ends the pass's bulk work if `event` is a short message. The caller may have been waiting for just that.
+    #[inline(always)]
+    pub fn gives_way_to<M>(&mut self, event: &Event<M>) -> bool {
+        let gives_way = self.gives_way
+            && matches!(event, Event::Frame { lane: Lane::Small, header, .. } if header.length() > 0);
+        if gives_way {
+            self.pass_bytes = 0;
+        }
+        gives_way
     }
 
     #[inline]
@@ -143,11 +162,8 @@ impl Pacing {
     /// it is written, or all the node's ranks would fill the same gap.
     pub fn may_send(&mut self, fabric: &mut impl Fabric, machine: &Machine, bytes: usize) -> bool {
         self.frame_bytes = bytes;
-        let Some(lead_ns) = self.allowance.lead_ns else {
-            self.allowance.overbooked_ns = Some(BURST_NS);
-            return false;
-        };
-        let excess_ns = self.book(fabric, machine, 0).saturating_sub(lead_ns);
+        self.frame_link_ns = machine.link_ns(bytes) as u64;
+        let excess_ns = self.book(fabric, machine, 0).saturating_sub(self.allowance.lead_ns);
         if excess_ns > 0 {
             self.allowance.overbooked_ns = Some(excess_ns);
             return false;
@@ -160,33 +176,21 @@ impl Pacing {
     fn book(&mut self, fabric: &mut impl Fabric, machine: &Machine, coming_bytes: usize) -> u64 {
         let sent_bytes = std::mem::replace(&mut self.unbooked_bytes, -(coming_bytes as isize));
         let time_ns = machine.link_ns(coming_bytes.saturating_add_signed(sent_bytes)) as u64;
-        let [time, most] = [time_ns * 1000 / BOOKED_PER_MILLE, 2 * LONGEST_GAP_NS].map(Duration::from_nanos);
+        let booked_per_mille = BOOKED_PER_MILLE[usize::from(self.has_time_to_spare())];
+        let [time, most] = [time_ns * 1000 / booked_per_mille, 2 * LONGEST_GAP_NS].map(Duration::from_nanos);
         fabric.book_link(time, most).as_nanos() as u64
     }
 
-    /// How far ahead the link must be booked to stay busy until this rank can send again.
+    /// How far ahead the link must be booked to stay busy until this rank can send again, and yet be free for the
+    /// next step's messages. The last frame overshoots that by half its time, on average.
     fn lead_ns(&self) -> u64 {
-        self.waits.coming_absence_ns() + self.margin_ns()
+        self.waits.coming_absence_ns().saturating_sub(self.frame_link_ns / 2) + self.margin_ns()
     }
 
-    /// Whether frames are kept for the end of the wait before the program computes. Sent earlier, they would be in the way of
-    /// the step's own messages at every station, and would use up a shaper's allowance. The link idles a little for it.
-    fn is_bursting(&self) -> bool {
-        self.has_short_frames() && self.waits.is_mostly_computing() && !self.lateness.was_late
-    }
-
-    fn lead_in_wait_ns(&self, now_ns: u64) -> Option<u64> {
-        if !self.waits.is_stepping(now_ns) {
-            Some(u64::MAX)
-        } else if !self.is_bursting() {
-            Some(self.lead_ns())
-        } else if !self.waits.is_before_computing() {
-            None
-        } else if now_ns < self.waits.burst_start_ns() {
-            Some(self.margin_ns())
-        } else {
-            Some(self.lead_ns())
-        }
+    /// Whether the waits are far longer than the bulk work, as they are on a slow link beside a program that computes. A rank
+    /// then leaves all work that might hold up a step for a later wait, and has more credit to make up for that.
+    fn has_time_to_spare(&self) -> bool {
+        self.frame_bytes > 0 && self.has_short_frames() && self.waits.is_computing()
     }
 
     fn margin_ns(&self) -> u64 {
@@ -220,44 +224,42 @@ impl<F: Fabric> Engine<F> {
     #[inline(never)]
     fn poll_in_wait(&mut self, sources: Sources) -> bool {
         self.worker.pacing.held_until_ns = None;
-        let Some(stage) = self.foreground() else {
-            let Worker { pacing, fabric, requests, .. } = &mut self.worker;
-            if requests.insisted == pacing.background {
-                pacing.lateness.note_wait(|| fabric.now().as_nanos() as u64);
-            }
-            return self.poll_freely(sources);
-        };
+        let Some(stage) = self.foreground() else { return self.poll_freely(sources) };
         let (now_ns, shares_bulk_lane) = (self.now_ns(), self.awaits_long_messages());
         let Worker { pacing, fabric, config, requests, .. } = &mut self.worker;
-        pacing.lateness.note_step(now_ns);
         pacing.has_just_waited = true;
         let write_ns = pacing.speed.time_ns(pacing.frame_bytes);
         let has_short_frames = pacing.has_short_frames();
+        let has_short_hops = config.machine.hop_ns < SHORT_HOP_NS;
+        let has_no_idle_time = has_short_hops && !pacing.waits.is_computing();
         let has_played_part = pacing.waits.note_pass(requests.next_serial, stage, now_ns);
         if has_played_part
             && pacing.waits.has_left_link_dry()
             && (!has_short_frames || pacing.waits.is_far_behind())
         {
-            pacing.waits.begin_shift();
+            pacing.waits.begin_shift(if has_no_idle_time { HELD_SHIFT_PERCENT } else { SHIFT_PERCENT });
         }
         pacing.waits.booked_ns = pacing.book(fabric, &config.machine, 0);
-        let step_bytes = match pacing.waits.room(write_ns / 2) {
+        let has_time_to_spare = pacing.has_time_to_spare();
+        let step_bytes = match pacing.waits.room() {
             Room::Any => usize::MAX,
+            Room::Ns(_) if has_time_to_spare && pacing.waits.is_gathering() => 0,
             Room::Ns(time_ns) => pacing.speed.bytes_in(time_ns),
         };
-        let may_read = has_short_frames || pacing.frame_bytes / 2 <= step_bytes;
-        let unused_wait_ns = if pacing.is_bursting() { pacing.waits.interval_ns() } else { 0 };
-        let delay_ns = pacing.waits.longest_absence_ns()
-            + unused_wait_ns
-            + pacing.margin_ns()
-            + CREDIT_WRITES * write_ns;
+        let urgent_bytes = if has_time_to_spare { 0 } else { URGENT_FRAME_BYTES };
+        let may_read = pacing.frame_bytes <= urgent_bytes || pacing.frame_bytes / 2 <= step_bytes;
+        let absences = if has_time_to_spare { CREDIT_ABSENCES } else { 1 };
+        let delay_ns =
+            absences * pacing.waits.longest_absence_ns() + pacing.margin_ns() + CREDIT_WRITES * write_ns;
         pacing.widening = config.machine.widening(delay_ns as usize);
         let allowance = Allowance {
             step_bytes,
-            part_bytes: if config.machine.hop_ns < SHORT_HOP_NS { PART_BYTES } else { usize::MAX },
+            part_bytes: if has_short_hops { PART_BYTES } else { usize::MAX },
+            copy_bytes: COPY_PART_BYTES,
+            gives_way: !shares_bulk_lane && now_ns < pacing.waits.overdue_ns,
             pass_bytes: PASS_BYTES,
             read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
-            lead_ns: pacing.lead_in_wait_ns(now_ns),
+            lead_ns: if pacing.waits.is_stepping(now_ns) { pacing.lead_ns() } else { u64::MAX },
             is_exceeded: !may_read,
             ..Allowance::default()
         };
@@ -269,10 +271,30 @@ impl<F: Fabric> Engine<F> {
         if !has_moved && !is_exceeded {
             waits.note_drained();
         }
-        let burst_ns = Some(waits.burst_start_ns()).filter(|&start_ns| start_ns > now_ns).unwrap_or(u64::MAX);
-        let link_free_ns = overbooked_ns.map(|excess_ns| burst_ns.min(now_ns + excess_ns));
+        let link_free_ns = overbooked_ns.map(|excess_ns| now_ns + excess_ns);
         *held_until_ns = is_exceeded.then_some(waits.overdue_ns).into_iter().chain(link_free_ns).min();
+        if has_no_idle_time && has_moved && self.foreground().is_none() {
+            self.finish_shift();
+        }
         has_moved
+    }
+
+    /// Keeps a caller whose wait has ended at its bulk work until the shift does.
+    fn finish_shift(&mut self) {
+        loop {
+            let now_ns = self.now_ns();
+            let allowance = Allowance {
+                part_bytes: PART_BYTES,
+                pass_bytes: PASS_BYTES,
+                read_bytes: Some(PASS_BYTES),
+                lead_ns: self.worker.pacing.lead_ns(),
+                ..Allowance::default()
+            };
+            if !(self.worker.pacing.waits.prolong(now_ns) && self.poll_within(allowance, Sources::Network).0)
+            {
+                return;
+            }
+        }
     }
 
     /// A pass outside a wait does all that is ready, but keeps to the link's rate while the program steps.
@@ -286,7 +308,7 @@ impl<F: Fabric> Engine<F> {
         {
             Allowance { pass_bytes: 0, read_bytes: Some(0), ..Allowance::default() }
         } else {
-            Allowance { lead_ns: Some(self.worker.pacing.lead_ns()), ..Allowance::default() }
+            Allowance { lead_ns: self.worker.pacing.lead_ns(), ..Allowance::default() }
         };
         self.poll_within(allowance, sources).0
     }
@@ -338,5 +360,21 @@ impl<F: Fabric> Engine<F> {
 
     fn now_ns(&self) -> u64 {
         self.worker.fabric.now().as_nanos() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_plan::Space;
+
+    use super::*;
+
+    #[test]
+    fn steps_that_each_fit_into_a_wait_are_not_admitted_if_together_they_do_not() {
+        let send = Step::Send { to: 1, tag: 0, from: Space::Input.at(0), bytes: 100_000 };
+        let mut allowance = Allowance { step_bytes: 250_000, ..Allowance::default() };
+        allowance.spend(100_000);
+        assert!(allowance.admits(&send, 0));
+        assert!(!allowance.admits(&send, 100_000) && allowance.is_exceeded);
     }
 }

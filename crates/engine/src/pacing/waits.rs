@@ -12,8 +12,8 @@
 //! ranks then lose the same part of the step, and not each another part.
 
 use super::limits::{
-    BURST_COMPUTING_PERCENT, BURST_NS, CAUTION_PERCENT, DRY_PERCENT, HARMLESS_NS, HASTY_WAITS,
-    LONGEST_GAP_NS, OVERDUE_SLICES, REMEMBERED_WAITS, SHIFT_PERCENT, WAITS_BEFORE_SHIFTS,
+    CAUTION_PERCENT, DRY_PERCENT, HARMLESS_NS, HASTY_WAITS, LEAST_COMPUTING_NS, LONGEST_GAP_NS, OVERDUE_NS,
+    REMEMBERED_WAITS, WAITS_BEFORE_SHIFTS,
 };
 
 /// What a blocked rank waits for.
@@ -131,15 +131,22 @@ impl Waits {
         !self.is_gathering() && !std::mem::replace(&mut self.has_played_part, true)
     }
 
-    pub fn begin_shift(&mut self) {
-        self.shift_end_ns = self.last_pass_ns + 1 + self.interval.mean_ns * SHIFT_PERCENT / 100;
+    /// Begins a shift of `percent` of the usual time from one wait to the next.
+    pub fn begin_shift(&mut self, percent: u64) {
+        self.shift_end_ns = self.last_pass_ns + 1 + self.interval.mean_ns * percent / 100;
     }
 
-    /// What the present pass has time for. A usual slice takes `slice_ns`.
-    pub fn room(&mut self, slice_ns: u64) -> Room {
+    /// Counts the time until now as part of the wait. Returns whether its shift goes on.
+    pub fn prolong(&mut self, now_ns: u64) -> bool {
+        self.last_pass_ns = now_ns;
+        now_ns < self.shift_end_ns
+    }
+
+    /// What the present pass has time for.
+    pub fn room(&mut self) -> Room {
         let (Estimate { mean_ns, deviation_ns, .. }, now_ns) = (self.expected, self.last_pass_ns);
         let usual_end_ns = self.stage_began_ns + mean_ns;
-        self.overdue_ns = usual_end_ns + 2 * deviation_ns + OVERDUE_SLICES * slice_ns;
+        self.overdue_ns = usual_end_ns + 2 * deviation_ns + OVERDUE_NS;
         self.is_fitting = (self.shift_end_ns..self.overdue_ns).contains(&now_ns);
         let left_ns = usual_end_ns.saturating_sub(now_ns + deviation_ns * CAUTION_PERCENT / 100);
         if self.is_fitting { Room::Ns(left_ns + HARMLESS_NS) } else { Room::Any }
@@ -158,27 +165,12 @@ impl Waits {
             (requests, now_ns, 0, false);
     }
 
-    /// Whether the program computes for long enough to send a [burst](super::Pacing::is_bursting) meanwhile.
-    pub fn is_mostly_computing(&self) -> bool {
-        self.longest_absence_ns >= BURST_NS.max(self.interval.mean_ns * BURST_COMPUTING_PERCENT / 100)
+    /// Whether the program does more between its waits than call the library.
+    pub fn is_computing(&self) -> bool {
+        self.longest_absence_ns >= LEAST_COMPUTING_NS
     }
 
-    /// Whether the program will compute at length after this wait, or the wait has lasted too long to say.
-    pub fn is_before_computing(&self) -> bool {
-        2 * self.coming_absence_ns() >= self.longest_absence_ns
-            || self.last_pass_ns >= self.began_ns + LONGEST_GAP_NS / 2
-    }
-
-    /// When the present stage is about to end.
-    pub fn burst_start_ns(&self) -> u64 {
-        (self.stage_began_ns + self.expected.mean_ns).saturating_sub(BURST_NS)
-    }
-
-    pub fn interval_ns(&self) -> u64 {
-        self.interval.mean_ns
-    }
-
-    fn is_gathering(&self) -> bool {
+    pub fn is_gathering(&self) -> bool {
         matches!(self.stage, Stage::Gathering(_))
     }
 
@@ -235,7 +227,7 @@ mod tests {
 
     fn room_at(waits: &mut Waits, now_ns: u64) -> Room {
         waits.note_pass(101, STAGE, now_ns);
-        waits.room(SLICE_NS)
+        waits.room()
     }
 
     #[test]
@@ -245,7 +237,8 @@ mod tests {
         let mut room_after = |time_ns| room_at(&mut waits, start_ns + time_ns);
         assert!(matches!(room_after(0), Room::Ns(200_000..=210_000)));
         assert_eq!(room_after(200_000), Room::Ns(HARMLESS_NS));
-        assert_eq!(room_after(400_000), Room::Any);
+        assert_eq!(room_after(650_000), Room::Ns(HARMLESS_NS));
+        assert_eq!(room_after(750_000), Room::Any);
         assert!((299_000..=300_000).contains(&waits.coming_absence_ns()));
     }
 
@@ -254,9 +247,21 @@ mod tests {
         let mut waits = Waits::default();
         let start_ns = after_steps(&mut waits, 1_000, 300_000);
         assert!(matches!(room_at(&mut waits, start_ns), Room::Ns(..SLICE_NS)) && waits.is_far_behind());
-        waits.begin_shift();
+        waits.begin_shift(33);
         assert_eq!(room_at(&mut waits, start_ns + 90_000), Room::Any);
         assert_eq!(room_at(&mut waits, start_ns + 110_000), Room::Ns(HARMLESS_NS));
+    }
+
+    #[test]
+    fn a_wait_is_prolonged_until_its_shift_ends_and_that_is_not_taken_for_computing() {
+        let mut waits = Waits::default();
+        for step in 1..100 {
+            let start_ns = step * 300_000;
+            waits.note_pass(step, STAGE, start_ns);
+            waits.begin_shift(33);
+            assert!(waits.prolong(start_ns + 90_000) && !waits.prolong(start_ns + 299_000));
+        }
+        assert!(!waits.is_computing());
     }
 
     #[test]

@@ -20,12 +20,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::builder::{PlanBuilder, Ring, copy, cut};
+use crate::builder::{PlanBuilder, Ring, await_one, copy, cut};
 use crate::limits::{DIRECT_PEERS, LINE_BYTES, PACKED_SLAB_BYTES, RING_BYTES, TRANSPOSE_WINDOW_BYTES};
 use crate::machine::side_by_side_ns;
 use crate::stream::{self, RING_WINDOWS, STREAM_STRANDS, Schedule, Slab, SlabSource, Stream};
 use crate::{
     Algorithm, BufferOffset, Candidate, Collective, Cost, Problem, Rank, Space, Step, Strand, single_copy,
+    zero_copy,
 };
 
 const PACK_LOCAL: usize = 0;
@@ -61,10 +62,17 @@ impl Algorithm for Streamed {
     fn variants(&self, problem: &Problem) -> Vec<Candidate> {
         let Some(shape) = Shape::new(problem) else { return Vec::new() };
         let variant = |(copies, local_ns)| {
+            let closing_barrier = (!shape.is_packed).then(|| zero_copy::closing_barrier(problem)).flatten();
             let build = move |builder: &mut PlanBuilder| {
                 let mut strands = Vec::from(shape.local_strands(builder, copies));
                 if builder.layout.nodes() > 1 {
-                    strands.extend(Remote::new(builder, shape).strands());
+                    let remote = Remote::new(builder, shape);
+                    let await_unpacked = await_one(builder.local, UNPACK, remote.stream.slab_count());
+                    strands.extend(remote.strands());
+                    if let Some(closing_barrier) = &closing_barrier {
+                        strands[STREAM].sends_zero_copy = true;
+                        strands.push(closing_barrier(builder, strands.len(), vec![await_unpacked]));
+                    }
                 }
                 strands
             };
