@@ -66,6 +66,34 @@ The same method on another quiet machine. Most calls were slower there, for the 
 A profile of the short put in an allocated window, on a busy machine, showed no single cause. The flush's memory fence has 16% of the samples, and no other instruction over 4%.
 The rest is spread over the code of the two calls. Nothing was changed. The created window and the calls between nodes were not profiled.
 
+### A third run: datagrams, and a short way through shared memory
+
+Two causes were found by profiling, and each change reaches only its own column.
+
+- Between nodes a command went by TCP, though its reply came as a datagram. A batch that will be answered may now be a datagram too.
+- In shared memory, 41% of a put's own samples were on two loads from the stack, one of a datatype that had been stored in other pieces. An access of one basic type now takes a short way, and leaves all mistakes to the general one.
+
+Each cell has the microseconds before, now, and of the best peer: medians of three on a quiet machine. "Now" also has other work on messages, up to 72ed1a6e.
+
+| Call | One node, allocated | One node, created | Two nodes, allocated |
+|---|---|---|---|
+| Put, 8 bytes | 0.039, **0.028**, 0.023 | 1.22, **1.09**, 0.36 | 40, **20**, 9.7 |
+| Get, 8 bytes | 0.051, **0.028**, 0.024 | 0.74, **0.71**, 0.43 | 33, **20**, 21 |
+| Fetch-and-op | 0.059, **0.054**, 0.026 | 0.95, **1.23**, 0.48 | 34, **21**, 20 |
+| Put, 4 KiB | 0.087, **0.091**, 0.086 | 1.38, **1.35**, 0.78 | 35, **33**, 22 |
+| Put, 128 KiB | 2.9, **2.9**, 3.0 | 16, **18**, 14 | 126, **88**, 64 |
+| Put, 4 MiB | 186, **129**, 125 | 476, **460**, 429 | 2,363, **1,949**, 1,208 |
+| Get, 4 MiB | 138, **128**, 123 | 395, **385**, 296 | 2,461, **1,860**, 1,153 |
+| 64 puts of 8 bytes, one flush | 1.8, **1.0**, 1.2 | 10, **11**, 13 | 43, **36**, 559 |
+| Slowest get while the target computes for 3 ms | 5.3, **3.6**, 3.5 | 504, **504**, 3,006 | 491, **488**, 3,044 |
+
+Short gets and fetch-and-op between nodes are now level. **The rest still misses, by up to 3 times.** The long calls' gains are noise: in a created window on two nodes they took 119, 2,257 and 2,244 us.
+
+- A short put between nodes is one round trip, as it is for Intel MPI and Open MPI. MPICH's takes half of one, so its flush cannot be waiting for the target.
+- A created window on one node pays for a request, a task and a matched reply. The profile is spread over those.
+- A long call between nodes is bound by the sender's core. Its largest items are the guard and checksum of a put, and the copies of a get.
+- The memory fence has 59% of a flush. Skipping it unless a put came before would need a flag for each thread, and was not tried.
+
 ## Other people's tests
 
 `make rma-tests` passed from a clean tree at e2b8fdd, in 46 minutes on a very busy machine: 388 runs of MPICH's tests, and 84 tests of OpenCoarrays.
