@@ -87,7 +87,7 @@ def draw(figures, method):
             shapes += bar(y, label, Row(runs_us))
     size = f'width="{WIDTH}" height="{y + 12}" viewBox="0 0 {WIDTH} {y + 12}"'
     opening = f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="Helvetica, Arial, sans-serif">'
-    return "\n".join([opening, *frame(y + 12, runs), *shapes, "</svg>\n"])
+    return "\n".join([opening, *frame(y + 12, method), *shapes, "</svg>\n"])
 
 
 if __name__ == "__main__":
