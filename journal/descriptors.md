@@ -64,5 +64,7 @@ Listeners and the node's memory are seldom used, so they take none of that room.
 
 With `--nofile=1024:1024`, `reopens_just_before_a_send` wrote to the program's socket before, and passes now. The older tests that overwrite the library's descriptors must now raise their limit first, and demand what they did.
 
+**A regression.** Moving a descriptor closes the first, and for a file of `MPI_File_open` that released the program's `lockf` locks. Such a file now keeps both until it is closed.
+
 **What is left.** Linux makes each new descriptor on the lowest free number, so for a few microseconds a thread that closes what it does not own can replace it. So it can between the check and the use,
 if the program has raised its limit over the library's numbers or has used up its own. libfabric makes its descriptors itself.

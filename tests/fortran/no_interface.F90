@@ -1,7 +1,7 @@
 ! Sections in calls that have no interface. With no argument it makes the calls that must work. An argument names one that must be refused.
 program no_interface
 #ifdef BINDING
-  use BINDING, only: MPI_COMM_SELF, MPI_REAL8, MPI_MAX, MPI_STATUS_IGNORE
+  use BINDING, only: MPI_COMM_SELF, MPI_REAL8, MPI_MAX, MPI_STATUS_IGNORE, MPI_THREAD_SERIALIZED
   implicit none
 #else
   implicit none
@@ -17,7 +17,7 @@ program no_interface
   character(20) :: what
   integer :: error, request, i
 
-  call MPI_Init(error)
+  call MPI_Init_thread(MPI_THREAD_SERIALIZED, i, error)
   cells = [(cell(i, -i), i = 1, 4)]
   u = reshape([(i, i = 1, 16)], [4, 4])
   call get_command_argument(1, what)
@@ -47,7 +47,11 @@ contains
   subroutine receive(dense)
     real(8) :: dense(2)
     call MPI_Irecv(dense, 2, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-    call MPI_Send(got, 2, MPI_REAL8, 0, 0, MPI_COMM_SELF, error)
-    call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+    ! With OpenMP, another thread completes it.
+    !$omp parallel do num_threads(2) schedule(static)
+    do i = 1, 2
+      if (i == 2) call MPI_Send(got, 2, MPI_REAL8, 0, 0, MPI_COMM_SELF, error)
+      if (i == 2) call MPI_Wait(request, MPI_STATUS_IGNORE, error)
+    end do
   end subroutine
 end program

@@ -166,19 +166,14 @@ static void locked_by_program(void) {
     save_and_wake();
 }
 
-/* Rank 0 locks from the start of the file. A lock of lockf would not outlast MPI_File_open, which closes a descriptor. */
-static void set_lock(int file, short kind, off_t bytes) {
-    CHECK(rank > 0 || fcntl(file, F_OFD_SETLK, &(struct flock){.l_type = kind, .l_len = bytes}) == 0, "no lock");
-}
-
 /* No rank fails. A lock on the whole file bars it until it is released, and one on the data never does. */
 static void locked_for_a_while(void) {
     open_old();
     int locked = open("tide", O_WRONLY);
-    set_lock(locked, F_WRLCK, 0);
+    CHECK(rank > 0 || lockf(locked, F_LOCK, 0) == 0, "no lock");
     OK(create(WORLD, "tide", &new));
     expect_refusal(MPI_File_set_size(new, 5), "locked the whole file");
-    set_lock(locked, F_UNLCK, 0), set_lock(locked, F_WRLCK, 1L << 40);
+    CHECK(rank > 0 || (lockf(locked, F_ULOCK, 0) == 0 && lockf(locked, F_LOCK, 1L << 40) == 0), "no lock");
     MPI_Barrier(WORLD);
     OK(put(old, "fresh"));
     OK(MPI_File_set_size(new, 5));

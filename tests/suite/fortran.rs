@@ -85,7 +85,7 @@ fn in_every_binding_a_section_is_served_where_it_lies_or_refused() {
 #[test]
 fn so_it_is_in_a_call_without_an_interface() {
     for (name, flags) in [
-        ("only", "-O2 -DBINDING=mpi"),
+        ("only", "-O2 -DBINDING=mpi -fopenmp"),
         ("plain", "-std=f2008"),
         ("static", "-DBINDING=mpi -static-libgfortran"),
     ] {

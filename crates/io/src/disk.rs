@@ -63,7 +63,7 @@ impl Disk {
             }
             let [is_dirty, is_new] = [mode.create; 2].map(AtomicBool::new);
             let (path, file_system) = (path::absolute(path)?, FileSystem::of(&file)?);
-            let (file, fencing) = (Checked::new(file), Counters::new()?);
+            let (file, fencing) = (Checked::keeping_locks(file), Counters::new()?);
             Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())), fencing })
         };
         open().map_err(|cause| Error::of_system(&cause, "open", path))

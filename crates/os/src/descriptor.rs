@@ -84,6 +84,8 @@ pub struct Checked<T: AsFd = OwnedFd> {
     identity: Option<Identity>,
     is_marked: bool,
     is_moved: bool,
+    /// What it was copied from, if that must stay open.
+    original: Option<Box<Self>>,
 }
 
 /// A new descriptor starts below the limit, so closing one that was moved makes no room for it. If numbers are short, one of these goes too.
@@ -127,6 +129,18 @@ impl<T: AsFd> Checked<T> {
         Self::at(copy.into(), true)
     }
 
+    /// Like [`new`](Self::new), for a file of the program's. Closing any descriptor of that would release the program's `lockf` locks.
+    pub fn keeping_locks(descriptor: T) -> Self
+    where
+        T: From<OwnedFd>,
+    {
+        let original = Self::at(descriptor, false);
+        let Some(copy) = file_limit::copy_above_limit(original.unchecked()) else { return original };
+        let mut moved = Self::at(copy.into(), true);
+        moved.original = Some(Box::new(original));
+        moved
+    }
+
     /// Like [`new`](Self::new), but it takes no room from the program. Each use should be [through a copy](Self::through_copy).
     pub fn seldom_used(descriptor: T) -> Self
     where
@@ -141,7 +155,13 @@ impl<T: AsFd> Checked<T> {
         let kind = about.map(|about| FileType::from_raw_mode(about.st_mode));
         let is_marked = kind.is_some_and(|kind| !kind.is_file() && !kind.is_socket())
             && fcntl_getfl(&descriptor).and_then(|flags| fcntl_setfl(&descriptor, flags | MARK)).is_ok();
-        Self { descriptor: ManuallyDrop::new(descriptor), identity: about.map(identity), is_marked, is_moved }
+        Self {
+            descriptor: ManuallyDrop::new(descriptor),
+            identity: about.map(identity),
+            is_marked,
+            is_moved,
+            original: None,
+        }
     }
 
     /// Fails if the number stands for something else. If it is closed, either this fails or its use does. A sandbox that forbids asking fails nothing.

@@ -7,6 +7,8 @@
 use std::cell::Cell;
 use std::ffi::CStr;
 use std::sync::LazyLock;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
 use crate::section::{self, Section};
@@ -23,10 +25,18 @@ thread_local! {
     static KEPT: Cell<(&str, [Ref; BUFFERS])> = const { Cell::new(("", NO_ADDRESSES)) };
 }
 
-/// Any call may complete the request of the one before.
+/// The thread that has made the last call.
+static LAST_CALLER: AtomicUsize = AtomicUsize::new(0);
+
+fn this_thread() -> usize {
+    KEPT.with(|kept| ptr::from_ref(kept).addr())
+}
+
+/// Any call, on any thread, may complete the request of the one before.
 #[inline]
 pub fn begin_call() {
     KEPT.set(("", NO_ADDRESSES));
+    LAST_CALLER.store(this_thread(), Relaxed);
 }
 
 /// For a call without an interface. A buffer that it ignores is given as null.
@@ -64,7 +74,7 @@ unsafe extern "C" fn _gfortran_internal_pack(descriptor: Ref) -> Ref {
     // SAFETY: a descriptor starts with its array's address.
     if address != unsafe { read(descriptor) } {
         // This copy may lie where a buffer did whose request was completed in C.
-        begin_call();
+        KEPT.set(("", NO_ADDRESSES));
     }
     address
 }
@@ -78,8 +88,9 @@ unsafe extern "C" fn _gfortran_internal_unpack(descriptor: Ref, copy: Ref) {
             .unwrap_or(unpack)
     });
     let (call, kept) = KEPT.get();
+    let is_kept = !copy.is_null() && kept.contains(&copy) && LAST_CALLER.load(Relaxed) == this_thread();
     // SAFETY: a descriptor starts with its array's address.
-    if !copy.is_null() && kept.contains(&copy) && copy != unsafe { read(descriptor) } {
+    if is_kept && copy != unsafe { read(descriptor) } {
         let _call = NamedCall::enter(call);
         refuse(
             "gfortran has passed a temporary copy of a section with gaps to a nonblocking call that has no \
