@@ -41,6 +41,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [early-messages](early-messages.md): what has no credit stays with its sender, and the receiver asks by tag.
 - [point-to-point](point-to-point.md): copies, cache lines and round trips, against the best peer.
 - [free-receivers](free-receivers.md): ranks that are not sending receive, and a finished call acknowledges the one before.
+- [worst-rows](worst-rows.md): jumbo datagrams, and what did not mend the sweeps' slowest collectives.
 - [short-path](short-path.md): a small call costs the code and data that it touches, so blocking ones skip the request, the queue and the pass.
 - [short-collectives](short-collectives.md): between nodes they are bound by the kernel's TCP, and drift with it.
 - [halos](halos.md): sends without requests, passes that stop early, chores on one beat, and lending from 24 KiB.

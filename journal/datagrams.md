@@ -82,6 +82,15 @@ Later, on 6x4 and 32 quiet cores, with a firewall rule dropping one host's packe
 At 1%, a few stalls of 200 ms or more took half of the time. Their number fits the loss of a probe or of a repair, once the congestion window is too small for another probe.
 So a small lane's connection that has lost packets now lowers the kernel's timeout to 12 ms. Kernels before 6.15 cannot, and keep those stalls.
 
+The same layout and losses at the end of this work, in two series. The shares are of the quicker run without loss.
+
+| | No loss | 0.1% | 1% | Longest step at 1%, ms |
+|---|---|---|---|---|
+| The allreduce alone | 119, 91 | 93 (98%), 98 (93%) | 166 (55%), 202 (**45%**) | 4, 198 |
+| With computing and halos | 620, 602 | 613 (98%), 634 (95%) | 840 (72%), 828 (73%) | 8, 23 |
+
+One run misses the aim of half, by a single stall of 198 ms. That fits a repair that was lost before its connection had lowered the kernel's timeout. We did not trace it.
+
 ## What went wrong
 
 - An absence first counted for a sixth of its length. A step of 2 ms would then have sent its copies at every call, so it now counts as 100 us.

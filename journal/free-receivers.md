@@ -48,3 +48,29 @@ Lone calls, each after 2 ms, gave no clear answer: 43 against 66 on 2x8, 64 agai
 |---|---|
 | Asking `epoll` after 30 fruitless reads of the socket, and not 3 | 0.3 less to 1.6 more |
 | Spinning 16 times as long before yielding | 0.4 less to 0.9 more |
+
+## Where it stands
+
+`tidal`'s mean step on 32 cores, in 12 alternating runs, and 24 of the new build on 4x8. Medians, and the range. The new build has 16 units of code generation, and so less inlining.
+No peer ran. The speed is the [earlier one](bars.md#after-the-short-path-and-bursts) times the gain, and so is **calculated**.
+
+| | 72aee824 | Now | Speed over the best peer | Target |
+|---|---|---|--:|--:|
+| 2x16 | 18.2 (16.1 to 36.7) | 16.5 (13.5 to 20.9) | 1.37 | 1.4 |
+| 4x8 | 21.9 (18.2 to 51.6) | 17.9 (15.4 to 26.2) | **2.9** | 2.5 |
+| 8x4 | 41.4 (35.1 to 67.2) | 40.7 (34.0 to 73.8) | 1.9 | 2.5 |
+
+**8x4 gains nothing.** Three of its four ranks send twice and must then still receive. The target leaves 26 us, which is what bare sockets take.
+
+## Other ways of calling
+
+| In one job | Blocking | With a receive pending | Persistent | Nonblocking | Bare sockets |
+|---|--:|--:|--:|--:|--:|
+| 1x16 before | 1.08 | 1.42 | 1.61 | 1.61 | |
+| 1x16 now, in a slower spell | 1.33 | 1.40 | 2.06 | 2.25 | |
+| 3x5 before | 16.9 | 20.5 | 20.4 | 24.5 | 12.3 |
+| 3x5 now, in a slower spell | 17.7 | 16.8 | 20.9 | 22.0 | 15.0 |
+
+- The [short path](short-path.md) now runs while messages only wait for frames. It still does not run beside a transpose, or with anything pending on a shared core.
+- **Nonblocking and persistent calls take 3 to 4 us more** between nodes. They go through the executor and its guard, and no short path was built for them.
+- On 2x4 and overloaded cores, C took 12.5 to 13.1, Fortran 13.1 to 14.2 and mpi4py 16.7 to 20.8, in three runs each. Neither binding was worked on.

@@ -39,7 +39,7 @@ On 16 cores, two alternating runs each. Steps are medians of batches of 20.
 | A sum of 8 MiB stored so: no clear gain | 8,135, 9,887 | 9,738, 7,758 |
 
 The short path is a second executor, for eight kinds of step. Driving the first one from a tight loop would have been less code, but its steps are spread over several pages, with their guards and pacing.
-To keep one place for errors, the short path hands over at anything unusual. A process with any request pending does not use it, so **steps beside a transpose gain nothing.**
+To keep one place for errors, the short path hands over at anything unusual. A process with another collective pending does not use it, so **steps beside a transpose gain nothing.**
 
 ## Shared cores
 

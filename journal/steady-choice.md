@@ -37,3 +37,32 @@ The median step of each start, in us, emulated on 32 quiet cores. Each plan was 
 
 **The aim of 1.15 holds on one layout of four.** The choice is probably not the cause: 2x16 has only one exchange to choose, and spreads as widely.
 On 8x3 the second slowest start took 100.1. We did not record each start's plan.
+
+## Twenty starts again
+
+The same, with [free receivers](free-receivers.md). The expected plan was forced three times, among the twenty starts, and one other plan once.
+
+| | Starts that ended | Quickest | Slowest | The expected plan, forced | The other | Slowest, over the better plan's mean |
+|---|--:|--:|--:|---|--:|--:|
+| 2x16 direct | 20 | 13.7 | 15.9 | 15.2, 13.8, 15.5 | 14.6 | 1.09 |
+| 4x8 direct | **14** | 16.5 | 19.9 | 17.9, 18.2 | 35.1 | 1.10 |
+| 8x4 direct | **19** | 33.4 | 41.1 | 37.5, 38.9, 34.0 | 42.8 | 1.12 |
+| 8x3 | 20 | 108.8 | 119.4 | 111.4, 120.2, 108.8 | 132.4 | 1.05 |
+
+Every start that ended is within 1.15. **But eight runs gave no result in their 10 s, so the aim is shown on only two layouts.** Seven came in a row on 4x8, and one of those was forced.
+We suspect the host: an hour earlier it had made each call take 40 ms for minutes, under the old plan and the new. We have not shown that.
+On a fresh machine, 48 more starts of the three direct layouts each ended within 5 s. So did 126 of 3x4 on busy cores.
+
+## The link's rate on a busy machine
+
+Start-up took the best of three timings. Now it goes on until three agree within a sixteenth, for at most 24 timings or 250 ms.
+These are starts of 2x2 under `shoal run` at 2,500 Mbit/s, in turn, with another process on each core:
+
+| That process is busy | Right before | Range, MB/s | Right now | Range, MB/s |
+|---|--:|---|--:|---|
+| Half of the time | 2 of 15 | 160 to 400 | 11 of 15 | 250 to 315 |
+| Nine tenths | 1 of 15 | 100 to 400 | 5 of 15 | 100 to 315 |
+| Always, and there are about ten | 2 of 20 | 8 to 315 | 1 of 20 | 40 to 315 |
+
+So **overloaded cores still give a wrong rate.** In the last row most starts also read the hop as 1 to 16 ms. A typical round trip now counts for at most twice the quickest,
+which was not timed on a busy machine.
