@@ -76,3 +76,6 @@ The simulated peaks of control packets stay in [the design](../docs/design/failu
 
 **The README named too old a Rust.** Its commands were tried in a minimal Debian 12 root with only `make`, `gcc`, `libc6-dev`, Rust and a local copy of the crates.
 Rust 1.89 refuses the Fortran crate's constants that refer to mutable statics. With 1.90 the installation, the examples and `make demo` worked. Nothing in CI builds with the oldest version.
+
+**Tried again** in a fresh Debian 12 root with `make`, `gcc`, `libc6-dev`, certificates and the current stable Rust: the installation, `mpicc`, `mpiexec`, `make demo` and both `shoal run` lines worked.
+Of `make test`, only a part was run there: its installer, and then the 171 quick tests on real processes, from a build made outside. All passed.

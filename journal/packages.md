@@ -31,3 +31,13 @@ Built on Debian 12, both packages needed glibc 2.34, because the linker picks ea
 
 Two things failed first. The linker checked the system's `libgcc_s`, which needs glibc 2.35. And `dh_shlibdeps` still asked for 2.34, so the Debian package names its dependencies itself.
 auditwheel now fails the build if anything needs more than 2.28, and the packages' test runs the launcher and the model under that version's own loader. Neither has been run on RHEL 8 itself.
+
+## What a site asked for
+
+| Aim | Outcome |
+|---|---|
+| One job under `srun` with PMIx and PMI-2, `mpiexec` in `sbatch`, Open MPI's `mpirun` and Hydra | Holds |
+| OpenMP ranks as fast as under Open MPI | [Holds](binding.md), with medians of 0.56 s against 0.55. Without hwloc they take four times as long |
+| Each common mistake runs right, or names its rank and line | [Three endings](call-sites.md#crashes-exits-and-unfinished-work) name only the rank, and a message of the wrong type is not noticed |
+| Call sites cost under 2% | No code of theirs runs in a call. Timing could not resolve 2%, since runs differ by up to 12% |
+| The model runs from each package and from a git URL, and the packages on glibc 2.28 | Holds |
