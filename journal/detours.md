@@ -36,7 +36,7 @@ soundings, a measure of load and lists of failing links. They cost up to 3,700 p
 The aim of fewer lines is missed. The excuses for full links stay, since no detour cures a full port. So does the refusal of a fifth shrink, for a job that is parted by TCP alone.
 
 1,200 seeds passed, 400 of them of the new range from 5,500,000,000,000, before the last changes. On real TCP, the largest job with a detour had 6 hosts. The trial of 128 emulated nodes
-finished no transpose before its fault, at a load of 300 to 500 on 32 cores. So **the bar for 512 nodes is not measured**. Run `tests/scale/ten_seconds.py --nodes 512 transpose-detour transpose-large`.
+finished no transpose before its fault, at a load of 300 to 500 on 32 cores. [512 nodes](#on-512-emulated-nodes) were run later.
 
 The loss of a whole interface held a transpose among 3 hosts for up to 5.1 s at a load of about 150, and 5.8 to 11.3 s at 500 to 850, where one with no fault took 3 s.
 Those tests first allowed 5 s, and now allow the promised 10.
@@ -73,6 +73,24 @@ The first detours came at 2.4 s, before any standby had opened to show the queue
 | So does any trial of over a tick | Kept. A quick trial earns nothing, so a fault that passes only the start of each connection is reported as before on a quick network |
 | Ignore the node's advice on a full link | 91, 12 and 2 moves in three jobs, against 0 to 191 without. No clear gain, so not kept |
 | A direct trial as a control | Not built. Relays pass the full port by luck among many tries, and one control would mostly be lost too |
+
+With both, on four cores at loads of 120 to 350, none of 15 jobs had a false alarm. Twelve finished. The three that ran together at the highest load had not ended at their limit of 240 s, which was not traced.
+Before the change, jobs had also missed limits of 150 and 200 s at such loads. One channel in the traces was reported with no relay involved, after 3.4 s without a core, and that is not mended.
+
+## On 512 emulated nodes
+
+`tests/scale/ten_seconds.py --nodes 512 --fault-after 25`, alone on 32 cores, before the change above. One run each.
+At first nothing was staged: no detour was ever taken, as Bruck's algorithm uses few links. The trial now forces the streamed one.
+
+| Fault in mid-transpose | Result |
+|---|---|
+| A link is cut | No error, and a stall of 3.6 s |
+| A link drops large packets | **Missed.** All ranks got an error for that link |
+| A link is cut, and the first relay to be named is killed | All 511 survivors got an error that names it, and none saw a wrong word |
+
+The job alone makes a load of 275, and healthy links took detours before the fault. The trial declares links of 6,600 Mbit/s and gives them 2, so by calculation each node queues 4 s of data.
+That is the known issue of deep queues, and the likely cause. It was not traced, and a run with the true rate declared was not made.
+After the change, both trials were run on 128 nodes at a load of 373, and both failed: a healthy node was taken for paused, and the other job did not go on in time.
 
 ## The tests that were replaced
 

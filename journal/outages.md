@@ -37,3 +37,14 @@ A program that rode out an outage by repeating an agree got an error from `MPI_F
 Looking only at stuck frames of messages is not enough, since an acknowledgement may wait for a second. So the error is now dropped if those frames are acknowledged later,
 and finalizing waits up to 5 s for that. A receiver that refuses one fails its own finalize, now also for part of a long message.
 On real processes, with a cut 0.3 or 1.5 s after a ring of messages, 4 and 2 of 8 ranks had the error before, and none after.
+
+## Where the aims stand
+
+| Aim | Result |
+|---|---|
+| The nine cases of outages, three times in a row | Holds: 9 of 9 each time |
+| A bad link among 512 emulated nodes costs under 5 s | [Holds for a cut, and missed for large packets](detours.md#on-512-emulated-nodes) |
+| Two models keep their digests through 100 faults, for at most 12 lines of Fortran | Holds: 43 and 44 recoveries, and 5 lines |
+| Checkpoints cost under 5%; stepping again within 2 and 12 s | [Missed at 5.7 and 7.3%](resilient-loop.md#copies), where the wire takes 4.8 and 6.4. Recovery holds, at 0.52 and 7.7 s |
+| 200,000 fresh seeds | 4,500 mixed ones passed while [their cost](simulated-channels.md#the-cost-of-a-long-soak) was measured. The long run belongs to [the check of the promises](promise-checks.md) |
+| Fewer lines and timers, and 20 known issues about links gone | [Missed](detours.md#the-size-of-failure-handling-counted-again): more of both, and 8 are gone |
