@@ -31,7 +31,8 @@
 # make hundred-faults       two models keep their digests while 100 nodes are lost and new ones join; about five minutes
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
 # make proofs               every algorithm on about 512 nodes of 64: three hours of processor time, within PROOF_GIB of memory;
-#                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant
+#                           PROOFS='cyclic Alltoall' picks some, and PROOFS=--all takes every variant;
+#                           each all-to-all on 1024x192 adds up to eight hours
 # make fuzz                 each target of fuzz/ for FUZZ_SECONDS; needs a nightly Rust and cargo-fuzz
 
 PREFIX ?= /usr/local

@@ -79,4 +79,5 @@ The last only moves the step from 4,700 ranks to 8,192, beyond which the credit 
 
 **The bar holds in processor time, and not in wall time,** in which rank 0 waits for senders that share a core with 191 others.
 The 20 us is twice the 9.4 above, which had fewer rounds and another machine. The old build was not run on this one, so a loss on 16x64 is not ruled out, though the slow machine showed none.
+With 1,024 files, messages between all local pairs took 79 MiB of shared memory on a node of 192, and 108 on one of 256.
 One run of 48x128 on the slow machine, without the last change, took a healthy rank for paused in its first barrier.

@@ -86,4 +86,5 @@ With detours in place of probes, the three trials of a transpose were run once m
 | A cut link in a transpose of 2 KiB a pair | **A false alarm in the first transpose, before the fault** |
 
 So the 10.4 s went with the probes, and the margin is over 2 s. But `make ten-seconds` still fails. The last trial had never run at this size. It connects all 500,000 pairs at once,
-over links of 2 Mbit/s that it declares to have 6,600. The links that it named were all between nodes about 500 apart. Whether deep queues or the cores are the cause was not traced.
+over links of 2 Mbit/s that it declares to have 6,600. The links that it named were all between nodes about 500 apart. We suspected the queue, since the window then holds all of a node's 2 MB, which is 8 s.
+But the same 2 MB among 40 and 128 nodes raised no alarm, and took two detours in all. So it takes the number of connections or the crowded cores. Which was not traced.
