@@ -1,5 +1,74 @@
 # The speed targets
 
+## After even pacing and sends without a copy
+
+**16 of the 29 targets of `accept main` hold.** This is a release build of d0901e4a, **emulated** by [the method below](#method): medians of three runs, in one set. Bold figures hold.
+"Before" is f8c7ab23, from the next section. The host was busy during the first run, in which the best peer's step took 283 us for its usual 120. **So that run's three passes mean little:** on a quiet host the transpose beside steps would miss.
+
+| Run | Figure | Target | Before | Now | Shoal (worst run) | Best peer |
+|---|---|--:|--:|--:|---|---|
+| 8x3 express | Beside, mean; p99 | 1.4; 4 | 2.48; 26.46 | 1.45; 8.67 | 209 (221) us | |
+| | Transpose beside steps | 0.97 | 0.83 | **1.16** | 588 (609) ms | 680, Open MPI |
+| | Step | 1.1 | 1.16 | **1.96** | 144 (288) us | 283, MPICH |
+| | Transpose | 1.0 | 1.08 | **1.16** | 447 (506) ms | 519, Open MPI |
+| 8x3 | Beside, mean | 3 | 3.95 | 3.56 | 330 (345) us | |
+| | Transpose beside steps | 0.95 | 0.98 | 0.76 | 603 (641) ms | 457, Open MPI |
+| | Step | 1.1 | 1.17 | **1.29** | 92.9 (98.5) us | 120, Intel |
+| | Transpose | | | 1.16 | 431 (438) ms | 500, MPICH on UCX |
+| 6x4 express forecast | Beside, mean; p99; longest | 1.15; 2; 20 | 1.47; 3.27; 19.20 | 1.22; **1.89**; **19.48** | 703 (861) us | |
+| | Leg | 1.7 | 1.40 | 1.58 | 417 (473) ms | 658, Intel |
+| | Step | 1.0 | 1.01 | **1.02** | 576 (587) us | 589, Intel |
+| Cyclic forecast | Leg | 1.4 | 1.22 | 1.22 | 522 (565) ms | 636, Intel |
+| | Step | | | 0.93 | 689 (854) us | 640, Intel |
+| 4x8 direct forecast | Leg | 1.15 | 1.02 | 1.04 | 264 (264) ms | 275, MPICH on UCX |
+| | Beside, p99 | 3 | 11.53 | 11.06 | 4.8 (5.8) ms | |
+| | Step | 1.0 | 0.99 | **1.03** | 437 (506) us | 452, Intel |
+| 1x24 direct | Step | 1.7 | 1.97 | **2.20** | 1.46 (1.49) us | 3.21, Intel |
+| | Transpose | 1.05 | 1.23 | **1.10** | 34.1 (34.1) ms | 37.6, Intel |
+| | Transpose beside steps | | 0.72 | 0.52 | 66.7 (77.0) ms | 34.5, Open MPI |
+| 2x16 direct | Step | 1.4 | 1.24 | 1.32 | 14.0 (14.0) us | 18.4, Intel |
+| | Transpose | 1.05 | 1.02 | **1.17** | 56.0 (56.0) ms | 65.3, Open MPI |
+| | Transpose beside steps | | 0.36 | 0.71 | 96.2 (97.4) ms | 68.1, Open MPI |
+| 4x8 direct | Step | 2.5 | 2.38 | **2.75** | 17.3 (21.8) us | 47.5, Intel |
+| | Transpose | 1.05 | 1.01 | **1.28** | 63.7 (67.5) ms | 81.3, Open MPI |
+| | Transpose beside steps | | 0.56 | 0.73 | 113 (125) ms | 82.9, Open MPI |
+| 8x4 direct | Step | 2.5 | 1.86 | 1.84 | 34.2 (34.2) us | 63.0, MPICH |
+| | Transpose | 1.05 | 1.00 | **1.27** | 66.4 (72.8) ms | 84.4, Open MPI |
+| | Transpose beside steps | | 0.57 | 0.66 | 134 (143) ms | 87.7, Open MPI |
+| 4x64 direct, 1,536 B | Step | 1.1 | 1.31 | **1.53** | 196 (222) us | 299, Intel |
+| | Transpose | 2.7 | 3.42 | **3.54** | 9.7 (10.7) ms | 34.3, Open MPI with Bruck |
+| | Transpose beside steps | | | 2.63 | 28.3 (33.4) ms | 74.5, Intel |
+| 4x64 direct, 48 KiB | Step | | | 1.22 | 223 (228) us | 272, Intel |
+| | Transpose | 1.3 | 0.83 | 1.10 | 188 (203) ms | 207, Intel |
+| | Transpose beside steps | 1.0 | 0.71 | 0.90 | 266 (268) ms | 241, Intel |
+
+Three things are worse. On 8x3 the transpose beside bare steps takes a quarter longer, through [a slip](even-pace.md#a-slip). On 1x24 it has lost too, which we have not traced.
+And on 4x64 with 48 KiB, a step beside the transpose takes 8.3 ms with a p99 of 91, where Intel's mean is 2.0.
+
+### Against the release and the baseline
+
+The three builds took turns, three times, on the same machine. Every run is shown.
+
+| | d0901e4a | Release, 831c106 | Baseline, da8c0db |
+|---|---|---|---|
+| 6x4 express forecast: leg, ms | 421, 404, 405 | 454, 430, 465 | 477, 498, 511 |
+| Step alone, us | 565, 567, 560 | 613, 555, 581 | 580, 532, 566 |
+| Step beside | 709, 673, 682 | 805, 757, 835 | 1,046, 1,058, 1,100 |
+| Its p99 | 1,031, 984, 1,033 | 1,228, 1,121, 1,365 | 1,922, 1,622, 1,675 |
+| The longest, ms | **15.1, 18.9**, 10.7 | 10.7, 10.2, 11.3 | 2.9, 2.9, 6.5 |
+| 8x3 tidal: step alone, us | 92, 95, 92 | 108, 106, 102 | 101, 101, 97 |
+| Step beside | 296, 310, 296 | 513, 509, 470 | 462, 480, 461 |
+| Transpose alone, ms | 431, 430, 432 | 435, 437, 437 | 477, 476, 464 |
+| Transpose beside steps | **569, 597, 588** | 526, 538, 512 | 474, 492, 472 |
+| 4x8 direct tidal: step alone, us | 13.6, 14.2, 12.0 | 24.4, 24.4, 25.4 | 20.0, 20.4, 20.9 |
+| Step beside | 169, 127, 200 | 611, 674, 1,034 | 130, 136, 134 |
+| Transpose alone, ms | 60, 67, 63 | 92, 92, 98 | 207, 191, 210 |
+| Transpose beside steps | 98, 114, 96 | 137, 130, 133 | 237, 227, 228 |
+| 4x8 direct forecast: leg, ms | 256, 248, 253 | 288, 288, 292 | 354, 356, 350 |
+| Step alone, us | 418, 436, 431 | 448, 444, 507 | 432, 431, 432 |
+| Step beside | 640, 619, 630 | 2,015, 2,134, 2,510 | 885, 890, 874 |
+| Its p99, ms | 6.3, 4.6, 5.8 | 23.6, 19.9, 21.1 | 1.6, 2.1, 1.4 |
+
 ## After the short path and bursts
 
 **10 of the 29 targets of `accept main` hold, and 1 of the 14 of `accept wide`.** This is a release build of f8c7ab23, **emulated** by [the method below](#method):

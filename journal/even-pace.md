@@ -91,6 +91,17 @@ Beside bare steps no slice fits, and a shift ended with the wait. Now the rank s
 | And no caution | 692 | 1,060 | 89.2% |
 | Or 0.3 deviations, and shifts of 15% | 685 | 1,064 | 87.0% |
 
+## As built
+
+[The targets](bars.md#after-even-pacing-and-sends-without-a-copy) have the figures. On 6x4 a leg takes 417 ms where the aim is 387, and a step 1.22 times its time alone. Of that, the guard's pass is 0.03, and the prototype has 1.17.
+On 4x8 direct the steps alone take 175 ms and a nonblocking transpose 74, so a leg of 264 hides nothing: the cores and their memory are the limit. Its p99 of 5 ms is far above the trials', and was not traced.
+The cyclic leg's gain in the trials, about 3%, does not show against the peers.
+
+## A slip
+
+In d0901e4a short writes had to fit beside bare steps too, since their exemption was computed and never given to the pass. On 8x3 the transpose then took 590 ms, just as the trial of that rule had.
+No test held a slow link's use beside bare steps.
+
 ## Not built
 
 - **The short path beside a transpose.** With the bulk work held still, a bare step on 8x3 took 10 us more than alone. That is all it could gain, of 90.

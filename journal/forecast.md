@@ -3,6 +3,35 @@
 `make forecast` runs the production plans and engine in 32,768 ranks. The fault simulator could not: it holds real
 bytes, on one thread. It is left as it was, and the forecast has a fabric of its own with no payloads and no faults.
 
+## After even pacing
+
+No cost of the simulator's was changed. **A step beside a transpose is within 25% on nine layouts of ten,** and a step alone within 22% on all. The commands are those of the next section.
+Each cell is simulated / emulated, the median of three runs of d0901e4a. The miss is again at 5 Gbit/s, where we suspect that the wire's thread is the limit.
+
+| Layout | Step alone, us | Beside a transpose, us | Error |
+|---|--:|--:|--:|
+| 4x4 | 535 / 442 | 595 / 520 | +14% |
+| 8x2 | 536 / 553 | 615 / 649 | -5% |
+| 3x6 | 527 / 437 | 584 / 632 | -8% |
+| 5x3, 200 us | 827 / 723 | 922 / 828 | +11% |
+| 6x2, 1 Gbit/s | 622 / 516 | 673 / 742 | -9% |
+| 7,1,5,3 | 522 / 437 | 604 / 633 | -5% |
+| 12x1 | 569 / 496 | 646 / 684 | -6% |
+| 4x5, 5 Gbit/s | 502 / 526 | 612 / 1,011 | **-39%** |
+| 5x4, no priorities | 531 / 522 | 1,477 / 1,213 | +22% |
+| 2,4,3,2,5, 100 us, no priorities | 623 / 624 | 802 / 737 | +9% |
+
+| 512x64, 50 us, 100 Gbit/s; simulated, the first 16 ms | Steps a second | Before | Mean, p99 (us) | Share of the link |
+|---|--:|--:|--:|--:|
+| Bare steps alone | 4,811 | 4,813 | 208, 223 | |
+| Beside a transpose, with priorities | 3,606 | 3,389 | 277, 373 | 96.9% |
+| Without priorities | 2,544 | | 393, 657 | 93.2% |
+| Whole steps alone | 1,583 | 1,584 | 632, 978 | |
+| Beside a transpose, with priorities | 1,379 | 1,319 | 725, 992 | 89.4% |
+| Without priorities | 869 | 556 | 1,151, 1,910 | 63.0% |
+
+**The aim of 3,500 bare steps holds. That of 1,500 whole ones is missed by 8%,** and the link's 90% just. It would leave a step 35 us to lose, which is less than one slab's write. These are 13 to 57 steps, and a transpose's start flatters it.
+
 ## Checked again, after bursts
 
 The testbed's costs now come from [a packet trace](bursts.md) on 6x4 and 4x3. The wire's thread takes 6 us and 0.38 ns a byte to hand a packet over, and stalls after each 64 to free them.

@@ -60,3 +60,23 @@ Emulated, in ms; medians of three to five calls that took turns in one job.
 | With naps of 1.5 ms; of 4 ms | | 222; 215 | 301 | 82 |
 
 The direct route on shared cores all but stops the steps, as the peers do. Longer naps were again left out: they cost the staged route a third.
+
+## Against the roofline
+
+Emulated on 8x4 with d0901e4a: 32 cores move 1.61 GB, of which 1.41 cross the network. Processor time is the call's time on every core, waiting included.
+By [TCP's costs](transposes.md#the-roofline) on warm data the least would be about 0.5 s a GB. With 32 cores at work, memory does not keep up with that.
+
+| Route | Copies of a byte that crosses | Checksums | ms | Processor seconds a GB | Before |
+|---|---|--:|--:|--:|--:|
+| Open MPI | 2, both the kernel's | 0 | 84 | 1.7 | 1.8 |
+| Direct | 2: the kernel's to a warm buffer, and on to the output | 2 | 66 | 1.3 | 1.8 |
+| Staged by force (one run) | 2: the kernel's to a slot, and unpacking | 2 | 106 | 2.1 | 2.6 |
+
+| ms | Blocking | Nonblocking | Ratio; the aim is 1.2 |
+|---|---|---|--:|
+| 4x4, three runs | 45, 44, 43 | 51, 51, 49 | 1.14 |
+| 4x8 | 65 | 74 | 1.14 |
+| 2x16 | 53 | 61 | 1.15 |
+| 1x24 | 31 | 47 | **1.5**: nothing can be read before the guard's pass has ended |
+
+On 4x4 the staged route took 62.5, 58.9 and 58.9 ms, and the best peer, Open MPI, 47.3, 50.6 and 43.2. That is 0.80 of its speed, where the aim is 0.7.
