@@ -52,6 +52,8 @@ The same, with [free receivers](free-receivers.md). The expected plan was forced
 Every start that ended is within 1.15. **But eight runs gave no result in their 10 s, so the aim is shown on only two layouts.** Seven came in a row on 4x8, and one of those was forced.
 We suspect the host: an hour earlier it had made each call take 40 ms for minutes, under the old plan and the new. We have not shown that.
 On a fresh machine, 48 more starts of the three direct layouts each ended within 5 s. So did 126 of 3x4 on busy cores.
+We then ran 80 starts of 4x8, 3x4 and 5x3 on 16 overloaded cores, printing their progress. 16 passed 10 s, each well into its steps, and all ended with right results within 29 s.
+So starved cores alone give that symptom.
 
 ## The link's rate on a busy machine
 
