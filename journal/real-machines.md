@@ -221,6 +221,11 @@ The judge counts from the confirmation, so it found every promise held, but not 
 The network between these machines was not whole: its own monitor listed nine machines with missing links, to hundreds of others. Shoal announced 1,529 detours, and gave no error for them.
 We did not match the detours to those links.
 
+### The second 57 machines
+
+**Are the three faults of the first set mended, and is the path still exact** with sends that make no copy, free receivers, and splits that gather nothing?
+Each showed only at this size. The same two runs answer that.
+
 ## Not done
 
 No job of 512 nodes has had a link and 64 cores for each node, so its speed is only [forecast](forecast.md).
