@@ -142,3 +142,17 @@ The next step would be to give each block to the node that holds most of it. Tha
 An aggregator's link is idle while it writes or reads a block. [This patch](disk-beside-network.patch) gives it a second block, and a thread for the disk.
 As the last table shows, it makes one write 9% faster and every read 5 to 10% slower, so it is not applied. A page cache costs only processor time, and the thread
 shares its rank's core. Try it again on a file system whose calls really wait.
+
+## Against the aims
+
+The upstream suites ran on a build of about 72ed1a6e, on a very busy machine. The project's own tests ran in CI at about d0901e4a.
+
+| Aim | Result |
+|---|---|
+| HDF5, PnetCDF, NetCDF-4 and OpenCoarrays pass | The first three do, and 83 of OpenCoarrays' 84. `alloc_comp_multidim_shape` was still advancing when its 300 s ran out at low priority. At normal priority it passed in 103 s |
+| MPICH's `io` and `rma` tests, and mpi4py's | `io` and mpi4py pass, and all 388 runs of `rma` pass |
+| A thousand random views | Holds |
+| Fields beat the best peer | Holds in four rows of six on 6x4. The masked writes have 1.2 and 1.9 times its speed, where the aim is 2 |
+| Put, get and fetch-and-op are level | [Missed by up to 3 times](one-sided.md). A get from a target that computes takes 0.5 ms, which holds |
+| Histories under faults | Ten of the audit's 72 seeds for files and windows were run again, six of them after the changes for speed. None found a violation |
+| The tidal model's file is the same on any layout | Holds |

@@ -118,6 +118,8 @@ The simulator charges TCP's costs for each message, so it cannot show that the c
 | 8 MiB a rank and 256 MiB a node | Holds for pinned memory without the queue pairs. A rank's private memory misses by 0.9 MiB after a flood with 16 peers. 64 ranks' private memory misses by far, since the pool and `ofi_rxm`'s buffers alone take 247 |
 | The leg within a quarter of TCP's, and ahead of MPICH's | Holds on 4x4 with libfabric 2.5. With 1.17 it is level with MPICH |
 
+All nine tests of `make rdma-tests` passed on a release build of d0901e4a, in 10 minutes on a very busy machine (soft-RoCE between emulated guests).
+
 ## What went wrong
 
 - **Closing an endpoint crashed ranks on verbs,** three times, on an overloaded machine. The one backtrace showed `ofi_rxm` answering a finished read, inside `fi_close`, on a connection that it had just freed.
