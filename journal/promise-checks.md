@@ -920,3 +920,95 @@ This commit leaves `vmsplice` out. The load was 4 to 70. **There was again no wr
 | A node joins during a suspension | It was never admitted, and left with status 16 when the job ended | **A known issue.** No vote is held without timeouts |
 | Senders that stop or die in a shared ring | One job printed no result, with a limit of 40 s. Its errors were not kept. Both were exact on a quieter machine, in 12 and 14 s | **Not settled,** but probably the slow flood below |
 | That job's flood alone: 31 ranks each send rank 0 3,000 messages of 480 bytes, and enter a barrier | Receiving from `MPI_ANY_SOURCE` took 20.6 s. 873ffc2e took 20.5 s, and 831c106 22.2 s. With 7 senders it took 0.4 s | **An old cliff,** now a known issue. Its cause was not traced |
+
+## The last check, at ad3aaa1f
+
+Checked by a model that wrote none of the code, on an installed release build. Runs that could share the 32 cores did, at a load of 100 to 300.
+**It found no wrong answer or lost data, but a deadlock of valid programs with no fault.** Every figure in this table is a first result.
+
+| Check | Held | Slowest call |
+|---|---|---|
+| The new paths and older programs under faults, on the kernel's TCP: 243 GB checked | 114 of 114 | 7.7 s |
+| The history check: 1.8 million calls, with 24.5 s for the slowest agreement | 68 of 73 | 10.5 s |
+| Earlier cases that can share the machine | 112 of 120 | |
+| Their nine cases of outages, twice more | 17 of 18 | |
+| The reproductions | 22 of 22 | |
+| The testbed's `exact` | 8 of 8 | |
+| The testbed's `faults` | 17 of 18 | |
+| Six splits, two windows and three messages to each rank, among 4,160 ranks | 1 of 1 | |
+
+### The deadlock
+
+In the history check's `revocations`, all eight ranks entered a sum behind a scan of 30 KB, and none returned. The revocations had no part in it.
+On 2x16, an allreduce of 30 KB in turn with one of 8 bytes stopped at its third call. Random orders of collectives stopped within seconds on four of six layouts, and on none at 72aee824.
+
+Since 6a515632, a rank's next call waits until its node has ended the last lease of staging memory. The short path did not clear the note of that lease.
+So two calls later a quicker rank leased the same place, and the others waited for it to end a call that needed them. All of CI had passed on this code. The simulator never leases.
+
+### The other runs that did not hold
+
+"Valid" says whether a valid program on a data-centre network can meet it.
+
+| Run | What happened | Verdict | Valid |
+|---|---|---|---|
+| A program's own `lockf` lock | `MPI_File_open` released it, with no error | **A regression,** mended in 71b2869a | Yes |
+| Fortran without an interface, where another OpenMP thread waits for the request | The job was ended for a temporary copy that was still alive | **A regression,** mended in 71b2869a | Yes |
+| A static destructor frees a window of `MPI_Win_create` while others still get from it | The gets fail. With `MPI_Win_allocate`, or a barrier before the exit, they are exact | **An error with no fault,** [as documented](../docs/windows.md#limits) | Yes |
+| `bridge_with_late_leader` | An error after 10.5 s | **Late,** as at 831c106. A known issue | Yes |
+| `transpose_on_slowed_link_false_alarm` | An error with no fault in 1 job of 3, despite 4fbc6a61 | **It still shows** | No: 2 Mbit/s |
+| `reaped_rank_is_taken_for_paused`, 1 run of 3 | The error came after 7.2 s, and called the dead rank paused | **The wrong cause.** The victim has idle priority on a core that was full, so it probably could not run to exit | On a full core |
+| `report_blames_innocent_rank` | The report blamed nobody | Probably the load | |
+| `survivors_cannot_shrink_other_comm` | Not staged: a shrink ended before its second kill | Probably the load | |
+| The testbed's `cut-link` on 5,1,7,3,4 | No error and no wrong answer, but it did not finish briskly | Probably the load | |
+| `tcp_only`, `late_rank_large_packets` and five cases that could not be staged | As in the sections above | Out of date | |
+| `even_partition` | Agreements failed for want of a quorum, and one launcher had not ended after 75 s | Not traced yet | |
+
+### What showed each promise
+
+The numbers are those of [the list](../tests/audit/promise-list.md).
+
+| Promise | What showed it | Result |
+|---|---|---|
+| Exact results in one order (P1 to P4, P9) | Every recorded call, and `exact` on six layouts | Held |
+| Mismatched calls fail (P7) | Six cases | Held |
+| Messages once, whole and in order, with repair (P10 to P14, P16, P17) | Halos, mail and floods under damage, resets and 10% loss | Held |
+| No wrong success after a fault (P18, P27, P28, P39) | Every run with a fault | Held |
+| An error within 10 s (P19 to P26) | Kills, pauses, cuts and lost nodes | Held, but for a late leader of `MPI_Intercomm_create` |
+| No fault, no error (P29, P30) | Loss, full links and short pauses | Held, but for 2 Mbit/s and windows at exit |
+| A bad link costs only time, and an outage evicts nobody | Cut links and rails, and outages, under the new paths | Held |
+| Failed ranks stay failed, bystanders carry on, and errors name the culprit (P31 to P35) | The history check and the cases | Held, but for the cause of one reaped rank |
+| Refusal, agreement and rebuilding (P36, P37, P41 to P55) | The same | Held |
+| No hang (P38) | Every run | **Broken** by the deadlock |
+| Buffers are left alone after a return (P40) | Buffers were overwritten at each return or error, and checked later | Held |
+| Strangers (P56) | Four cases of other users | Held |
+| Confirmed files and checkpoints | Writes were read back under kills, cuts and a full disk. Restores were held against what was confirmed | Held |
+| New: transposes without a copy, direct and staged | Damage, resets, loss, kills, pauses and cuts, with steps beside them. Traces of earlier builds showed `vmsplice` on both routes | Held |
+| New: swap buffers | Halos of up to 560 KB in five styles, with kills and pauses in their middle | Held |
+| New: free receivers, implied acknowledgements and jumbo datagrams | Runs of small calls on links of 9,000 bytes, under loss, and with jumbo datagrams dropped | Held |
+| New: a node writes its own part of a file | Bands with ragged borders and holes, whose old contents had to stay | Held |
+| New: descriptors above a lowered limit | Hundreds of the program's own files, `select` and `popen`, beside faults | Held |
+
+**Not run:** rounding modes and NaNs (P5, P6), wrong counts for one pair (P8), the budgets and speeds (P57, P58), Python, libfabric, a loss of power under a disk, and anything on more than one machine.
+Nor was a write by a rank that was paused and left out.
+
+### The tests that changed since 6e7f6b1f
+
+These verdicts come from reading.
+
+| Test | As strict? |
+|---|---|
+| `so_is_a_dead_node` (6e7f6b1f) | **No.** It was made to run alone after it had failed. The cause was mended in 061ace72, with a test of its own |
+| `locked_for_a_while` | It **was not:** its lock was changed after it had failed, which hid the lost `lockf` lock. 71b2869a restored it |
+| Slow detours | **Weaker than first written.** This new test's latency was cut from 200 to 100 ms after it had failed. Nothing holds 200 ms |
+| `steps_with_equal_limits` | It was narrowed after it had failed, but to the datagram sockets, which are all that it had reached before. So yes |
+| `taken`, `replaced`, `panic` and the strangers | Nearly. They raise their limit to reach the same descriptors, and then wait 1 ms, so nothing tests that millisecond. A new test covers equal limits |
+| `scale` | Yes. It only stopped making its two limits equal |
+| A handler that frees a window at exit | **Reversed.** It demanded that gets succeed, and now demands their error. It is stricter about reused memory |
+| Deleting by a left-out rank, and a lock on the whole file | Yes. The first now demands that the survivors' file stays. The second demands a refusal where it demanded success |
+| `stepping_resumes_in_time`, in `ten_seconds.rs` and then in `budget.rs` | Stricter. Its times, fault and limits are the same, each rank is checked, and each is now weighed |
+| Strided memory | Stricter: it has the default cost model again |
+| The trials of a bad link among many nodes | Stricter: they use every link |
+| A blocked sender's wake-up, old payload in a ring, floods, lossy links and `RankMap` | Yes, or stricter |
+| The chosen leaders, an adapter's costs, the room in a late wait and the count of frames | Yes. They demand the new values as exactly. The test of `Lateness` went with its code |
+| Packages under glibc 2.28 | Nearly. It runs a copy of the launcher with another interpreter |
+| `tests/rdma/memory.sh` | Smaller: 48 peers for 256. It asserts nothing |
