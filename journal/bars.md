@@ -45,6 +45,22 @@
 Three things are worse. On 8x3 the transpose beside bare steps takes a quarter longer, through [a slip](even-pace.md#a-slip). On 1x24 it has lost too, which we have not traced.
 And on 4x64 with 48 KiB, a step beside the transpose takes 8.3 ms with a p99 of 91, where Intel's mean is 2.0.
 
+### Other work
+
+**1 of the 14 targets of `accept wide` is shown to hold.** The set, of two runs each on d0901e4a, was stopped after 690 s, when only the sweeps had ended.
+In its first sweep, Shoal and MPICH each gave no answer once in 120 s, and some of Shoal's small calls took milliseconds. We blame the host, but that build could also [deadlock](transposes.md).
+The last four rows are from [an earlier build](swap-buffers.md#against-the-targets), without MPICH on UCX. [The plot](../bench/tuned.svg) is drawn from [these times](tuned.json).
+
+| Run | Target | Before | Geometric mean | Least | Where |
+|---|--:|--:|--:|--:|---|
+| 6x4 sweep, which failed | 1.5 | 1.47 | 0.78 | 0.03 | Reduce, 8 B |
+| 6x4 direct sweep | 1.5 | 1.22 | 1.38 | 0.81 | Reduce, 8 KiB |
+| 1x24 sweep | 1.5 | 1.87 | **1.81** | 0.87 | Alltoall, 256 KiB |
+| 6x4 direct uneven | 1.2 | 0.81 | 0.86 | 0.57 | Few neighbours |
+| Cyclic direct uneven | 1.2 | 0.91 | 0.78 | 0.50 | Few neighbours |
+| 1x16 halos | 1.2 | 0.76 | 0.96 | 0.64 | 8 B |
+| 4x8 direct halos | 1.1 | 0.78 | 0.84 | 0.73 | 1 MiB |
+
 ### Against the release and the baseline
 
 The three builds took turns, three times, on the same machine. Every run is shown.
