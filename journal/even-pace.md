@@ -100,7 +100,8 @@ The cyclic leg's gain in the trials, about 3%, does not show against the peers.
 ## A slip
 
 In d0901e4a short writes had to fit beside bare steps too, since their exemption was computed and never given to the pass. On 8x3 the transpose then took 590 ms, just as the trial of that rule had.
-No test held a slow link's use beside bare steps.
+The simulator does not show it: its link is 94% full either way. It is mended. On 4x2 on a busy machine, in turns, that transpose took 268, 286 and 289 ms against 319, 742 and 330,
+and the median step beside it rose from 310 us to 360. So the steps of 8x3 in [the targets](bars.md) are a little too good. In the trials, the mended rules gave 8x3 a transpose of 470 to 490 ms, with steps of 190 us with priorities and 390 without.
 
 ## Not built
 

@@ -256,6 +256,7 @@ impl<F: Fabric> Engine<F> {
             step_bytes,
             part_bytes: if has_short_hops { PART_BYTES } else { usize::MAX },
             copy_bytes: COPY_PART_BYTES,
+            urgent_bytes,
             gives_way: !shares_bulk_lane && now_ns < pacing.waits.overdue_ns,
             pass_bytes: PASS_BYTES,
             read_bytes: (!shares_bulk_lane).then_some(if may_read { PASS_BYTES } else { 0 }),
