@@ -17,6 +17,12 @@ fn results_are_exact_from_no_bytes_to_many_mebibytes() {
 }
 
 #[test]
+fn calls_of_any_kind_and_size_can_follow_each_other() {
+    passes_on("2x8", "block", "random_order", "mixed");
+    passes_on("5,2,6", "cyclic", "random_order", "mixed");
+}
+
+#[test]
 fn any_rank_can_be_the_root() {
     passes_on_every_shape("collectives", "roots");
 }

@@ -25,7 +25,8 @@ pub(super) struct LaneMemory<M> {
     halves: [Option<Mapped<M>>; 2],
     /// What the running plan has leased, and where in its shared space that begins.
     pub staging: Option<(usize, Staging<M>)>,
-    /// The last lease, until all of the node's ranks are seen to have ended it.
+    /// The last plan's lease, until all of the node's ranks are seen to have ended it. It must not outlast the next plan:
+    /// the one after that makes the same claim, and waiting for that would deadlock.
     pub last_claim: Option<StagingClaim>,
     scratch: Option<M>,
     scratch_bytes: usize,

@@ -179,8 +179,9 @@ impl<F: Fabric> LaneQueue<F> {
     /// Goes on from a plan that has finished. False if its call has no other.
     fn proceed(&mut self, worker: &mut Worker<F>, peer_table: &PeerTable) -> Result<bool, Failure> {
         self.finished = self.finished.wrapping_add(1);
-        if let Some((_, staging)) = self.memory.staging.take() {
-            worker.fabric.end_lease(staging);
+        match self.memory.staging.take() {
+            Some((_, staging)) => worker.fabric.end_lease(staging),
+            None => self.memory.last_claim = None,
         }
         match (self.current, &mut self.vector_coll) {
             (Some(Current::VectorColl), Some(vector_coll)) => {

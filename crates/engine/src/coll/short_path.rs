@@ -233,6 +233,7 @@ impl<F: Fabric> Comm<F> {
         let (fabric, half) = (&mut worker.fabric, lane_queue.finished % 2);
         memory.reserve_scratch(fabric, running_plan.scratch_bytes);
         memory.map_half(fabric, segment, Lane::Small, half, running_plan.shared_bytes).ok()?;
+        memory.last_claim = None;
         running_plan.rewind_short();
         *calls += 1;
         Some(plan)
