@@ -935,6 +935,7 @@ Checked by a model that wrote none of the code, on an installed release build. R
 | The reproductions | 22 of 22 | |
 | The testbed's `exact` | 8 of 8 | |
 | The testbed's `faults` | 17 of 18 | |
+| The testbed's `weather` | 6 of 6 | |
 | Six splits, two windows and three messages to each rank, among 4,160 ranks | 1 of 1 | |
 
 ### The deadlock
@@ -961,7 +962,7 @@ So two calls later a quicker rank leased the same place, and the others waited f
 | `survivors_cannot_shrink_other_comm` | Not staged: a shrink ended before its second kill | Probably the load | |
 | The testbed's `cut-link` on 5,1,7,3,4 | No error and no wrong answer, but it did not finish briskly | Probably the load | |
 | `tcp_only`, `late_rank_large_packets` and five cases that could not be staged | As in the sections above | Out of date | |
-| `even_partition` | Agreements failed for want of a quorum, and one launcher had not ended after 75 s | Not traced yet | |
+| `even_partition`, with 48 files | Once the cut had healed, ranks had no file left for a connection, and one leg took 72 s. It was exact. Three repeats took 55 to 61 s in all, against 16 to 31 at 72aee824, and 13 to 22 with 128 files | **A regression,** probably from lowering the limit. A known issue. The judge also compares the flags of a failed agree, which is out of date | Only with so few files |
 
 ### What showed each promise
 
