@@ -226,6 +226,29 @@ We did not match the detours to those links.
 **Are the three faults of the first set mended, and is the path still exact** with sends that make no copy, free receivers, and splits that gather nothing?
 Each showed only at this size. The same two runs answer that.
 
+A hop took 0.9 to 1.1 ms, and one stream got 504 to 550 Mbit/s. Every run is listed, in order. No result was wrong.
+
+| Run | Build | Ranks, machines | Outcome |
+|---|---|---|---|
+| No fault | 65d64e77 | 32,832 on 57 | Steps of 86 ms, a transpose of 89 s and halos of 394 ms. Then **`MPI_Comm_split` hung** until the limit of 90 s |
+| Three faults | 65d64e77 | The same | The judge found all held |
+| Halos and splits alone | 65d64e77 | 22,464 on 39 | **It hung again.** `shoal status` showed that all had arrived |
+| No fault | 4e5fd857 | 32,640 on 51 | The judge found all held |
+| Three faults | 4e5fd857 | The same | **One promise broken:** 7 ranks waited over 2 s for a refusal |
+
+The hang ended with the mend of [a deadlock](promise-checks.md#the-deadlock), which the check had just found on one machine. A split now alternates long and short reductions, as that needs.
+[The benchmarks](../bench/README.md#at-full-size-measured) have the last two runs' figures. In the second run the last errors came after 7.0, 6.9 and 7.6 s, and all were stepping again after 9.1, 10.7 and 12.5 s.
+
+| Fault of the first set | Now |
+|---|---|
+| 7.1 MiB in the median survivor | **Mended:** 2.6 MiB, and 4.2 at worst |
+| 85 late refusals | None in one run, and 7 in the other. Those may have waited for a core, which 80 ranks shared. That was not traced |
+| Steps of 494 ms after the faults | **Not mended:** 292 and 322 ms, where steps with no fault took 86 and 70. So the plan was at most a part of the cause |
+
+Those steps follow a transpose at once. So do the slow halos: 139 to 394 ms after one, and 92 to 99 ms in runs with none before them. That suggests an after-effect of the transpose, and not of the faults.
+
+**Splits have become slower here.** Two took 5.3 s, where gathering took 0.6 to 1.4 s on the first set. Each now makes several allreduces, and on these machines that costs more than the memory saves.
+
 ## Not done
 
 No job of 512 nodes has had a link and 64 cores for each node, so its speed is only [forecast](forecast.md).
