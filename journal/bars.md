@@ -1,5 +1,32 @@
 # The speed targets
 
+## After the slip and the deadlock were mended
+
+**15 of the 29 targets of `accept main` hold, and 2 of the 14 of `accept wide`,** with these runs of 4e5fd857 in place of their rows in the next section.
+They are the runs that the host had disturbed, that the slip touched, or that had not ended. All are **emulated**: medians of three for 8x3, and one run of the rest.
+
+| Run | Figure | Target | Now | Shoal (worst run) | Best peer |
+|---|---|--:|--:|---|---|
+| 8x3 express | Beside, mean | 1.4 | 1.85 | 219 (220) us | |
+| | Transpose beside steps | 0.97 | 0.90 | 511 (513) ms | 458, Open MPI |
+| | Step | 1.1 | 1.07 | 118 (122) us | 126, Intel |
+| | Transpose | 1.0 | **1.02** | 435 (442) ms | 443, Open MPI |
+| 8x3 | Beside, mean | 3 | 4.00 | 397 (401) us | |
+| | Transpose beside steps | 0.95 | **0.96** | 470 (482) ms | 454, Open MPI |
+| | Step | 1.1 | **1.18** | 99 (104) us | 117, Intel |
+
+The p99 of the first run was not kept, and still counts as missed.
+
+| Run | Target | Geometric mean | Least |
+|---|--:|--:|--:|
+| 6x4 sweep | 1.5 | **1.52** | 0.81 |
+| 6x4 direct uneven | 1.2 | 0.80 | 0.53 |
+| Cyclic direct uneven | 1.2 | 0.80 | 0.44 |
+| 1x16 halos | 1.2 | 0.91 | 0.69 |
+| 4x8 direct halos | 1.1 | 0.86 | 0.66 |
+
+The plot's rows for halos and uneven traffic are still those of the earlier build.
+
 ## After even pacing and sends without a copy
 
 **16 of the 29 targets of `accept main` hold.** This is a release build of d0901e4a, **emulated** by [the method below](#method): medians of three runs, in one set. Bold figures hold.

@@ -158,3 +158,5 @@ With the model it passed 8 of 8, so the test kept it for a while. We blamed a fa
 The growth was shared memory. A rank that ran ahead into the next call found the last call's staging still leased, and took the chunks after it. So which pages a call touched was a race, and a node's two ranks reached 52 MB where 26 do.
 Now a lane's next call [waits](../crates/engine/src/coll/mod.rs) until the node has ended the last lease. Those ranks must all enter the call before it can end anyway. Leasing alternate calls from the two ends would be as steady, but would always take twice the memory.
 The test now runs on the measured model. Private memory still varies with what channels keep: by up to 4.2 of the 6 MiB, in twelve runs of the old build with a barrier between the calls. The new build passed eight runs of eight under load, where the old failed three of four. The wait's effect on speed was not timed.
+
+That wait first [deadlocked valid programs](promise-checks.md#the-deadlock), since a claim outlived a call that took no lease. No test had put short and long calls in a random order. [One does now](../tests/programs/random_order.c).
