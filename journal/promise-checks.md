@@ -966,7 +966,7 @@ So two calls later a quicker rank leased the same place, and the others waited f
 
 ### What showed each promise
 
-The numbers are those of [the list](../tests/audit/promise-list.md).
+The numbers are those of [the list](../tests/audit/promise-list.md). These results are of real processes: [the soak](#the-soak) broke more.
 
 | Promise | What showed it | Result |
 |---|---|---|
@@ -979,7 +979,7 @@ The numbers are those of [the list](../tests/audit/promise-list.md).
 | A bad link costs only time, and an outage evicts nobody | Cut links and rails, and outages, under the new paths | Held |
 | Failed ranks stay failed, bystanders carry on, and errors name the culprit (P31 to P35) | The history check and the cases | Held, but for the cause of one reaped rank |
 | Refusal, agreement and rebuilding (P36, P37, P41 to P55) | The same | Held |
-| No hang (P38) | Every run | **Broken** by the deadlock |
+| No hang (P38) | Every run | **Broken** by the deadlock, until d538a3e0 |
 | Buffers are left alone after a return (P40) | Buffers were overwritten at each return or error, and checked later | Held |
 | Strangers (P56) | Four cases of other users | Held |
 | Confirmed files and checkpoints | Writes were read back under kills, cuts and a full disk. Restores were held against what was confirmed | Held |
@@ -1013,3 +1013,48 @@ These verdicts come from reading.
 | The chosen leaders, an adapter's costs, the room in a late wait and the count of frames | Yes. They demand the new values as exactly. The test of `Lateness` went with its code |
 | Packages under glibc 2.28 | Nearly. It runs a copy of the launcher with another interpreter |
 | `tests/rdma/memory.sh` | Smaller: 48 peers for 256. It asserts nothing |
+
+### The repeat at d538a3e0
+
+This is the final library, with the deadlock mended. The load was up to 300. **Real processes showed no wrong answer, lost data or deadlock.**
+
+| Check | Held |
+|---|---|
+| Random orders of blocking, nonblocking, persistent and vector collectives, on six layouts | 24 of 24 |
+| The new paths and older programs under faults, now with a paused writer: 68 GB checked | 34 of 35 |
+| The history check: 3.0 million calls, with 25.1 s for the slowest agreement | 67 of 73 |
+| Earlier cases that can share the machine. The other five are out of date | 114 of 119 |
+| Their nine cases of outages, twice more | 18 of 18 |
+| Cases that need the machine to themselves | 10 of 10 |
+| The reproductions | 22 of 22 |
+| The testbed's `exact` and `weather`, and a sweep on 6x4 | 8 of 8, 6 of 6, and 1 of 1 |
+| The testbed's `faults` | 17 of 18 |
+
+The two mended regressions of locks and Fortran held just before, at 65d64e77: 1 of 1, and 30 of 30 with three bindings and five sets of flags. So did 8 of 8 late writes by a lone rank.
+At ad3aaa1f, 9 of the 12 cases that need the machine held. `blocked_ports_found_late` took 10.3 s beside other runs, and now took 7.7 s without them.
+The other two demand an error for a link with a way round. They were **not repeated,** and nor were the slowed link and the 4,160 ranks.
+
+| Run | What happened | Verdict |
+|---|---|---|
+| `even_partition`, with 48 files | Ranks again had no file left. A healthy link was called broken, and the job was still making calls when it was ended | **The regression above, with a false alarm** |
+| `bridge_with_late_leader` | An error after 10.7 s | **Late** |
+| `bridged_partition`, with 48 files | The judge counts 10.2 s. The error came 6.7 s after the last way round was cut | **Not settled:** the call had not finished by a detour before that |
+| `fault_beside_late_rank`, `late_rank_large_packets`, `tcp_only` | The first two had exact results by a way round, and in the last a node without TCP was left out | Out of date |
+| A frozen writer | The program kept reopening a file that was refused | The program's fault, as at 8ffccebf |
+| The testbed's `cut-link` on 5,1,7,3,4 | Again it did not finish briskly beside other runs. By itself it held | Probably the load |
+
+### The soak
+
+`make soak SOAK='--mixed --first 610000000 --seeds 300000'`, at d0901e4a: **299,992 seeds passed and 8 failed.** It ran at idle priority in pieces, and its failures were read only at the end, too late for a fix.
+All eight fail on the final code too. All but 5500610077168 also fail on a build from an hour before d0901e4a. **None was traced to its cause,** so an oracle may be at fault in some.
+`make soak SOAK='--replay SEED'` shows each.
+
+| Seed | What happened | Promise | Can a valid program on a data-centre network meet it? |
+|---|---|---|---|
+| 5500610113761 | A node's first rank was paused for 2 s as the last frame of an agree reached it. The others finished the call, but it had not after 600 s | **A hang** (P30, P38, P47) | **Yes.** There was no loss, and no fault but two short pauses |
+| 5500610259886 | A rank was paused for 26 s in an agree. The others got its result, failed in finalizing, and left. On waking it got other flags, with a failure reported | Two verdicts (P44) | Yes, in a job that has failed |
+| 9000610113390, 9000610227791 | After an outage, a rebuild left out a healthy rank | An outage evicts nobody | Perhaps: a tenth of the datagrams were lost too |
+| 5500610077168 | Two links of one of four nodes were bad, and an agree left out a rank of that node. This one is new | P48 | Perhaps: a tenth of the datagrams were lost too |
+| 5500610279070 | The same, after five faults of links and frames among four nodes | P48 | Hardly |
+| 5500610122565 | An error took 14.5 s. One of two nodes was paused for 6.6 s, and their link dropped large packets | P24 | Only with both faults |
+| 5000610217258 | Finalizing took 16 s after mismatched calls | P52 | No |
