@@ -1058,3 +1058,6 @@ All eight fail on the final code too. All but 5500610077168 also fail on a build
 | 5500610279070 | The same, after five faults of links and frames among four nodes | P48 | Hardly |
 | 5500610122565 | An error took 14.5 s. One of two nodes was paused for 6.6 s, and their link dropped large packets | P24 | Only with both faults |
 | 5000610217258 | Finalizing took 16 s after mismatched calls | P52 | No |
+
+In the hang, the quick vote had fallen back on the agents. The proposer repeats its `Prepare` to two nodes for ever, and each answers that all its members have entered but the first.
+We have not found why those two never count.
