@@ -71,13 +71,17 @@ static void leave_out_during(void (*change)(void)) {
     size--;
 }
 
+static void wake(void) {
+    for (kill(sleeper, SIGCONT); kill(sleeper, 0) == 0;)
+        usleep(10000);
+}
+
 /* The test reads the file afterwards. */
 static void save_and_wake(void) {
     OK(create(survivors, "tide", &new));
     OK(put(new, "fresh"));
     OK(MPI_File_close(&new));
-    for (kill(sleeper, SIGCONT); kill(sleeper, 0) == 0;)
-        usleep(10000);
+    wake();
 }
 
 static void replace_file(void) {
@@ -137,6 +141,13 @@ static void deleting_link(void) {
     leave_out_during(delete_by_name);
     CHECK(rank > 0 || remove("tide") == 0, "the link has gone");
     save_and_wake();
+}
+
+/* Nothing that the survivors do through MPI cancels the deletion. */
+static void deleting_a_replacement(void) {
+    open_old(), leave_out_during(delete_by_name);
+    CHECK(rank > 0 || (write(creat("draft", 0600), "fresh", 5) == 5 && rename("draft", "tide") == 0), "not replaced");
+    MPI_Barrier(survivors), wake();
 }
 
 static void delete_on_close(void) {
@@ -227,6 +238,6 @@ int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(writing), CASE(without_locks), CASE(apart_without_locks), CASE(aggregating),
                                  CASE(truncating), CASE(deleting), CASE(deleting_without_locks), CASE(deleting_on_full_disk),
                                  CASE(deleting_link), CASE(closing), CASE(idle), CASE(locked_by_program),
-                                 CASE(locked_for_a_while), CASE(cut_off), CASE(split_evenly)};
+                                 CASE(locked_for_a_while), CASE(cut_off), CASE(split_evenly), CASE(deleting_a_replacement)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

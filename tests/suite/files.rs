@@ -206,6 +206,11 @@ fn a_rank_that_was_left_out_just_before_it_deleted_deletes_nothing() {
 }
 
 #[test]
+fn a_late_deletion_spares_a_file_that_was_put_in_place_without_mpi() {
+    keeps_fresh_data(&["deleting_a_replacement"], "");
+}
+
+#[test]
 fn a_rank_left_out_between_writes_does_not_bar_a_file() {
     keeps_fresh_data(&["idle"], "");
 }

@@ -14,6 +14,7 @@ mod endings;
 mod errors;
 mod examples;
 mod exiting;
+mod file_losses;
 mod files;
 mod finalizing;
 mod fortran;

@@ -7,6 +7,7 @@ use shoal::datatype::Signature;
 use shoal_os::Region;
 
 use crate::error::{Error, ErrorKind, Result, fail};
+use crate::file::Advance;
 use crate::view::{Representation, View};
 
 /// Which way data moves.
@@ -46,6 +47,8 @@ impl Buffer {
 
 /// A buffer with its place in a file.
 pub struct Access {
+    /// How it has moved this rank's pointer, if it uses that.
+    pub advance: Option<Advance>,
     pub(crate) view: Arc<View>,
     pub(crate) positions: Range<u64>,
     /// The bytes as the file has them: the buffer itself, or a converted copy.
@@ -68,7 +71,7 @@ impl Access {
             let encoded = buffer.signature.encode(buffer.count, &buffer.region, &stored);
             encoded.map_err(|cause| Error::File(ErrorKind::Conversion, cause.to_string()))?;
         }
-        Ok(Self { view, positions, stored, buffer })
+        Ok(Self { advance: None, view, positions, stored, buffer })
     }
 
     /// Which way it moves data.

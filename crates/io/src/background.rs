@@ -1,7 +1,10 @@
 //! A thread that carries out a file's nonblocking calls, in the order in which they were made.
 
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+
+use shoal::raw::Comm;
 
 use crate::limits::STACK_BYTES;
 use crate::lock;
@@ -10,11 +13,14 @@ type Task = Box<dyn FnOnce() + Send>;
 
 /// Its thread starts with the first task, and ends when the queue is dropped.
 #[derive(Default)]
-pub struct Queue(Mutex<Option<Sender<Task>>>);
+pub struct Queue {
+    sender: Mutex<Option<Sender<Task>>>,
+    unfinished: Arc<AtomicUsize>,
+}
 
 impl Queue {
     pub fn push(&self, task: impl FnOnce() + Send + 'static) -> std::io::Result<()> {
-        let mut sender = lock(&self.0);
+        let mut sender = lock(&self.sender);
         let sender = match &mut *sender {
             Some(sender) => sender,
             unstarted => {
@@ -24,15 +30,21 @@ impl Queue {
                 unstarted.insert(sender)
             }
         };
+        let unfinished = self.unfinished.clone();
+        unfinished.fetch_add(1, SeqCst);
+        let task = move || {
+            task();
+            unfinished.fetch_sub(1, SeqCst);
+        };
         sender.send(Box::new(task)).expect("the thread outlives its queue");
         Ok(())
     }
 
-    /// Waits for the tasks that have been pushed so far.
-    pub fn drain(&self) {
-        let Some(sender) = lock(&self.0).clone() else { return };
-        let (marker, until_dropped) = mpsc::channel::<()>();
-        sender.send(Box::new(move || drop(marker))).expect("the thread outlives its queue");
-        let _ = until_dropped.recv();
+    /// Waits for the tasks that have been pushed so far. They may need other ranks, which may in turn need this thread.
+    pub fn drain(&self, comm: &Comm) {
+        let Some(sender) = lock(&self.sender).clone() else { return };
+        if self.unfinished.load(SeqCst) > 0 {
+            comm.progress_until_signal(|signal| sender.send(signal).expect("the thread outlives its queue"));
+        }
     }
 }

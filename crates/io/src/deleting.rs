@@ -3,16 +3,23 @@
 //! A late `unlink` would hit whichever file had the name by then, and no lock on the old file could prevent it. So a rank makes a
 //! hidden folder beside the file, its *trash*, then checks its [lease](Comm::await_lease), and then moves the file into the trash.
 //! The others remove a left-out rank's trash before they use a name in that folder. A late move then has nowhere to go, and fails.
+//!
+//! The others may fill the name without MPI, and a full disk has no room for a trash, so that the file is only renamed. Hence a
+//! rank checks again after the move, and puts the file back unless it may still delete it.
 
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{self, Path, PathBuf};
 use std::sync::Mutex;
+use std::time::Instant;
 use std::{fs, io};
 
 use shoal::raw::Comm;
 
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, fail};
+use crate::limits::FENCE_TIMEOUT;
 use crate::lock;
+
+const CALL: &str = "deleting a file";
 
 /// A process's threads share its trash, so they take turns.
 static TURN: Mutex<()> = Mutex::new(());
@@ -25,22 +32,50 @@ pub fn delete(comm: &Comm, path: &Path) -> Result {
         return Err(refused(rustix::io::Errno::ISDIR.into()));
     }
     let path = &path::absolute(path).map_err(refused)?;
-    let unique_name = format!(".shoal-{:016x}", getrandom::u64().map_err(|cause| refused(cause.into()))?);
     let trash = trash_beside(path, comm, comm.group().process(comm.rank()));
-    let [inside, outside] = [trash.join(&unique_name), path.with_file_name(&unique_name)];
-    let discard = || {
-        fs::rename(path, &inside)?;
-        // NFS keeps an entry for a file that is still open, which would leave the trash behind.
-        let moved = if fs::rename(&inside, &outside).is_ok() { &outside } else { &inside };
-        ignore_absence(fs::remove_file(moved))
-    };
     let _turn = lock(&TURN);
-    make_trash(&trash).map_err(refused)?;
-    let leased = comm.await_lease("deleting a file").map_err(Error::from);
-    let deleted = leased.and_then(|()| discard().map_err(refused));
+    let deleted = discard(comm, path, make_trash(&trash).is_ok().then_some(&trash));
     // One that stays behind harms no data.
-    let _ = fs::remove_dir(&trash).or_else(|_| fs::remove_file(&trash));
+    let _ = fs::remove_dir(&trash);
     deleted
+}
+
+fn discard(comm: &Comm, path: &Path, trash: Option<&Path>) -> Result {
+    let refused = |cause| Error::of_system(&cause, "delete", path);
+    let unique_name = format!(".shoal-{:016x}", getrandom::u64().map_err(|cause| refused(cause.into()))?);
+    let beside = path.with_file_name(&unique_name);
+    let inside = trash.map_or_else(|| beside.clone(), |trash| trash.join(&unique_name));
+    let (doomed, start) = (birth(path), Instant::now());
+    comm.await_lease(CALL)?;
+    fs::rename(path, &inside).map_err(refused)?;
+    // NFS keeps an entry for a file that is still open, which would leave the trash behind.
+    let moved = if ignore_absence(fs::rename(&inside, &beside)).is_ok() { &beside } else { &inside };
+    let check_again = || {
+        // This needs no wait for a lease, during which the others would miss their file.
+        if start.elapsed() > FENCE_TIMEOUT && birth(moved) != doomed {
+            fail!(FileInUse, "the file was replaced during the call: cannot delete {}", path.display());
+        }
+        Ok(comm.await_lease(CALL)?)
+    };
+    match check_again() {
+        Ok(()) => fs::remove_file(moved).map_err(refused),
+        late => put_back(moved, path).map_err(|cause| Error::of_system(&cause, "put back", moved)).and(late),
+    }
+}
+
+/// Tells a file from a later one, which may have been given the same inode.
+fn birth(path: &Path) -> Option<impl PartialEq + use<>> {
+    fs::symlink_metadata(path).ok().map(|about| (about.ino(), about.created().ok()))
+}
+
+/// Never replaces a newer file.
+fn put_back(moved: &Path, path: &Path) -> io::Result<()> {
+    use rustix::fs::{CWD, RenameFlags, renameat_with};
+    match renameat_with(CWD, moved, CWD, path, RenameFlags::NOREPLACE) {
+        // Network file systems lack that flag, and say so only once the kernel has found the name free.
+        Err(rustix::io::Errno::INVAL) => fs::rename(moved, path),
+        renamed => Ok(renamed?),
+    }
 }
 
 /// Makes sure that no rank that is known to be left out can delete `path` from now on, nor the file that it links to.
@@ -53,7 +88,7 @@ pub fn cancel_late_deletions(comm: &Comm, path: &Path) -> Result {
     let names = [Some(path), target.as_deref()].into_iter().flatten();
     let trashes = names.flat_map(|name| left_out.iter().map(|&process| trash_beside(name, comm, process)));
     for trash in trashes.filter(|trash| fs::symlink_metadata(trash).is_ok()) {
-        let remove = || ignore_absence(fs::remove_dir_all(&trash));
+        let remove = || ignore_absence(remove_trash(&trash));
         // The first try fails if the late move comes in the middle of it.
         remove().or_else(|_| remove()).map_err(|cause| Error::of_system(&cause, "remove", &trash))?;
     }
@@ -65,11 +100,21 @@ fn trash_beside(path: &Path, comm: &Comm, process: usize) -> PathBuf {
 }
 
 fn make_trash(trash: &Path) -> io::Result<()> {
-    fs::create_dir(trash).or_else(|cause| match cause.kind() {
-        // Deleting must work on a full disk. A link takes no block, and a path through it ends with it too.
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => symlink(".", trash),
-        _ => Err(cause),
-    })
+    fs::create_dir(trash)?;
+    // The umask may have left it unusable. Some file systems have no permissions to set.
+    match fs::metadata(trash)?.mode() {
+        mode if mode & 0o700 == 0o700 => Ok(()),
+        mode => fs::set_permissions(trash, fs::Permissions::from_mode(mode | 0o700)),
+    }
+}
+
+/// What a late move has put there may be the others' own file. It is kept, for that rank to put back.
+fn remove_trash(trash: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(trash)? {
+        let entry = entry?;
+        ignore_absence(fs::rename(entry.path(), trash.with_file_name(entry.file_name())))?;
+    }
+    fs::remove_dir(trash)
 }
 
 fn ignore_absence(result: io::Result<()>) -> io::Result<()> {

@@ -4,13 +4,14 @@ use std::fs::{self, Metadata};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Mutex, OnceLock};
 
 use rustix::fs::{FallocateFlags, OFlags};
 use shoal::raw::Comm;
-use shoal_os::descriptor::{Checked, above_standard};
+use shoal_os::descriptor::{Checked, above_standard, close};
 use shoal_os::{MappedFile, Region};
 
 use crate::error::{Error, Result, fail};
@@ -36,10 +37,10 @@ pub struct Disk {
     /// Absolute, since the program may change its directory.
     pub path: PathBuf,
     pub file_system: FileSystem,
-    /// Whether this rank has changed the file since its last sync.
-    is_dirty: AtomicBool,
-    /// Whether this rank may have made the file's name, and has yet to sync the directory.
-    is_new: AtomicBool,
+    /// A second opening, for mapping a file that the program only writes. Closing it would drop the program's `lockf` locks.
+    mappable: OnceLock<Option<Checked<fs::File>>>,
+    is_readable: bool,
+    is_name_synced: AtomicBool,
     /// The kernel reports a lost write once, and then calls its pages clean. So a failed sync fails all later ones.
     last_sync: Mutex<Result>,
     fencing: Counters,
@@ -61,10 +62,18 @@ impl Disk {
             if file.metadata()?.is_dir() {
                 return Err(rustix::io::Errno::ISDIR.into());
             }
-            let [is_dirty, is_new] = [mode.create; 2].map(AtomicBool::new);
             let (path, file_system) = (path::absolute(path)?, FileSystem::of(&file)?);
             let (file, fencing) = (Checked::keeping_locks(file), Counters::new()?);
-            Ok(Self { file, path, file_system, is_dirty, is_new, last_sync: Mutex::new(Ok(())), fencing })
+            Ok(Self {
+                file,
+                path,
+                file_system,
+                mappable: OnceLock::new(),
+                is_readable: mode.read,
+                is_name_synced: false.into(),
+                last_sync: Mutex::new(Ok(())),
+                fencing,
+            })
         };
         open().map_err(|cause| Error::of_system(&cause, "open", path))
     }
@@ -82,12 +91,27 @@ impl Disk {
         self.named("measure", self.file()?.metadata())
     }
 
+    /// Whether the name that it was opened by still leads to it.
+    pub fn has_its_name(&self) -> Result<bool> {
+        let own = identity(&self.metadata()?);
+        Ok(fs::metadata(&self.path).is_ok_and(|named| identity(&named) == own))
+    }
+
+    /// The folder that holds it now, whatever has been moved since it was opened.
+    pub fn current_folder(&self) -> io::Result<PathBuf> {
+        let mut path = fs::read_link(self.link()?)?;
+        path.pop();
+        Ok(path)
+    }
+
+    fn link(&self) -> io::Result<String> {
+        Ok(format!("/proc/self/fd/{}", self.file.get()?.as_raw_fd()))
+    }
+
     /// Writes all of a dense region.
     pub fn write(&self, offset: u64, data: &Region) -> Result {
         let write = |done| data.write_to_file(self.file.get()?, offset + done as u64, done);
-        let written = repeat(data.len(), write);
-        self.is_dirty.store(true, SeqCst);
-        match self.named("write", written)? {
+        match self.named("write", repeat(data.len(), write))? {
             bytes if bytes < data.len() => self.named("write", Err(io::ErrorKind::WriteZero.into())),
             _ => Ok(()),
         }
@@ -103,13 +127,16 @@ impl Disk {
         if !matches!(self.file_system, FileSystem::Local(_)) || !self.metadata()?.is_file() {
             return Ok(false);
         }
-        // The program may have opened it only for writing.
-        let link = format!("/proc/self/fd/{}", self.file()?.as_raw_fd());
-        let reopened = above_standard(|| fs::File::options().read(true).write(true).open(link));
-        let Ok(mapped) = reopened.and_then(|file| MappedFile::new(file, offsets)) else { return Ok(false) };
-        let written = write(&mapped);
-        self.is_dirty.store(true, SeqCst);
-        written
+        let reopen = || {
+            let reopened = above_standard(|| fs::File::options().read(true).write(true).open(self.link()?));
+            reopened.map(Checked::keeping_locks).ok()
+        };
+        let file =
+            if self.is_readable { Some(&self.file) } else { self.mappable.get_or_init(reopen).as_ref() };
+        match file.map(|file| MappedFile::new(file.get()?, offsets)) {
+            Some(Ok(mapped)) => write(&mapped),
+            _ => Ok(false),
+        }
     }
 
     /// Fills a dense region, or as much of it as lies before the end of the file. Returns the bytes read.
@@ -119,7 +146,6 @@ impl Disk {
     }
 
     pub fn set_size(&self, bytes: u64) -> Result {
-        self.is_dirty.store(true, SeqCst);
         self.named("resize", self.file()?.set_len(bytes))
     }
 
@@ -127,29 +153,44 @@ impl Disk {
         if bytes == 0 {
             return Ok(());
         }
-        self.is_dirty.store(true, SeqCst);
         let file = self.file()?;
         let allocate = || rustix::fs::fallocate(file, FallocateFlags::empty(), 0, bytes);
         self.named("allocate space for", rustix::io::retry_on_intr(allocate).map_err(Into::into))
     }
 
-    /// Makes this rank's changes survive a loss of power.
+    /// Makes all that this machine has written survive a loss of power, even through another handle or by a rank that has died.
     pub fn sync(&self) -> Result {
+        self.unless_a_sync_failed(|| sync(self.file.get()?))
+    }
+
+    /// The same for the file's name, which whoever made it may not have synced.
+    pub fn sync_name(&self) -> Result {
+        self.unless_a_sync_failed(|| {
+            if self.is_name_synced.swap(true, SeqCst) || !self.file.get()?.metadata()?.is_file() {
+                return Ok(());
+            }
+            match self.current_folder().and_then(fs::File::open) {
+                Ok(folder) => sync(&folder),
+                // A folder may allow writing but not reading.
+                Err(_) => Ok(rustix::fs::syncfs(self.file.get()?)?),
+            }
+        })
+    }
+
+    fn unless_a_sync_failed(&self, sync: impl FnOnce() -> io::Result<()>) -> Result {
         let mut last_sync = lock(&self.last_sync);
-        if last_sync.is_ok() && self.is_dirty.swap(false, SeqCst) {
-            *last_sync = self.named("sync", self.file.get().and_then(sync).and_then(|()| self.sync_name()));
+        if last_sync.is_ok() {
+            *last_sync = self.named("sync", sync());
         }
         last_sync.clone()
     }
 
-    fn sync_name(&self) -> io::Result<()> {
-        let Some(directory) = self.path.parent().filter(|_| self.is_new.swap(false, SeqCst)) else {
-            return Ok(());
-        };
-        match fs::File::open(directory) {
-            Ok(directory) => sync(&directory),
-            // The directory has been moved, or may be written but not read.
-            Err(_) => Ok(rustix::fs::syncfs(self.file.get()?)?),
+    /// Mounts of object stores upload a file whenever a descriptor of it is closed, and report errors only then.
+    pub fn check_closing(&self) -> Result {
+        match above_standard(|| self.file.get()?.try_clone()) {
+            // A program at its limit of files must be able to close one, and a local disk has nothing to add to a sync.
+            Err(_) if matches!(self.file_system, FileSystem::Local(_)) => Ok(()),
+            copy => self.named("close", copy.and_then(close)),
         }
     }
 
@@ -160,6 +201,11 @@ impl Disk {
     fn named<T>(&self, verb: &str, result: io::Result<T>) -> Result<T> {
         result.map_err(|cause| Error::of_system(&cause, verb, &self.path))
     }
+}
+
+/// Tells a file from all others on this machine.
+pub fn identity(metadata: &Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
 }
 
 /// A device such as /dev/null has nothing to sync, and says so with `EINVAL`.

@@ -6,10 +6,13 @@
 //! file that names it, then checks, then makes its change, and then unlocks. Whoever knows it to be left out looks for that lock.
 //! If there is none, the rank has yet to check, and will find itself out. If there is one, the file is refused.
 //!
-//! The locked bytes lie far beyond any data. An offset has the process above a 32-bit ticket, which keeps a process's threads
-//! and handles, and other jobs, from sharing a lock. So no writer ever waits for another.
+//! A rank of an earlier job may be paused in the same place. So a file is not opened for writing while another job's lock stays.
+//!
+//! The locked bytes lie far beyond any data. An offset has, from the top: the job, the process, and a ticket, which keeps a
+//! process's threads and handles from sharing a lock. So no writer ever waits for another.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::SeqCst};
@@ -17,12 +20,17 @@ use std::thread;
 use std::time::Instant;
 
 use shoal::raw::Comm;
-use shoal_os::range_lock::{RangeLock, is_locked};
+use shoal_os::range_lock::{RangeLock, find_lock, is_locked};
 
 use crate::deleting;
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::file_system::has_global_locks;
 use crate::limits::{FENCE_TIMEOUT, LOCK_PAUSES};
+
+const TICKET_BITS: u32 = 12;
+const PROCESS_BITS: u32 = 24;
+const JOB_BITS: u32 = 25;
+const ALL_JOBS: Range<u64> = 1 << 62..(1 << 62) + (1 << (JOB_BITS + PROCESS_BITS + TICKET_BITS));
 
 /// One rank's part in fencing one file.
 pub struct Fence<'a> {
@@ -61,10 +69,41 @@ impl<'a> Fence<'a> {
         retry_while_in_use(|| self.check())
     }
 
+    /// Waits for the changes that other jobs have begun. Fails if one of them does not end.
+    pub fn await_other_jobs(&self) -> Result {
+        let mut unsearched =
+            vec![ALL_JOBS.start..self.first_byte(0), self.first_byte(1 << PROCESS_BITS)..ALL_JOBS.end];
+        let mut locks = Vec::new();
+        while let Some(bytes) = unsearched.pop() {
+            // A longer lock is a program's own. No rank can have one under it.
+            if let Some(lock) = self.find_lock(&bytes)?.filter(|lock| lock.end - lock.start == 1) {
+                unsearched.extend([bytes.start..lock.start, lock.end..bytes.end]);
+                locks.push(lock);
+            }
+        }
+        retry_while_in_use(|| {
+            locks.retain(|lock| !matches!(self.find_lock(lock), Ok(None)));
+            if locks.is_empty() { Ok(()) } else { self.refuse("a rank of another job") }
+        })
+    }
+
+    /// A file system without locks has none to find.
+    fn find_lock(&self, bytes: &Range<u64>) -> Result<Option<Range<u64>>> {
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        match find_lock(self.file, bytes.clone()) {
+            Err(cause) if cause.kind() == io::ErrorKind::Unsupported || !has_global_locks(self.file) => {
+                Ok(None)
+            }
+            found => found.map_err(|cause| Error::of_system(&cause, "look for other writers of", self.path)),
+        }
+    }
+
     /// `None` if the file system has no locks. `check` then meets the same.
     fn lock(&self) -> Result<Option<RangeLock<'a>>> {
-        let ticket = self.counters.next_ticket.fetch_add(1, SeqCst);
-        let byte = first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket);
+        let ticket = self.counters.next_ticket.fetch_add(1, SeqCst) % (1 << TICKET_BITS);
+        let byte = self.first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket);
         match RangeLock::try_new(self.file, byte..byte + 1) {
             Ok(lock) => Ok(Some(lock)),
             Err(cause)
@@ -89,26 +128,32 @@ impl<'a> Fence<'a> {
         let can_tell = has_global_locks(self.file);
         let may_hold_lock = |run: &[usize]| {
             !can_tell
-                || is_locked(self.file, first_byte(run[0])..first_byte(run[0] + run.len())).unwrap_or(true)
+                || is_locked(self.file, self.first_byte(run[0])..self.first_byte(run[0] + run.len()))
+                    .unwrap_or(true)
         };
         if self.comm.await_lapsed_leases().chunk_by(|one, next| one + 1 == *next).any(may_hold_lock) {
-            fail!(
-                FileInUse,
-                "a rank that was left out may still write to the file, so delete it and create it again, \
-                 or use another name: cannot change {}",
-                self.path.display()
-            );
+            return self.refuse("a rank that was left out");
         }
         self.counters.fenced_evictions.store(evictions, SeqCst);
         Ok(())
     }
+
+    fn refuse(&self, writer: &str) -> Result {
+        fail!(
+            FileInUse,
+            "{writer} may still write to the file, so delete it and create it again, \
+             or use another name: cannot change {}",
+            self.path.display()
+        );
+    }
+
+    fn first_byte(&self, process: usize) -> u64 {
+        let job = self.comm.job_id() % (1 << JOB_BITS);
+        ALL_JOBS.start + (((job << PROCESS_BITS) + process as u64) << TICKET_BITS)
+    }
 }
 
-fn first_byte(process: usize) -> u64 {
-    1 << 62 | (process as u64) << u32::BITS
-}
-
-pub fn retry_while_in_use<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
+pub fn retry_while_in_use<T>(mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
     let start = Instant::now();
     loop {
         match attempt() {

@@ -49,11 +49,18 @@ impl FileSystem {
 /// Collective. Fails unless each rank will see what the others write.
 pub fn check_coherent(consensus: &Consensus, disk: &Disk, metadata: &Metadata, writes: bool) -> Result {
     let cache = page_cache_id(metadata);
-    let [least, not_most] = consensus.minima(Ok([cache, !cache]))?;
+    let [least, not_most, least_inode] = consensus.minima(Ok([cache, !cache, metadata.ino()]))?;
     let is_spread = least != !not_most;
     let (layout, rank) = (consensus.comm.group().layout(), consensus.comm.rank());
     let check = || match disk.file_system {
         _ if !metadata.is_file() => Ok(()),
+        _ if writes && !is_spread && metadata.ino() != least_inode => {
+            fail!(
+                NotSame,
+                "the name leads to different files on different ranks: cannot open {}",
+                disk.path.display()
+            )
+        }
         FileSystem::Local(name) | FileSystem::Incoherent(name) if writes && is_spread => fail!(
             UnsupportedOperation,
             "{name} loses data when several machines write one file, so use a parallel file system, \

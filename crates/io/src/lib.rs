@@ -26,7 +26,7 @@ pub use crate::access::{Access, Buffer, Direction};
 pub use crate::deleting::delete;
 pub use crate::disk::Mode;
 pub use crate::error::{Error, ErrorKind, Result};
-pub use crate::file::{File, Position, Whence};
+pub use crate::file::{Advance, File, Position, Whence};
 pub use crate::hints::Hints;
 pub use crate::view::{Representation, View};
 

@@ -50,10 +50,13 @@ pub const MIN_MAPPED_RUNS: usize = 64;
 /// Its runs must also start at most this far apart on average, since a page fault costs about as much as a write.
 pub const MAX_MAPPED_STRIDE_BYTES: usize = 2 << 10;
 
+/// How often the ranks open a file that another program replaces meanwhile, before they give up.
+pub const OPEN_ATTEMPTS: usize = 8;
+
 /// The first and the longest pause between two tries for a lock on a file.
 pub const LOCK_PAUSES: [Duration; 2] = [Duration::from_micros(20), Duration::from_millis(10)];
 
-/// How long a call tries again while a left-out rank's lock or a program's own bars the file. The last pause may be as long again.
+/// How long a call tries again while the lock of a left-out rank, another job or a program bars the file. The last pause may be as long again.
 pub const FENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a rank that finds a lock abandoned waits to hear who has failed. It is less than the promised 10 seconds.

@@ -27,25 +27,11 @@ pub enum Representation {
 }
 
 impl Representation {
-    /// The size of a datatype's data in the file.
-    pub(crate) fn bytes_of(self, datatype: &Typemap) -> usize {
+    /// A datatype as it lies in the file.
+    pub fn lay_out(self, datatype: &Typemap) -> &Typemap {
         match self {
-            Self::Native => datatype.shape().bytes(),
-            Self::External32 => datatype.signature().external_bytes(),
-        }
-    }
-
-    /// A datatype's shape and extent in the file.
-    pub fn lay_out(self, datatype: &Typemap) -> Result<(Shape, isize)> {
-        match self.bytes_of(datatype) {
-            bytes if bytes == datatype.shape().bytes() => {
-                Ok((datatype.shape().clone(), datatype.extent_bytes()))
-            }
-            bytes if datatype.is_dense() => Ok((Shape::dense(bytes), bytes as isize)),
-            _ => fail!(
-                UnsupportedRepresentation,
-                "in external32, a filetype with holes cannot hold values whose size changes, such as MPI_LONG"
-            ),
+            Self::Native => datatype,
+            Self::External32 => datatype.external(),
         }
     }
 }
@@ -88,10 +74,11 @@ impl View {
         representation: Representation,
         is_writable: bool,
     ) -> Result<Self> {
+        let (etype, filetype) = (representation.lay_out(etype), representation.lay_out(filetype));
         check_displacements("etype", etype, is_writable)?;
         check_displacements("filetype", filetype, is_writable)?;
-        let (etype_bytes, (shape, extent)) =
-            (representation.bytes_of(etype), representation.lay_out(filetype)?);
+        let (etype_bytes, shape, extent) =
+            (etype.shape().bytes(), filetype.shape().clone(), filetype.extent_bytes());
         if etype_bytes == 0 || !shape.bytes().is_multiple_of(etype_bytes) {
             fail!(Type, "a filetype of {} bytes is not made of etypes of {etype_bytes}", shape.bytes());
         }

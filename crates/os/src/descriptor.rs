@@ -72,6 +72,16 @@ where
     Ok(if made.as_raw_fd() < FIRST_FREE { fcntl_dupfd_cloexec(&made, FIRST_FREE)? } else { made }.into())
 }
 
+/// Closes a descriptor, and returns the error that dropping it would ignore.
+pub fn close(descriptor: impl Into<OwnedFd>) -> io::Result<()> {
+    // SAFETY: the descriptor is owned, and Linux frees its number even if the call fails.
+    if unsafe { libc::close(descriptor.into().into_raw_fd()) } == 0 {
+        Ok(())
+    } else {
+        Err(io::Error::last_os_error())
+    }
+}
+
 /// A descriptor that is kept while the program runs. The program may close it, as `closefrom` does, and open something of its
 /// own. The library then neither uses that nor closes it.
 ///

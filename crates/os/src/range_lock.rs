@@ -32,11 +32,19 @@ impl Drop for RangeLock<'_> {
 
 /// Whether any of the bytes is locked through another opening of the file.
 pub fn is_locked(file: BorrowedFd, bytes: Range<u64>) -> io::Result<bool> {
-    Ok(control(file, F_OFD_GETLK, F_WRLCK, &bytes)? != F_UNLCK)
+    Ok(find_lock(file, bytes)?.is_some())
 }
 
-/// Returns the kind of lock that the kernel leaves in the request.
-fn control(file: BorrowedFd, command: c_int, kind: c_int, bytes: &Range<u64>) -> io::Result<c_int> {
+/// All the bytes of one such lock. The kernel chooses which.
+pub fn find_lock(file: BorrowedFd, bytes: Range<u64>) -> io::Result<Option<Range<u64>>> {
+    let found = control(file, F_OFD_GETLK, F_WRLCK, &bytes)?;
+    let start = found.l_start as u64;
+    let end = if found.l_len == 0 { u64::MAX } else { start + found.l_len as u64 };
+    Ok((c_int::from(found.l_type) != F_UNLCK).then_some(start..end))
+}
+
+/// Returns the request as the kernel leaves it.
+fn control(file: BorrowedFd, command: c_int, kind: c_int, bytes: &Range<u64>) -> io::Result<libc::flock> {
     let mut request = libc::flock {
         l_type: kind as _,
         l_whence: libc::SEEK_SET as _,
@@ -51,5 +59,5 @@ fn control(file: BorrowedFd, command: c_int, kind: c_int, bytes: &Range<u64>) ->
             return Err(cause);
         }
     }
-    Ok(request.l_type.into())
+    Ok(request)
 }

@@ -53,7 +53,11 @@ pub fn transfer(
     if access.direction() == Direction::Read {
         let is_leader = comm.group().layout().local_of(comm.rank()) == 0;
         let size = if is_leader { disk.metadata().map(|it| [!it.len()]) } else { Ok([NOTHING]) };
-        positions.end = access.view.first_at(!consensus.minima(size)?[0], positions.clone());
+        match !consensus.minima(size)?[0] {
+            // Devices and the files of /proc have data, but no size.
+            0 => return Ok(None),
+            bytes => positions.end = access.view.first_at(bytes, positions.clone()),
+        }
     }
     let call = Call { consensus, disk, tuning, access, may_go_on };
     if let Some(mut blocks) = OwnBlocks::find(consensus, tuning, &span, (access, positions.clone()))? {

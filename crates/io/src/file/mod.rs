@@ -1,21 +1,22 @@
 //! An open file: its life, its size and its settings.
 
+mod opening;
 mod pointers;
 mod transfers;
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
-use shoal::raw::{Comm, Purpose};
+use shoal::raw::Comm;
 
-pub use self::pointers::Whence;
+use self::pointers::OwnPointer;
+pub use self::pointers::{Advance, Whence};
 pub use self::transfers::Position;
 use crate::background::Queue;
 use crate::consensus::{Consensus, NOTHING};
 use crate::disk::{Disk, Mode};
-use crate::error::{Error, Result};
-use crate::file_system::check_coherent;
+use crate::error::{Error, Result, fail};
 use crate::hints::{Hints, Tuning};
 use crate::sidecar::{SharedPointer, Sidecar};
 use crate::view::{Representation, View};
@@ -32,6 +33,10 @@ pub struct File {
     mode: Mode,
     sidecar: Sidecar,
     state: Mutex<State>,
+    /// The shared pointer, or the fault after which ranks may differ on it. It is locked before `state`.
+    shared: Mutex<Result<SharedPointer>>,
+    /// When a fault last ended a nonblocking write of this rank alone.
+    last_fault: Mutex<Option<(Instant, Error)>>,
     /// Nonblocking calls. An independent one must not queue behind a collective one, which waits for other ranks.
     independent: Queue,
     collective: Queue,
@@ -39,77 +44,64 @@ pub struct File {
 
 struct State {
     view: Arc<View>,
-    /// This rank's file pointer, in etypes.
-    pointer: u64,
-    shared: SharedPointer,
+    pointer: OwnPointer,
     tuning: Tuning,
     is_atomic: bool,
 }
 
 impl File {
-    /// Collective. Rank 0 goes first, and alone creates the file. A rank whose arguments are invalid gives the error.
-    pub fn open(parent: &Comm, arguments: Result<(&Path, Mode, Hints)>) -> Result<Self> {
-        let comm = parent.duplicate_hidden(Purpose::File.signature())?;
-        let mode = arguments.as_ref().ok().map(|(_, mode, _)| *mode);
-        let consensus = Consensus::new(&comm, ("open", mode));
-        let (path, mode, hints) = consensus.check(arguments)?;
-        let open = |create| Disk::open(path, Mode { create, ..mode }, hints.permissions.unwrap_or(0o666));
-        let open_first = || {
-            if mode.create {
-                comm.await_lease("creating a file")?;
-            }
-            let evictions = comm.evictions() as u64;
-            if mode.write {
-                deleting::cancel_late_deletions(&comm, path)?;
-            }
-            Ok((if path.exists() { 0 } else { evictions }, Some(open(mode.create)?)))
-        };
-        let first = if comm.rank() == 0 { open_first() } else { Ok((NOTHING, None)) };
-        let [earlier_evictions] = consensus.minima(first.as_ref().map(|it| [it.0]).map_err(Error::clone))?;
-        let disk = first?.1.map_or_else(|| open(false), Ok);
-        let (metadata, disk) = consensus.check(disk.and_then(|disk| {
-            if mode.write {
-                disk.fence(&comm).admit(earlier_evictions as usize)?;
-            }
-            Ok((disk.metadata()?, disk))
-        }))?;
-
-        let token = getrandom::u64().map_err(|cause| Error::of_system(&cause.into(), "open", path));
-        let [token, bytes, least_inode, not_most_inode] =
-            consensus.minima(token.map(|token| [token, metadata.len(), metadata.ino(), !metadata.ino()]))?;
-        // Ranks may spell one file's name differently, and some file systems number it differently on each node.
-        let name = (least_inode != !not_most_inode).then_some(&disk.path);
-        let hints = Hints { stripe_bytes: hints.stripe_bytes.or(Some(metadata.blksize())), ..hints };
-        let tuning = Tuning::DEFAULT.with(Ok(hints), &Consensus::new(&comm, ("open", name)))?;
-        check_coherent(&consensus, &disk, &metadata, mode.write)?;
-
-        let pointer = if mode.append { bytes } else { 0 };
-        let shared = SharedPointer::new(pointer);
-        let state = Mutex::new(State { view: Arc::default(), pointer, shared, tuning, is_atomic: false });
-        let (sidecar, (independent, collective)) = (Sidecar::beside(&disk.path, token), Default::default());
-        Ok(Self { comm, disk, mode, sidecar, state, independent, collective })
-    }
-
     /// Collective. Syncs the file, or deletes it if its mode says so. Nothing but dropping it may follow.
     pub fn close(&self) -> Result {
         let consensus = self.begin("close");
-        let synced = consensus.check(self.flush());
+        let own_part = self.save(self.comm.rank() == 0).and_then(|()| self.check_closing());
+        let saved = consensus.check(own_part).and_then(|()| self.check_shared_pointer(&consensus));
         let removed = self.on_first_rank(&consensus, || {
-            self.sidecar.remove();
-            if self.mode.delete_on_close { deleting::delete(&self.comm, &self.disk.path) } else { Ok(()) }
+            self.sidecar.remove(&self.disk);
+            if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
-        synced.and(removed)
+        saved.and(removed)
     }
 
     /// Collective. What any rank has written survives a loss of power once this has succeeded.
     pub fn sync(&self) -> Result {
-        self.begin("sync").check(self.disk.sync())
+        let consensus = self.begin("sync");
+        consensus.check(self.sync_own_part(self.comm.rank() == 0))?;
+        self.check_shared_pointer(&consensus)
     }
 
-    /// This rank's own part of closing: waits for its nonblocking calls, and syncs what it has written.
+    /// Waits for this rank's nonblocking calls, and syncs the file without the other ranks' help.
     pub fn flush(&self) -> Result {
         self.drain();
-        if self.mode.delete_on_close { Ok(()) } else { self.disk.sync() }
+        self.save(true)
+    }
+
+    /// Asks for the errors that a file system keeps until a file is closed. That drops the program's `lockf` locks on it.
+    pub fn check_closing(&self) -> Result {
+        if self.mode.write && !self.mode.delete_on_close { self.disk.check_closing() } else { Ok(()) }
+    }
+
+    fn save(&self, with_name: bool) -> Result {
+        if self.mode.delete_on_close { Ok(()) } else { self.sync_own_part(with_name) }
+    }
+
+    fn sync_own_part(&self, with_name: bool) -> Result {
+        if !self.mode.write {
+            return Ok(());
+        }
+        self.disk.sync()?;
+        if with_name { self.disk.sync_name() } else { Ok(()) }
+    }
+
+    /// Deletes this file, and no other that has taken its name.
+    fn delete(&self) -> Result {
+        if !self.disk.has_its_name()? {
+            fail!(
+                NoSuchFile,
+                "the file was moved or deleted while it was open: cannot delete {}",
+                self.path().display()
+            );
+        }
+        deleting::delete(&self.comm, self.path())
     }
 
     /// Stands in for any collective call, which then fails on the other ranks with `error`.
@@ -129,6 +121,7 @@ impl File {
 
     /// Its size in bytes.
     pub fn size(&self) -> Result<u64> {
+        let _turn = self.take_turn()?;
         Ok(self.disk.metadata()?.len())
     }
 
@@ -156,15 +149,18 @@ impl File {
     /// Returns the displacement.
     pub fn set_view(&self, displacement: Option<u64>, view: View, hints: Hints) -> Result<u64> {
         let consensus = self.begin(("set_view", view.representation, displacement.is_none()));
-        let displacement = match displacement {
-            Some(given) => given,
-            None => consensus.check(self.view().offset_of_etype(self.find_shared_pointer(&consensus)?))?,
-        };
         self.tune(hints, &consensus)?;
-        let mut state = lock(&self.state);
-        (state.view, state.pointer) = (Arc::new(view.displaced(displacement)), 0);
-        state.shared.set(0);
-        Ok(displacement)
+        self.with_shared_pointer(&consensus, |shared, current| {
+            let displacement = match displacement {
+                Some(given) => given,
+                None => consensus.check(self.view().offset_of_etype(current))?,
+            };
+            let mut state = lock(&self.state);
+            state.view = Arc::new(view.displaced(displacement));
+            state.pointer.move_to(0);
+            shared.set(0);
+            Ok(displacement)
+        })
     }
 
     /// That of the view.
@@ -213,8 +209,8 @@ impl File {
     }
 
     fn drain(&self) {
-        self.independent.drain();
-        self.collective.drain();
+        self.independent.drain(&self.comm);
+        self.collective.drain(&self.comm);
     }
 
     /// Has rank 0 make a change for all.

@@ -2,8 +2,9 @@
 
 use super::File;
 use crate::consensus::Consensus;
-use crate::error::{Result, fail};
+use crate::error::{Error, Result, fail};
 use crate::lock;
+use crate::sidecar::SharedPointer;
 
 /// What a seek counts from.
 #[derive(Clone, Copy, Debug, Hash)]
@@ -16,31 +17,66 @@ pub enum Whence {
     End,
 }
 
+/// A rank's own pointer.
+pub(super) struct OwnPointer {
+    pub etypes: u64,
+    moves: u64,
+}
+
+/// One move of a rank's own pointer, which can be [taken back](File::take_back).
+#[derive(Clone, Copy)]
+pub struct Advance {
+    from_etypes: u64,
+    number: u64,
+}
+
+impl OwnPointer {
+    pub fn new(etypes: u64) -> Self {
+        Self { etypes, moves: 0 }
+    }
+
+    pub fn move_to(&mut self, etypes: u64) -> Advance {
+        self.moves += 1;
+        Advance { from_etypes: std::mem::replace(&mut self.etypes, etypes), number: self.moves }
+    }
+}
+
 impl File {
     /// This rank's pointer.
     pub fn pointer(&self) -> Result<u64> {
-        self.check_seekable().map(|()| lock(&self.state).pointer)
+        self.check_seekable().map(|()| lock(&self.state).pointer.etypes)
     }
 
     /// Moves this rank's pointer.
     pub fn seek(&self, etypes: i64, whence: Whence) -> Result {
-        lock(&self.state).pointer = self.target(self.pointer()?, etypes, whence)?;
+        let origin = self.fixed_origin(whence)?;
+        let pointer = &mut lock(&self.state).pointer;
+        pointer.move_to(target(origin.unwrap_or(pointer.etypes), etypes)?);
         Ok(())
+    }
+
+    /// For an access that has failed. Puts this rank's pointer back, unless a later call has moved it.
+    pub fn take_back(&self, advance: Option<Advance>) {
+        let pointer = &mut lock(&self.state).pointer;
+        if let Some(advance) = advance.filter(|advance| advance.number == pointer.moves) {
+            pointer.move_to(advance.from_etypes);
+        }
     }
 
     /// The shared pointer.
     pub fn shared_pointer(&self) -> Result<u64> {
-        self.sidecar.advance(&self.comm, &mut lock(&self.state).shared, 0)
+        self.advance_shared(0)
     }
 
     /// Collective. Moves the shared pointer.
     pub fn seek_shared(&self, etypes: i64, whence: Whence) -> Result {
         let consensus = self.begin(("seek_shared", etypes, whence));
-        let current = self.find_shared_pointer(&consensus)?;
-        let find = || self.check_seekable().and_then(|()| self.target(current, etypes, whence));
-        let target = self.ask(0, &consensus, find)?;
-        lock(&self.state).shared.set(target);
-        Ok(())
+        consensus.check(self.check_seekable())?;
+        self.with_shared_pointer(&consensus, |shared, current| {
+            let find = || target(self.fixed_origin(whence)?.unwrap_or(current), etypes);
+            shared.set(self.ask(0, &consensus, find)?);
+            Ok(())
+        })
     }
 
     /// The byte of the file at which an etype of the view starts.
@@ -48,21 +84,59 @@ impl File {
         self.view().offset_of_etype(etypes)
     }
 
-    /// The shared pointer, once all ranks have come to this call.
-    pub(super) fn find_shared_pointer(&self, consensus: &Consensus) -> Result<u64> {
-        let seen = lock(&self.state).shared.seen;
-        Ok(!consensus.minima(Ok([!seen]))?[0])
+    /// Moves the shared pointer on, and returns where it was.
+    pub(super) fn advance_shared(&self, etypes: u64) -> Result<u64> {
+        let mut shared = lock(&self.shared);
+        self.sidecar.advance(&self.comm, &self.disk, shared.as_mut().map_err(|fault| fault.clone())?, etypes)
     }
 
-    fn target(&self, current: u64, etypes: i64, whence: Whence) -> Result<u64> {
-        let origin = match whence {
-            Whence::Start => 0,
-            Whence::Current => current,
-            Whence::End => self.view().etypes_before(self.size()?),
-        };
-        match origin.checked_add_signed(etypes) {
-            Some(target) if i64::try_from(target).is_ok() => Ok(target),
-            _ => fail!(Argument, "a seek by {etypes} from {origin} leaves the view"),
+    /// Collective. Has `change` set the shared pointer, given where it is. No other thread of any rank can move it meanwhile.
+    /// All ranks must be known to be in the call, since one that is late may be waiting for such a thread.
+    pub(super) fn with_shared_pointer<T>(
+        &self,
+        consensus: &Consensus,
+        change: impl FnOnce(&mut SharedPointer, u64) -> Result<T>,
+    ) -> Result<T> {
+        let mut locked = lock(&self.shared);
+        let shared = locked.as_mut().map_err(|fault| fault.clone())?;
+        let result = self.find_shared_pointer(consensus, shared).and_then(|current| change(shared, current));
+        if let Err(fault @ Error::Failure(_)) = &result {
+            *locked = Err(fault.clone());
         }
+        result
+    }
+
+    /// Collective. Fails if the shared pointer has given two ranks the same place.
+    pub(super) fn check_shared_pointer(&self, consensus: &Consensus) -> Result {
+        self.with_shared_pointer(consensus, |_, _| Ok(()))
+    }
+
+    fn find_shared_pointer(&self, consensus: &Consensus, shared: &SharedPointer) -> Result<u64> {
+        let current = !consensus.minima(Ok([!shared.seen]))?[0];
+        if current != shared.origin && consensus.sums([shared.taken])?[0] > current - shared.origin {
+            fail!(
+                Io,
+                "the shared pointer has given ranks the same place, as they do not share the hidden file beside {}",
+                self.path().display()
+            );
+        }
+        Ok(current)
+    }
+
+    /// What a seek counts from, unless that is the pointer.
+    fn fixed_origin(&self, whence: Whence) -> Result<Option<u64>> {
+        self.check_seekable()?;
+        Ok(match whence {
+            Whence::Start => Some(0),
+            Whence::Current => None,
+            Whence::End => Some(self.view().etypes_before(self.size()?)),
+        })
+    }
+}
+
+fn target(origin: u64, etypes: i64) -> Result<u64> {
+    match origin.checked_add_signed(etypes) {
+        Some(target) if i64::try_from(target).is_ok() => Ok(target),
+        _ => fail!(Argument, "a seek by {etypes} from {origin} leaves the view"),
     }
 }

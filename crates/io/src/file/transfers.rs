@@ -2,11 +2,13 @@
 
 use std::cell::OnceCell;
 use std::sync::Arc;
+use std::time::Instant;
 
-use super::File;
+use super::{File, State};
 use crate::access::{Access, Buffer, Direction};
 use crate::consensus::Consensus;
-use crate::error::{Error, Result, fail};
+use crate::error::{Error, ErrorKind, Result, fail};
+use crate::sidecar::Locked;
 use crate::{collective, independent, lock};
 
 const CALL: &str = "reading or writing a file";
@@ -26,17 +28,18 @@ impl File {
     /// Checks an access, and moves the pointer that it uses past all that it asks for.
     pub fn prepare(&self, position: Position, buffer: Buffer) -> Result<Access> {
         let etypes = self.measure(&buffer)?;
-        let mut state = lock(&self.state);
         let start = match position {
-            Position::At(start) => self.check_seekable().map(|()| start),
-            Position::Individual => self.check_seekable().map(|()| state.pointer),
-            Position::Shared => self.sidecar.advance(&self.comm, &mut state.shared, etypes),
-        }?;
-        let access = Access::new(state.view.clone(), start, buffer)?;
-        if let Position::Individual = position {
-            state.pointer += etypes;
-        }
-        Ok(access)
+            Position::At(start) => self.check_seekable().map(|()| start)?,
+            Position::Shared => self.advance_shared(etypes)?,
+            Position::Individual => {
+                self.check_seekable()?;
+                let State { view, pointer, .. } = &mut *lock(&self.state);
+                let mut access = Access::new(view.clone(), pointer.etypes, buffer)?;
+                access.advance = Some(pointer.move_to(pointer.etypes + etypes));
+                return Ok(access);
+            }
+        };
+        Access::new(self.view(), start, buffer)
     }
 
     /// Carries out an access by this rank alone.
@@ -47,7 +50,7 @@ impl File {
 
     /// Collective. Carries out an access of each rank.
     pub fn transfer_all(&self, access: Access) -> Result<usize> {
-        self.collective.drain();
+        self.collective.drain(&self.comm);
         self.transfer_together(access)
     }
 
@@ -55,11 +58,14 @@ impl File {
     pub fn transfer_ordered(&self, buffer: Buffer) -> Result<usize> {
         let consensus = self.begin(("ordered", buffer.direction));
         let etypes = consensus.check(self.measure(&buffer))?;
-        let start = self.find_shared_pointer(&consensus)?.saturating_add(consensus.sum_below(etypes)?);
-        let access = consensus.check(Access::new(self.view(), start, buffer))?;
-        let end = self.ask(self.comm.size() - 1, &consensus, || Ok(start + etypes))?;
-        lock(&self.state).shared.set(end);
-        self.transfer_together(access)
+        self.with_shared_pointer(&consensus, |shared, current| {
+            let start = current.saturating_add(consensus.sum_below(etypes)?);
+            let access = consensus.check(Access::new(self.view(), start, buffer))?;
+            let end = self.ask(self.comm.size() - 1, &consensus, || Ok(start + etypes))?;
+            let moved = self.transfer_together(access)?;
+            shared.set(end);
+            Ok(moved)
+        })
     }
 
     /// Begins a [`transfer`](Self::transfer). Another thread calls `done`, once it has let go of the buffer.
@@ -68,8 +74,23 @@ impl File {
         access: Access,
         done: impl FnOnce(Result<usize>) + Send + 'static,
     ) -> Result {
-        let file = self.clone();
-        self.started(self.independent.push(move || done(file.transfer(access))))
+        let (file, made) = (self.clone(), Instant::now());
+        self.started(self.independent.push(move || done(file.transfer_queued(access, made))))
+    }
+
+    /// A fault that ends one write also ends those that were waiting behind it, or each would wait for it anew.
+    fn transfer_queued(&self, access: Access, made: Instant) -> Result<usize> {
+        if access.direction() == Direction::Read {
+            return self.transfer(access);
+        }
+        if let Some((_, fault)) = lock(&self.last_fault).as_ref().filter(|(met, _)| *met > made) {
+            return Err(fault.clone());
+        }
+        let moved = self.transfer(access);
+        if let Err(fault @ (Error::Failure(_) | Error::File(ErrorKind::FileInUse, _))) = &moved {
+            *lock(&self.last_fault) = Some((Instant::now(), fault.clone()));
+        }
+        moved
     }
 
     /// The same for [`transfer_all`](Self::transfer_all).
@@ -112,8 +133,7 @@ impl File {
     }
 
     fn transfer_directly(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> Result<u64> {
-        let needs_lock = self.takes_turns() && !access.positions.is_empty();
-        let _locked = needs_lock.then(|| self.sidecar.lock(&self.comm)).transpose()?;
+        let _turn = if access.positions.is_empty() { None } else { self.take_turn()? };
         independent::transfer(&self.disk, access, access.positions.clone(), &self.fenced(access, may_go_on))
     }
 
@@ -129,6 +149,11 @@ impl File {
             }
             may_go_on()
         }
+    }
+
+    /// The lock of atomic mode, if that is on.
+    pub(super) fn take_turn(&self) -> Result<Option<Locked>> {
+        self.takes_turns().then(|| self.sidecar.lock(&self.comm, &self.disk)).transpose()
     }
 
     fn takes_turns(&self) -> bool {

@@ -15,6 +15,9 @@ use crate::error::{Result, fail};
 
 type New<'a> = &'a Cell<Datatype>;
 
+/// Gives a member's layout, either in memory or in external32.
+type Lookup<'call> = fn(Datatype) -> Result<&'call Typemap>;
+
 /// What a constructor's strides and displacements count.
 #[derive(Clone, Copy)]
 enum Unit {
@@ -24,7 +27,7 @@ enum Unit {
 
 pub fn type_contiguous<C: Number>(count: C, old: Datatype, new: New) -> Result {
     let contents = Contents::of(COMBINER_CONTIGUOUS).numbers([count]).datatype(old)?;
-    define(typemap(old)?.contiguous(counted(count)?), contents, new)
+    define(|typemap| Ok(typemap(old)?.contiguous(counted(count)?)), contents, new)
 }
 
 pub fn type_vector<C: Number>(count: C, length: C, stride: C, old: Datatype, new: New) -> Result {
@@ -93,17 +96,22 @@ pub fn type_create_struct<C: Number>(
     new: New,
 ) -> Result {
     let mut contents = Contents::of(COMBINER_STRUCT).numbers([count]).array(lengths).array(places);
-    let mut builder = Builder::default();
-    for ((length, place), member) in lengths.iter().zip(places).zip(members) {
+    for member in members {
         contents = contents.datatype(member.get())?;
-        fitting(builder.push(place.get().value(), counted(length.get())?, typemap(member.get())?))?;
     }
-    define(builder.finish_aligned(), contents, new)
+    let build = |typemap: Lookup| {
+        let mut builder = Builder::default();
+        for ((length, place), member) in lengths.iter().zip(places).zip(members) {
+            fitting(builder.push(place.get().value(), counted(length.get())?, typemap(member.get())?))?;
+        }
+        Ok(builder.finish_aligned())
+    };
+    define(build, contents, new)
 }
 
 pub fn type_create_resized<S: Number>(old: Datatype, lower_bound: S, extent: S, new: New) -> Result {
     let contents = Contents::of(COMBINER_RESIZED).numbers([lower_bound, extent]).datatype(old)?;
-    define(typemap(old)?.resized(lower_bound.value(), extent.value()), contents, new)
+    define(|typemap| Ok(typemap(old)?.resized(lower_bound.value(), extent.value())), contents, new)
 }
 
 pub fn type_create_subarray<C: Number>(
@@ -186,23 +194,29 @@ fn vector<C: Number>(
     new: New,
 ) -> Result {
     let contents = Contents::of(combiner).numbers([count, length]).numbers([stride]).datatype(old)?;
-    let block = fitting(typemap(old)?.contiguous(counted(length)?))?;
-    define(block.strided(counted(count)?, unit.bytes(stride, typemap(old)?)?), contents, new)
+    let build = |typemap: Lookup| {
+        let block = fitting(typemap(old)?.contiguous(counted(length)?))?;
+        Ok(block.strided(counted(count)?, unit.bytes(stride, typemap(old)?)?))
+    };
+    define(build, contents, new)
 }
 
 fn indexed(
     (contents, unit): (Contents, Unit),
-    lengths: impl Iterator<Item = impl Number>,
+    lengths: impl Iterator<Item = impl Number> + Clone,
     places: &[Cell<impl Number>],
     old: Datatype,
     new: New,
 ) -> Result {
-    let member = typemap(old)?;
-    let mut builder = Builder::of(member);
-    for (length, place) in lengths.zip(places) {
-        fitting(builder.push(unit.bytes(place.get(), member)?, counted(length)?, member))?;
-    }
-    define(builder.finish(), contents.array(places).datatype(old)?, new)
+    let build = |typemap: Lookup| {
+        let member = typemap(old)?;
+        let mut builder = Builder::of(member);
+        for (length, place) in lengths.clone().zip(places) {
+            fitting(builder.push(unit.bytes(place.get(), member)?, counted(length)?, member))?;
+        }
+        Ok(builder.finish())
+    };
+    define(build, contents.array(places).datatype(old)?, new)
 }
 
 fn array(
@@ -218,11 +232,20 @@ fn array(
         ORDER_FORTRAN => {}
         _ => fail!(ERR_ARG, "{order} is neither MPI_ORDER_C nor MPI_ORDER_FORTRAN"),
     }
-    define(typemap(old)?.array(dimensions), contents.numbers([order]).datatype(old)?, new)
+    define(
+        |typemap| Ok(typemap(old)?.array(dimensions.iter().copied())),
+        contents.numbers([order]).datatype(old)?,
+        new,
+    )
 }
 
-fn define(typemap: Option<Typemap>, contents: Contents, new: New) -> Result {
-    new.set(add(Arc::new(Definition { typemap: fitting(typemap)?, contents, predefined: None }), false)?);
+/// `build` runs again for the layout in external32, if that of any member differs from its layout in memory.
+fn define(build: impl Fn(Lookup) -> Result<Option<Typemap>>, contents: Contents, new: New) -> Result {
+    let mut made = fitting(build(typemap)?)?;
+    if contents.members().any(Typemap::has_external) {
+        made = made.with_external(fitting(build(|member| Ok(typemap(member)?.external()))?)?);
+    }
+    new.set(add(Arc::new(Definition { typemap: made, contents, predefined: None }), false)?);
     Ok(())
 }
 

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
 
+use shoal::datatype::Typemap;
+
 use super::{Definition, add, definition};
 use crate::abi::*;
 use crate::error::{Result, fail};
@@ -59,6 +61,10 @@ impl Contents {
     pub(super) fn datatype(mut self, datatype: Datatype) -> Result<Self> {
         self.datatypes.push(definition(datatype)?.clone());
         Ok(self)
+    }
+
+    pub(super) fn members(&self) -> impl Iterator<Item = &Typemap> {
+        self.datatypes.iter().map(|member| &member.typemap)
     }
 
     fn without_large_counts(&self) -> Result<&Self> {

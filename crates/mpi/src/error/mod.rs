@@ -313,7 +313,6 @@ pub fn use_classes_as_codes() -> Result {
 }
 
 pub fn error_string(code: c_int, string: Text, length: &Cell<c_int>) -> Result {
-    unchecked::acknowledge(class_bits(code));
     string.write(&describe(code)?, MAX_ERROR_STRING, length)
 }
 

@@ -12,6 +12,7 @@ use crate::abi::*;
 use crate::comm;
 use crate::comm::group;
 use crate::error::{Result, fail};
+use crate::io::unchecked;
 use crate::request::{Continuation, Mode};
 
 pub fn comm_revoke(comm: Comm) -> Result {
@@ -26,12 +27,16 @@ pub fn comm_is_revoked(comm: Comm, flag: &Cell<c_int>) -> Result {
 
 pub fn comm_shrink(comm: Comm, survivors: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = comm::get(comm)?;
-    comm::create(parent, Action::Shrink, parent.child(OnceLock::new()), survivors, mode)
+    comm::create(parent, Action::Shrink, parent.child(OnceLock::new()), survivors, mode)?;
+    unchecked::note_recovery();
+    Ok(())
 }
 
 pub fn comm_rebuild(comm: Comm, rebuilt: &Cell<Comm>, mode: impl Mode) -> Result {
     let parent = comm::get_intra(comm)?;
-    comm::create(parent, Action::Rebuild, parent.child(OnceLock::new()), rebuilt, mode)
+    comm::create(parent, Action::Rebuild, parent.child(OnceLock::new()), rebuilt, mode)?;
+    unchecked::note_recovery();
+    Ok(())
 }
 
 pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use shoal_io::Direction::{self, Read, Write};
-use shoal_io::{Access, Buffer, Position};
+use shoal_io::{Access, Advance, Buffer, Position};
 
 use self::Participants::{All, Alone};
 use super::{OpenFile, get, get_for_collective, unsigned};
@@ -50,9 +50,12 @@ impl<I: Immediate> Completion for I {
     }
 
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result {
-        let direction = access.direction();
+        let (direction, advance) = (access.direction(), access.advance);
         let moved =
             if participants == All { file.raw.transfer_all(access) } else { file.raw.transfer(access) };
+        if moved.is_err() {
+            file.raw.take_back(advance);
+        }
         self.deliver(file, direction, moved)
     }
 }
@@ -92,6 +95,7 @@ pub struct Moved {
 pub struct FileRequest {
     file: Arc<OpenFile>,
     moved: Arc<Moved>,
+    advance: Option<Advance>,
 }
 
 impl FileRequest {
@@ -99,6 +103,10 @@ impl FileRequest {
     pub fn report(&self, status: StatusOut) -> Result {
         self.moved.is_reported.store(true, Relaxed);
         let moved = self.moved.bytes.get().expect("the request is complete").clone();
+        // Not sooner, so that where the next call starts never depends on timing.
+        if moved.is_err() {
+            self.file.raw.take_back(self.advance);
+        }
         store(moved, status).map_err(|error| error.on_file(self.file.clone()))
     }
 }
@@ -113,7 +121,11 @@ impl Completion for Option<&Cell<Request>> {
         super::unchecked::watch(moved.clone());
         let (pending, kind) = (
             job.start_grequest(),
-            Kind::File(Box::new(FileRequest { file: file.clone(), moved: moved.clone() })),
+            Kind::File(Box::new(FileRequest {
+                file: file.clone(),
+                moved: moved.clone(),
+                advance: access.advance,
+            })),
         );
         let registered = request::register(comm::get(COMM_SELF)?, Some(pending), Continuation::Nothing, kind);
         let result = moved.clone();

@@ -34,8 +34,8 @@ pub fn file_set_info(file: File, info: Info) -> Result {
 }
 
 pub fn file_get_info(file: File, used: &Cell<Info>) -> Result {
-    let file = &get(file)?.raw;
-    let (hints, name) = (file.hints(), file.path().display().to_string());
+    let file = get(file)?;
+    let (hints, name) = (file.raw.hints(), file.name.display().to_string());
     let entries = [
         (AGGREGATORS, hints.aggregators.map(|count| count.to_string())),
         (BLOCK_BYTES, hints.block_bytes.map(|bytes| bytes.to_string())),

@@ -32,6 +32,8 @@ pub struct OpenFile {
     raw: Arc<shoal_io::File>,
     pub handle: File,
     pub errhandler: Slot,
+    /// The name as the program gave it.
+    name: PathBuf,
     access_mode: c_int,
     view: Mutex<Described>,
     split: Mutex<Option<Split>>,
@@ -140,11 +142,11 @@ pub fn file_open(
     });
     let given = arguments.as_ref().map(|(path, mode, hints, _)| (&**path, *mode, *hints));
     let opened = shoal_io::File::open(comm::get_intra(comm)?, given.map_err(for_other_ranks));
-    let (.., handle) = arguments?;
+    let (name, .., handle) = arguments?;
     let (raw, errhandler) = (Arc::new(opened?), Slot::new(FILE_NULL.slot()?.get()));
     let (view, split) = (Mutex::new(Described::of_new_file()?), Mutex::default());
     lock(&UNCLOSED).push(raw.clone());
-    let make = |handle| Arc::new(OpenFile { raw, handle, errhandler, access_mode, view, split });
+    let make = |handle| Arc::new(OpenFile { raw, handle, errhandler, name, access_mode, view, split });
     handle.set(FILES.insert_named(make)?);
     Ok(())
 }
@@ -169,7 +171,7 @@ pub fn forget_all_but(older: &[File]) {
 /// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.
 pub fn flush_unclosed() -> Result {
     let files = std::mem::take(&mut *lock(&UNCLOSED));
-    let flushed: Vec<_> = files.iter().map(|file| file.flush()).collect();
+    let flushed: Vec<_> = files.iter().map(|file| file.flush().and_then(|()| file.check_closing())).collect();
     Ok(flushed.into_iter().collect::<shoal_io::Result>()?)
 }
 

@@ -1,13 +1,12 @@
 //! Errors on files that the program may never have seen. They fail `MPI_Finalize`, so that lost output cannot end in status 0.
 //!
 //! MPI returns errors on files to a program that has not asked for them. The library cannot see a program compare a code with
-//! `MPI_SUCCESS`. It can see one set a handler for files, or ask for a code's class or text, as HDF5 and PnetCDF do.
+//! `MPI_SUCCESS`. It can see one set a handler for files, ask for a code's class, or recover from a fault.
+//! Asking for a code's text is not enough: many programs print that and go on.
 
 use std::ffi::c_int;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-
-use shoal::progress::ending::are_errors_fatal;
 
 use super::access::Moved;
 use crate::abi::*;
@@ -15,12 +14,18 @@ use crate::error::{Error, Result, fail};
 use crate::guard::lock;
 
 struct Unchecked {
-    /// The class and the text of the first error of each class, oldest first.
-    errors: Vec<(c_int, String)>,
+    /// The first error of each class, oldest first.
+    errors: Vec<Kept>,
     /// The text of the last open that failed, which explains a later use of its null handle.
     failed_open: Option<String>,
     /// The results of requests, unless they are known to have succeeded or been reported.
     requests: Vec<Arc<Moved>>,
+}
+
+struct Kept {
+    class: c_int,
+    text: String,
+    is_of_fault: bool,
 }
 
 static UNCHECKED: Mutex<Unchecked> =
@@ -33,12 +38,11 @@ pub fn keep(call: &str, error: &Error) {
         // These lose no data, and libraries use them to probe.
         ("MPI_File_open", _) => *failed_open = Some(error.text().to_owned()),
         ("MPI_File_delete" | "MPI_File_preallocate", _) | ("MPI_File_close", ERR_FILE) => {}
-        // A program that handles failures may recover, and write the file again.
-        _ if error.failure().is_some() && !are_errors_fatal() => {}
-        (_, class) if errors.iter().any(|&(known, _)| known == class) => {}
+        (_, class) if errors.iter().any(|kept| kept.class == class) => {}
         (_, class) => {
             let cause = failed_open.as_deref().filter(|_| class == ERR_FILE);
-            errors.push((class, cause.unwrap_or(error.text()).to_owned()));
+            let text = cause.unwrap_or(error.text()).to_owned();
+            errors.push(Kept { class, text, is_of_fault: error.failure().is_some() });
         }
     }
 }
@@ -53,8 +57,14 @@ pub fn watch(moved: Arc<Moved>) {
     requests.push(moved);
 }
 
-/// The resilient loop repeats the requests that a fault has ended, so they have lost nothing.
+/// A program that recovers has seen the fault, and may write its files again.
+pub fn note_recovery() {
+    lock(&UNCHECKED).errors.retain(|kept| !kept.is_of_fault);
+}
+
+/// The resilient loop repeats the calls that a fault has ended, so they have lost nothing.
 pub fn forget_failures() {
+    note_recovery();
     let has_met_fault =
         |moved: &Arc<Moved>| matches!(moved.bytes.get(), Some(Err(shoal_io::Error::Failure(_))));
     lock(&UNCHECKED).requests.retain(|moved| !has_met_fault(moved));
@@ -62,13 +72,13 @@ pub fn forget_failures() {
 
 /// The program has looked at an error of this class.
 pub fn acknowledge(class: c_int) {
-    lock(&UNCHECKED).errors.retain(|&(known, _)| known != class);
+    lock(&UNCHECKED).errors.retain(|kept| kept.class != class);
 }
 
 /// The error for `MPI_Finalize`, if any is left.
 pub fn check() -> Result {
     let Unchecked { errors, requests, .. } = &*lock(&UNCHECKED);
-    if let Some((class, text)) = errors.first() {
+    if let Some(Kept { class, text, .. }) = errors.first() {
         fail!(
             *class,
             "an error on a file was not handled: {text}; if the program checks such codes, \

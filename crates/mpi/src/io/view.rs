@@ -53,7 +53,9 @@ pub fn file_set_view(
             _ => Some(unsigned(displacement, "displacement")?),
         };
         let name = name.read()?;
-        let Some((name, representation)) = REPRESENTATIONS.into_iter().find(|known| known.0 == name) else {
+        let Some((name, representation)) =
+            REPRESENTATIONS.into_iter().find(|known| known.0.eq_ignore_ascii_case(&name))
+        else {
             fail!(
                 ERR_UNSUPPORTED_DATAREP,
                 "the representation {name:?} is not native, internal or external32"
@@ -92,8 +94,8 @@ pub fn file_get_view(
 }
 
 pub fn file_get_type_extent<S: Span>(file: File, datatype: Datatype, extent: &Cell<S>) -> Result {
-    let (_, extent_bytes) = get(file)?.raw.representation().lay_out(datatype::typemap(datatype)?)?;
-    extent.set(S::of(extent_bytes));
+    let stored = get(file)?.raw.representation().lay_out(datatype::typemap(datatype)?);
+    extent.set(S::of(stored.extent_bytes()));
     Ok(())
 }
 

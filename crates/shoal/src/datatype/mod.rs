@@ -11,6 +11,7 @@ mod signature;
 mod tests;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use shoal_os::{Element, Shape, ShapeBuilder};
 
@@ -25,6 +26,8 @@ pub struct Typemap {
     signature: Signature,
     element: Option<Element>,
     bounds: Bounds,
+    /// Its layout in external32, if that differs.
+    external: Option<Arc<Typemap>>,
 }
 
 /// Makes a [`Typemap`] from front to back.
@@ -65,22 +68,63 @@ enum Source {
 impl Typemap {
     /// One value. `element` is what a predefined operation sees in it, if any applies.
     pub fn basic(scalar: Scalar, element: Option<Element>) -> Self {
-        let [lower, upper] =
-            [0, scalar.bytes() as isize].map(|at| Bound { source: Source::Data, displacement: at });
-        let bounds =
-            Bounds { lower, upper, true_lower: lower, true_upper: upper, alignment_bytes: scalar.word_bytes };
-        Self { shape: Shape::dense(scalar.bytes()), signature: Signature::of(scalar), element, bounds }
+        let of_size = |bytes: usize| {
+            let [lower, upper] =
+                [0, bytes as isize].map(|at| Bound { source: Source::Data, displacement: at });
+            let bounds = Bounds {
+                lower,
+                upper,
+                true_lower: lower,
+                true_upper: upper,
+                alignment_bytes: scalar.word_bytes,
+            };
+            Self {
+                shape: Shape::dense(bytes),
+                signature: Signature::of(scalar),
+                element,
+                bounds,
+                external: None,
+            }
+        };
+        match scalar.external_bytes() {
+            bytes if bytes == scalar.bytes() => of_size(bytes),
+            bytes => of_size(scalar.bytes()).with_external(of_size(bytes)),
+        }
     }
 
     /// A value and its index, laid out as C lays out a struct of the two.
     pub fn pair(value: Scalar, index: Scalar, element: Element) -> Self {
-        let mut builder = Builder::default();
-        for (displacement, scalar) in [(0, value), (value.bytes().next_multiple_of(index.word_bytes), index)]
-        {
-            builder.push(displacement as isize, 1, &Self::basic(scalar, None)).expect("a pair is small");
-        }
-        let pair = builder.finish_aligned().expect("a pair is small");
-        Self { element: Some(element), ..pair }
+        let [first, second] = [value, index].map(|scalar| Self::basic(scalar, None));
+        let join = |first: &Self, displacement: usize, second: &Self| {
+            let mut builder = Builder::default();
+            builder.push(0, 1, first)?;
+            builder.push(displacement as isize, 1, second).map(|()| builder)
+        };
+        let build =
+            || {
+                let native = join(&first, value.bytes().next_multiple_of(index.word_bytes), &second)?
+                    .finish_aligned()?;
+                Some(native.with_external(
+                    join(first.external(), value.external_bytes(), second.external())?.finish()?,
+                ))
+            };
+        Self { element: Some(element), ..build().expect("a pair is small") }
+    }
+
+    /// How it lies in a file in external32, where values have other sizes and nothing is padded for alignment.
+    /// Displacements that were given in extents scale with those, and those given in bytes do not.
+    pub fn external(&self) -> &Self {
+        self.external.as_deref().unwrap_or(self)
+    }
+
+    /// Whether [that](Self::external) may differ from how it lies in memory.
+    pub fn has_external(&self) -> bool {
+        self.external.is_some()
+    }
+
+    /// `twin` was made by the same constructor, from the members' [external](Self::external) layouts.
+    pub fn with_external(self, mut twin: Self) -> Self {
+        Self { external: Some(twin.external.take().unwrap_or_else(|| Arc::new(twin))), ..self }
     }
 
     /// MPI-1's `MPI_UB` if `upper`, or else `MPI_LB`: no data, but it fixes that bound of a struct.
@@ -110,7 +154,7 @@ impl Typemap {
         let [lower, upper] = [lower_bound, lower_bound.checked_add(extent_bytes)?]
             .map(|displacement| Bound { source: Source::Marker, displacement });
         let bounds = Bounds { lower, upper, ..self.bounds };
-        Some(Self { bounds, ..self.clone() })
+        Some(Self { bounds, external: None, ..self.clone() })
     }
 
     /// Where the data of one element lies.
@@ -204,18 +248,21 @@ impl Builder {
         let Self { signature, element, bounds, .. } = self;
         bounds.upper.displacement.checked_sub(bounds.lower.displacement)?;
         bounds.true_upper.displacement.checked_sub(bounds.true_lower.displacement)?;
-        Some(Typemap { shape: self.shape.finish(), signature, element, bounds })
+        Some(Typemap { shape: self.shape.finish(), signature, element, bounds, external: None })
     }
 
     /// The type, with its extent rounded up as C rounds a struct's, unless a marker has fixed it.
-    pub fn finish_aligned(mut self) -> Option<Typemap> {
-        let Bounds { lower, upper, alignment_bytes, .. } = &mut self.bounds;
-        if upper.source != Source::Marker {
-            let shortfall = lower.displacement.checked_sub(upper.displacement)?;
-            let padding = shortfall.rem_euclid((*alignment_bytes).max(1) as isize);
-            upper.displacement = upper.displacement.checked_add(padding)?;
+    pub fn finish_aligned(self) -> Option<Typemap> {
+        let unpadded = self.finish()?;
+        let Bounds { upper, alignment_bytes, .. } = unpadded.bounds;
+        let padding = unpadded.extent_bytes().checked_neg()?.rem_euclid(alignment_bytes.max(1) as isize);
+        if upper.source == Source::Marker || padding == 0 {
+            return Some(unpadded);
         }
-        self.finish()
+        unpadded.extent_bytes().checked_add(padding)?;
+        let mut padded = unpadded.clone();
+        padded.bounds.upper.displacement = upper.displacement.checked_add(padding)?;
+        Some(padded.with_external(unpadded))
     }
 }
 

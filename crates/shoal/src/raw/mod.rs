@@ -32,6 +32,7 @@ mod buffered;
 mod comm;
 mod create;
 mod disconnecting;
+mod helper_thread;
 mod job;
 mod lease;
 mod message;
