@@ -13,6 +13,7 @@ mod emulation;
 mod endings;
 mod errors;
 mod examples;
+mod exit_status;
 mod exiting;
 mod files;
 mod finalizing;

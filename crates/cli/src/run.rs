@@ -28,10 +28,10 @@ use crate::units;
 /// what the ranks have started gets 15 s more to end, and the job fails if it has to be killed.
 ///
 /// A rank that fails ends the job, unless Shoal's start-up is over: then the others are left to notice it,
-/// and to recover if they can. A job that recovers and finishes has status 0. Otherwise the status is that of
-/// the first cause: the code given to MPI_Abort, or the ending of a rank that no injected fault has hit.
-/// If injected faults have killed all of its ranks but idle spares, the status is 137. It is never 0 after an
-/// abort, if MPI_Finalize failed or was not called, or if output could not be written.
+/// and to recover if they can. The status is 0 only if every process has exited with 0, but for idle spares and
+/// those that the job has recovered from. Otherwise it is that of the first cause: the code given to MPI_Abort, or
+/// a rank's ending. It is never 0 after an abort, if MPI_Finalize failed or was not called, or if output could not
+/// be written.
 #[derive(Debug, clap::Args)]
 #[command(after_long_help = format!("{FAULTS_HELP}\n\n{}", crate::mpiexec::HELP))]
 pub struct Options {

@@ -87,10 +87,6 @@ pub trait Bootstrap: AsFd + Send {
     }
     /// As [`finalize`](Self::finalize), and adds that the job goes on without this process. Only `shoal run` knows this.
     fn withdraw(self: Box<Self>) {}
-    /// Says that the job has finished without these processes, in ascending order. Only `shoal run` knows this.
-    fn excuse(&mut self, _processes: &[usize]) {}
-    /// Says that the job has failed, however its processes exit, but ends none of them. Only `shoal run` knows this.
-    fn fail(&mut self) {}
     /// Asks the launcher, if it is still there, to end the whole job with `code`.
     fn abort(&mut self, code: i32);
     /// Gives the launcher a moment to act on an abort. One that sees its last process end need not read any further.

@@ -116,6 +116,9 @@ pub const BEAT: Duration = Duration::from_millis(500);
 /// How often a supervisor that has lost all its ranks asks its neighbours whether they still run.
 pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A machine tells the others of at most one crash in this time, since all ranks of a large job may crash at once.
+pub const CRASH_NEWS_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

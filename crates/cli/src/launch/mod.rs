@@ -24,6 +24,7 @@ mod family;
 mod fault;
 mod guard;
 mod injector;
+mod ledger;
 mod limits;
 mod machines;
 mod program;

@@ -1,11 +1,11 @@
-//! What has become of each rank, whether the job has gone on without those that are stopped, and its exit status.
+//! What has become of each rank, and whether the job has gone on without those that are stopped.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use shoal_plan::Rank;
 
 use super::Site;
+use super::ledger::Ledger;
 use super::limits::{HARMLESS_PAUSE, STALL};
 use super::wire::Ending;
 
@@ -20,26 +20,17 @@ pub enum State {
 }
 
 pub struct RankTable {
+    pub ledger: Ledger,
     entries: Vec<Entry>,
     /// The number of ranks in each state.
     counts: [usize; 4],
     has_other_machines: bool,
     /// Whether silence counts as a failure.
     timeouts: bool,
-    has_excused: bool,
-    /// Whether nodes may join the running job. Once it has finished, all ranks that did not finalize are then excused.
-    is_open: bool,
-    /// How the first rank ended that has been respawned. That counts only if the job does not finish.
-    first_respawned: Option<Ending>,
     /// How many ranks have ended while they ran as members of the job.
     departures: usize,
     /// The job's clock, which stands still while the job is suspended.
     clock: Duration,
-    has_bystander_ended: bool,
-    /// Each rank that has failed and is no [victim](Self::is_victim), in order.
-    failures: Vec<(Rank, Ending)>,
-    /// Each victim that has failed, in order.
-    victims_failures: Vec<(Rank, Ending)>,
     /// Whether a rank has ended that was not killed and had not withdrawn.
     has_member_exited: bool,
 }
@@ -47,17 +38,14 @@ pub struct RankTable {
 #[derive(Clone, Copy, Default)]
 struct Entry {
     state: State,
-    /// Whether an injected fault has cost it its place in the job.
+    /// Whether an injected fault may have cost it its place in the job.
     is_hit: bool,
     /// Since when an injected fault has kept it stopped.
     paused_since: Option<Instant>,
     /// Whether it has said that the job has left it out, or had no use for it as a spare.
     has_withdrawn: bool,
-    /// Whether the job has finished without it, so that its ending counts for nothing.
-    is_excused: bool,
-    has_failed_finalize: bool,
-    /// Whether it has said that `MPI_Finalize` succeeded.
-    has_finished: bool,
+    /// Whether it has failed, and was no [victim](RankTable::is_victim).
+    has_failed: bool,
     is_respawned: bool,
     /// Its last stop.
     stop: Stop,
@@ -73,7 +61,7 @@ struct Stop {
 }
 
 impl RankTable {
-    pub fn new(site: &Site, timeouts: bool) -> Self {
+    pub fn new(site: &Site, timeouts: bool, is_newcomer: bool) -> Self {
         let size = site.layout.size();
         let entry = |rank| Entry {
             state: if site.holds(rank) { State::Running } else { State::Elsewhere },
@@ -81,49 +69,34 @@ impl RankTable {
         };
         let own = (0..size).filter(|&rank| site.holds(rank)).count();
         Self {
+            ledger: Ledger::new((0..size).filter(|&rank| site.holds(rank)), is_newcomer),
             entries: (0..size).map(entry).collect(),
             counts: [own, 0, 0, size - own],
             has_other_machines: own < size,
             timeouts,
-            has_excused: false,
-            is_open: false,
-            first_respawned: None,
             departures: 0,
             clock: Duration::ZERO,
-            has_bystander_ended: false,
-            failures: Vec::new(),
-            victims_failures: Vec::new(),
             has_member_exited: false,
         }
     }
 
-    pub fn open_if(self, is_open: bool) -> Self {
-        Self { is_open, ..self }
+    /// A program's start-up is over. A script may have run another before it.
+    pub fn begin_program(&mut self) {
+        self.ledger.begin_program();
+        self.entries.iter_mut().for_each(|entry| entry.has_withdrawn = false);
     }
 
     /// Gives the place of a rank that has just ended to a new spare, if it crashed or was left out while the job went on.
     pub fn respawn(&mut self, rank: Rank, ending: Ending) -> bool {
         let entry = &self.entries[rank];
         let is_lost = ending.status() > 128 || entry.has_withdrawn && ending.status() != 0;
-        if !is_lost || self.has_excused || entry.has_failed_finalize {
+        if !is_lost || self.ledger.has_finished() || self.ledger.has_failed_finalize(rank) {
             return false;
         }
         self.run(rank);
         self.entries[rank] = Entry { is_respawned: true, ..Entry::default() };
-        self.first_respawned.get_or_insert(ending);
-        for failures in [&mut self.failures, &mut self.victims_failures] {
-            failures.retain(|&(other, _)| other != rank);
-        }
+        self.ledger.respawn(rank);
         true
-    }
-
-    pub fn note_finish(&mut self, rank: Rank) {
-        self.entries[rank].has_finished = true;
-    }
-
-    fn is_excused(&self, entry: &Entry) -> bool {
-        entry.is_excused
-            || self.is_open && self.has_excused && !entry.has_finished && !entry.has_failed_finalize
     }
 
     pub fn count(&self, state: State) -> usize {
@@ -159,14 +132,10 @@ impl RankTable {
         let Entry { state, has_withdrawn, .. } = self.entries[rank];
         self.departures += usize::from(state == State::Running && !has_withdrawn);
         self.set(rank, State::Ended);
-        self.has_bystander_ended |= !is_victim;
         // A wrapper reports a kill as a shell does.
         self.has_member_exited |= status <= 128 && !has_withdrawn;
-        if status != 0 && is_victim {
-            self.victims_failures.push((rank, ending));
-        } else if status != 0 {
-            self.failures.push((rank, ending));
-        }
+        self.entries[rank].has_failed |= status != 0 && !is_victim;
+        self.ledger.end(rank, ending, is_victim);
     }
 
     pub fn hit(&mut self, rank: Rank) {
@@ -175,25 +144,6 @@ impl RankTable {
 
     pub fn withdraw(&mut self, rank: Rank) {
         self.entries[rank].has_withdrawn = true;
-    }
-
-    /// Returns whether any of that is news.
-    pub fn excuse(&mut self, ranks: &[Range<Rank>]) -> bool {
-        let mut is_news = self.is_open && !self.has_excused;
-        for rank in ranks.iter().cloned().flatten() {
-            is_news |= !std::mem::replace(&mut self.entries[rank].is_excused, true);
-        }
-        self.has_excused |= is_news;
-        is_news
-    }
-
-    pub fn note_failed_finalize(&mut self, rank: Rank) {
-        self.entries[rank].has_failed_finalize = true;
-    }
-
-    /// The first rank for which `MPI_Finalize` failed, and that the job has not finished without.
-    pub fn first_failed_finalize(&self) -> Option<Rank> {
-        self.entries.iter().position(|entry| entry.has_failed_finalize && !self.is_excused(entry))
     }
 
     pub fn inject_pause(&mut self, rank: Rank) {
@@ -206,23 +156,14 @@ impl RankTable {
         entry.is_hit |= entry.paused_since.take().is_some_and(|since| since.elapsed() > HARMLESS_PAUSE);
     }
 
-    /// A victim is a rank that an injected fault has hit or paused, or that has withdrawn. How a victim ends
-    /// is not the job's concern, and its success is not the job's either.
+    /// A victim is a rank that an injected fault has hit or paused, or that has withdrawn. That it fails is no news.
     pub fn is_victim(&self, rank: Rank) -> bool {
         let entry = &self.entries[rank];
         entry.is_hit || entry.paused_since.is_some() || entry.has_withdrawn
     }
 
     pub fn has_failure(&self) -> bool {
-        !self.failures.is_empty()
-    }
-
-    pub fn failures(&self) -> impl Iterator<Item = (Rank, Ending)> {
-        self.unexcused(&self.failures)
-    }
-
-    fn unexcused(&self, failures: &[(Rank, Ending)]) -> impl Iterator<Item = (Rank, Ending)> {
-        failures.iter().copied().filter(|&(rank, _)| !self.is_excused(&self.entries[rank]))
+        self.entries.iter().any(|entry| entry.has_failed)
     }
 
     /// Lets time pass, unless the job is merely suspended.
@@ -241,10 +182,10 @@ impl RankTable {
     pub fn are_only_stranded_left(&self, spares: usize) -> bool {
         let mut running = self.entries.iter().enumerate().filter(|(_, entry)| entry.state == State::Running);
         let is_stranded = |(rank, entry): (Rank, &Entry)| {
-            self.is_excused(entry)
-                && (entry.is_hit || entry.is_respawned || rank + spares >= self.entries.len())
+            let is_spare = entry.is_respawned || rank + spares >= self.entries.len();
+            self.ledger.is_excused(rank) && (entry.is_hit || is_spare && !entry.has_withdrawn)
         };
-        self.has_excused && self.count(State::Running) > 0 && running.all(is_stranded)
+        self.count(State::Running) > 0 && running.all(is_stranded)
     }
 
     /// Whether each stopped rank has been so for `timeout`, and has missed the end of another that ran on.
@@ -263,16 +204,9 @@ impl RankTable {
         })
     }
 
-    /// Victims' failures count only if there was nobody else. Otherwise `MPI_Finalize` tells whether the job did without them.
-    pub fn status(&self) -> u8 {
-        let failures = if self.has_bystander_ended { &self.failures } else { &self.victims_failures };
-        let first = self.unexcused(failures).next().map(|(_, ending)| ending);
-        first.or(self.first_respawned.filter(|_| !self.has_excused)).map_or(0, Ending::status)
-    }
-
     /// Whether ranks have failed here, and only those of other machines can tell if the job recovers from that.
     pub fn needs_word_of_recovery(&self) -> bool {
-        self.status() != 0 && !self.has_member_exited
+        self.ledger.status() != 0 && !self.has_member_exited
     }
 }
 
@@ -287,7 +221,7 @@ mod tests {
 
     /// Whether a job of three ranks, after `story` and then `time`, is to be killed.
     fn is_deserted(time: Duration, story: impl Fn(&mut RankTable)) -> bool {
-        let mut rank_table = RankTable::new(&Site::alone(Layout::block(&[3])), true);
+        let mut rank_table = RankTable::new(&Site::alone(Layout::block(&[3])), true, false);
         story(&mut rank_table);
         rank_table.advance(time, true);
         rank_table.are_only_stragglers_left(true)
@@ -321,18 +255,6 @@ mod tests {
             rank_table.end(2, SUCCESS);
             rank_table.end(1, CRASH);
         }));
-    }
-
-    #[test]
-    fn a_recovery_excuses_only_the_ranks_that_it_names() {
-        let mut rank_table = RankTable::new(&Site::alone(Layout::block(&[3])), true);
-        rank_table.end(1, CRASH);
-        rank_table.end(0, SUCCESS);
-        assert_eq!(rank_table.status(), 137);
-        assert!(rank_table.excuse(&[Range { start: 1, end: 2 }]));
-        assert_eq!(rank_table.status(), 0);
-        rank_table.end(2, Ending::Killed(11));
-        assert_eq!(rank_table.status(), 139);
     }
 
     #[test]

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use shoal::progress::ending::abort_status;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::STARTED_KEY;
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
@@ -17,13 +16,15 @@ use super::clock::Clock;
 use super::console::{self, say};
 use super::fault::Origin;
 use super::injector::Injector;
+use super::ledger::{Objection, Process};
 use super::limits::{
-    LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL, STRANDED, TICK,
+    CRASH_NEWS_INTERVAL, LAST_WORDS, LINGER, READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, SIGNAL_NOTICE, STALL,
+    STRANDED, TICK,
 };
 use super::machines::{Heard, Note, Survivors, Tree, Vigil};
 use super::proxies::Proxies;
 use super::rank_table::{RankTable, State};
-use super::wire::{Ending, Order, Pace, Pairs, Report};
+use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
 use super::{Job, signals};
 
 /// The status of a job that has reached `--timeout`. It is Open MPI's, and the number of `ETIMEDOUT`.
@@ -84,9 +85,9 @@ pub struct Supervisor<'job> {
     /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
-    /// The status of the first rank that failed by itself, on any machine. An abort that follows is only its echo.
-    first_cause: Option<u8>,
-    /// That rank, if it is this machine's.
+    /// When the other machines were last told of a crash on this one.
+    last_crash_news: Option<Instant>,
+    /// The rank of this machine whose failure has been announced.
     culprit: Option<Rank>,
 }
 
@@ -111,7 +112,7 @@ impl<'job> Supervisor<'job> {
             survivors: Survivors::new(&tree),
             tree,
             injector,
-            rank_table: RankTable::new(&job.site, job.timeouts).open_if(job.is_open),
+            rank_table: RankTable::new(&job.site, job.timeouts, job.is_newcomer),
             respawns_left: job.respawns,
             barrier: Barrier::default(),
             absence: None,
@@ -128,7 +129,7 @@ impl<'job> Supervisor<'job> {
             has_lost_reader: false,
             curfew: None,
             verdict: None,
-            first_cause: None,
+            last_crash_news: None,
             culprit: None,
         }
     }
@@ -232,10 +233,11 @@ impl<'job> Supervisor<'job> {
         self.flush(inbox);
         // That may have failed, and said so.
         self.flush(inbox);
-        let status = match self.verdict.unwrap_or(self.rank_table.status()) {
-            0 => self.loss.unwrap_or(0),
-            status => status,
-        };
+        let status =
+            match self.verdict.filter(|&status| status != 0).unwrap_or(self.rank_table.ledger.status()) {
+                0 => self.loss.unwrap_or(0),
+                status => status,
+            };
         self.tree.part();
         status
     }
@@ -261,10 +263,10 @@ impl<'job> Supervisor<'job> {
 
     /// The status is the first cause's, which would hide that the survivors did not finish well either.
     fn report_later_failures(&self) {
-        if self.first_cause.is_none() || self.curfew.is_some() || self.request_to_end.is_some() {
+        if !self.rank_table.ledger.has_crash() || self.curfew.is_some() || self.request_to_end.is_some() {
             return;
         }
-        let mut later = self.rank_table.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
+        let mut later = self.rank_table.ledger.failures().filter(|&(rank, _)| Some(rank) != self.culprit);
         if let Some((rank, ending)) = later.next() {
             let (count, example) = (1 + later.count(), self.job.site.describe(rank));
             say(format_args!("{count} more failed later; first, {example} {ending}"));
@@ -273,8 +275,8 @@ impl<'job> Supervisor<'job> {
 
     /// A program that ignores that error would otherwise end with 0, though it has lost a rank or a message.
     fn report_failed_finalize(&mut self) {
-        if let Some(rank) = self.rank_table.first_failed_finalize()
-            && self.verdict.unwrap_or(self.rank_table.status()) == 0
+        if let Some(Objection::FailedFinalize(rank)) = self.rank_table.ledger.objection()
+            && self.verdict.is_none()
         {
             say(format_args!(
                 "MPI_Finalize failed for {}, so the job has failed",
@@ -340,13 +342,7 @@ impl<'job> Supervisor<'job> {
                 self.injector.note_restart();
                 self.rank_table.run(rank);
             }
-            Report::Withdrew(rank) => self.rank_table.withdraw(rank),
-            Report::Excused(rank, ranks) => {
-                self.rank_table.note_finish(rank);
-                self.excuse(ranks);
-            }
-            Report::FinalizeFailed(rank) => self.rank_table.note_failed_finalize(rank),
-            Report::Abort(rank, code) => self.abort(rank, code),
+            Report::Said(rank, statement) => self.handle_statement(rank, statement),
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
                 self.loss = Some(1);
@@ -355,6 +351,23 @@ impl<'job> Supervisor<'job> {
                 ));
             }
             Report::Leftover(_) => {}
+        }
+    }
+
+    fn handle_statement(&mut self, rank: Rank, statement: Statement) {
+        let ledger = &mut self.rank_table.ledger;
+        match statement {
+            Statement::Joined(process) => ledger.note_joining(rank, process),
+            Statement::Withdrew => self.rank_table.withdraw(rank),
+            Statement::Finished(excused) => {
+                ledger.note_finish(rank);
+                self.excuse(excused);
+            }
+            Statement::FailedFinalize => ledger.note_failed_finalize(rank),
+            Statement::Aborted { code, recovered } => {
+                let status = ledger.status_of_abort(code, &recovered);
+                self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
+            }
         }
     }
 
@@ -375,7 +388,11 @@ impl<'job> Supervisor<'job> {
             Note::Beat { has_waiters } => self.vigil.hear(link, has_waiters),
             Note::Done => self.count_finished(),
             Note::Absent(reason) => self.note_absence(reason),
-            Note::Failed(status) => self.note_cause(status),
+            Note::Failed(process, status) => {
+                if self.rank_table.ledger.note_crash(process, status) {
+                    self.tree.flood(&Note::Failed(process, status));
+                }
+            }
             // Its sender had not heard that start-up is over. The ranks will miss it by themselves.
             Note::End(..) if self.has_started => {
                 self.note_absence(format!("{} has left", self.tree.name(link)))
@@ -406,22 +423,19 @@ impl<'job> Supervisor<'job> {
         }
     }
 
-    fn note_cause(&mut self, status: u8) {
-        if self.first_cause.is_none() {
-            self.first_cause = Some(status);
-            self.tree.flood(&Note::Failed(status));
+    fn note_crash(&mut self, rank: Rank, status: u8) {
+        let Some(process) = self.rank_table.ledger.process(rank) else { return };
+        self.rank_table.ledger.note_crash(process, status);
+        if self.last_crash_news.is_none_or(|time| time.elapsed() >= CRASH_NEWS_INTERVAL) {
+            self.last_crash_news = Some(Instant::now());
+            self.tree.flood(&Note::Failed(process, status));
         }
     }
 
-    fn excuse(&mut self, ranks: Vec<Range<Rank>>) {
-        if self.rank_table.excuse(&ranks) {
-            self.tree.flood(&Note::Excused(ranks));
+    fn excuse(&mut self, processes: Vec<Range<Process>>) {
+        if self.rank_table.ledger.excuse(&processes) {
+            self.tree.flood(&Note::Excused(processes));
         }
-    }
-
-    fn abort(&mut self, rank: Rank, code: i32) {
-        let status = self.first_cause.unwrap_or(abort_status(code) as u8);
-        self.end(status, Some(format!("{} aborted the job", self.job.site.describe(rank))));
     }
 
     /// Ends a job that is not Shoal's on all machines, once no rank is left on any.
@@ -453,6 +467,7 @@ impl<'job> Supervisor<'job> {
         self.proxies.order_all(&Order::Release(news));
         if ends_startup {
             self.has_started = true;
+            self.rank_table.begin_program();
             self.tree.outlast_outages(self.job.outage_deadline);
             self.injector.start_clock(Origin::Startup);
         }
@@ -466,10 +481,12 @@ impl<'job> Supervisor<'job> {
         };
         let is_as_asked =
             self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
-        let is_news = self.curfew.is_none()
+        // A rank that has finalized has had the chance to explain itself.
+        let is_crash = self.curfew.is_none()
             && !is_as_asked
-            && !self.rank_table.has_failure()
-            && !self.rank_table.is_victim(rank);
+            && !self.rank_table.is_victim(rank)
+            && !matches!(ending, Ending::Exited(_));
+        let is_news = is_crash && !self.rank_table.has_failure();
         self.rank_table.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
         let has_company = self.rank_table.count(State::Ended) < self.job.site.layout.size();
@@ -477,11 +494,12 @@ impl<'job> Supervisor<'job> {
         let is_ending = self.curfew.is_some() || self.request_to_end.is_some();
         if ending.status() != 0 && !self.has_started && has_company && !is_ending {
             self.fail(&format!("{text}; ending the job"), ending.status());
-        } else if is_news && !matches!(ending, Ending::Exited(_)) {
-            // A rank that has finalized has had the chance to explain itself.
-            say(text);
-            self.culprit = Some(rank);
-            self.note_cause(ending.status());
+        } else if is_crash {
+            self.note_crash(rank, ending.status());
+            if is_news {
+                say(text);
+                self.culprit = Some(rank);
+            }
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
         let may_respawn = self.has_started && !is_ending && !self.injector.is_restarting();

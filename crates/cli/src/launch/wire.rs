@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use shoal_plan::{Node, Rank};
 
 use super::Program;
+use super::ledger::Process;
 
 /// Keys and values of the PMI store.
 pub type Pairs = Vec<(String, String)>;
@@ -75,20 +76,31 @@ pub enum Report {
     },
     Continued(Rank),
     Ended(Rank, Ending),
-    /// The job has gone on without it.
-    Withdrew(Rank),
-    /// This rank has finalized with success, in a job that did without these.
-    Excused(Rank, Vec<Range<Rank>>),
-    /// `MPI_Finalize` has returned an error to this rank, which the job had not left out.
-    FinalizeFailed(Rank),
+    Said(Rank, Statement),
     Restarted(Rank),
-    Abort(Rank, i32),
     /// The job cannot go on, for this reason and with this exit status.
     Trouble(String, u8),
     /// The proxy is about to kill the process of this name, which a rank has left running, and any others.
     Leftover(String),
     /// Its last message.
     Farewell,
+}
+
+/// What a rank has said that bears on the job's status.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Statement {
+    /// It has this number in the job.
+    Joined(Process),
+    /// The job has gone on without it.
+    Withdrew,
+    /// It has finalized with success, in a job that did without these.
+    Finished(Vec<Range<Process>>),
+    /// `MPI_Finalize` has returned an error to it, though the job had not left it out.
+    FailedFinalize,
+    Aborted {
+        code: i32,
+        recovered: Vec<Range<Process>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -98,19 +110,27 @@ pub enum Stream {
 }
 
 /// How a process ended.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ending {
     Exited(u8),
     /// It exited after `MPI_Init` and without `MPI_Finalize`.
     Unfinalized(u8),
+    /// It ended with this status after `MPI_Finalize`, but its wrapper exited with 0.
+    Hidden(u8),
     Killed(i32),
 }
 
 impl Ending {
+    /// `None` for a process that has only stopped or continued.
+    pub fn of(status: rustix::process::WaitStatus) -> Option<Self> {
+        let exited = status.exit_status().map(|code| Self::Exited(code as u8));
+        exited.or(status.terminating_signal().map(Self::Killed))
+    }
+
     /// As a shell would give it, except that not finalizing is never a success.
     pub fn status(self) -> u8 {
         match self {
-            Self::Exited(status) => status,
+            Self::Exited(status) | Self::Hidden(status) => status,
             Self::Unfinalized(status) => status.max(1),
             Self::Killed(signal) => 128 + signal as u8,
         }
@@ -124,6 +144,7 @@ impl fmt::Display for Ending {
             Self::Unfinalized(status) => {
                 write!(formatter, "exited with status {status} without calling MPI_Finalize")
             }
+            Self::Hidden(status) => write!(formatter, "ended with status {status}, which its wrapper hid"),
             Self::Killed(signal) => match signal_hook::low_level::signal_name(signal) {
                 Some(name) => write!(formatter, "was killed by {name}"),
                 None => write!(formatter, "was killed by signal {signal}"),

@@ -10,9 +10,19 @@ use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
 use crate::limits::DELIVERY_WAIT;
 use crate::losses::has_unacknowledged_messages;
+use crate::range_set::RangeSet;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
+
+impl<F: Fabric> Worker<F> {
+    /// The program does without these members. One that has only left a communicator lives on, and may yet be lost.
+    pub(super) fn note_recovered(&mut self, members: &RangeSet) {
+        let failed = self.processes(members).into_iter().filter(|process| self.failed.contains_key(process));
+        let failed = failed.map(|process| self.sorted_index(process)).collect();
+        self.report.recovered.add(&failed);
+    }
+}
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every communicator, and completes once every live process has, and has seen its freed requests
@@ -146,7 +156,7 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the
-    /// program has recovered from, and idle spares. Newcomers are left out, since the job's launcher does not know them.
+    /// program has recovered from, and idle spares.
     pub fn excused(&self) -> Vec<Process> {
         let worker @ Worker { view, everybody, config, report, summoned, .. } = &self.worker;
         let (layout, failure_log) = (everybody.layout(), &view.failure_log);
@@ -158,7 +168,6 @@ impl<F: Fabric> Engine<F> {
             .below(layout.size())
             .map(|sorted_rank| layout.rank_at_sorted(sorted_rank))
             .chain(idle)
-            .filter(|&process| process < worker.first_vacant(0))
             .collect();
         excused.sort_unstable();
         excused

@@ -59,7 +59,7 @@ static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);
 /// What that thread means to exit with.
 static STATUS: AtomicI32 = AtomicI32::new(0);
 static WATCH: OnceLock<Watch> = OnceLock::new();
-static BEFORE_OBEYING: OnceLock<fn(is_request: bool)> = OnceLock::new();
+static BEFORE_OBEYING: OnceLock<fn(signal: i32, is_request: bool)> = OnceLock::new();
 
 struct Watch {
     /// A child from `fork` inherits handlers and buffers, but is no rank.
@@ -98,7 +98,7 @@ pub fn wait_for_the_end() -> ! {
 
 /// From now on a fatal signal [saves the output](save_output) first, and `exit` calls `on_exit`.
 /// `before_obeying` runs once the output is saved, and is told whether the signal is a request to end, and not a crash.
-pub fn watch(on_exit: fn(status: u8), before_obeying: fn(is_request: bool)) {
+pub fn watch(on_exit: fn(status: u8), before_obeying: fn(signal: i32, is_request: bool)) {
     BEFORE_OBEYING.get_or_init(|| before_obeying);
     WATCH.get_or_init(|| {
         register_exit_handler();

@@ -217,7 +217,7 @@ fn save_and_obey(signal: c_int, has_faulted: bool) {
         let start = Instant::now();
         output::save_output();
         if let Some(before_obeying) = super::BEFORE_OBEYING.get() {
-            before_obeying(is_request);
+            before_obeying(signal, is_request);
         }
         if is_request {
             thread::sleep(REQUEST_GRACE.saturating_sub(start.elapsed()));

@@ -13,7 +13,7 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 use shoal_os::descriptor::Checked;
 
 use super::line::Line;
-use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES, REQUEST_RUNS};
+use crate::limits::{FAREWELL, KEY_BYTES, LINE_BYTES, PROCESSES, REQUEST_BYTES};
 use crate::{Bootstrap, Error};
 
 /// A connection to the launcher.
@@ -46,7 +46,7 @@ impl Client {
         client.open()
     }
 
-    fn unopened(socket: OwnedFd, deadline: Instant) -> Self {
+    pub(super) fn unopened(socket: OwnedFd, deadline: Instant) -> Self {
         let socket = Checked::new(socket);
         Self {
             socket,
@@ -82,6 +82,12 @@ impl Client {
     fn ask(&mut self, request: &str, reply: &str) -> Result<Line, Error> {
         self.tell(request)?;
         self.expect(reply)
+    }
+
+    /// Sends one of a rank's last words, if the launcher is still there to take it.
+    pub(super) fn notify(&mut self, request: &str) {
+        self.deadline = Instant::now() + FAREWELL;
+        let _ = self.tell(request);
     }
 
     /// Sends a request in one write, which Slurm insists on.
@@ -224,26 +230,8 @@ impl Bootstrap for Client {
         let _ = self.ask("withdraw", "finalize_ack");
     }
 
-    fn excuse(&mut self, processes: &[usize]) {
-        self.deadline = Instant::now() + FAREWELL;
-        if processes.is_empty() {
-            let _ = self.tell("excuse");
-        }
-        let runs = processes.chunk_by(|one, next| one + 1 == *next);
-        let runs: Vec<_> = runs.map(|run| format!("{}+{}", run[0], run.len())).collect();
-        let _ = runs
-            .chunks(REQUEST_RUNS)
-            .try_for_each(|runs| self.tell(&format!("excuse runs={}", runs.join(","))));
-    }
-
-    fn fail(&mut self) {
-        self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell("fail");
-    }
-
     fn abort(&mut self, code: i32) {
-        self.deadline = Instant::now() + FAREWELL;
-        let _ = self.tell(&format!("abort exitcode={code}"));
+        self.notify(&format!("abort exitcode={code}"));
     }
 
     fn await_end(&mut self) {

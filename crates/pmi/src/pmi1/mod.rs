@@ -10,7 +10,9 @@ mod client;
 mod line;
 mod mapping;
 mod server;
+mod status;
 
 pub use client::Client;
 pub use mapping::{MAPPING_KEY, process_mapping};
 pub use server::{Action, Server};
+pub use status::{Status, StatusChannel};

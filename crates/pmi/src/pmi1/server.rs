@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::Range;
 
 use super::line::Line;
-use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, STORE_NAME_BYTES, VALUE_BYTES};
+use crate::limits::{KEY_BYTES, LINE_BYTES, LISTED_BYTES, PROCESSES, STORE_NAME_BYTES, VALUE_BYTES};
 
 /// What the launcher must do about a request.
 #[derive(Debug, PartialEq, Eq)]
@@ -22,10 +22,16 @@ pub enum Action {
     Finalize,
     /// As `Finalize`, from a rank that the job has gone on without. It is Shoal's own addition to PMI-1.
     Withdraw,
-    /// The job has finished without these ranks. This is an addition too, and gets no reply.
+    /// [`Status::Joined`](super::Status::Joined). Like the next four, it gets no reply.
+    Joined(usize),
+    /// [`Status::Finished`](super::Status::Finished).
     Excuse(Vec<Range<usize>>),
-    /// The job has failed, however its ranks exit. This is an addition too, and gets no reply.
+    /// [`Status::Failed`](super::Status::Failed).
     Fail,
+    /// [`Status::Recovered`](super::Status::Recovered).
+    Recovered(Vec<Range<usize>>),
+    /// [`Status::Ending`](super::Status::Ending).
+    Ending(u8),
     /// End the job with this code.
     Abort(i32),
     /// Hang up: this is not a request that the server knows.
@@ -92,12 +98,12 @@ impl Server {
             "barrier_in" => return Some(Action::Barrier),
             "finalize" => return Some(Action::Finalize),
             "withdraw" => return Some(Action::Withdraw),
+            "joined" => return request.field("process")?.parse().ok().map(Action::Joined),
             "excuse" => {
-                return request
-                    .field("runs")
-                    .map_or(Some(Vec::new()), |runs| self.read_runs(runs))
-                    .map(Action::Excuse);
+                return request.field("runs").map_or(Some(Vec::new()), Self::read_runs).map(Action::Excuse);
             }
+            "recovered" => return Self::read_runs(request.field("runs")?).map(Action::Recovered),
+            "ending" => return request.field("status")?.parse().ok().map(Action::Ending),
             "fail" => return Some(Action::Fail),
             "abort" => return Some(Action::Abort(request.field("exitcode").map_or(Ok(1), str::parse).ok()?)),
             "get_maxes" => {
@@ -120,12 +126,12 @@ impl Server {
         Some(Action::Reply(format!("cmd={reply}\n")))
     }
 
-    /// Reads `FIRST+COUNT,...`. None unless those are all ranks of the job.
-    fn read_runs(&self, text: &str) -> Option<Vec<Range<usize>>> {
+    /// Reads `FIRST+COUNT,...`. The job may have more processes than this launch.
+    fn read_runs(text: &str) -> Option<Vec<Range<usize>>> {
         let read = |run: &str| {
             let (first, count) = run.split_once('+')?;
             let first: usize = first.parse().ok()?;
-            Some(first..first.checked_add(count.parse().ok()?).filter(|&end| end <= self.size)?)
+            Some(first..first.checked_add(count.parse().ok()?).filter(|&end| end <= PROCESSES)?)
         };
         text.split(',').map(read).collect()
     }

@@ -7,16 +7,17 @@ use std::io::Write;
 use std::os::fd::AsFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use rustix::fs::{FileType, fstat};
 use rustix::io::ioctl_fionread;
-use shoal_engine::Membership;
+use shoal_engine::{Membership, Process};
 use shoal_os::exit;
 use shoal_os::process::{exit_now, extend_writer_timeout};
 use shoal_os::socket::has_unread_output;
+use shoal_pmi::pmi1::{Status, StatusChannel};
 use shoal_pmi::{Bootstrap, STORE_PREFIX};
 
 use super::limits::{
@@ -50,6 +51,8 @@ struct Member {
     name: String,
     processes: usize,
     launcher: Launcher,
+    /// The way to the launcher of Shoal's that gives the job its status, if one does. That may be in front of Slurm.
+    status_channel: Option<Mutex<StatusChannel>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,10 +90,36 @@ pub(super) enum Origin {
 }
 
 /// From now on a fatal signal saves the program's output, and an exit without finalizing is a failure.
-pub(crate) fn watch(runtime: &Arc<Runtime>, name: String, processes: usize) {
+pub(crate) fn watch(runtime: &Arc<Runtime>, process: Process, name: String, processes: usize) {
     let launcher = runtime.with_launcher(Launcher::of).unwrap_or(Launcher::Other);
-    MEMBER.get_or_init(|| Member { runtime: Arc::downgrade(runtime), name, processes, launcher });
-    exit::watch(on_exit, |is_request| if is_request { await_slower_ranks() } else { name_line("crashed") });
+    let status_channel = StatusChannel::from_env().filter(|_| launcher != Launcher::Other).map(Mutex::new);
+    MEMBER.get_or_init(|| Member {
+        runtime: Arc::downgrade(runtime),
+        name,
+        processes,
+        launcher,
+        status_channel,
+    });
+    tell(Status::Joined(process));
+    exit::watch(on_exit, on_fatal_signal);
+}
+
+/// Returns whether a launcher of Shoal's has been told.
+fn tell(status: Status) -> bool {
+    let channel = MEMBER.get().and_then(|member| member.status_channel.as_ref()?.try_lock().ok());
+    channel.map(|mut channel| channel.tell(status)).is_some()
+}
+
+/// Once a process has finalized, only its status shows that it fails, and a wrapper may hide that.
+fn tell_of_late_failure(status: u8) {
+    if status != 0 && HAS_FINALIZED.load(Relaxed) {
+        tell(Status::Ending(status));
+    }
+}
+
+fn on_fatal_signal(signal: i32, is_request: bool) {
+    tell_of_late_failure(128 + signal as u8);
+    if is_request { await_slower_ranks() } else { name_line("crashed") }
 }
 
 /// Has `namer` say where the program has crashed or exited. It is given the verb, in a process that is about to end.
@@ -154,29 +183,28 @@ pub(crate) fn report_outcome(runtime: &Runtime, has_succeeded: bool) {
     if runtime.with(|engine| engine.is_evicted() || engine.world().is_none()) {
         return;
     }
-    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal) {
-        MUST_EXIT_WITH_FAILURE.store(!has_succeeded, Relaxed);
-        if has_succeeded {
-            list_excused(runtime);
-        }
-    } else if has_succeeded {
-        // Where nodes can join, a launcher's numbers are not the job's. It then needs only the word that the job has finished.
-        let (is_open, excused) = runtime.with(|engine| (engine.config().vacancies > 0, engine.excused()));
-        if is_open || !excused.is_empty() {
-            runtime.with_launcher(|pmi| pmi.excuse(if is_open { &[] } else { &excused }));
-        }
-    } else {
-        runtime.with_launcher(|pmi| pmi.fail());
+    if !has_succeeded {
+        return MUST_EXIT_WITH_FAILURE.store(!tell(Status::Failed), Relaxed);
     }
+    let excused = runtime.with(|engine| engine.excused());
+    tell(Status::Finished(&excused));
+    if MEMBER.get().is_none_or(|member| member.launcher != Launcher::Shoal) {
+        list_excused(&excused, runtime.with_launcher(|pmi| pmi.size()).unwrap_or(1));
+    }
+}
+
+/// Comes before an abort, which is not to get the status of a crash that the job has recovered from.
+pub(super) fn report_recovered(processes: &[Process]) {
+    tell(Status::Recovered(processes));
 }
 
 /// Writes `SHOAL_EXCUSED` for a batch script, since its launcher reports the worst status of any process. The first to come does it for all.
 /// A newcomer does not, since its launcher has other processes under those numbers.
-fn list_excused(runtime: &Runtime) {
+fn list_excused(excused: &[Process], launched: usize) {
     let Ok(Settings { excused: Some(path), join: Join::Off, .. }) = Settings::from_env() else {
         return;
     };
-    let lines: String = runtime.with(|engine| engine.excused()).iter().map(|it| format!("{it}\n")).collect();
+    let lines: String = excused.iter().filter(|&&it| it < launched).map(|it| format!("{it}\n")).collect();
     if let Err(cause) = std::fs::File::create_new(&path).and_then(|mut file| file.write_all(lines.as_bytes()))
         && cause.kind() != io::ErrorKind::AlreadyExists
     {
@@ -189,10 +217,12 @@ fn list_excused(runtime: &Runtime) {
 pub(super) fn take_leave(pmi: Option<Box<dyn Bootstrap>>, is_evicted: bool) {
     HAS_FINALIZED.store(true, Relaxed);
     let Some(pmi) = pmi else { return };
-    if is_evicted && MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal) {
+    let is_shoal_run = MEMBER.get().is_some_and(|member| member.launcher == Launcher::Shoal);
+    if is_evicted && is_shoal_run {
         pmi.withdraw();
     } else {
-        MUST_EXIT_WITH_0.store(is_evicted, Relaxed);
+        let is_told = is_shoal_run || tell(if is_evicted { Status::Withdraw } else { Status::Finalize });
+        MUST_EXIT_WITH_0.store(is_evicted && !is_told, Relaxed);
         if let Some(socket) = pmi.finalize() {
             // If the socket cannot be handed on, it closes here.
             let _ = holder::hand_on(socket);
@@ -224,6 +254,9 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     exit::save_output();
     wait_until_read();
     let Some(member) = MEMBER.get() else { exit_now(status) };
+    if member.launcher == Launcher::Slurm {
+        tell(Status::Abort(status));
+    }
     let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
     if member.processes > 1 {
         let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
@@ -263,6 +296,7 @@ fn on_exit(status: u8) {
     if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
         exit_unfinalized(member, status);
     }
+    tell_of_late_failure(status);
     if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
         leave(0);
     }

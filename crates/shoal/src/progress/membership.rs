@@ -161,6 +161,7 @@ impl Runtime {
             Membership::Member => {
                 state.engine.abort(code, false);
                 state.await_receipt();
+                ending::report_recovered(&state.engine.excused());
                 ending::abort(code, Origin::Here, state.engine.has_met_silence())
             }
             Membership::LeftOut => self.exit_left_out(code, state.engine.is_evicted()),

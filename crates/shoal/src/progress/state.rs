@@ -314,6 +314,7 @@ impl State {
                 AsyncEvent::Warning(text) => warnings::warn(text),
                 AsyncEvent::Abort { code, is_in_doubt: true } => ending::leave(code),
                 AsyncEvent::Abort { code, .. } => {
+                    ending::report_recovered(&self.engine.excused());
                     ending::abort(code, Origin::Elsewhere, self.engine.has_met_silence())
                 }
                 AsyncEvent::Dismissed => self.is_dismissed = true,

@@ -55,7 +55,7 @@ impl Job {
 
         let runtime = Arc::new(Runtime::start(joined, &settings).map_err(Error::startup)?);
         last_line::prepare(runtime.with(|engine| engine.fabric().leases()), process);
-        ending::watch(&runtime, format!("rank {process} on node {node_name}"), directory.size());
+        ending::watch(&runtime, process, format!("rank {process} on node {node_name}"), directory.size());
         let program =
             runtime.with_launcher(|pmi| pmi.program()).transpose().map_err(Error::startup)?.flatten();
         let program = program.or(settings.program);

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_os::process::thread_with_stack;
-use shoal_plan::Rank;
 
 use super::channel::{Channel, encode, set_link_timeout};
 use super::rendezvous::{Client, Meeting};
+use crate::launch::ledger::Process;
 use crate::launch::limits::{LINK_TIMEOUT, PARTING, RADIX, STACK_BYTES};
 use crate::launch::supervisor::Event;
 use crate::launch::wire::Pairs;
@@ -33,10 +33,10 @@ pub enum Note {
     Done,
     /// Flooded: no barrier can be completed any more, for this reason.
     Absent(String),
-    /// Flooded: a rank has failed with this status. That ends nothing, but is the job's status if it then aborts.
-    Failed(u8),
-    /// Flooded: the job has finished without these ranks.
-    Excused(Vec<Range<Rank>>),
+    /// Flooded: this process has failed with this status. That ends nothing, but is the job's status if it then aborts.
+    Failed(Process, u8),
+    /// Flooded: the job has finished without these processes.
+    Excused(Vec<Range<Process>>),
     /// Both ways, from a machine that has lost all its ranks: whether any may still run on its side of the link.
     Ping { has_ranks: bool },
     /// The answer to a ping.

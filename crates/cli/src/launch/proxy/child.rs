@@ -4,7 +4,7 @@
 //! the process that calls `MPI_Init`. It is stopped if either is, and has ended once both have.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
@@ -13,6 +13,7 @@ use std::time::Duration;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_plan::{Node, Rank};
+use shoal_pmi::pmi1::StatusChannel;
 
 use super::Source;
 use super::lines::Lines;
@@ -63,6 +64,7 @@ impl ChildRank {
             .env("PMI_SIZE", assignment.size.to_string())
             .env("SHOAL_HANDOVER", handover.to_string())
             .env("SHOAL_NODE", &assignment.names[&node])
+            .envs([StatusChannel::offer(their_pmi.as_fd())?])
             .envs(settings.iter().copied())
             .stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() })
             .stdout(their_output)
@@ -120,11 +122,7 @@ impl ChildRank {
     /// What has become of the rank since the last report. Its PMI requests must have been served.
     pub fn news(&mut self) -> Option<Report> {
         if self.pid.is_none() && self.wrapped.is_none() {
-            let ending = match self.ending.take()? {
-                Ending::Exited(status) if self.session.is_taken() => Ending::Unfinalized(status),
-                ending => ending,
-            };
-            return Some(Report::Ended(self.rank, ending));
+            return Some(Report::Ended(self.rank, self.session.ending(self.ending.take()?)));
         }
         let is_stopped = self.is_child_stopped || self.wrapped.as_ref().is_some_and(|it| it.is_stopped);
         match (std::mem::replace(&mut self.is_reported_stopped, is_stopped), is_stopped) {

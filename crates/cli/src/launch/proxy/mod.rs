@@ -400,8 +400,7 @@ impl Proxy {
     fn note_change(&mut self, index: usize, status: WaitStatus) {
         let child = &mut self.child_ranks[index];
         child.is_child_stopped = status.stopped();
-        let exited = status.exit_status().map(|code| Ending::Exited(code as u8));
-        child.ending = exited.or(status.terminating_signal().map(Ending::Killed));
+        child.ending = Ending::of(status);
         if child.ending.is_some() {
             child.pid = None;
             self.standby.note_end(child.rank);
@@ -435,10 +434,7 @@ impl Proxy {
                     }
                 }
                 Request::Barrier => self.enter_barrier(child),
-                Request::Withdraw => self.report(Report::Withdrew(rank)),
-                Request::Excuse(ranks) => self.report(Report::Excused(rank, ranks)),
-                Request::Fail => self.report(Report::FinalizeFailed(rank)),
-                Request::Abort(code) => self.report(Report::Abort(rank, code)),
+                Request::Note(statement) => self.report(Report::Said(rank, statement)),
                 Request::Unknown(line) => {
                     self.report(Report::Trouble(format!("rank {rank} sent `{line}`, which is not PMI-1"), 1));
                 }

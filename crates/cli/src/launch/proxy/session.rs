@@ -8,8 +8,10 @@ use std::os::unix::net::UnixStream;
 
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
 use rustix::process::Pid;
-use shoal_plan::Rank;
 use shoal_pmi::pmi1::{Action, Server};
+
+use crate::launch::ledger::Process;
+use crate::launch::wire::{Ending, Statement};
 
 pub struct Session {
     /// None once either side has hung up.
@@ -19,6 +21,10 @@ pub struct Session {
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
     has_finalized: bool,
+    /// The status with which one of its programs has said that it fails after finalizing.
+    late_failure: Option<u8>,
+    /// What it has listed for the abort that is to follow.
+    recovered: Vec<Range<Process>>,
     /// Which of the job's programs the rank runs.
     program: usize,
 }
@@ -28,10 +34,7 @@ pub enum Request {
     /// This process has taken the rank's place.
     Init(Pid),
     Barrier,
-    Withdraw,
-    Excuse(Vec<Range<Rank>>),
-    Fail,
-    Abort(i32),
+    Note(Statement),
     Unknown(String),
 }
 
@@ -40,16 +43,28 @@ impl Session {
         socket.set_nonblocking(true)?;
         // The kernel then says which process has sent each request.
         sockopt::set_socket_passcred(&socket, true)?;
-        Ok(Self { socket: Some(socket), unread: Vec::new(), is_taken: false, has_finalized: false, program })
+        Ok(Self {
+            socket: Some(socket),
+            unread: Vec::new(),
+            is_taken: false,
+            has_finalized: false,
+            late_failure: None,
+            recovered: Vec::new(),
+            program,
+        })
     }
 
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
         self.socket.as_ref().map(AsFd::as_fd)
     }
 
-    /// Whether a process has begun a session and not finalized it.
-    pub fn is_taken(&self) -> bool {
-        self.is_taken
+    /// How the rank has ended, given how the process did that was started for it. That may be a wrapper, which hides a failure.
+    pub fn ending(&self, outermost: Ending) -> Ending {
+        match outermost {
+            Ending::Exited(status) if self.is_taken => Ending::Unfinalized(status),
+            Ending::Exited(0) => self.late_failure.map_or(outermost, Ending::Hidden),
+            _ => outermost,
+        }
     }
 
     pub fn has_finalized(&self) -> bool {
@@ -98,13 +113,22 @@ impl Session {
                 Action::Withdraw => {
                     self.is_taken = false;
                     self.reply(Server::FAREWELL);
-                    requests.push(Request::Withdraw);
+                    requests.push(Request::Note(Statement::Withdrew));
                 }
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
-                Action::Excuse(ranks) => requests.push(Request::Excuse(ranks)),
-                Action::Fail => requests.push(Request::Fail),
-                Action::Abort(code) => requests.push(Request::Abort(code)),
+                Action::Joined(process) => {
+                    self.is_taken = true;
+                    requests.push(Request::Note(Statement::Joined(process)));
+                }
+                Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
+                Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
+                Action::Recovered(processes) => self.recovered.extend(processes),
+                Action::Ending(status) => _ = self.late_failure.get_or_insert(status),
+                Action::Abort(code) => {
+                    let recovered = std::mem::take(&mut self.recovered);
+                    requests.push(Request::Note(Statement::Aborted { code, recovered }));
+                }
                 Action::Unknown(line) => {
                     (self.socket, self.unread) = (None, Vec::new());
                     requests.push(Request::Unknown(line));

@@ -1,0 +1,88 @@
+/* A small model, for the rule that status 0 means a right result. usage: exit_status RESULT [STAGE HARM [RANK]]
+ *
+ * Ranks add up steps, and shrink when one is lost. The first of those left writes the sum after MPI_Finalize.
+ * At STAGE, the rank does itself HARM: it raises that signal, or exits with the negative of it. RANK -1 is every rank. */
+#include "check.h"
+
+#include <mpi-ext.h>
+#include <signal.h>
+
+enum { STEPS = 20 };
+
+static const char *stage = "";
+static int harm, victim;
+
+static void reach(const char *now) {
+    if (strcmp(now, stage) != 0 || (rank != victim && victim >= 0))
+        return;
+    if (harm <= 0)
+        exit(-harm);
+    raise(harm);
+}
+
+static void reach_finalize(int unused) {
+    (void)unused;
+    reach("finalize");
+}
+
+/* The victim leaves a communicator, alive and well, and the others do without it there. */
+static void leave_a_duplicate(const char *remedy) {
+    MPI_Comm copy, rest;
+    int flag = 1, count;
+    MPI_Comm_dup(WORLD, &copy);
+    if (rank != victim && strcmp(remedy, "shrink") == 0) {
+        CHECK(MPIX_Comm_shrink(copy, &rest) == MPI_SUCCESS, "no shrink");
+    } else if (rank != victim) {
+        MPIX_Comm_agree(copy, &flag);
+        MPIX_Comm_ack_failed(copy, size, &count);
+        CHECK(count == 1, "%d", count);
+    }
+    MPI_Comm_free(&copy);
+    MPI_Barrier(WORLD);
+}
+
+int main(int argc, char **argv) {
+    setrlimit(RLIMIT_CORE, &(struct rlimit){0, 0});
+    if (argc > 3)
+        stage = argv[2], harm = atoi(argv[3]), victim = argc > 4 ? atoi(argv[4]) : 0;
+    const char *launched_as = getenv("PMI_RANK") ? getenv("PMI_RANK") : getenv("PMIX_RANK");
+    rank = atoi(launched_as);
+    reach("start");
+    MPI_Init(&argc, &argv);
+    MPI_Comm_size(WORLD, &size);
+    if (!getenv("FATAL"))
+        MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (getenv("LEAVE"))
+        leave_a_duplicate(getenv("LEAVE"));
+    if (getenv("IDLE_MS"))
+        usleep(1000 * atoi(getenv("IDLE_MS")));
+
+    MPI_Comm comm = WORLD;
+    int sum = 0, place;
+    for (int step = 1; step <= STEPS;) {
+        if (step == STEPS / 2)
+            reach("step");
+        int term, is_done = MPI_Allreduce(&step, &term, 1, MPI_INT, MPI_MAX, comm) == MPI_SUCCESS;
+        if (MPIX_Comm_agree(comm, &is_done) == MPI_SUCCESS && is_done)
+            sum += term, step++;
+        else if (MPIX_Comm_shrink(comm, &comm) != MPI_SUCCESS)
+            return 1;
+    }
+    MPI_Comm_rank(comm, &place);
+    if (getenv("ABORT") && place == 0)
+        MPI_Abort(comm, atoi(getenv("ABORT")));
+
+    reach("end");
+    if (strcmp(stage, "finalize") == 0 && rank == victim) {
+        signal(SIGALRM, reach_finalize);
+        ualarm(200000, 0);
+    } else if (strcmp(stage, "finalize") == 0) {
+        sleep(1);
+    }
+    MPI_Finalize();
+    /* On a busy machine the others may have been quicker than the alarm. */
+    reach("finalize");
+    reach("after");
+    FILE *result = place == 0 ? fopen(argv[1], "w") : NULL;
+    return place == 0 && (!result || fprintf(result, "%d", sum) < 0 || fclose(result) != 0);
+}

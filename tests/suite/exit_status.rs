@@ -1,0 +1,93 @@
+//! Status 0 needs evidence, under every launcher.
+
+use std::fs;
+
+use shoal_tests::{Job, Program, Run, repository};
+use tempfile::NamedTempFile;
+
+/// What `exit_status.c` writes.
+const REFERENCE: &str = "210";
+
+/// The model, and the file for its result.
+struct Model {
+    job: Job,
+    result: NamedTempFile,
+}
+
+impl Model {
+    fn new(harm: &str) -> Self {
+        let result = NamedTempFile::new().unwrap();
+        Self { job: Program::test("exit_status").job(&format!("{} {harm}", result.path().display())), result }
+    }
+
+    /// Behind a pipe, which hides each rank's status.
+    fn piped(harm: &str) -> Self {
+        let (result, model) = (NamedTempFile::new().unwrap(), Program::test("exit_status"));
+        let arguments = format!("{} {} {harm}", model.path().display(), result.path().display());
+        Self { job: Program::at(repository().join("tests/programs/pipe.sh")).job(&arguments), result }
+    }
+
+    fn has_result(&self) -> bool {
+        fs::read_to_string(&self.result).unwrap() == REFERENCE
+    }
+}
+
+#[track_caller]
+fn assert_status(run: Run, status: i32) {
+    assert_eq!(run.status.code(), Some(status), "{run}");
+}
+
+#[test]
+fn a_harmless_fault_is_no_excuse_for_a_ranks_own_failure() {
+    let faults = "--fault cut:node=0@0ms --fault heal:node=0@100ms";
+    let model = Model::new("after -3");
+    assert_status(model.job.layout("3x1").env("IDLE_MS", "500").options(faults).run(), 3);
+}
+
+#[test]
+fn a_respawn_is_no_excuse_unless_the_job_recovers() {
+    for (harm, status) in [("finalize 9", 137), ("step 9", 0)] {
+        let model = Model::new(harm);
+        assert_status(model.job.clone().layout("3x1").options("--respawn").run(), status);
+        assert_eq!(model.has_result(), status == 0);
+    }
+}
+
+#[test]
+fn having_left_a_communicator_is_no_excuse_for_a_later_crash() {
+    for remedy in ["shrink", "acknowledge"] {
+        let model = Model::new("finalize 9");
+        assert_status(model.job.layout("3x1").env("LEAVE", remedy).run(), 137);
+    }
+}
+
+#[test]
+fn having_been_an_idle_spare_in_a_scripts_first_program_is_no_excuse_in_its_second() {
+    let script = NamedTempFile::new().unwrap();
+    let lines = r#"VICTIMS=0 "$@" && VICTIMS=0x1 "$@" && [ "$PMI_RANK" != 3 ]"#;
+    fs::write(&script, lines).unwrap();
+    let arguments =
+        format!("{} {} loop", script.path().display(), Program::test("resilient").path().display());
+    let run = Program::at("/bin/sh")
+        .job(&arguments)
+        .env("AT", "15")
+        .layout("3x1")
+        .options("--spares 1")
+        .run();
+    assert_eq!(run.stdout.matches("of 3 passed").count(), 6, "{run}");
+    assert_status(run, 1);
+}
+
+#[test]
+fn a_wrapper_hides_no_failure_after_finalizing() {
+    for (harm, status) in [("after 11", 139), ("after -3", 3), ("", 0)] {
+        let model = Model::piped(harm);
+        assert_status(model.job.layout("2x1").run(), status);
+    }
+}
+
+#[test]
+fn an_abort_keeps_its_code_after_a_crash_that_the_job_recovered_from() {
+    let model = Model::new("step 9");
+    assert_status(model.job.layout("3x1").env("ABORT", "42").run(), 42);
+}
