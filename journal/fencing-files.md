@@ -51,7 +51,7 @@ mechanism, and misses hard links. Such a write is now refused, which is what the
 |---|---|
 | A lock on the old file | The first design. A link, an unreadable file or a file system may have no lock, and survivors had to use another name |
 | Refuse to delete what cannot be locked | Not built: `MPI_File_delete` would never work without locks |
-| Unlink through a symbolic link that survivors remove | It does not stop a call that has resolved its path and then stalls in the kernel. Kept only for a full disk, where no folder can be made |
+| Unlink through a symbolic link that survivors remove | It does not stop a call that has resolved its path and then stalls in the kernel. It served on a full disk, until [that failed too](bugs/stalled-deletion.md) |
 | **Rename into a folder that survivors remove** | Chosen: [deleting.rs](../crates/io/src/deleting.rs). The file system itself refuses the late call, and the name stays usable |
 
 Three more cases of the kind were found by reading:

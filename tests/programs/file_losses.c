@@ -5,6 +5,7 @@
 #include <errno.h>
 #include <fcntl.h>
 #include <glob.h>
+#include <limits.h>
 #include <linux/capability.h>
 #include <pthread.h>
 #include <signal.h>
@@ -19,6 +20,7 @@ enum { NEW = MPI_MODE_CREATE | MPI_MODE_RDWR, RECORDS = 300 };
 static MPI_File file;
 static _Atomic int files_synced, folders_synced;
 static _Atomic bool fails_to_close, lacks_inodes, stalls_in_write;
+static _Atomic long writes_left = LONG_MAX;
 
 static void announce(const char *event) { close(creat(event, 0600)); }
 
@@ -49,7 +51,7 @@ int symlink(const char *to, const char *name) { return lacks_inodes ? errno = EN
 ssize_t pwrite(int descriptor, const void *data, size_t bytes, off_t at) {
     if (stalls_in_write && at > 0)
         stalls_in_write = false, announce("stalled"), await("go");
-    return syscall(SYS_pwrite64, descriptor, data, bytes, at);
+    return writes_left-- <= 0 ? errno = ENOSPC, -1 : syscall(SYS_pwrite64, descriptor, data, bytes, at);
 }
 
 /* Permissions then bind this thread even if it is root's. */
@@ -248,6 +250,17 @@ static void size_in_atomic_mode(void) {
     OK(MPI_File_close(&file));
 }
 
+/* The one write that succeeds is the mark of the lock. */
+static void no_room_to_unlock(void) {
+    open_as("tide", NEW);
+    OK(MPI_File_set_atomicity(file, 1));
+    writes_left = 1;
+    CHECK(class_of(MPI_File_write(file, "x", 1, MPI_CHAR, IGNORE)) == MPI_ERR_NO_SPACE, "the disk had room");
+    writes_left = LONG_MAX;
+    OK(MPI_File_write(file, "x", 1, MPI_CHAR, IGNORE));
+    close_and_expect_size("tide", 1);
+}
+
 static void collective_read_without_size(void) {
     char text[5];
     MPI_Status status;
@@ -337,7 +350,7 @@ static void queued_writes(void) {
     for (size_t index = 0; rank == size - 1 && index < LENGTH(requests) && MPI_Wtime() < start + 10; index++)
         CHECK(MPI_Wait(&requests[index], IGNORE), "a write has succeeded");
     if (rank == size - 1)
-        printf("seconds: %.1f\n", MPI_Wtime() - start), fflush(stdout), announce("timed");
+        puts(MPI_Wtime() < start + 10 ? "all have failed in time" : "late"), fflush(stdout), announce("timed");
     await("timed"), _exit(1);
 }
 
@@ -362,7 +375,7 @@ int main(int argc, char **argv) {
         CASE(delete_on_close_of_a_moved_file), CASE(ordered_beside_shared), CASE(seek_beside_writes),
         CASE(pointer_after_failure), CASE(delete_without_inodes), CASE(delete_under_strict_umask), CASE(least_permissions),
         CASE(names_as_given), CASE(interleaved_longs), CASE(external_extents), CASE(programs_lock), CASE(size_in_atomic_mode),
-        CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error),
+        CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error), CASE(no_room_to_unlock),
         CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

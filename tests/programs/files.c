@@ -4,6 +4,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <signal.h>
+#include <sys/stat.h>
 #include <sys/resource.h>
 
 #define EXPECT(expected, call)                                     \
@@ -439,7 +440,8 @@ static void lose_last_rank(bool is_atomic) {
     for (int other = 0; rank == size - 1 && other < rank; other++)
         OK(MPI_Recv(NULL, 0, MPI_INT, other, 0, WORLD, IGNORE));
     limit_last_rank(is_atomic ? 1000 : size * sizeof numbers - 1000, strike);
-    while (is_atomic && rank != size - 1 && ask(MPI_File_get_size, file) == 0)
+    /* MPI_File_get_size would wait for the lock. */
+    for (struct stat about; is_atomic && rank != size - 1 && stat("tide", &about) == 0 && about.st_size == 0;)
         usleep(1000);
     double start = MPI_Wtime();
     EXPECT(MPIX_ERR_PROC_FAILED, (is_atomic ? MPI_File_write : MPI_File_write_all)(file, numbers, COUNT, MPI_INT, IGNORE));

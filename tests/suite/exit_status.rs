@@ -68,12 +68,8 @@ fn having_been_an_idle_spare_in_a_scripts_first_program_is_no_excuse_in_its_seco
     fs::write(&script, lines).unwrap();
     let arguments =
         format!("{} {} loop", script.path().display(), Program::test("resilient").path().display());
-    let run = Program::at("/bin/sh")
-        .job(&arguments)
-        .env("AT", "15")
-        .layout("3x1")
-        .options("--spares 1")
-        .run();
+    let run =
+        Program::at("/bin/sh").job(&arguments).env("AT", "15").layout("3x1").options("--spares 1").run();
     assert_eq!(run.stdout.matches("of 3 passed").count(), 6, "{run}");
     assert_status(run, 1);
 }

@@ -13,7 +13,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 use std::{io, thread};
 
 use rustix::fs::{AtFlags, OFlags};
@@ -27,9 +27,11 @@ use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES};
 
 const CALL: &str = "locking a file";
 
-/// The mark is the file's length. Changing that by whole blocks needs no space, even where every write does.
-const UNMARKED_BYTES: u64 = 4096;
-const MARKED_BYTES: u64 = 2 * UNMARKED_BYTES;
+/// The mark is one byte, after the pointer's epoch and value.
+const MARK_OFFSET: u64 = size_of::<[u64; 2]>() as u64;
+
+/// A full disk that copies on write cannot clear the mark. The holder then voids it by giving the file this date, until its next write.
+const VOID: SystemTime = SystemTime::UNIX_EPOCH;
 
 pub struct Sidecar {
     /// Where its folder was at first.
@@ -69,7 +71,7 @@ pub struct Locked(fs::File);
 /// Closing would not be enough if the program has forked meanwhile.
 impl Drop for Locked {
     fn drop(&mut self) {
-        let _ = self.0.set_len(UNMARKED_BYTES);
+        let _ = self.0.write_all_at(&[0], MARK_OFFSET).or_else(|_| self.0.set_modified(VOID));
         let _ = self.0.unlock();
     }
 }
@@ -158,8 +160,9 @@ impl Sidecar {
 
 /// Marks a file that has just been locked, and returns true. If it is marked already, unlocks it instead.
 fn mark_or_unlock(file: &fs::File) -> io::Result<bool> {
-    if file.metadata()?.len() == MARKED_BYTES {
+    let mut mark = [0];
+    if file.read_at(&mut mark, MARK_OFFSET)? == 1 && mark == [1] && file.metadata()?.modified()? != VOID {
         return file.unlock().map(|()| false);
     }
-    file.set_len(MARKED_BYTES).map(|()| true)
+    file.write_all_at(&[1], MARK_OFFSET).map(|()| true)
 }

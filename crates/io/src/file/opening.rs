@@ -43,6 +43,8 @@ impl File {
         let Opened { disk, metadata, token, bytes, do_inodes_differ } =
             open_one_file(&consensus, path, mode, permissions.try_into().unwrap_or(0o666))?;
 
+        // Before the last step, after which another rank may move the folder.
+        let sidecar = Sidecar::beside(&disk.path, token);
         // Ranks may spell one file's name differently.
         let name = do_inodes_differ.then_some(&disk.path);
         let hints = Hints { stripe_bytes: hints.stripe_bytes.or(Some(metadata.blksize())), ..hints };
@@ -52,8 +54,7 @@ impl File {
         let start = if mode.append { bytes } else { 0 };
         let state = State { view: Arc::default(), pointer: OwnPointer::new(start), tuning, is_atomic: false };
         let (state, shared) = (Mutex::new(state), Mutex::new(Ok(SharedPointer::new(start))));
-        let (sidecar, (last_fault, independent, collective)) =
-            (Sidecar::beside(&disk.path, token), Default::default());
+        let (last_fault, independent, collective) = Default::default();
         Ok(Self { comm, disk, mode, sidecar, state, shared, last_fault, independent, collective })
     }
 }
