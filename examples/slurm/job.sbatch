@@ -11,7 +11,7 @@
 # If the node that runs this script is lost, the job is queued again with the same id, and resumes from disk.
 export SHOAL_CHECKPOINT_DIR="${SHOAL_CHECKPOINT_DIR:-$PWD/shoal-$SLURM_JOB_ID}"
 if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
-    export SHOAL_RESUME=on
+    [ "$SHOAL_RESUME" = on ] || export SHOAL_RESUME=own
     # If new spares may join the job, its old ticket would keep it from starting.
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || rm -f "$SHOAL_JOIN_DIR/ticket"
 fi

@@ -1,21 +1,18 @@
 //! Committing a checkpoint, and choosing the one from which a pass starts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::env;
-use std::path::Path;
 
 use shoal::init::settings::Settings;
 use shoal::{Backlog, Communicator, Data, InPlace, Operation};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
-use crate::disk::Disk;
 use crate::error::{Result, fail};
-use crate::image::{Header, Image, Label, checksum};
+use crate::image::{Header, Image, Label};
 use crate::memory::Memory;
 use crate::partners::Partners;
 use crate::saver::Saver;
-use crate::{announce, draw_id, first_rank};
+use crate::{announce, draw_id, first_rank, program};
 
 /// Part of a rank's state, under its name.
 pub struct Array<'a>(&'a str, &'a [u8]);
@@ -35,6 +32,13 @@ enum Occasion {
     End,
 }
 
+/// What an array held when it was first named.
+struct FirstValue {
+    bytes: Vec<u8>,
+    /// The number of the first checkpoint that has the array.
+    since: Option<u64>,
+}
+
 /// This rank's checkpoints, and its copies of others'.
 pub struct Checkpoints<'job> {
     /// The loop's own communicator. The program has a duplicate.
@@ -48,39 +52,33 @@ pub struct Checkpoints<'job> {
     saver: Option<Saver>,
     /// The names that this pass has restored.
     restored: BTreeSet<String>,
-    /// What each array held when it was first named, until a confirmed checkpoint has it. A program may set its
+    /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
-    first_values: BTreeMap<String, Vec<u8>>,
+    first_values: BTreeMap<String, FirstValue>,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
-    may_resume: bool,
-    command: Vec<String>,
+    /// What removes the checkpoints from the disk, once the job has succeeded.
+    clean_up: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl<'job> Checkpoints<'job> {
     pub(crate) fn new(comm: Communicator<'job>) -> Result<Self> {
         let settings = Settings::from_env().or_else(|error| -> Result<_> { fail!(Misuse, "{error}") })?;
         let rack = settings.rack_or_switches();
-        let mut command: Vec<String> = env::args_os().map(|word| word.to_string_lossy().into()).collect();
-        if let Some(program) = command.first_mut() {
-            *program = Path::new(program).file_name().unwrap_or_default().to_string_lossy().into();
-        }
+        let saver = Saver::new(&settings, comm.job_id());
         Ok(Self {
             comm,
             latest: Label::default(),
             confirmed: 0,
             partners: Partners::default(),
             memory: Memory::default(),
-            saver: settings
-                .checkpoint_directory
-                .map(|path| Saver::new(Disk(path), settings.checkpoint_interval)),
+            saver,
             restored: BTreeSet::new(),
             first_values: BTreeMap::new(),
             first_balance: 0,
             rack,
-            may_resume: settings.resume,
-            command,
+            clean_up: None,
         })
     }
 
@@ -96,7 +94,13 @@ impl<'job> Checkpoints<'job> {
             fail!(Misuse, "two arrays have the name `{name}`");
         }
         let image = self.memory.image(self.latest.number, self.comm.rank());
-        match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(Vec::as_slice)) {
+        if let (Some(saver), Some(image)) = (&self.saver, image)
+            && image.array(name).is_none()
+            && !region.is_empty()
+        {
+            saver.check_new_array(self.latest.number, name)?;
+        }
+        match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(|it| &*it.bytes)) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),
             Some(saved) => {
                 fail!(
@@ -106,7 +110,10 @@ impl<'job> Checkpoints<'job> {
                     saved.len()
                 )
             }
-            None => _ = self.first_values.insert(name.into(), region.to_vec(0, region.len())),
+            None => {
+                let first = FirstValue { bytes: region.to_vec(0, region.len()), since: None };
+                self.first_values.insert(name.into(), first);
+            }
         }
         self.restored.insert(name.into());
         Ok(())
@@ -131,32 +138,35 @@ impl<'job> Checkpoints<'job> {
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
+        let label = Label { number: self.latest.number + 1, ..self.latest };
+        if let Some(saver) = &mut self.saver {
+            saver.plan(&self.comm, label)?;
+        }
         let backlog = self.comm.backlog();
         let header = Header {
-            label: Label { number: self.latest.number + 1, ..self.latest },
+            label,
             rank: self.comm.rank(),
-            command: self.command.clone(),
+            command: program::command(),
             arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
         };
         let image = Image::capture(header, regions.values(), self.memory.buffer());
         self.check_no_messages(backlog)?;
         self.latest.number += 1;
         if let Some(saver) = &mut self.saver {
-            saver.save_if_due(&image);
+            saver.write_if_pending(label, &image);
+        }
+        for (_, first) in self.first_values.iter_mut().filter(|(name, _)| regions.contains_key(*name)) {
+            first.since.get_or_insert(label.number);
         }
         self.memory.add(&self.comm, &self.partners, image)
     }
 
-    /// Waits until the last commit is confirmed, and any checkpoint that was on its way to disk is there. All ranks call it.
+    /// Waits until the last commit is confirmed, and the last that was due for the disk is there. All ranks call it.
     pub fn wait(&mut self) -> Result {
-        self.wait_for_disk();
         self.confirm(Occasion::Wait)?;
-        match &self.saver {
-            Some(saver) if saver.has_failed => {
-                fail!(Io, "cannot write a checkpoint to {}", saver.disk.0.display())
-            }
-            _ => Ok(()),
-        }
+        let latest =
+            self.memory.image(self.latest.number, self.comm.rank()).map(|image| (self.latest, image));
+        self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest))
     }
 
     /// Fails on all ranks if any message is unfinished, wherever it is. A recovery would lose it.
@@ -203,14 +213,10 @@ impl<'job> Checkpoints<'job> {
     /// Waits until every copy of the latest checkpoint has arrived and been checked. Only then do the earlier ones go.
     fn confirm(&mut self, occasion: Occasion) -> Result {
         self.finish_copies(occasion)?;
-        if let Some(saver) = &mut self.saver {
-            saver.review(&self.comm)?;
-        }
         self.confirmed = self.latest.number;
         self.memory.keep_only(|number| number == self.confirmed);
-        if let Some(image) = self.memory.image(self.confirmed, self.comm.rank()) {
-            self.first_values.retain(|name, _| image.array(name).is_none());
-        }
+        let oldest = self.saver.as_ref().and_then(Saver::oldest).unwrap_or(self.confirmed);
+        self.first_values.retain(|_, first| first.since.is_none_or(|since| since > oldest));
         Ok(())
     }
 
@@ -230,25 +236,20 @@ impl<'job> Checkpoints<'job> {
         Ok(())
     }
 
-    fn wait_for_disk(&self) {
-        if let Some(saver) = &self.saver {
-            saver.wait();
-        }
-    }
-
     /// Leaves nothing under way, after a pass that has succeeded here.
     pub(crate) fn end_pass(&mut self) -> Result {
         self.check_all_restored()?;
-        self.wait_for_disk();
-        self.finish_copies(Occasion::End)
+        self.confirm(Occasion::End)?;
+        if let Some(saver) = &mut self.saver {
+            self.clean_up = Some(Box::new(saver.end_pass(&self.comm, self.latest)?));
+        }
+        Ok(())
     }
 
-    /// Removes the run from the disk, once all have agreed that it is finished.
-    pub(crate) fn end_run(&self) {
-        if let Some(saver) = self.saver.as_ref().filter(|_| self.comm.rank() == 0)
-            && let Err(error) = saver.disk.remove_run(self.latest.run)
-        {
-            announce(format_args!("{error}"));
+    /// For when all have agreed that the loop is finished. The job may yet fail, so the disk's checkpoint stays until all have finalized.
+    pub(crate) fn end_run(&mut self) {
+        if let Some(clean_up) = self.clean_up.take() {
+            self.comm.after_finalizing(clean_up);
         }
     }
 
@@ -267,7 +268,14 @@ impl<'job> Checkpoints<'job> {
             None if self.confirmed > 0 => self.load()?,
             None => {}
         }
-        Ok(self.latest.number)
+        let number = self.latest.number;
+        for first in self.first_values.values_mut() {
+            first.since.take_if(|since| *since > number);
+        }
+        if let Some(saver) = &mut self.saver {
+            saver.begin_pass(&self.comm, number)?;
+        }
+        Ok(number)
     }
 
     /// Tells the spares what the others know, and chooses partners.
@@ -282,82 +290,22 @@ impl<'job> Checkpoints<'job> {
         };
         let mut known = [self.latest.run, self.confirmed, draw_id()];
         self.comm.allreduce(InPlace, &mut known, Operation::Max)?;
-        if known[0] == 0 {
-            if !any_founder {
-                fail!(Checkpoint, "every rank that knew of the checkpoints has been lost");
-            }
-            if self.comm.rank() == 0 {
-                (known[0], known[1]) = self.choose_run()?;
-            }
-            self.comm.broadcast(&mut known, 0)?;
+        let [known_run, confirmed, pass] = known;
+        let saved = self.saver.as_mut().map_or(Ok(0), |saver| saver.meet(&self.comm, any_founder))?;
+        if known_run == 0 && !any_founder && saved == 0 {
+            fail!(Checkpoint, "every rank that knew of the checkpoints has been lost");
         }
-        [self.latest.run, self.confirmed, self.latest.pass] = known;
-        self.latest.ranks = self.comm.size() as u64;
-
-        if let Some(saver) = &mut self.saver {
-            saver.begin_pass();
-            // Once there is work to lose, a disk that has gone away must not end the job.
-            if self.confirmed == 0 && !saver.disk.run_folder(self.latest.run).is_dir() {
-                fail!(Io, "SHOAL_CHECKPOINT_DIR is {}, which not all nodes share", saver.disk.0.display());
-            }
-        }
-        self.choose_partners()
-    }
-
-    /// A respawned process is a node of its own, but is lost with its host. So nodes are known by their names, if those differ.
-    fn choose_partners(&mut self) -> Result {
-        let own = [self.rack.as_deref().unwrap_or_default(), self.comm.node_name()];
-        let mut places = vec![[0; 2]; self.comm.size()];
-        self.comm.allgather(&own.map(|name| checksum(name.as_bytes())), places.as_flattened_mut())?;
-        let (layout, has_one_name) =
-            (self.comm.layout(), places.iter().all(|place| place[1] == places[0][1]));
-        let place = |node| {
-            let [rack, name] = places[layout.rank_at(node, 0)];
-            [rack, if has_one_name { node as u64 } else { name }]
-        };
-        self.partners =
-            Partners::new(&Vec::from_iter((0..layout.size()).map(|rank| place(layout.node_of(rank)))));
+        self.confirmed = confirmed.max(saved);
+        self.latest = Label { run: self.comm.job_id(), pass, ranks: self.comm.size() as u64, ..self.latest };
+        self.partners = Partners::choose(&self.comm, self.rack.as_deref())?;
         Ok(())
-    }
-
-    /// The run that this job carries on or begins, and the number of its checkpoint on disk.
-    fn choose_run(&self) -> Result<(u64, u64)> {
-        let Some(Saver { disk, .. }) = &self.saver else { return Ok((draw_id(), 0)) };
-        let mut found = Vec::new();
-        for run in disk.runs()? {
-            found.extend(disk.latest(run)?);
-        }
-        let directory = disk.0.display();
-        match *found {
-            [] => {
-                if self.may_resume {
-                    announce(format_args!(
-                        "{directory} has no checkpoint, so the run starts from the beginning"
-                    ));
-                }
-                let run = draw_id();
-                disk.begin_run(run)?;
-                Ok((run, 0))
-            }
-            [label] if self.may_resume => Ok((label.run, label.number)),
-            [_] => fail!(
-                Checkpoint,
-                "{directory} has the checkpoint of an earlier job; set SHOAL_RESUME=on to go on from it, or else remove it"
-            ),
-            _ => fail!(Checkpoint, "{directory} has checkpoints of {} runs; leave one at most", found.len()),
-        }
     }
 
     /// Goes back to the disk's checkpoint, since memory lacks some of the last that was confirmed.
     fn load(&mut self) -> Result {
         let (lost, ranks) = (self.confirmed, self.latest.ranks);
-        let mut choice = [0; 3];
-        if let Some(saver) = self.saver.as_ref().filter(|_| self.comm.rank() == 0) {
-            choice = saver.disk.latest(self.latest.run)?.map_or(choice, |it| [it.number, it.pass, it.ranks]);
-        }
-        self.comm.broadcast(&mut choice, 0)?;
-        let label = Label { number: choice[0], pass: choice[1], ranks: choice[2], run: self.latest.run };
-        let Some(Saver { disk, .. }) = self.saver.as_ref().filter(|_| label.number > 0) else {
+        let choice = self.saver.as_mut().map_or(Ok(None), |saver| saver.go_back(&self.comm))?;
+        let (Some(Saver { disk, .. }), Some(label)) = (&self.saver, choice) else {
             fail!(
                 Checkpoint,
                 "checkpoint {lost} was lost with a rank and its partner, and none is on disk (SHOAL_CHECKPOINT_DIR)"
@@ -368,8 +316,8 @@ impl<'job> Checkpoints<'job> {
             fail!(Checkpoint, "{} is of {} ranks, and this job has {ranks}", folder.display(), label.ranks);
         }
         let image = disk.read(label, self.comm.rank())?;
-        if image.header.command != self.command {
-            let [theirs, ours] = [&image.header.command, &self.command].map(|words| words.join(" "));
+        if !program::is_command(&image.header.command, disk.record(label.run)?.as_ref()) {
+            let [theirs, ours] = [&image.header.command, &program::command()].map(|words| words.join(" "));
             fail!(Checkpoint, "{} is of `{theirs}`, and this job runs `{ours}`", folder.display());
         }
         if self.comm.rank() == 0 {

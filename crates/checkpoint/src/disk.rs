@@ -1,23 +1,40 @@
-//! Checkpoints in a directory that all nodes share.
+//! Checkpoints in a directory that all nodes share. Each job writes only in a folder of its own.
 //!
 //! ```text
-//! run-RUN/NUMBER-RANKS-PASS/rank-0 ...    each is written under another name, synced, and then renamed
-//!                           confirmed     made once all ranks have said so, before any earlier checkpoint is removed
+//! run-JOB/job                              the job's `Record`. Shoal's first release wrote none
+//!         NUMBER-RANKS-PASS/rank-0 ...     each is written under another name, synced, and then renamed
+//!                           confirmed      made once the files are counted. Only then does the checkpoint exist
+//!         NUMBER-RANKS-PASS.abandoned      a recovery has gone back beyond it, so it never counts
+//!         unfinalized-PASS/0 ...           the ranks that have finished the loop, and have yet to finalize
 //! ```
 //!
 //! No name is used twice, and no file is rewritten. So a rank that wakes after the job has left it out can only add what is true.
 
-use std::fs::{self, File};
+use std::collections::HashSet;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use shoal::Rank;
 
-use crate::announce;
 use crate::error::{Error, ErrorKind, Result, fail};
-use crate::image::{Image, Label};
+use crate::image::{Image, Label, checksum};
+use crate::{announce, draw_id};
 
 const CONFIRMED: &str = "confirmed";
+const RECORD: &str = "job";
+
+/// What a job says of itself. Its file has this in postcard's encoding, and then the checksum of that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
+    /// A hash of the program's code, if that can be read.
+    pub build: Option<u64>,
+    /// Slurm's id, which a job keeps when it is queued again.
+    pub batch_job: Option<String>,
+    /// The checkpoint of an earlier job from which this one has started.
+    pub origin: Option<Label>,
+}
 
 #[derive(Clone)]
 pub struct Disk(pub PathBuf);
@@ -35,10 +52,25 @@ impl Disk {
         self.folder(label).join(format!("rank-{rank}"))
     }
 
-    pub fn begin_run(&self, run: u64) -> Result {
-        let folder = self.run_folder(run);
+    fn tombstone(&self, label: Label) -> PathBuf {
+        self.folder(label).with_extension("abandoned")
+    }
+
+    /// Makes the run's folder, unless it is there. It is never seen without its record.
+    pub fn begin_run(&self, run: u64, record: &Record) -> Result {
+        let (folder, unfinished) = (self.run_folder(run), self.0.join(format!("new-{:016x}", draw_id())));
+        if exists(&folder)? {
+            return Ok(());
+        }
         let new_levels = folder.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&folder).map_err(cannot("create", &folder))?;
+        let mut bytes = postcard::to_allocvec(record).expect("a record is plain data");
+        bytes.extend(checksum(&bytes).to_le_bytes());
+        fs::create_dir_all(&unfinished)
+            .and_then(|()| write_new(&unfinished.join(RECORD), &bytes))
+            .and_then(|()| sync(&unfinished))
+            .and_then(|()| fs::rename(&unfinished, &folder))
+            .inspect_err(|_| _ = fs::remove_dir_all(&unfinished))
+            .map_err(cannot("create", &folder))?;
         for parent in folder.ancestors().skip(1).take(new_levels) {
             match sync(parent) {
                 // A directory may let a user make entries and not read them.
@@ -49,19 +81,36 @@ impl Disk {
         Ok(())
     }
 
+    pub fn record(&self, run: u64) -> Result<Option<Record>> {
+        let path = self.run_folder(run).join(RECORD);
+        let bytes = ignoring(io::ErrorKind::NotFound, fs::read(&path).map(Some));
+        let Some(bytes) = bytes.map_err(cannot("read", &path))? else { return Ok(None) };
+        let checked = bytes.split_last_chunk().filter(|(body, sum)| checksum(body).to_le_bytes() == **sum);
+        match checked.and_then(|(body, _)| postcard::from_bytes(body).ok()) {
+            None => fail!(Checkpoint, "{} is damaged or cut short", path.display()),
+            record => Ok(record),
+        }
+    }
+
+    /// Shows other jobs that the run is [in use](Self::is_in_use) while the result lives, if the file system has locks.
+    pub fn hold(&self, run: u64) -> Option<File> {
+        File::open(self.run_folder(run).join(RECORD)).ok().filter(|file| file.try_lock_shared().is_ok())
+    }
+
+    pub fn is_in_use(&self, run: u64) -> bool {
+        let file = File::options().write(true).open(self.run_folder(run).join(RECORD));
+        file.is_ok_and(|file| matches!(file.try_lock(), Err(TryLockError::WouldBlock)))
+    }
+
     /// Returns once the image would outlive a loss of power.
-    pub fn write(&self, image: &Image) -> Result {
-        let (label, rank) = (image.header.label, image.header.rank);
-        let (folder, path) = (self.folder(label), self.file(label, rank));
-        let unfinished = folder.join(format!("unfinished-{rank}"));
+    pub fn write(&self, label: Label, image: &Image) -> Result {
+        let (folder, path) = (self.folder(label), self.file(label, image.header.rank));
+        let unfinished = folder.join(format!("unfinished-{}", image.header.rank));
         let attempt = || {
             ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))?;
-            let mut file = File::create_new(&unfinished)?;
-            file.write_all(&image.bytes)?;
-            file.sync_all()?;
+            write_new(&unfinished, &image.labelled(label).bytes)?;
             fs::rename(&unfinished, &path)?;
-            sync(&folder)?;
-            sync(&self.run_folder(label.run))
+            sync(&folder)
         };
         attempt().map_err(cannot("write", &path))
     }
@@ -75,20 +124,51 @@ impl Disk {
         }
     }
 
-    /// Marks a checkpoint that all ranks have written, and removes those before it.
-    pub fn confirm(&self, label: Label) -> Result {
+    /// How many ranks' files are there.
+    fn count(&self, label: Label) -> Result<u64> {
+        let names = list(&self.folder(label))?;
+        let ranks = names.iter().filter_map(|name| name.strip_prefix("rank-")?.parse::<u64>().ok());
+        Ok(ranks.filter(|&rank| rank < label.ranks).collect::<HashSet<_>>().len() as u64)
+    }
+
+    /// Makes the checkpoint exist, once all its files are there. While some are not, `await_more` says whether they may yet come.
+    pub fn confirm(&self, label: Label, mut await_more: impl FnMut() -> bool) -> Result {
+        // The mark is made before the count and named after it. So it cannot appear in a folder that was removed in between.
         let folder = self.folder(label);
-        File::create(folder.join(CONFIRMED))
-            .and_then(|_| sync(&folder))
-            .map_err(cannot("confirm", &folder))?;
-        let mut earlier = self.labels(label.run)?.into_iter().filter(|other| other.number < label.number);
-        earlier.try_for_each(|other| self.remove(other))
+        let mark = folder.join(format!("counting-{:016x}", draw_id()));
+        File::create_new(&mark).map_err(cannot("confirm", &folder))?;
+        while self.count(label)? < label.ranks && await_more() {}
+        let (written, ranks) = (self.count(label)?, label.ranks);
+        if written < ranks {
+            fail!(
+                Io,
+                "{} has the files of only {written} of {ranks} ranks; do all nodes share that directory?",
+                folder.display()
+            );
+        }
+        sync(&folder)
+            .and_then(|()| sync(&self.run_folder(label.run)))
+            .and_then(|()| fs::rename(&mark, folder.join(CONFIRMED)))
+            .and_then(|()| sync(&folder))
+            .map_err(cannot("confirm", &folder))
+    }
+
+    /// Makes sure that the checkpoint never counts, even if it is confirmed later.
+    pub fn abandon(&self, label: Label) -> Result {
+        File::create(self.tombstone(label))
+            .and_then(|_| sync(&self.run_folder(label.run)))
+            .map_err(cannot("withdraw", &self.folder(label)))
+    }
+
+    pub fn is_abandoned(&self, label: Label) -> Result<bool> {
+        exists(&self.tombstone(label))
     }
 
     /// The mark goes first, so that what a crash leaves of the rest counts as unfinished.
     pub fn remove(&self, label: Label) -> Result {
         let folder = self.folder(label);
         let removed = ignoring(io::ErrorKind::NotFound, fs::remove_file(folder.join(CONFIRMED)))
+            .and_then(|()| sync(&folder))
             .and_then(|()| fs::remove_dir_all(&folder));
         ignoring(io::ErrorKind::NotFound, removed).map_err(cannot("remove", &folder))
     }
@@ -96,7 +176,25 @@ impl Disk {
     pub fn remove_run(&self, run: u64) -> Result {
         self.labels(run)?.into_iter().try_for_each(|label| self.remove(label))?;
         let folder = self.run_folder(run);
-        fs::remove_dir(&folder).map_err(cannot("remove", &folder))
+        ignoring(io::ErrorKind::NotFound, fs::remove_dir_all(&folder)).map_err(cannot("remove", &folder))
+    }
+
+    fn unfinalized(&self, Label { run, pass, .. }: Label) -> PathBuf {
+        self.run_folder(run).join(format!("unfinalized-{pass:016x}"))
+    }
+
+    /// Notes that `rank` has finished the pass of `label`, and has yet to finalize.
+    pub fn sign_in(&self, label: Label, rank: Rank) -> Result {
+        let folder = self.unfinalized(label);
+        ignoring(io::ErrorKind::AlreadyExists, fs::create_dir(&folder))
+            .and_then(|()| File::create_new(folder.join(rank.to_string())).map(drop))
+            .map_err(cannot("write to", &folder))
+    }
+
+    /// Notes that `rank` has finalized. Once all have, this returns true for one of them.
+    pub fn sign_out(&self, label: Label, rank: Rank) -> bool {
+        let folder = self.unfinalized(label);
+        fs::remove_file(folder.join(rank.to_string())).and_then(|()| fs::remove_dir(folder)).is_ok()
     }
 
     pub fn runs(&self) -> Result<Vec<u64>> {
@@ -105,8 +203,8 @@ impl Disk {
         Ok(list(&self.0)?.iter().filter_map(exact).collect())
     }
 
-    /// In ascending order.
-    fn labels(&self, run: u64) -> Result<Vec<Label>> {
+    /// Those of all the run's folders, whole or not, in ascending order.
+    pub fn labels(&self, run: u64) -> Result<Vec<Label>> {
         let parse = |name: &String| {
             let [number, ranks, pass] = *name.split('-').collect::<Vec<_>>() else { return None };
             let pass = u64::from_str_radix(pass, 16).ok()?;
@@ -117,19 +215,25 @@ impl Disk {
         Ok(labels)
     }
 
-    /// The run's latest checkpoint that all ranks wrote. If it has lost a file since it was confirmed, reading will say so.
+    /// Whether the checkpoint exists. If it has lost a file since it was confirmed, reading will say so.
+    pub fn has(&self, label: Label) -> Result<bool> {
+        if exists(&self.folder(label).join(CONFIRMED))? {
+            return Ok(!self.is_abandoned(label)?);
+        }
+        // The first release confirmed a checkpoint to the program before it made the mark.
+        Ok(self.record(label.run)?.is_none() && self.count(label)? == label.ranks)
+    }
+
     pub fn latest(&self, run: u64) -> Result<Option<Label>> {
         for label in self.labels(run)?.into_iter().rev() {
-            let (folder, ranks) = (self.folder(label), label.ranks);
-            let names = list(&folder)?;
-            let written = names.iter().filter(|name| name.starts_with("rank-")).count() as u64;
-            if written >= ranks || names.iter().any(|name| name == CONFIRMED) {
+            if self.has(label)? {
                 return Ok(Some(label));
             }
-            announce(format_args!(
-                "{} is ignored: only {written} of {ranks} ranks wrote it",
-                folder.display()
-            ));
+            let reason = match (self.count(label)?, label.ranks) {
+                (written, ranks) if written < ranks => format!("only {written} of {ranks} ranks wrote it"),
+                _ => "it was never confirmed".into(),
+            };
+            announce(format_args!("{} is ignored: {reason}", self.folder(label).display()));
         }
         Ok(None)
     }
@@ -140,6 +244,16 @@ fn list(folder: &Path) -> Result<Vec<String>> {
     let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
     let names = fs::read_dir(folder).and_then(|entries| entries.map(name).collect());
     ignoring(io::ErrorKind::NotFound, names).map_err(cannot("list", folder))
+}
+
+fn exists(path: &Path) -> Result<bool> {
+    fs::exists(path).map_err(cannot("look for", path))
+}
+
+fn write_new(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = File::create_new(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
 }
 
 fn sync(folder: &Path) -> io::Result<()> {

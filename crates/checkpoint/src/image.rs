@@ -30,7 +30,7 @@ pub fn checksum(bytes: &[u8]) -> u64 {
 pub struct Label {
     /// Counts a run's commits, from 1.
     pub number: u64,
-    /// Random, and the same for all jobs that carry on one run.
+    /// The id of the job that has made it.
     pub run: u64,
     /// Random, since a number is used again after a rollback.
     pub pass: u64,
@@ -98,6 +98,16 @@ impl Image {
             return Err(DAMAGED.into());
         }
         Ok(Self { header, data_offset: covered.len() - data.len(), bytes })
+    }
+
+    /// The same arrays under `label`, for a checkpoint that a later pass sends to disk.
+    pub fn labelled(&self, label: Label) -> Self {
+        if label == self.header.label {
+            return self.clone();
+        }
+        let header = Header { label, ..self.header.clone() };
+        let data = &self.bytes[self.data_offset..self.bytes.len() - size_of::<u64>()];
+        shoal_os::scope(|scope| Self::capture(header, [scope.borrow(data)].iter(), Vec::new()))
     }
 
     pub fn number(&self) -> u64 {

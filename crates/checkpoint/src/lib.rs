@@ -34,8 +34,11 @@ mod image;
 mod limits;
 mod memory;
 mod partners;
+mod program;
 mod resilient;
+mod run;
 mod saver;
+mod task;
 
 pub use crate::checkpoints::{Array, Checkpoints};
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
@@ -50,6 +53,19 @@ fn announce(text: std::fmt::Arguments) {
 /// A random number that is not 0.
 fn draw_id() -> u64 {
     getrandom::u64().expect("start-up has drawn random numbers too").max(1)
+}
+
+/// Gives every rank the `value` of `root`. All ranks call it.
+fn share<T>(comm: &shoal::Communicator, value: &T, root: shoal::Rank) -> Result<T>
+where
+    T: serde::Serialize + serde::de::DeserializeOwned,
+{
+    let mut bytes = postcard::to_allocvec(value).expect("it is plain data");
+    let mut length = [bytes.len()];
+    comm.broadcast(&mut length, root)?;
+    bytes.resize(length[0], 0);
+    comm.broadcast(&mut bytes, root)?;
+    Ok(postcard::from_bytes(&bytes).expect("the root has encoded it"))
 }
 
 /// The lowest rank that `applies` to. All ranks call it.

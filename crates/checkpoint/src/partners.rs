@@ -12,8 +12,13 @@
 //! Then every rank has one ward. Only if a domain has more than half of the ranks do the others have several.
 
 use std::collections::HashMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 
-use shoal::Rank;
+use shoal::{Communicator, Rank};
+
+use crate::error::Result;
+use crate::image::checksum;
 
 /// Labels of a rank's rack and of its node.
 pub type Place = [u64; 2];
@@ -26,7 +31,32 @@ pub struct Partners {
 }
 
 impl Partners {
-    pub fn new(places: &[Place]) -> Self {
+    /// All ranks call it, and get the same.
+    ///
+    /// A process that was respawned or has joined is a node of its own, but is lost with its host, whatever that is called. So
+    /// nodes are known by the first of these in which any differ: their kernel, their network namespace, their name.
+    pub fn choose(comm: &Communicator, rack: Option<&str>) -> Result<Self> {
+        let own = [
+            checksum(rack.unwrap_or_default().as_bytes()),
+            checksum(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()),
+            fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino()),
+            checksum(comm.node_name().as_bytes()),
+        ];
+        let mut labels = vec![[0; 4]; comm.size()];
+        comm.allgather(&own, labels.as_flattened_mut())?;
+        // A label that could not be read is 0, and tells nothing.
+        let tells_apart = |&kind: &usize| {
+            labels.iter().all(|it| it[kind] != 0) && labels.iter().any(|it| it[kind] != labels[0][kind])
+        };
+        let (layout, kind) = (comm.layout(), (1..own.len()).find(tells_apart));
+        let place = |node| {
+            let labels = labels[layout.rank_at(node, 0)];
+            [labels[0], kind.map_or(node as u64, |kind| labels[kind])]
+        };
+        Ok(Self::new(&Vec::from_iter((0..layout.size()).map(|rank| place(layout.node_of(rank))))))
+    }
+
+    fn new(places: &[Place]) -> Self {
         let size = places.len();
         let [racks, nodes] = [0, 1].map(|level| {
             let mut lowest = HashMap::new();

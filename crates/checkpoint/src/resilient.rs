@@ -19,7 +19,7 @@ use shoal::{Communicator, FailureKind};
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
 use crate::limits::{FUTILE_PASSES, NEWCOMER_POLL, REBUILD_PERIOD};
-use crate::{announce, first_rank};
+use crate::{announce, first_rank, share};
 
 const HAS_SUCCEEDED: u32 = 1;
 const CAN_GO_ON: u32 = 2;
@@ -129,12 +129,7 @@ fn share_reason(comm: &Communicator, own: Option<Error>) -> Result<Error> {
         None => (ErrorKind::Abandoned, "a rank could not go on, and was lost before it said why".into()),
     };
     let root = first_rank(&survivors, own.is_some())?.unwrap_or(0);
-    let mut bytes = postcard::to_allocvec(&reason).expect("a reason is plain data");
-    let mut length = [bytes.len()];
-    survivors.broadcast(&mut length, root)?;
-    bytes.resize(length[0], 0);
-    survivors.broadcast(&mut bytes, root)?;
-    let (kind, text) = postcard::from_bytes(&bytes).expect("the root has encoded it");
+    let (kind, text) = share(&survivors, &reason, root)?;
     Ok(Error::Final(kind, text))
 }
 

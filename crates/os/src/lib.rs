@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
+pub mod arguments;
 mod biased;
 mod crc;
 pub mod cycles;

@@ -74,6 +74,16 @@ impl<'job> Communicator<'job> {
         self.job.node_name()
     }
 
+    /// A number that all the job's processes share, and no other job.
+    pub fn job_id(&self) -> u64 {
+        self.raw.job_id()
+    }
+
+    /// Has `work` done if this process finalizes with success, in place of any that was given before.
+    pub fn after_finalizing(&self, work: Box<dyn FnOnce() + Send>) {
+        self.job.after_finalizing(work);
+    }
+
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
     pub fn vacancies(&self) -> usize {
         self.raw.vacancies()

@@ -59,6 +59,7 @@ pub use self::launcher::defer_to_rank_0;
 pub use self::modex::{JobOverview, MODEX_NAME};
 use self::modex::{Modex, Writer};
 use self::node_leader::{Follower, NodeLeader, Role};
+pub use self::program::hash_executable;
 use self::records::{Record, Resident};
 use self::sample::Sample;
 use self::settings::{Join, Settings, Transport};

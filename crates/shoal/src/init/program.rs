@@ -28,7 +28,7 @@ pub fn fingerprint(pmi: &mut dyn Bootstrap, number: Option<usize>) -> Result<u64
 
 /// Hashes the executable's contents, since machines may keep one program at different paths, or different
 /// ones at the same.
-fn hash_executable() -> io::Result<u64> {
+pub fn hash_executable() -> io::Result<u64> {
     let (file, mut chunk, mut sum) = (File::open("/proc/self/exe")?, Vec::new(), 0);
     while (&file).take(EXECUTABLE_CHUNK_BYTES).read_to_end(&mut chunk)? > 0 {
         sum = hash((sum, &chunk));

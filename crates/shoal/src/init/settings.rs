@@ -55,7 +55,7 @@ pub struct Settings {
     /// `SHOAL_REPORT`
     pub report: Option<PathBuf>,
     /// `SHOAL_RESUME`
-    pub resume: bool,
+    pub resume: Resume,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_CONGESTION` and `SHOAL_DSCP`
@@ -313,10 +313,10 @@ pub const SETTINGS: &[Setting] = &[
     },
     Setting {
         name: "SHOAL_RESUME",
-        takes: "on or off",
+        takes: "on, off or own",
         default: "off",
-        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error.",
-        apply: |settings, text| switch(text).map(|on| settings.resume = on),
+        about: "Whether the resilient loop goes on from an earlier job's checkpoint in `SHOAL_CHECKPOINT_DIR`. If not, finding one is an error. With `own`, only if that job had the same `SLURM_JOB_ID`.",
+        apply: |settings, text| Resume::parse(text).map(|resume| settings.resume = resume),
     },
     Setting {
         name: "SHOAL_SINGLE_COPY",
@@ -404,7 +404,7 @@ impl Default for Settings {
             program: None,
             rack: None,
             report: None,
-            resume: false,
+            resume: Resume::Off,
             single_copy: true,
             sockets: SocketOptions::default(),
             spares: 0,
@@ -418,10 +418,34 @@ impl Default for Settings {
     }
 }
 
+/// From which earlier job's checkpoint the resilient loop may go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Resume {
+    /// From none.
+    Off,
+    /// From that of an earlier start of the same batch job.
+    Own,
+    /// From any.
+    On,
+}
+
+impl Resume {
+    fn parse(text: &str) -> Option<Self> {
+        let own = (text == "own").then_some(Self::Own);
+        own.or_else(|| switch(text).map(|on| if on { Self::On } else { Self::Off }))
+    }
+}
+
 impl Settings {
     /// This node's rack: `SHOAL_RACK`, or else the switches above it in Slurm's topology.
     pub fn rack_or_switches(&self) -> Option<String> {
-        let switches = || Some(std::env::var("SLURM_TOPOLOGY_ADDR").ok()?.rsplit_once('.')?.0.to_owned());
+        let switches = || {
+            // The address ends with the node's name, which may itself have dots.
+            let address = std::env::var("SLURM_TOPOLOGY_ADDR").ok()?;
+            let node = std::env::var("SLURMD_NODENAME").ok();
+            let front = node.and_then(|node| address.strip_suffix(&node)).unwrap_or(&address);
+            Some(front.rsplit_once('.')?.0.to_owned())
+        };
         self.rack.clone().or_else(switches)
     }
 

@@ -1,10 +1,25 @@
 //! What the resilient loop needs beyond the calls of MPI.
 
+use std::sync::Mutex;
+
 use shoal_engine::Backlog;
 
 use super::{Act, Action, Comm, Job, Request, Result};
 
+static LAST_WORK: Mutex<Option<Box<dyn FnOnce() + Send>>> = Mutex::new(None);
+
+/// For a process that has finalized with success.
+pub(super) fn run_last_work() {
+    if let Some(work) = LAST_WORK.lock().expect("nothing panics under it").take() {
+        work();
+    }
+}
+
 impl Job {
+    pub(crate) fn after_finalizing(&self, work: Box<dyn FnOnce() + Send>) {
+        *LAST_WORK.lock().expect("nothing panics under it") = Some(work);
+    }
+
     /// Revokes every communicator that this process shares with another.
     pub fn revoke_all(&self) {
         self.runtime.with(|engine| engine.revoke_all());

@@ -1,0 +1,113 @@
+//! A job's folder on disk: which checkpoint the job starts from, and what it may remove.
+
+use std::collections::BTreeMap;
+use std::env;
+
+use shoal::init::settings::Resume;
+
+use crate::announce;
+use crate::disk::{Disk, Record};
+use crate::error::{Result, fail};
+use crate::image::Label;
+
+#[derive(Clone)]
+pub struct Run {
+    pub disk: Disk,
+    pub id: u64,
+    /// The checkpoint of an earlier job from which this one has started.
+    pub origin: Option<Label>,
+}
+
+fn batch_job() -> Option<String> {
+    env::var("SLURM_JOB_ID").ok()
+}
+
+/// The checkpoint from which a new job goes on.
+pub fn choose_origin(disk: &Disk, resume: Resume) -> Result<Option<Label>> {
+    // Each checkpoint at which some job has stopped, and whether that was the same batch job as this.
+    let (mut found, mut outdated) = (BTreeMap::<Label, bool>::new(), Vec::new());
+    for run in disk.runs()? {
+        let (latest, record) = (disk.latest(run)?, disk.record(run)?);
+        let (origin, theirs) = record.map_or((None, None), |record| (record.origin, record.batch_job));
+        outdated.extend(latest.and(origin));
+        if let Some(label) = latest.or(origin)
+            && disk.has(label)?
+        {
+            *found.entry(label).or_default() |= theirs.is_some() && theirs == batch_job();
+        }
+    }
+    let found = Vec::from_iter(found.into_iter().filter(|(label, _)| !outdated.contains(label)));
+    let directory = disk.0.display();
+    match (&*found, resume) {
+        ([], Resume::Off) => Ok(None),
+        ([], _) => {
+            announce(format_args!("{directory} has no checkpoint, so the run starts from the beginning"));
+            Ok(None)
+        }
+        (&[(label, _)], Resume::On) | (&[(label, true)], Resume::Own) => Ok(Some(label)),
+        ([_], _) => fail!(
+            Checkpoint,
+            "{directory} has the checkpoint of an earlier job; set SHOAL_RESUME=on to go on from it, or else remove it"
+        ),
+        _ => fail!(Checkpoint, "{directory} has checkpoints of {} runs; leave one at most", found.len()),
+    }
+}
+
+impl Run {
+    /// Makes the folder, unless it is there.
+    pub fn begin(&self, build: Option<u64>) -> Result {
+        self.disk.begin_run(self.id, &Record { build, batch_job: batch_job(), origin: self.origin })
+    }
+
+    /// Chooses the latest checkpoint that this job has written or started from, and abandons any that is later.
+    pub fn go_back(&self) -> Result<Option<Label>> {
+        let Some(choice) = self.disk.latest(self.id)?.or(self.origin) else { return Ok(None) };
+        for later in self.disk.labels(self.id)?.into_iter().filter(|label| label.number > choice.number) {
+            self.disk.abandon(later)?;
+        }
+        Ok(Some(choice))
+    }
+
+    /// Removes what can never be chosen again, now that `saved` is confirmed in memory and on disk.
+    ///
+    /// It spares all that is later, since this rank may have been paused while the job went on.
+    pub fn tidy(&self, saved: Option<Label>) -> Result {
+        let Self { disk, id, .. } = self;
+        for label in disk.labels(*id)? {
+            if saved.is_some_and(|saved| label.number < saved.number) || disk.is_abandoned(label)? {
+                disk.remove(label)?;
+            }
+        }
+        match self.idle_origin() {
+            Some(origin) if saved == Some(origin) => {
+                let mut older = disk.labels(origin.run)?.into_iter().filter(|label| *label < origin);
+                older.try_for_each(|label| disk.remove(label))
+            }
+            _ => self.remove_origin(),
+        }
+    }
+
+    /// A job that still runs keeps its files.
+    fn idle_origin(&self) -> Option<Label> {
+        self.origin.filter(|origin| !self.disk.is_in_use(origin.run))
+    }
+
+    /// Also removes the folders of jobs that started from the same checkpoint, and saved none.
+    fn remove_origin(&self) -> Result {
+        let (disk, Some(origin)) = (&self.disk, self.idle_origin()) else { return Ok(()) };
+        for run in disk.runs()?.into_iter().filter(|&run| run != self.id) {
+            let is_related =
+                run == origin.run || disk.record(run)?.is_some_and(|it| it.origin == self.origin);
+            let has_gone_on = |label: &Label| *label > origin && disk.has(*label).unwrap_or(true);
+            if is_related && !disk.is_in_use(run) && !disk.labels(run)?.iter().any(has_gone_on) {
+                disk.remove_run(run)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a job that has succeeded.
+    pub fn remove(&self) -> Result {
+        self.remove_origin().and(self.disk.remove_run(self.id))
+    }
+}
