@@ -1,4 +1,7 @@
+#define _POSIX_C_SOURCE 200809L
 #include "output.h"
+
+#include <sys/stat.h>
 
 /* A square of `cells` on a side, whose corner is at `x` and `y` in a field of `width` by `height`. */
 static MPI_Datatype square(int cells, int x, int y, int width, int height) {
@@ -13,6 +16,12 @@ static MPI_Datatype square(int cells, int x, int y, int width, int height) {
 void output_write(const Forecast *f) {
     if (!f->options.output)
         return;
+    /* A paused rank that the job has left out may still write to the old file, so this is a new one. */
+    int rank;
+    MPI_Comm_rank(f->comm, &rank);
+    struct stat old;
+    if (rank == 0 && f->options.survive && lstat(f->options.output, &old) == 0 && S_ISREG(old.st_mode))
+        MPI_File_delete(f->options.output, MPI_INFO_NULL);
     MPI_File file;
     MPI_File_open(f->comm, f->options.output, MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
 

@@ -1,13 +1,15 @@
 //! Committing a checkpoint, and choosing the one from which a pass starts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
 
 use shoal::init::settings::Settings;
 use shoal::{Backlog, Communicator, Data, InPlace, Operation};
 use shoal_os::Region;
 use zerocopy::IntoBytes;
 
-use crate::error::{Result, fail};
+use crate::disk::run_name;
+use crate::error::{Result, fail, is_fault};
 use crate::image::{Header, Image, Label};
 use crate::memory::Memory;
 use crate::partners::Partners;
@@ -39,6 +41,15 @@ struct FirstValue {
     since: Option<u64>,
 }
 
+/// What a rank's pass has done with windows. If both hold, on any ranks, a restore could overwrite an access.
+#[derive(Default)]
+pub struct WindowUse {
+    /// It has restored an array that lies in a window.
+    pub has_restored: bool,
+    /// It has gone from restoring an array to accessing another rank, with no collective in between.
+    pub has_accessed_early: bool,
+}
+
 /// This rank's checkpoints, and its copies of others'.
 pub struct Checkpoints<'job> {
     /// The loop's own communicator. The program has a duplicate.
@@ -58,8 +69,16 @@ pub struct Checkpoints<'job> {
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
+    /// For a binding that has windows to fill in.
+    pub window_use: WindowUse,
     /// What removes the checkpoints from the disk, once the job has succeeded.
     clean_up: Option<Box<dyn FnOnce() + Send>>,
+}
+
+/// A pass in which any call has met a fault has failed, whatever the program has made of the error.
+fn check_no_fault() -> Result {
+    let fault = shoal::raw::returned_failures().iter().find(|failure| is_fault(failure)).cloned();
+    fault.map_or(Ok(()), |fault| Err(fault.into()))
 }
 
 impl<'job> Checkpoints<'job> {
@@ -78,6 +97,7 @@ impl<'job> Checkpoints<'job> {
             first_values: BTreeMap::new(),
             first_balance: 0,
             rack,
+            window_use: WindowUse::default(),
             clean_up: None,
         })
     }
@@ -134,7 +154,11 @@ impl<'job> Checkpoints<'job> {
 
     /// Like [`commit`](Self::commit), for memory that is no slice.
     pub fn commit_regions(&mut self, regions: &BTreeMap<String, Region>) -> Result {
+        check_no_fault()?;
         self.check_names(regions)?;
+        // What was written before this commit will never be written again.
+        shoal_os::open_files::sync_all(&self.folder_name())
+            .or_else(|cause| -> Result { fail!(Io, "{cause}") })?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
@@ -163,10 +187,16 @@ impl<'job> Checkpoints<'job> {
 
     /// Waits until the last commit is confirmed, and the last that was due for the disk is there. All ranks call it.
     pub fn wait(&mut self) -> Result {
+        check_no_fault()?;
         self.confirm(Occasion::Wait)?;
         let latest =
             self.memory.image(self.latest.number, self.comm.rank()).map(|image| (self.latest, image));
         self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest))
+    }
+
+    /// The name of the folder in which this job writes its checkpoints.
+    pub fn folder_name(&self) -> OsString {
+        run_name(self.comm.job_id())
     }
 
     /// Fails on all ranks if any message is unfinished, wherever it is. A recovery would lose it.
@@ -223,11 +253,18 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
-        let mut ranks_at = [0; 3];
+        let WindowUse { has_restored, has_accessed_early } = self.window_use;
+        let mut ranks_at = [0, 0, 0, has_restored.into(), has_accessed_early.into()];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
+        let [commit, wait, end, restorers, early_origins] = ranks_at;
+        if restorers > 0 && early_origins > 0 {
+            fail!(
+                Misuse,
+                "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"
+            );
+        }
         if ranks_at[occasion as usize] != self.comm.size() {
-            let [commit, wait, end] = ranks_at;
             fail!(
                 Misuse,
                 "ranks disagree on when to commit: {commit} commit, {wait} wait and {end} have finished"
@@ -238,6 +275,7 @@ impl<'job> Checkpoints<'job> {
 
     /// Leaves nothing under way, after a pass that has succeeded here.
     pub(crate) fn end_pass(&mut self) -> Result {
+        check_no_fault()?;
         self.check_all_restored()?;
         self.confirm(Occasion::End)?;
         if let Some(saver) = &mut self.saver {

@@ -11,6 +11,7 @@
 //! No name is used twice, and no file is rewritten. So a rank that wakes after the job has left it out can only add what is true.
 
 use std::collections::HashSet;
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -41,7 +42,7 @@ pub struct Disk(pub PathBuf);
 
 impl Disk {
     pub fn run_folder(&self, run: u64) -> PathBuf {
-        self.0.join(format!("run-{run:016x}"))
+        self.0.join(run_name(run))
     }
 
     pub fn folder(&self, Label { run, number, ranks, pass }: Label) -> PathBuf {
@@ -237,6 +238,10 @@ impl Disk {
         }
         Ok(None)
     }
+}
+
+pub fn run_name(run: u64) -> OsString {
+    format!("run-{run:016x}").into()
 }
 
 /// A folder that is not there is empty.

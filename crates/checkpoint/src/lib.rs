@@ -40,7 +40,7 @@ mod run;
 mod saver;
 mod task;
 
-pub use crate::checkpoints::{Array, Checkpoints};
+pub use crate::checkpoints::{Array, Checkpoints, WindowUse};
 pub use crate::error::{Error, ErrorKind, Result, is_fault};
 pub use crate::resilient::run_resilient;
 

@@ -14,7 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use shoal::init::settings::Settings;
-use shoal::{Communicator, FailureKind};
+use shoal::{Communicator, Failure, FailureKind};
 
 use crate::checkpoints::Checkpoints;
 use crate::error::{Error, ErrorKind, Result, fail};
@@ -41,12 +41,15 @@ pub fn run_resilient<'job, T>(
     }
     let mut checkpoints = Checkpoints::new(world)?;
     let (mut last_fault, mut futile_passes) = (None, 0);
+    // When a rebuild was first refused for a broken link, since the last checkpoint.
+    let mut broken_since = None;
     loop {
         let confirmed = checkpoints.confirmed;
         let mut result = begin(&mut checkpoints, last_fault.as_ref())
             .and_then(|world| pass(world, &mut checkpoints))
             .and_then(|value| checkpoints.end_pass().map(|()| value));
         futile_passes = if checkpoints.confirmed > confirmed { 0 } else { futile_passes + 1 };
+        broken_since.take_if(|_| futile_passes == 0);
         if futile_passes >= FUTILE_PASSES {
             let text = |error| format!("{FUTILE_PASSES} recoveries in a row have not helped: {error}");
             result = result.map_err(|error| Error::Final(ErrorKind::Abandoned, text(error)));
@@ -72,13 +75,36 @@ pub fn run_resilient<'job, T>(
         }
         comm.revoke_all();
         last_fault = vote.unacknowledged.map(Error::from).or(result.err());
-        checkpoints.comm = rebuild(comm)?;
+        checkpoints.comm = loop {
+            match rebuild(comm) {
+                // A broken link is waited for like any other outage.
+                Err(Error::Call(shoal::Error::Failure(refusal)))
+                    if refusal.kind == FailureKind::BrokenLink =>
+                {
+                    give_up_if_all(
+                        comm,
+                        broken_since.get_or_insert_with(Instant::now).elapsed() >= patience(),
+                        refusal,
+                    )?;
+                    futile_passes = 0;
+                }
+                result => break result?,
+            }
+        };
     }
+}
+
+fn patience() -> Duration {
+    Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline)
+}
+
+/// Ranks lose hope at different times, so they vote on giving up.
+fn give_up_if_all(comm: &Communicator, is_hopeless: bool, reason: Failure) -> Result {
+    if through_outages(|| comm.agree(is_hopeless.into()))?.flags == 0 { Ok(()) } else { Err(reason.into()) }
 }
 
 /// If the spares have run out and new ones may join, it waits for them as long as it would for the network.
 fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
-    let patience = Settings::from_env().map_or(Duration::ZERO, |settings| settings.outage_deadline);
     let (since, mut has_announced) = (Instant::now(), false);
     loop {
         let vacancies = comm.vacancies();
@@ -86,11 +112,7 @@ fn rebuild<'job>(comm: &Communicator<'job>) -> Result<Communicator<'job>> {
             Err(shoal::Error::Failure(failure)) if failure.kind == FailureKind::TooFewSpares => failure,
             result => return Ok(result?),
         };
-        // Ranks hear of newcomers at different times, so they vote on giving up.
-        let is_hopeless = vacancies == 0 || since.elapsed() >= patience;
-        if through_outages(|| comm.agree(is_hopeless.into()))?.flags != 0 {
-            return Err(shortage.into());
-        }
+        give_up_if_all(comm, vacancies == 0 || since.elapsed() >= patience(), shortage)?;
         let tried_at = Instant::now();
         while comm.vacancies() == vacancies && tried_at.elapsed() < REBUILD_PERIOD {
             thread::sleep(NEWCOMER_POLL);
@@ -117,6 +139,7 @@ fn begin<'job>(
         let start = if number == 0 { "the beginning".into() } else { format!("checkpoint {number}") };
         announce(format_args!("going on from {start}, after: {fault}"));
     }
+    shoal::raw::returned_failures().clear();
     Ok(comm.duplicate()?)
 }
 

@@ -296,7 +296,7 @@ impl Saver {
             match (self.review(comm, since.elapsed() >= self.patience)?, latest) {
                 (Review { is_idle: false, any_flag: false }, _) => {}
                 (Review { is_idle: false, .. }, _) => {
-                    fail!(Io, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
+                    fail!(Checkpoint, "a write to {} has not ended by SHOAL_DEADLINE", self.disk.0.display())
                 }
                 (_, Some((label, image))) if self.take_on_if_owed(label) => {
                     comm.barrier()?;

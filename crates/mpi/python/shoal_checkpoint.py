@@ -1,6 +1,7 @@
 """Shoal's resilient loop and its checkpoints, for programs that use mpi4py. See docs/recovery.md."""
 
 import ctypes
+import sys
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -12,8 +13,11 @@ T = TypeVar("T")
 
 # Through mpi4py's own module, so that it is the MPI library which that is linked with.
 _library = ctypes.CDLL(MPI.__file__)
-# A view keeps its array alive and in place while the library has the address.
-_views: dict[str, MPI.buffer] = {}
+# These keep each array alive and in place while the library has the address: the NumPy array that owns its memory, or else a view.
+_owners: dict[str, Any] = {}
+# The type of each name's elements, and whether they lie in Fortran's order. A checkpoint has only their bytes.
+_types: dict[str, Any] = {}
+_orders: dict[str, bool] = {}
 
 
 def _check(code: int) -> None:
@@ -35,7 +39,9 @@ def run_resilient(model: Callable[[], T]) -> T:
             results[:] = [model()]
         except BaseException as error:
             errors.append(error)
-        _views.clear()
+        _owners.clear()
+        _types.clear()
+        _orders.clear()
         return MPI.ERR_OTHER if errors else MPI.SUCCESS
 
     code = _library.MPIX_Run_resilient(ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p)(run_pass), None)
@@ -44,19 +50,47 @@ def run_resilient(model: Callable[[], T]) -> T:
     return results[0]
 
 
+def _check_layout(name: str, array: Any) -> None:
+    """Refuses a NumPy array that its bytes alone would not bring back."""
+    if array.dtype.hasobject:
+        raise TypeError(f"the array {name} holds Python objects, which a checkpoint cannot save")
+    if hasattr(type(array), "mask"):
+        raise TypeError(f"the array {name} has a mask; protect its data and its mask, each under a name")
+    if array.size and _types.setdefault(name, array.dtype) != array.dtype:
+        raise TypeError(f"the array {name} had the type {_types[name]}, and a restore would take its bytes for that")
+    is_fortran = array.flags.f_contiguous
+    if is_fortran != array.flags.c_contiguous and _orders.setdefault(name, is_fortran) != is_fortran:
+        order = "F" if _orders[name] else "C"
+        raise ValueError(f"the array {name} has changed its order in memory; protect a copy with order='{order}'")
+
+
+def _is_numpy(array: Any) -> bool:
+    return isinstance(array, getattr(sys.modules.get("numpy"), "ndarray", ()))
+
+
+def _owner(array: Any, view: MPI.buffer) -> Any:
+    while _is_numpy(array) and not array.flags.owndata:
+        array = array.base
+    return array if _is_numpy(array) else view
+
+
 def protect(**arrays: Any) -> None:
     """Restores each array in place, and has every commit save it. To put another under its name, first give None."""
     for name, array in arrays.items():
         view = MPI.buffer.frombuffer(bytearray() if array is None else array, readonly=False)
-        if getattr(getattr(array, "dtype", None), "hasobject", False):
-            raise TypeError(f"the array {name} holds Python objects, which a checkpoint cannot save")
+        if _is_numpy(array):
+            _check_layout(name, array)
         start, count = ctypes.c_void_p(view.address), ctypes.c_int64(view.nbytes)
         _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(MPI.BYTE.handle)))
-        _views[name] = view
+        _owners[name] = _owner(array, view)
 
 
 def commit() -> None:
     """Makes a checkpoint of the protected arrays. All ranks call it."""
+    unshared = {"": object()}
+    for name in _owners:
+        if _is_numpy(_owners[name]) and sys.getrefcount(_owners[name]) == sys.getrefcount(unshared[""]):
+            raise ValueError(f"the program has dropped the array {name}; change it in place, or protect None for it")
     _check(_library.MPIX_Checkpoint_commit())
 
 

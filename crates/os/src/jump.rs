@@ -45,6 +45,14 @@ impl Landing {
     /// # Safety
     /// This thread must be inside the work that was given this landing, and no frame in between may rely on being dropped.
     pub unsafe fn jump(self) -> ! {
+        // AddressSanitizer must forget the frames that are left, as it does for `longjmp`.
+        // SAFETY: the symbol is its function of this type, or else null.
+        unsafe {
+            let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"__asan_handle_no_return".as_ptr());
+            if let Some(forget) = std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn()>>(symbol) {
+                forget();
+            }
+        }
         // SAFETY: the caller's promise.
         unsafe { libc::setcontext(self.0) };
         unreachable!("the context is valid")

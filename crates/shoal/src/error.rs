@@ -1,5 +1,7 @@
 //! Why a call failed.
 
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
 use shoal_engine::Envelope;
 
 use crate::Failure;
@@ -30,8 +32,18 @@ impl Error {
     }
 }
 
+/// The first failure of each kind that any call of the typed API has returned, since the resilient loop last cleared them.
+pub fn returned_failures() -> MutexGuard<'static, Vec<Failure>> {
+    static RETURNED: Mutex<Vec<Failure>> = Mutex::new(Vec::new());
+    RETURNED.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
+        let mut returned = returned_failures();
+        if returned.iter().all(|earlier| earlier.kind != failure.kind) {
+            returned.push(failure.clone());
+        }
         Self::Failure(failure)
     }
 }

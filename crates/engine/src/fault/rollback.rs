@@ -52,6 +52,12 @@ impl<F: Fabric> Engine<F> {
         windows.into_iter().filter_map(|(id, size)| self.flush_window(id, 0..size)).collect()
     }
 
+    /// How many collectives this process has called on the communicators that it now shares with others.
+    pub fn all_collectives_called(&self) -> u64 {
+        let shared = self.comms_in_use().filter(|comm| comm.peer_table.size() > 1);
+        shared.map(|comm| self.collectives_called(comm.peer_table.id)).sum()
+    }
+
     /// Whether this process has called a collective on `comm`, or sent a message.
     pub fn has_used(&self, comm: CommId) -> bool {
         self.collectives_called(comm) > 0 || self.comms[&comm].peer_table.posted_frames > 0

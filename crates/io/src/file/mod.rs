@@ -1,6 +1,7 @@
 //! An open file: its life, its size and its settings.
 
 mod pointers;
+mod rollback;
 mod transfers;
 
 use std::os::unix::fs::MetadataExt;

@@ -186,7 +186,7 @@ impl Listener {
         // A valid program that looks at no code would otherwise lose its output, and end with status 0.
         let may_go_unseen = self.handler.is_file_default
             && matches!(error.class(), ERR_UNSUPPORTED_OPERATION | ERR_UNSUPPORTED_DATAREP);
-        if self.handler.is_fatal() || error.is_fatal() || may_go_unseen {
+        if self.handler.is_fatal() && !error.0.is_never_fatal || error.is_fatal() || may_go_unseen {
             abort::end(error, abort::status_for(error));
         }
     }

@@ -50,6 +50,8 @@ struct Details {
     unstarted: Vec<Arc<Communicator>>,
     /// Whether it ends the job under any error handler.
     is_fatal: bool,
+    /// Whether it is returned even under a fatal handler.
+    is_never_fatal: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +85,7 @@ impl Error {
                 failure: None,
                 unstarted: Vec::new(),
                 is_fatal: false,
+                is_never_fatal: false,
             }))
         })
     }
@@ -123,6 +126,11 @@ impl Error {
             format!("{}; this ends the job under any error handler, since {reason}", self.0.text)
         });
         self.0.is_fatal = true;
+        self
+    }
+
+    pub fn never_fatal(mut self) -> Self {
+        self.0.is_never_fatal = true;
         self
     }
 

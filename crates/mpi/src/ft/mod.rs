@@ -1,5 +1,6 @@
 //! Going on after a failure: ULFM's calls, and a rebuild with spares.
 
+mod baseline;
 pub(crate) mod resilient;
 
 use std::cell::Cell;

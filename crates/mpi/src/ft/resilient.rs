@@ -6,27 +6,28 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::c_int;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
-use shoal::raw::Action;
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
 use shoal_os::jump::{Landing, with_landing};
 
+use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::init;
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
-use crate::{comm, datatype, io, request, rma};
+use crate::p2p::matched::MESSAGES;
+use crate::{datatype, request, rma};
 
 /// What any thread may need of the pass that is running.
 struct Pass {
     arrays: BTreeMap<String, Region>,
     /// The first that a call has met. The pass has then failed, whatever it returns.
     fault: Option<Failure>,
-    older: Handles,
+    older: Arc<Baseline>,
 }
 
 static PASS: Mutex<Option<Pass>> = Mutex::new(None);
@@ -34,42 +35,6 @@ static PASS: Mutex<Option<Pass>> = Mutex::new(None);
 thread_local! {
     /// Set on the loop's thread, while it is in the program's function.
     static OWN_PASS: Cell<Option<(Landing, *mut Checkpoints<'static>)>> = const { Cell::new(None) };
-}
-
-/// The objects that there were before a pass. Those that it makes do not outlive its failure.
-struct Handles {
-    requests: Vec<Request>,
-    files: Vec<File>,
-    windows: Vec<Win>,
-    comms: Vec<Comm>,
-}
-
-impl Handles {
-    fn now() -> Self {
-        Self {
-            requests: request::REQUESTS.handles_but(&[]),
-            files: io::FILES.handles_but(&[]),
-            windows: rma::WINDOWS.handles_but(&[]),
-            comms: comm::COMMS.handles_but(&[]),
-        }
-    }
-
-    /// No callback of the program's is run, since its state may have been on the stack.
-    fn free_newer(&self) {
-        request::free_all_but(&self.requests);
-        io::forget_all_but(&self.files);
-        rma::WINDOWS.remove_all_but(&self.windows);
-        comm::COMMS.remove_all_but(&self.comms);
-    }
-
-    /// A communicator of one is not revoked, so the next pass could otherwise receive what the last has sent.
-    fn discard_own_messages(&self) {
-        for comm in self.comms.iter().copied().chain([COMM_SELF]).flat_map(comm::get) {
-            while let Ok(Some(_)) = comm.try_probe(None, None) {
-                let _ = comm.run(Action::Receive { from: None, tag: None, space: Region::default() });
-            }
-        }
-    }
 }
 
 impl From<shoal_checkpoint::Error> for Error {
@@ -83,24 +48,36 @@ impl From<shoal_checkpoint::Error> for Error {
     }
 }
 
+/// A fault makes the loop go round again, and any other error ends it.
+fn for_the_loop(error: Error) -> shoal_checkpoint::Error {
+    match error.failure() {
+        Some(failure) => failure.clone().into(),
+        None => shoal_checkpoint::Error::Final(ErrorKind::Io, error.text().to_owned()),
+    }
+}
+
+pub fn is_in_pass() -> bool {
+    lock(&PASS).is_some()
+}
+
 pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Result {
     static HAS_RUN: AtomicBool = AtomicBool::new(false);
     let Some(function) = function else { fail!(ERR_ARG, "the function is a null pointer") };
     if HAS_RUN.swap(true, Ordering::Relaxed) {
         fail!(ERR_OTHER, "a process has only one resilient loop, since a spare would enter the first");
     }
+    let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);
-    let mut older = Some(Handles::now());
     let result =
         shoal_checkpoint::run_resilient(Communicator::world_of(init::get()?), |world, checkpoints| {
-            let handles = older.take().expect("each pass gives them back");
-            handles.free_newer();
             let rank = world.rank();
             // SAFETY: `join_unchecked` was given the same word.
-            comm::replace_world(
-                world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new"),
-            );
-            *lock(&PASS) = Some(Pass { arrays: BTreeMap::new(), fault: None, older: handles });
+            let world = world.into_raw(unsafe { shoal_os::RaceFreedom::assume() }).expect("it is new");
+            Arc::get_mut(&mut baseline)
+                .expect("no pass is running")
+                .begin_pass(world, std::mem::take(&mut is_first), &checkpoints.folder_name())
+                .map_err(for_the_loop)?;
+            *lock(&PASS) = Some(Pass { arrays: BTreeMap::new(), fault: None, older: baseline.clone() });
             let mut code = SUCCESS;
             with_landing(&mut |landing| {
                 OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
@@ -108,14 +85,11 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 code = unsafe { function(context) };
             });
             OWN_PASS.set(None);
+            checkpoints.window_use.has_accessed_early = rma::rollback::has_accessed_early();
             let pass = lock(&PASS).take().expect("only the loop ends a pass");
-            if pass.fault.is_some() {
-                pass.older.discard_own_messages();
-            }
-            older = Some(pass.older);
             match pass.fault {
                 Some(fault) => Err(fault.into()),
-                None if code == SUCCESS => Ok(()),
+                None if code == SUCCESS => baseline.check_output().map_err(for_the_loop),
                 None => {
                     let text = format!("the program's function returned {code} on rank {rank}");
                     Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
@@ -176,6 +150,7 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
         // An array moves by way of a count of 0. Any other second use of a name is refused.
         if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
             checkpoints.restore_region(&name, &region)?;
+            checkpoints.window_use.has_restored |= rma::rollback::note_restore(&region)?;
         }
         arrays.insert(name, region);
         Ok(())
@@ -184,17 +159,38 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
 
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
-        if request::is_any_active() {
-            let text = "a request is active, and a checkpoint cannot save it; complete it first";
-            return Err(Error::new(ERR_PENDING, text).made_fatal("the other ranks wait in the commit"));
-        }
-        checkpoints.commit_regions(arrays).map_err(|error| match Error::from(error) {
-            error if error.failure().is_some() => error,
-            error => error.made_fatal("the other ranks wait in the commit"),
+        checkpoints.window_use.has_accessed_early = rma::rollback::has_accessed_early();
+        check_at_rest().and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(|error| {
+            if error.failure().is_some() {
+                error
+            } else {
+                error.made_fatal("the other ranks wait in the commit")
+            }
         })
     })
 }
 
+/// Fails if this rank has something under way, or lost, that a recovery would forget.
+fn check_at_rest() -> Result {
+    if request::is_any_active() {
+        fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
+    }
+    if !MESSAGES.handles_but(&[]).is_empty() {
+        fail!(
+            ERR_PENDING,
+            "a message has been sent and not received, but only matched by a probe; receive it first"
+        );
+    }
+    let baseline = lock(&PASS).as_ref().expect("a pass is running").older.clone();
+    baseline.check_output()
+}
+
+/// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.
 pub fn checkpoint_wait() -> Result {
-    in_pass(|checkpoints, _| Ok(checkpoints.wait()?))
+    in_pass(|checkpoints, _| match checkpoints.wait() {
+        Err(error @ shoal_checkpoint::Error::Final(ErrorKind::Io, _)) => {
+            Err(Error::from(error).never_fatal())
+        }
+        result => Ok(result?),
+    })
 }

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod hints;
+pub mod rollback;
 pub mod unchecked;
 pub mod view;
 
@@ -155,15 +156,10 @@ pub fn file_close(handle: Option<&Cell<File>>) -> Result {
     let file = FILES.remove(handle.get())?;
     handle.set(FILE_NULL);
     lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
-    file.raw.close().map_err(|error| Error::from(error).on_file(file))
-}
-
-/// For a pass of the resilient loop that has failed. The next will write its files again.
-pub fn forget_all_but(older: &[File]) {
-    unchecked::forget_failures();
-    for file in FILES.remove_all_but(older) {
-        lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
-    }
+    file.raw
+        .close()
+        .inspect_err(|error| rollback::note_failed_close(&file.raw, error))
+        .map_err(|error| Error::from(error).on_file(file))
 }
 
 /// For `MPI_Finalize`. Sees this rank's writes to the files that are still open onto the disk, and returns the first error.

@@ -16,7 +16,7 @@ use crate::p2p::status::StatusOut;
 use crate::p2p::{wanted_source, wanted_tag};
 use crate::request::{Continuation, Mode};
 
-static MESSAGES: Table<Message, (Arc<Communicator>, Claim)> = Table::new(ERR_REQUEST);
+pub static MESSAGES: Table<Message, (Arc<Communicator>, Claim)> = Table::new(ERR_REQUEST);
 
 pub fn mprobe(from: c_int, tag: c_int, comm: Comm, message: &Cell<Message>, status: StatusOut) -> Result {
     search(from, tag, comm, message, status, |comm, from, tag| comm.claim(from, tag).map(Some))

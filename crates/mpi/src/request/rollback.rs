@@ -11,6 +11,13 @@ pub fn is_any_active() -> bool {
     REQUESTS.handles_but(&[]).into_iter().any(is_active)
 }
 
+/// Whether any, active or not, is on a communicator with other members.
+pub fn is_any_shared() -> bool {
+    let is_shared =
+        |handle| REQUESTS.inspect(handle, |pending| pending.comm.group().size() > 1).is_ok_and(|it| it);
+    REQUESTS.handles_but(&[]).into_iter().any(is_shared)
+}
+
 /// Returns once no request but the `older` can touch its buffers. Their handles stay, for the program may yet wait for them.
 ///
 /// Communicators of several ranks must have been revoked.

@@ -99,6 +99,11 @@ impl Window {
             || self.latest.is(LatestEpoch::ALL_LOCKED)
     }
 
+    /// Whether `MPI_Win_start` has opened an epoch.
+    pub fn is_started(&self) -> bool {
+        lock(&self.epochs).started.is_some()
+    }
+
     fn admit_by_any_epoch(&self, target: Rank) -> Result {
         let epochs = lock(&self.epochs);
         if let Some(Hold::Locked(_)) = epochs.lock_all {

@@ -1,6 +1,7 @@
 //! Making, querying and freeing windows.
 
 pub(crate) mod epoch;
+pub(crate) mod rollback;
 pub(crate) mod transfer;
 
 use std::cell::Cell;

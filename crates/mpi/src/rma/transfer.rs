@@ -13,7 +13,7 @@ use crate::abi::*;
 use crate::datatype::{self, Type};
 use crate::error::{Result, fail};
 use crate::request::{self, Blocking, Continuation, Kind};
-use crate::rma::{self, Window};
+use crate::rma::{self, Window, rollback};
 use crate::{comm, op};
 
 /// Whether a call makes a request.
@@ -64,7 +64,9 @@ impl Target {
     #[inline(always)]
     fn mapped<'call>(&self) -> Option<(Type, &'call Region, usize)> {
         let (datatype, target) = (datatype::basic(self.datatype)?, usize::try_from(self.rank).ok()?);
-        let window = rma::get(self.window).ok().filter(|window| window.admits_neighbour(target))?;
+        let window = rma::get(self.window)
+            .ok()
+            .filter(|window| window.admits_neighbour(target) && !rollback::is_watching())?;
         let bytes = usize::try_from(self.count).ok()?.checked_mul(datatype.size_bytes)?;
         let (part, offset) = window.raw.locate(target, self.displacement, bytes)?;
         Some((datatype, part, offset))
@@ -82,6 +84,9 @@ impl Target {
                 fail!(ERR_DISP, "the displacement is {}", self.displacement);
             }
             window.admit(target)?;
+            if rollback::is_watching() {
+                rollback::note_access(window, target)?;
+            }
             act(window, Place { target, displacement: self.displacement, typemap: datatype.typemap }, bytes)
         })
     }

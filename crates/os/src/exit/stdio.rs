@@ -33,6 +33,8 @@ struct Lock {
 unsafe extern "C" {
     static stdout: *mut libc::FILE;
     static _IO_list_all: *mut Stream;
+    fn _IO_list_lock();
+    fn _IO_list_unlock();
     fn __fbufsize(stream: *mut libc::FILE) -> usize;
     fn __fpending(stream: *mut Stream) -> usize;
     fn __freadable(stream: *mut Stream) -> c_int;
@@ -57,7 +59,7 @@ pub fn buffer_stdout_by_lines() {
 
 /// All that are open. A damaged list may make it crash.
 pub(super) fn streams() -> impl Iterator<Item = *mut Stream> {
-    // SAFETY: the process is ending, and survives a fault here.
+    // SAFETY: the caller has locked the list, or else the process is ending and survives a fault here.
     let all = unsafe { iter::successors(Some(_IO_list_all), |stream| Some(stream.as_ref()?.next)) };
     all.take_while(|stream| !stream.is_null()).take(STREAMS)
 }
@@ -120,4 +122,21 @@ pub(super) fn save(in_use: Descriptors) {
             attempt(FLUSH_TIMEOUT, &flush_next);
         }
     }
+}
+
+/// Writes out what the streams of a descriptor hold, in a process that goes on. One that another thread is using is left to that.
+pub(crate) fn flush_streams_of(descriptor: c_int) -> std::io::Result<()> {
+    let mut result = Ok(());
+    // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
+    unsafe {
+        _IO_list_lock();
+        for stream in streams().filter(|&it| (*it).descriptor == descriptor && ftrylockfile(it) == 0) {
+            if __fwriting(stream) != 0 && fflush_unlocked(stream) != 0 {
+                result = Err(std::io::Error::last_os_error());
+            }
+            funlockfile(stream);
+        }
+        _IO_list_unlock();
+    }
+    result
 }

@@ -40,6 +40,11 @@ impl SendBuffer {
         }
     }
 
+    /// Another of the same size.
+    pub fn emptied(&self) -> Self {
+        Self::new(self.capacity_bytes, self.overhead_bytes)
+    }
+
     /// Sends a copy of `data`. Returns false if there is no room for one.
     pub fn send(&self, comm: &Comm, to: Rank, tag: Tag, data: &Region) -> Result<bool> {
         let (mut backlog, bytes) = (self.backlog(), data.len());

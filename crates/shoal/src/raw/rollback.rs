@@ -32,6 +32,11 @@ impl Job {
         }
     }
 
+    /// A number that changes with each collective that this process calls among several.
+    pub fn collectives_called(&self) -> u64 {
+        self.runtime.with(|engine| engine.all_collectives_called())
+    }
+
     pub(crate) fn backlog(&self) -> Backlog {
         self.runtime.poll(|engine| engine.backlog())
     }

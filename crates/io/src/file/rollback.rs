@@ -1,0 +1,34 @@
+//! What the resilient loop needs of a file.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use shoal::raw::Comm;
+
+use super::File;
+use crate::deleting;
+use crate::error::Result;
+
+impl File {
+    /// Waits for this rank's nonblocking calls.
+    pub fn finish_calls(&self) {
+        self.drain();
+    }
+
+    /// Removes what closing would have, for a file that a fault has kept from being closed. Each rank that has opened it and is
+    /// among the `survivors` calls this, and the first of them does the work. It may be repeated.
+    pub fn abandon(&self, survivors: &Comm) -> Result {
+        let members = self.comm.group();
+        if (0..self.comm.rank()).any(|rank| survivors.group().rank_of(members.process(rank)).is_some()) {
+            return Ok(());
+        }
+        self.sidecar.remove();
+        if self.mode.delete_on_close
+            && let Ok(named) = fs::metadata(&self.disk.path)
+            && named.ino() == self.disk.metadata()?.ino()
+        {
+            deleting::delete(survivors, &self.disk.path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,141 @@
+//! The units of a program that goes on running, by way of the calls that gfortran makes for `INQUIRE`, `FLUSH` and `CLOSE`.
+//!
+//! Nothing lists the units, so the runtime is asked about each file that the process has open.
+
+use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
+use std::sync::mpsc;
+use std::{io, mem, ptr};
+
+use crate::limits::{UNIT_PROBE_STACK_BYTES, UNIT_TIMEOUT};
+use crate::open_files::{self, OpenFile};
+use crate::process::spawn_library_thread;
+
+const HAS_IOSTAT: c_int = 1 << 5;
+const HAS_NUMBER: c_int = 1 << 9;
+const HAS_FILE: c_int = 1 << 14;
+const NO_UNIT: c_int = -1;
+/// Standard error and standard output.
+const OUTPUT_UNITS: [c_int; 2] = [0, 6];
+
+/// The start of `st_parameter_inquire`, which is part of libgfortran's ABI. Every statement has the fields up to `iostat`,
+/// and reads only those that its flags name.
+#[repr(C)]
+struct Parameters {
+    flags: c_int,
+    unit: c_int,
+    source_file: *const c_char,
+    line_and_message: [usize; 3],
+    iostat: *mut c_int,
+    exist_and_opened: [usize; 2],
+    number: *mut c_int,
+    named_to_position: [usize; 4],
+    file: *const u8,
+    file_bytes: usize,
+}
+
+type Statement = unsafe extern "C" fn(*mut Parameters);
+
+/// A unit, and the inode of the file that it is connected to.
+pub type Connection = (c_int, u64);
+
+/// gfortran's runtime.
+#[derive(Clone, Copy)]
+pub struct Units {
+    inquire: Statement,
+    flush: Statement,
+    close: Statement,
+}
+
+/// Carries out a statement on a unit, or else asks for the unit of a file.
+fn execute(statement: Statement, unit: c_int, file: Option<&str>) -> io::Result<c_int> {
+    let (mut iostat, mut number) = (0, NO_UNIT);
+    // SAFETY: zeroes are valid in all fields, and the flags name only those that are set.
+    unsafe {
+        statement(&mut Parameters {
+            flags: HAS_IOSTAT | file.map_or(0, |_| HAS_NUMBER | HAS_FILE),
+            unit,
+            source_file: c"Shoal".as_ptr(),
+            iostat: &mut iostat,
+            number: &mut number,
+            file: file.map_or(ptr::null(), str::as_ptr),
+            file_bytes: file.map_or(0, str::len),
+            ..mem::zeroed()
+        });
+    }
+    if iostat == 0 { Ok(number) } else { Err(io::Error::from_raw_os_error(iostat)) }
+}
+
+impl Units {
+    /// `None` if the process has no such runtime, or hides it.
+    pub fn find() -> Option<Self> {
+        // SAFETY: the symbols are functions of this type, or else null.
+        let find = |name: &CStr| unsafe {
+            mem::transmute::<*mut c_void, Option<Statement>>(libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()))
+        };
+        Some(Self {
+            inquire: find(c"_gfortran_st_inquire")?,
+            flush: find(c"_gfortran_st_flush")?,
+            close: find(c"_gfortran_st_close")?,
+        })
+    }
+
+    fn unit_named(self, name: &str) -> Option<c_int> {
+        execute(self.inquire, 0, Some(name)).ok().filter(|&unit| unit != NO_UNIT)
+    }
+
+    fn unit_of(self, file: &OpenFile) -> Option<c_int> {
+        self.unit_named(&format!("/proc/thread-self/fd/{}", file.descriptor))
+    }
+
+    pub(crate) fn flush(self, file: &OpenFile) -> io::Result<()> {
+        self.unit_of(file).map_or(Ok(()), |unit| execute(self.flush, unit, None).map(drop))
+    }
+
+    /// Whether `unit` is connected to the file that it gets if it is used without an `OPEN`.
+    pub fn has_default_file(self, unit: c_int) -> bool {
+        self.unit_named(&format!("fort.{unit}")) == Some(unit)
+    }
+
+    /// Those to regular files.
+    pub fn connections(self) -> io::Result<Vec<Connection>> {
+        let files = open_files::list(OsStr::new(""))?.into_iter();
+        Ok(files.filter_map(|file| Some((self.unit_of(&file)?, file.inode))).collect())
+    }
+
+    /// Closes all connections but the `older` and those of the standard output units. Returns the units that had no default file.
+    /// See [`sync_all`](open_files::sync_all) for `spared`.
+    pub fn close_all_but(self, older: &[Connection], spared: &OsStr) -> io::Result<Vec<c_int>> {
+        let mut closed = Vec::new();
+        // A file may have several units, and any of them may be given for each of its descriptors.
+        while let Some(unit) = open_files::list(spared)?.into_iter().find_map(|file| {
+            let unit = self.unit_of(&file)?;
+            (!OUTPUT_UNITS.contains(&unit) && !older.contains(&(unit, file.inode))).then_some(unit)
+        }) {
+            if !self.has_default_file(unit) {
+                closed.push(unit);
+            }
+            execute(self.close, unit, None)
+                .map_err(|cause| io::Error::other(format!("cannot close unit {unit}: {cause}")))?;
+        }
+        Ok(closed)
+    }
+
+    /// Fails if a statement keeps its unit locked, as one does for good if a jump has left it.
+    pub fn check_unlocked(self, spared: &OsStr) -> io::Result<()> {
+        let (files, (sender, receiver)) = (open_files::list(spared)?, mpsc::channel());
+        spawn_library_thread("shoal-units", UNIT_PROBE_STACK_BYTES, move || {
+            for unit in OUTPUT_UNITS {
+                let _ = execute(self.inquire, unit, None);
+            }
+            for file in &files {
+                self.unit_of(file);
+            }
+            let _ = sender.send(());
+        })?;
+        receiver.recv_timeout(UNIT_TIMEOUT).map_err(|_| {
+            io::Error::other(
+                "a fault has left a Fortran I/O statement unfinished; call MPI before such a statement, and not in its list",
+            )
+        })
+    }
+}
