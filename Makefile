@@ -107,7 +107,7 @@ endef
 
 .PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
-.PHONY: hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
+.PHONY: mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
 all: fortran
 	$(call install_tree,$(STAGE))
@@ -389,6 +389,9 @@ aborts: all
 
 hundred-faults: all
 	$(CARGO) test --locked -p shoal-tests --test suite joining:: -- --ignored --test-threads 1 --nocapture
+
+mishaps: all
+	$(CARGO) test --locked -p shoal-tests --test suite mishaps:: -- --ignored --nocapture
 
 endurance: all
 	$(CARGO) test --locked -p shoal-tests --test endurance -- --ignored --test-threads 1 --nocapture

@@ -1,4 +1,4 @@
-/* To be preloaded into examples/tidal. Rank 0 dies as it removes the mark of the only checkpoint on disk, which is the first of it to go. It also says
+/* To be preloaded into examples/tidal. A rank dies as it removes the mark of the only checkpoint on disk, which is the first of it to go. It also says
  * when it syncs the directory $PARENT. */
 #define _GNU_SOURCE
 #include <fcntl.h>

@@ -1,6 +1,7 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
 
 mod agent;
+mod checkpoints;
 mod closed;
 mod collectives;
 mod communicators;
@@ -28,6 +29,7 @@ mod launcher;
 mod left_out;
 mod libfabric;
 mod messages;
+mod mishaps;
 mod mismatches;
 mod model;
 mod objects;
@@ -41,6 +43,7 @@ mod replay;
 mod report;
 mod requests;
 mod resilient;
+mod rollback;
 mod saving;
 mod scripts;
 mod seals;

@@ -1,4 +1,4 @@
-//! The units of a program that goes on running, by way of the calls that gfortran makes for `INQUIRE`, `FLUSH` and `CLOSE`.
+//! The units of a program that goes on running, by way of the calls that gfortran makes for `INQUIRE`, `CLOSE` and the like.
 //!
 //! Nothing lists the units, so the runtime is asked about each file that the process has open.
 
@@ -34,6 +34,8 @@ struct Parameters {
 }
 
 type Statement = unsafe extern "C" fn(*mut Parameters);
+type Tell = unsafe extern "C" fn(unit: &c_int) -> i64;
+type Seek = unsafe extern "C" fn(unit: &c_int, offset: &i64, whence: &c_int, status: &mut c_int);
 
 /// A unit, and the inode of the file that it is connected to.
 pub type Connection = (c_int, u64);
@@ -44,6 +46,9 @@ pub struct Units {
     inquire: Statement,
     flush: Statement,
     close: Statement,
+    rewind: Statement,
+    tell: Tell,
+    seek: Seek,
 }
 
 /// Carries out a statement on a unit, or else asks for the unit of a file.
@@ -68,15 +73,39 @@ fn execute(statement: Statement, unit: c_int, file: Option<&str>) -> io::Result<
 impl Units {
     /// `None` if the process has no such runtime, or hides it.
     pub fn find() -> Option<Self> {
-        // SAFETY: the symbols are functions of this type, or else null.
-        let find = |name: &CStr| unsafe {
-            mem::transmute::<*mut c_void, Option<Statement>>(libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()))
+        // SAFETY: the symbols are functions of these types.
+        unsafe {
+            let find =
+                |name: &CStr| Some(libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr())).filter(|it| !it.is_null());
+            let statement = |name| find(name).map(|it| mem::transmute::<*mut c_void, Statement>(it));
+            Some(Self {
+                inquire: statement(c"_gfortran_st_inquire")?,
+                flush: statement(c"_gfortran_st_flush")?,
+                close: statement(c"_gfortran_st_close")?,
+                rewind: statement(c"_gfortran_st_rewind")?,
+                tell: mem::transmute::<*mut c_void, Tell>(find(c"_gfortran_ftell")?),
+                seek: mem::transmute::<*mut c_void, Seek>(find(c"_gfortran_fseek_sub")?),
+            })
+        }
+    }
+
+    pub(crate) fn tell(self, file: &OpenFile) -> Option<i64> {
+        // SAFETY: the unit is connected.
+        self.unit_of(file).map(|unit| unsafe { (self.tell)(&unit) })
+    }
+
+    pub(crate) fn seek(self, file: &OpenFile, offset: i64) -> io::Result<()> {
+        // Only rewinding forgets that the end was met. It is refused for direct access, which needs no position.
+        let Some(unit) = self.unit_of(file).filter(|&unit| execute(self.rewind, unit, None).is_ok()) else {
+            return Ok(());
         };
-        Some(Self {
-            inquire: find(c"_gfortran_st_inquire")?,
-            flush: find(c"_gfortran_st_flush")?,
-            close: find(c"_gfortran_st_close")?,
-        })
+        // SAFETY: the unit is connected.
+        unsafe { (self.seek)(&unit, &offset, &libc::SEEK_SET, &mut 0) };
+        if self.tell(file) == Some(offset) {
+            Ok(())
+        } else {
+            Err(io::Error::other(format!("cannot rewind unit {unit}")))
+        }
     }
 
     fn unit_named(self, name: &str) -> Option<c_int> {

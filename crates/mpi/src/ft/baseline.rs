@@ -16,6 +16,7 @@ pub struct Baseline {
     files: Vec<File>,
     windows: Vec<Win>,
     buffer: buffered::Attachment,
+    bookmarks: open_files::Bookmarks,
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
@@ -47,6 +48,7 @@ impl Baseline {
             windows: rma::WINDOWS.handles_but(&[]),
             buffer: buffered::Attachment::now(),
             units: Units::find().map_or(Ok(Vec::new()), Units::connections).map_err(of_system)?,
+            bookmarks: open_files::Bookmarks::take().map_err(of_system)?,
             closed_units: Vec::new(),
         })
     }
@@ -68,7 +70,9 @@ impl Baseline {
         comm::group::put_spares_in(comm::get(COMM_WORLD)?.group(), world.group())?;
         comm::replace_world(world);
         if !is_first {
-            self.write_out_and_close(spared).map_err(of_system)?;
+            self.write_out_and_close(spared)
+                .and_then(|()| self.bookmarks.go_back(spared))
+                .map_err(of_system)?;
         }
         io::rollback::abandon_all_but(&self.files)?;
         comm::get(COMM_WORLD)?.run(Action::BARRIER)?;

@@ -124,16 +124,18 @@ pub(super) fn save(in_use: Descriptors) {
     }
 }
 
-/// Writes out what the streams of a descriptor hold, in a process that goes on. One that another thread is using is left to that.
-pub(crate) fn flush_streams_of(descriptor: c_int) -> std::io::Result<()> {
+/// Lends `act` each stream of a descriptor, and says whether that is writing. It is for a process that goes on.
+/// A stream that another thread is using is left to that.
+pub(crate) fn with_streams_of(
+    descriptor: c_int,
+    mut act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
+) -> std::io::Result<()> {
     let mut result = Ok(());
     // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
     unsafe {
         _IO_list_lock();
         for stream in streams().filter(|&it| (*it).descriptor == descriptor && ftrylockfile(it) == 0) {
-            if __fwriting(stream) != 0 && fflush_unlocked(stream) != 0 {
-                result = Err(std::io::Error::last_os_error());
-            }
+            result = result.and(act(stream.cast(), __fwriting(stream) != 0));
             funlockfile(stream);
         }
         _IO_list_unlock();

@@ -1,0 +1,274 @@
+/* Small models in the resilient loop, each with one kind of state beside its arrays. They work in the current directory.
+ *
+ * The first argument names the model. Each takes six steps, and commits and waits after the even ones. In the environment:
+ *   VICTIMS  the ranks whose first processes crash in the middle of step 5, as a mask of bits
+ *   STOP     the step after whose wait the job is aborted
+ */
+#include "check.h"
+
+#include <signal.h>
+
+enum { STEPS = 6, FATAL_STEP = 5 };
+
+static long step;
+static const long one = 1;
+
+static long setting(const char *name) {
+    return getenv(name) ? atol(getenv(name)) : 0;
+}
+
+static bool is_spare(void) {
+    int flag;
+    MPIX_Is_replacement(&flag);
+    return flag;
+}
+
+/* The lowest victim kills the others, since its death might take them out of the pass first. */
+static void lose_victims(void) {
+    static bool has_lost;
+    if (has_lost || is_spare())
+        return;
+    has_lost = true;
+    int pids[size];
+    long victims = setting("VICTIMS");
+    MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
+    for (int victim = size - 1; victims && rank == __builtin_ctzl(victims) && victim >= 0; victim--)
+        if (victims >> victim & 1)
+            kill(pids[victim], SIGKILL);
+}
+
+static void meet_fate(void) {
+    if (step == FATAL_STEP)
+        lose_victims();
+    MPI_Barrier(WORLD);
+}
+
+/* Ends any step, and begins the next. */
+static long first_step;
+static bool next_step(void) {
+    if (step > first_step) {
+        meet_fate();
+        if (step % 2 == 0) {
+            MPIX_Checkpoint_commit();
+            int code = MPIX_Checkpoint_wait();
+            if (rank == 0)
+                printf("%s %ld\n", code == MPI_SUCCESS ? "saved" : "failed", step);
+            MPI_Barrier(WORLD);
+        }
+        if (step == setting("STOP"))
+            MPI_Abort(WORLD, 9);
+    }
+    return step < STEPS && ++step;
+}
+
+static void run_on_rank_0(const char *command) {
+    if (rank == 0)
+        CHECK(system(command) == 0, "%s", command);
+    MPI_Barrier(WORLD);
+}
+
+static MPI_File open_file(const char *name, int mode) {
+    MPI_File file;
+    MPI_File_open(WORLD, name, MPI_MODE_RDWR | mode, MPI_INFO_NULL, &file);
+    return file;
+}
+
+/* Rank 0 runs the command MEANWHILE in step 3. */
+static void plain(void) {
+    while (next_step())
+        if (step == 3 && getenv("MEANWHILE"))
+            run_on_rank_0(getenv("MEANWHILE"));
+}
+
+static void late_array(void) {
+    static long sum;
+    for (bool is_protected = false; next_step(); is_protected = step >= 3) {
+        if (step >= 3 && !is_protected)
+            MPIX_Checkpoint_protect("sum", &sum, 1, MPI_LONG);
+        sum += step >= 3;
+    }
+    CHECK(sum == 4, "the sum is %ld", sum);
+}
+
+/* A rank is lost between a commit and its wait. */
+static void lost_before_the_wait(void) {
+    if (step == 0) {
+        step = 1;
+        MPIX_Checkpoint_commit();
+        MPIX_Checkpoint_commit();
+        lose_victims();
+        MPI_Barrier(WORLD);
+    }
+    CHECK(class_of(MPIX_Checkpoint_wait()) == MPI_ERR_IO, "the wait has succeeded");
+}
+
+/* On a slow link, checkpoint 2 is on disk long before its copies arrive. A rank is lost in between. */
+static void abandoned(void) {
+    static char field[8 << 20];
+    static int passes;
+    if (passes++ > 0 || is_spare())
+        MPI_Barrier(WORLD), MPI_Abort(WORLD, 9);
+    if (step > 0)
+        return;
+    step = 1, MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait(), MPIX_Checkpoint_wait();
+    MPIX_Checkpoint_protect("field", field, sizeof field, MPI_BYTE);
+    step = 2, MPIX_Checkpoint_commit();
+    if (rank == 1 && system("until [ -e saved/*/2-*/rank-0 -a -e saved/*/2-*/rank-1 ]; do sleep 0.01; done") == 0)
+        raise(SIGKILL);
+    MPI_Barrier(WORLD);
+}
+
+/* Only the last rank's MPI_Finalize fails. See `main`. */
+static void fails_after_the_loop(void) {
+    plain();
+}
+
+static void write_to_a_full_disk(void) {
+    MPI_File file;
+    MPI_File_open(MPI_COMM_SELF, "/dev/full", MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+    MPI_File_write(file, &one, 1, MPI_LONG, MPI_STATUS_IGNORE);
+    MPI_File_close(&file);
+}
+
+static void failed_write(void) {
+    while (next_step())
+        if (step == 1 && rank == 1)
+            write_to_a_full_disk();
+}
+
+static void freed_writes(void) {
+    enum { WRITES = 2000 };
+    MPI_File file = open_file("records", MPI_MODE_CREATE);
+    MPI_Offset bytes;
+    for (int index = 0; index < WRITES && rank == 1; index++) {
+        MPI_Request request;
+        MPI_File_iwrite_at(file, index, "x", 1, MPI_CHAR, &request);
+        MPI_Request_free(&request);
+    }
+    MPIX_Checkpoint_commit();
+    MPI_File_get_size(file, &bytes);
+    CHECK(bytes == WRITES, "the file has %lld bytes", (long long)bytes);
+    MPI_File_close(&file);
+}
+
+static void scratch_file(void) {
+    while (next_step()) {
+        MPI_File file = open_file("scratch", MPI_MODE_CREATE | MPI_MODE_DELETE_ON_CLOSE);
+        MPI_Offset bytes;
+        MPI_File_get_size(file, &bytes);
+        CHECK(bytes == 0, "the scratch file has %lld bytes", (long long)bytes);
+        MPI_Barrier(WORLD);
+        MPI_File_write_shared(file, &one, 1, MPI_LONG, MPI_STATUS_IGNORE);
+        meet_fate();
+        MPI_File_close(&file);
+    }
+}
+
+static MPI_Group first_group;
+static void kept_group(void) {
+    MPI_Group group;
+    int likeness;
+    MPI_Comm_group(WORLD, &group);
+    MPI_Group_compare(group, first_group, &likeness);
+    CHECK(likeness == MPI_IDENT, "the group from before the loop is no longer the world's");
+    plain();
+}
+
+/* With BARRIER set, this is a valid program. */
+static void window(void) {
+    long *count;
+    MPI_Win counter;
+    MPI_Win_allocate(sizeof(long), sizeof(long), MPI_INFO_NULL, WORLD, &count, &counter);
+    *count = 0;
+    MPI_Win_lock_all(0, counter);
+    MPI_Barrier(WORLD);
+    MPIX_Checkpoint_protect("count", count, rank == 0, MPI_LONG);
+    if (setting("BARRIER"))
+        MPI_Barrier(WORLD);
+    while (next_step())
+        MPI_Accumulate(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, counter);
+    CHECK(rank > 0 || *count == STEPS * size, "the count is %ld", *count);
+    MPI_Win_unlock_all(counter);
+    MPI_Win_free(&counter);
+}
+
+static void probed_note(void) {
+    MPI_Send(&one, 1, MPI_LONG, rank, 0, WORLD);
+    MPI_Mprobe(rank, 0, WORLD, &(MPI_Message){0}, MPI_STATUS_IGNORE);
+    plain();
+}
+
+static void buffered_sends(void) {
+    static char space[1 << 20], halo[300000];
+    MPI_Buffer_attach(space, sizeof space);
+    while (next_step()) {
+        MPI_Bsend(halo, sizeof halo, MPI_BYTE, (rank + 1) % size, 0, WORLD);
+        meet_fate();
+        MPI_Recv(halo, sizeof halo, MPI_BYTE, (rank + size - 1) % size, 0, WORLD, MPI_STATUS_IGNORE);
+    }
+    MPI_Buffer_detach(&(void *){0}, &(int){0});
+}
+
+static void kept_comm_of_one(void) {
+    static MPI_Comm own = MPI_COMM_NULL;
+    if (own == MPI_COMM_NULL)
+        MPI_Comm_dup(MPI_COMM_SELF, &own);
+    while (next_step())
+        MPI_Barrier(own);
+}
+
+/* See `main`. */
+static void early_request(void) {
+    plain();
+}
+
+/* Rank 1 crashes, and its spare kills rank 0 before it enters the loop. See `main`. */
+static void only_spares(void) {
+    if (rank == 0 && !is_spare())
+        CHECK(system("echo $PPID > pid") == 0, "no file");
+    plain();
+}
+
+static int run_pass(void *model) {
+    MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
+    first_step = step;
+    if (rank == 0)
+        printf("from %ld\n", step);
+    ((Case *)model)->run();
+    return MPI_SUCCESS;
+}
+
+int main(int argc, char **argv) {
+    Case models[] = {
+        CASE(plain),        CASE(late_array),     CASE(lost_before_the_wait), CASE(abandoned),     CASE(fails_after_the_loop),
+        CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
+        CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
+    }, *model = models;
+    strtok(argv[1], "=");
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(WORLD, &rank);
+    MPI_Comm_size(WORLD, &size);
+    MPI_Comm_group(WORLD, &first_group);
+    while (strcmp(model->name, argv[1]) != 0)
+        CHECK(++model < models + LENGTH(models), "name one of this program's models");
+
+    if (setting("DOTTED_NAMES")) {
+        char address[32];
+        snprintf(address, sizeof address, "top.%c.n%d.site", "ab"[rank % 2], rank);
+        setenv("SLURM_TOPOLOGY_ADDR", address, true);
+        setenv("SLURMD_NODENAME", address + strlen("top.a."), true);
+    }
+    if (model->run == early_request)
+        MPI_Send_init(&one, 1, MPI_LONG, 0, 0, WORLD, &(MPI_Request){0});
+    if (model->run == only_spares && is_spare() && rank == 1)
+        CHECK(system("kill -9 $(cat pid)") == 0, "rank 0 has gone");
+    if (setting("OTHER_DISK") && is_spare()) {
+        CHECK(system("cp -r saved old-copy") == 0, "no copy");
+        setenv("SHOAL_CHECKPOINT_DIR", "old-copy", true);
+    }
+    MPIX_Run_resilient(run_pass, model);
+    if (model->run == fails_after_the_loop && rank == size - 1 && first_step == 0)
+        write_to_a_full_disk();
+    MPI_Finalize();
+    printf("rank %d of %d passed\n", rank, size);
+}

@@ -1,0 +1,209 @@
+//! The life of a checkpoint on disk. The models are those of rollback.c.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use shoal_tests::{Job, Program, Run, built, repository};
+use tempfile::TempDir;
+
+/// A directory in which jobs run one after another. Every commit is due for its folder `saved`.
+pub struct Site(TempDir);
+
+impl Site {
+    pub fn new() -> Self {
+        let parent = tempfile::tempdir().unwrap();
+        for name in ["site", "durable"] {
+            fs::create_dir(parent.path().join(name)).unwrap();
+        }
+        Self(parent)
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join("site").join(name)
+    }
+
+    /// `settings` are words such as `NAME=value`, for the ranks alone.
+    pub fn job(&self, settings: &str, program: &Program, arguments: &str) -> Job {
+        let (site, program) = (self.path(""), program.path().display());
+        Program::at("/usr/bin/env")
+            .job(&format!("-C {} {settings} {program} {arguments}", site.display()))
+            .env("SHOAL_CHECKPOINT_DIR", "saved")
+            .env("SHOAL_CHECKPOINT_INTERVAL", "1ns")
+    }
+
+    /// Runs a model of rollback.c on four nodes, where ranks 1 and 3 are partners.
+    pub fn run(&self, settings: &str, model: &str) -> Run {
+        let spares = if settings.contains("VICTIMS") { "--spares 2" } else { "" };
+        self.job(settings, &Program::test("rollback"), model).layout("4x1").options(spares).run()
+    }
+
+    /// That of a job that was ended once step 2 was saved.
+    fn stopped(settings: &str, model: &str) -> Self {
+        let site = Self::new();
+        assert_failed(&site.run(&format!("STOP=2 {settings}"), model), "MPI_Abort");
+        site
+    }
+
+    #[track_caller]
+    fn assert_resumes(&self, model: &str, step: &str) {
+        let run = self.run("SHOAL_RESUME=on", model);
+        assert_finished(&run);
+        assert_eq!(run.value("from"), step, "{run}");
+        assert_eq!(self.path("saved").read_dir().unwrap().count(), 0, "{run}");
+    }
+}
+
+/// The setting that loads frail_disk.c.
+pub fn frail_disk() -> String {
+    let library = Program::fortran("libfrail_disk.so", "-shared -fPIC tests/programs/frail_disk.c");
+    format!("LD_PRELOAD={}", library.path().display())
+}
+
+#[track_caller]
+pub fn assert_failed(run: &Run, cause: &str) {
+    assert!(!run.status.success() && run.stderr.contains(cause), "{cause}: {run}");
+}
+
+#[track_caller]
+pub fn assert_finished(run: &Run) {
+    let ranks = run.stdout.matches(" passed\n").count();
+    assert!(run.status.success() && run.stdout.contains(&format!(" of {ranks} passed")), "{run}");
+}
+
+/// The step from which each pass has started.
+fn starts(run: &Run) -> Vec<&str> {
+    run.stdout.lines().filter_map(|line| line.strip_prefix("from ")).collect()
+}
+
+#[track_caller]
+pub fn assert_recovered(run: &Run) {
+    assert_finished(run);
+    assert!(run.stderr.contains("going on from"), "{run}");
+}
+
+#[test]
+fn what_the_first_release_stored_resumes_with_or_without_its_mark() {
+    for change in [":", "rm saved/*/*/confirmed"] {
+        let (site, stored) = (Site::new(), repository().join("tests/stored/version-1"));
+        let script = format!("cp -r {} saved && {change}", stored.display());
+        assert!(
+            Command::new("sh").args(["-c", &script]).current_dir(site.path("")).status().unwrap().success()
+        );
+        let model = site.path("model");
+        std::os::unix::fs::symlink(Program::build("tests/stored").path(), &model).unwrap();
+        let run = site.job("SHOAL_RESUME=on", &Program::at(model), "").layout("2,1").run();
+        assert!(run.status.success() && run.stdout == "from step 20: 1929078430\n", "{run}");
+    }
+}
+
+#[test]
+fn a_wait_returns_with_the_last_commit_on_disk() {
+    let site = Site::new();
+    assert_failed(&site.run("STOP=4", "plain"), "MPI_Abort");
+    site.assert_resumes("plain", "4");
+}
+
+#[test]
+fn a_node_with_an_old_copy_of_the_directory_costs_no_checkpoint() {
+    let site = Site::new();
+    let run = site.run("VICTIMS=2 OTHER_DISK=1 STOP=6", "plain");
+    assert_failed(&run, "has the files of only 3 of 4 ranks");
+    assert!(run.stdout.contains("failed 6"), "{run}");
+    site.assert_resumes("plain", "4");
+}
+
+#[test]
+fn the_checkpoint_stays_if_one_rank_fails_to_finalize() {
+    let site = Site::new();
+    assert_failed(&site.run("", "fails_after_the_loop"), "MPI_Finalize");
+    site.assert_resumes("fails_after_the_loop", "6");
+}
+
+#[test]
+fn a_checkpoint_that_a_recovery_has_gone_back_beyond_is_never_resumed() {
+    let site = Site::new();
+    let job = |settings| site.job(settings, &Program::test("rollback"), "abandoned").layout("2x1");
+    let run = job("SHOAL_MACHINE=link=10mbit").options("--spares 1 --bandwidth 10mbit").run();
+    assert_eq!(starts(&job("SHOAL_RESUME=on").run()), starts(&run)[1..], "{run}");
+}
+
+#[test]
+fn an_array_that_the_disks_checkpoint_lacks_gets_its_first_value_back() {
+    let run = Site::new().run("VICTIMS=10 SHOAL_CHECKPOINT_INTERVAL=1h", "late_array");
+    assert_recovered(&run);
+    assert!(run.stderr.contains("checkpoint 1 is read"), "{run}");
+}
+
+#[test]
+fn a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job() {
+    let run =
+        Site::new().run(&format!("{} FAIL_ON=unfinished- VICTIMS=2", frail_disk()), "lost_before_the_wait");
+    assert_recovered(&run);
+    assert!(run.stderr.contains("is in memory only"), "{run}");
+}
+
+#[test]
+fn racks_are_known_even_if_the_names_of_nodes_have_dots() {
+    let run = Site::new().run("VICTIMS=10 DOTTED_NAMES=1", "plain");
+    assert_recovered(&run);
+    assert!(!run.stderr.contains("is read from"), "{run}");
+}
+
+#[test]
+fn a_batch_job_that_starts_again_resumes_only_its_own_checkpoint() {
+    let site = Site::stopped("SLURM_JOB_ID=7", "plain");
+    assert_failed(&site.run("SLURM_JOB_ID=8 SHOAL_RESUME=own", "plain"), "the checkpoint of an earlier job");
+    assert_eq!(starts(&site.run("SLURM_JOB_ID=7 SHOAL_RESUME=own STOP=3", "plain")), ["2"]);
+    // A job that was told to resume a checkpoint owns it from then on.
+    assert_eq!(starts(&site.run("SLURM_JOB_ID=9 SHOAL_RESUME=on STOP=3", "plain")), ["2"]);
+    assert_eq!(starts(&site.run("SLURM_JOB_ID=9 SHOAL_RESUME=own STOP=4", "plain")), ["2"]);
+    site.assert_resumes("plain", "4");
+}
+
+#[test]
+fn arguments_are_compared_as_they_were_before_the_program_parsed_them() {
+    let site = Site::stopped("", "plain=1");
+    assert_failed(&site.run("SHOAL_RESUME=on", "plain=7"), "plain=7`");
+    site.assert_resumes("plain=1", "2");
+}
+
+#[test]
+fn only_the_build_that_wrote_a_checkpoint_may_name_an_array_that_it_lacks() {
+    let (site, program) = (Site::stopped("", "late_array"), Program::test("rollback"));
+    let rebuilt = site.path("").join(program.path().file_name().unwrap());
+    assert!(Command::new("strip").arg(program.path()).arg("-o").arg(&rebuilt).status().unwrap().success());
+    let run = site.job("SHOAL_RESUME=on", &Program::at(rebuilt), "late_array").layout("4x1").run();
+    assert_failed(&run, "has no array `sum`, and is of another build");
+    site.assert_resumes("late_array", "2");
+}
+
+#[test]
+fn a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that() {
+    let (site, program, shoal) = (Site::new(), Program::test("rollback"), built("prefix/bin/shoal", "make"));
+    let settings = "SHOAL_CHECKPOINT_DIR=saved SHOAL_CHECKPOINT_INTERVAL=1ns SHOAL_RESUME=on STOP=6";
+    let branch =
+        format!("env -i {settings} {} run -n 4 -- {} plain", shoal.display(), program.path().display());
+    let job = site.job("VICTIMS=10 SHOAL_CHECKPOINT_INTERVAL=1h", &program, "plain").layout("4x1");
+    let meanwhile = format!("[ -e branch ] || {branch} > branch 2>&1; grep -q 'saved 6' branch");
+    let run = job.options("--spares 2").env("MEANWHILE", &meanwhile).run();
+    assert_recovered(&run);
+    assert!(run.stderr.contains("checkpoint 1 is read"), "{run}");
+}
+
+#[test]
+fn a_disk_that_comes_back_empty_is_written_again() {
+    let site = Site::new();
+    let job = site.job("STOP=6", &Program::test("rollback"), "plain").layout("4x1");
+    assert_failed(&job.env("MEANWHILE", "rm -r saved/*").run(), "MPI_Abort");
+    site.assert_resumes("plain", "6");
+}
+
+#[test]
+fn spares_alone_go_on_from_the_disk() {
+    let site = Site::new();
+    let job = site.job("VICTIMS=2", &Program::test("rollback"), "only_spares");
+    let run = job.layout("2x1").options("--spares 2").run();
+    assert_finished(&run);
+    assert!(run.stdout.contains("from 4"), "{run}");
+}

@@ -1,0 +1,97 @@
+//! A survivor begins a pass as a spare does, and what the loop cannot carry over is refused before any fault.
+
+use std::time::Duration;
+
+use shoal_tests::{Program, built, repository};
+
+use crate::checkpoints::{Site, assert_failed, assert_finished, assert_recovered};
+
+#[track_caller]
+fn outlives_a_crash(model: &str) {
+    assert_recovered(&Site::new().run("VICTIMS=2", model));
+}
+
+#[test]
+fn a_commit_waits_for_writes_whose_requests_were_freed() {
+    assert_finished(&Site::new().run("", "freed_writes"));
+}
+
+#[test]
+fn a_failed_write_is_not_forgotten_with_the_rank_that_made_it() {
+    assert_failed(&Site::new().run("VICTIMS=2", "failed_write"), "an error on a file was not handled");
+}
+
+#[test]
+fn a_scratch_file_goes_with_its_failed_pass_whichever_rank_is_lost() {
+    for victims in ["VICTIMS=1", "VICTIMS=2"] {
+        let site = Site::new();
+        assert_recovered(&site.run(victims, "scratch_file"));
+        let names = Vec::from_iter(site.path("").read_dir().unwrap().map(|entry| entry.unwrap().file_name()));
+        assert_eq!(names, ["saved"]);
+    }
+}
+
+#[test]
+fn a_spare_takes_its_place_in_the_groups_that_survivors_have_kept() {
+    outlives_a_crash("kept_group");
+}
+
+#[test]
+fn a_failed_pass_leaves_no_buffer_attached() {
+    outlives_a_crash("buffered_sends");
+}
+
+#[test]
+fn a_communicator_of_one_outlives_its_pass() {
+    outlives_a_crash("kept_comm_of_one");
+}
+
+#[test]
+fn an_access_that_a_restore_could_overwrite_is_refused() {
+    assert_failed(&Site::new().run("", "window"), "put a barrier in between");
+    assert_recovered(&Site::new().run("BARRIER=1 VICTIMS=2", "window"));
+}
+
+#[test]
+fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
+    assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
+}
+
+#[test]
+fn a_request_from_before_the_loop_is_refused() {
+    assert_failed(&Site::new().run("", "early_request"), "from before the resilient loop");
+}
+
+#[test]
+fn a_pass_in_rust_that_has_met_a_fault_is_run_again_whatever_it_returns() {
+    assert_eq!(
+        Program::at(env!("CARGO_BIN_EXE_careless-pass")).job("").layout("2x1").run().value("total"),
+        "20"
+    );
+}
+
+/// A rebuild is first refused after about 65 s.
+#[test]
+fn the_loop_waits_for_a_broken_link_as_for_any_outage() {
+    let job =
+        Program::at(env!("CARGO_BIN_EXE_ring")).job("").layout("4x1").out_of_turn(Duration::from_secs(300));
+    let expected = job.run();
+    let run = job.options("--fault blackhole:node=0,2@1s --fault heal@80s").run();
+    assert!(run.stderr.contains("going on from"), "{run}");
+    assert_eq!(run.value("energy"), expected.value("energy"));
+}
+
+#[test]
+fn python_refuses_an_array_that_a_restore_would_not_bring_back() {
+    let run = |way| {
+        let script = repository().join("tests/programs/arrays.py");
+        let job = Program::at(built("python/bin/python", "make mpi4py"))
+            .job(&format!("-B {} {way}", script.display()));
+        job.env("PYTHONPATH", built("prefix/lib/python", "make").to_str().unwrap()).layout("1x1").run()
+    };
+    let moved = run("moved");
+    assert!(moved.status.success(), "{moved}");
+    assert_failed(&run("rebound"), "has dropped the array field");
+    assert_failed(&run("transposed"), "has changed its order in memory");
+    assert_failed(&run("masked"), "has a mask");
+}
