@@ -3,6 +3,7 @@
  *   FAIL_AT   the number of the operation that fails
  *   POWER_AT  that of the one before which the power goes. Every process then dies at its next
  *   FAIL_ON   a part of a name, on which every operation fails
+ *   STALL_ON  one on which every operation waits until there is a file `go`
  *
  * Each sync of a file copies it to ../durable/INODE, so that a test can take from each file what was never synced.
  */
@@ -35,6 +36,8 @@ static bool fails(const char *path) {
     close(tally);
     if (number >= setting("POWER_AT"))
         kill(getpid(), SIGKILL);
+    while (getenv("STALL_ON") && strstr(path, getenv("STALL_ON")) && access("go", F_OK) != 0)
+        usleep(1000);
     errno = EIO;
     return number == setting("FAIL_AT") || (getenv("FAIL_ON") && strstr(path, getenv("FAIL_ON")));
 }
@@ -52,6 +55,9 @@ int fsync(int descriptor) {
         int source = open(link, O_RDONLY), copy = open(durable, O_WRONLY | O_CREAT, 0600);
         flock(copy, LOCK_EX);
         while (sendfile(copy, source, NULL, 1 << 20) > 0) {}
+        /* The number may have been that of a longer file. */
+        if (ftruncate(copy, lseek(copy, 0, SEEK_CUR)) != 0)
+            abort();
         close(copy);
         close(source);
     }

@@ -102,6 +102,19 @@ static void lost_before_the_wait(void) {
     CHECK(class_of(MPIX_Checkpoint_wait()) == MPI_ERR_IO, "the wait has succeeded");
 }
 
+/* The disk is stalled until the survivors have left their wait for it. */
+static void lost_during_the_wait(void) {
+    static int passes;
+    if (passes++ > 0 || is_spare()) {
+        run_on_rank_0("> go");
+        return;
+    }
+    MPIX_Checkpoint_commit();
+    if (rank == 1)
+        alarm(1);
+    MPIX_Checkpoint_wait();
+}
+
 /* On a slow link, checkpoint 2 is on disk long before its copies arrive. A rank is lost in between. */
 static void abandoned(void) {
     static char field[8 << 20];
@@ -243,6 +256,7 @@ int main(int argc, char **argv) {
         CASE(plain),        CASE(late_array),     CASE(lost_before_the_wait), CASE(abandoned),     CASE(fails_after_the_loop),
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
+        CASE(lost_during_the_wait),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init(&argc, &argv);

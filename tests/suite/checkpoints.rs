@@ -144,6 +144,17 @@ fn a_failed_write_is_the_waits_error_even_after_a_recovery_and_ends_no_job() {
 }
 
 #[test]
+fn a_wait_for_a_stalled_disk_hears_of_a_crash() {
+    let site = Site::new();
+    let job = site.job(
+        &format!("{} STALL_ON=unfinished-", frail_disk()),
+        &Program::test("rollback"),
+        "lost_during_the_wait",
+    );
+    assert_recovered(&job.layout("3x1").options("--spares 1").run());
+}
+
+#[test]
 fn racks_are_known_even_if_the_names_of_nodes_have_dots() {
     let run = Site::new().run("VICTIMS=10 DOTTED_NAMES=1", "plain");
     assert_recovered(&run);

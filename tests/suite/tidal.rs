@@ -94,6 +94,14 @@ fn the_forecast_rides_out_an_outage_in_which_no_side_has_a_majority() {
 }
 
 #[test]
+fn a_surviving_forecast_writes_a_new_file_that_no_paused_rank_has_open() {
+    let old = tempfile::NamedTempFile::new().unwrap();
+    let run = tidal(&format!("--survive --output {}", old.path().display())).layout("2x1").run();
+    assert!(run.status.success() && old.path().metadata().unwrap().len() > 0, "{run}");
+    assert_eq!(old.as_file().metadata().unwrap().len(), 0);
+}
+
+#[test]
 fn the_result_is_out_before_the_last_checkpoint_goes_and_a_new_directory_is_synced() {
     let shim = Program::fortran("liblast_unlink.so", "-shared -fPIC tests/programs/last_unlink.c");
     let parent = tempfile::tempdir().unwrap();

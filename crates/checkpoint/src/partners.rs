@@ -44,16 +44,20 @@ impl Partners {
         ];
         let mut labels = vec![[0; 4]; comm.size()];
         comm.allgather(&own, labels.as_flattened_mut())?;
-        // A label that could not be read is 0, and tells nothing.
-        let tells_apart = |&kind: &usize| {
-            labels.iter().all(|it| it[kind] != 0) && labels.iter().any(|it| it[kind] != labels[0][kind])
-        };
-        let (layout, kind) = (comm.layout(), (1..own.len()).find(tells_apart));
-        let place = |node| {
-            let labels = labels[layout.rank_at(node, 0)];
-            [labels[0], kind.map_or(node as u64, |kind| labels[kind])]
-        };
-        Ok(Self::new(&Vec::from_iter((0..layout.size()).map(|rank| place(layout.node_of(rank))))))
+        let layout = comm.layout();
+        let of_node = |node| (node, labels[layout.rank_at(node, 0)]);
+        Ok(Self::by_labels(&Vec::from_iter((0..layout.size()).map(|rank| of_node(layout.node_of(rank))))))
+    }
+
+    /// Takes each rank's node, and that node's labels. One that could not be read is 0, and tells nothing.
+    fn by_labels(ranks: &[(usize, [u64; 4])]) -> Self {
+        let kind = (1..4).find(|&kind| {
+            let mut labels = ranks.iter().map(|(_, labels)| labels[kind]);
+            labels.clone().all(|label| label != 0) && labels.any(|label| label != ranks[0].1[kind])
+        });
+        let places =
+            ranks.iter().map(|&(node, labels)| [labels[0], kind.map_or(node as u64, |kind| labels[kind])]);
+        Self::new(&Vec::from_iter(places))
     }
 
     fn new(places: &[Place]) -> Self {
@@ -102,6 +106,16 @@ impl Partners {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_newcomer_is_paired_off_its_own_host_whatever_its_name() {
+        // Ranks 1 and 5 have joined the two hosts, under one name.
+        let (nodes, names) = ([0, 2, 0, 0, 1, 3, 1, 1], [1, 3, 1, 1, 2, 3, 2, 2]);
+        let ranks =
+            Vec::from_iter((0..8).map(|rank| (nodes[rank], [0, 1 + rank as u64 / 4, 1, names[rank]])));
+        let partners = Partners::by_labels(&ranks);
+        assert!((0..8).all(|rank| partners.of(rank) / 4 != rank / 4));
+    }
 
     #[test]
     fn on_every_layout_of_up_to_eight_ranks_a_partner_is_elsewhere_and_wards_are_spread_evenly() {
