@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
+pub mod arguments;
 mod biased;
 mod crc;
 pub mod cycles;
@@ -11,6 +12,7 @@ pub mod descriptor;
 pub mod dry_run;
 pub mod exit;
 mod file_limit;
+pub mod fortran_units;
 mod hints;
 pub mod hwloc;
 pub mod jump;
@@ -23,6 +25,7 @@ mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
+pub mod open_files;
 pub mod pmix;
 pub mod process;
 mod racy;

@@ -2,6 +2,7 @@
 
 mod opening;
 mod pointers;
+mod rollback;
 mod transfers;
 
 use std::path::Path;
