@@ -43,9 +43,6 @@ impl<F: Fabric> Engine<F> {
                 self.worker.fabric.cut_burst_short();
             }
         }
-        if !self.worker.committed_votes.is_empty() {
-            self.end_quick_votes();
-        }
         let has_moved = events > self.views || ended != self.worker.requests.ended;
         self.take_loopback() || has_moved
     }

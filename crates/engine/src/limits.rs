@@ -214,10 +214,6 @@ pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 /// An agree, a shrink or a rebuild lasts at least this long before it fails for want of a quorum. So a program
 /// that calls again need not sleep in between.
 pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
-/// How long an agree tries to do without the agents. Only they find out who is late, silent or gone.
-pub(crate) const QUICK_VOTE_TIME: Duration = Duration::from_secs(1);
-/// The most children of a member in a quick vote, on its node and again among nodes. Eight sends take about one hop.
-pub(crate) const VOTE_RADIX: usize = table(8, 2);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
 /// The least time from each such recovery to the next. Most outages are short, and a call that waits must still end

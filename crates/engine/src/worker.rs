@@ -107,8 +107,6 @@ pub(crate) struct Worker<F: Fabric> {
     pub unreported_errors: Vec<ErrorBroadcast>,
     pub revocations: Revocations,
     pub message_deadlines: MessageDeadlines,
-    /// The communicators and results of the quick votes that have been committed, and whose calls have yet to end.
-    pub committed_votes: Vec<(CommId, [u32; 2])>,
     pub deadlock_probes: DeadlockProbes,
     /// Whether the process has gone for an [`ABSENCE`] without reading the clock since its membership was last asked
     /// for.
@@ -197,7 +195,6 @@ impl<F: Fabric> Worker<F> {
             unreported_errors: Vec::new(),
             revocations: Revocations::default(),
             message_deadlines: MessageDeadlines::default(),
-            committed_votes: Vec::new(),
             deadlock_probes: DeadlockProbes::default(),
             was_away: false,
             evictions: 0,

@@ -190,8 +190,6 @@ pub(crate) struct Entry {
     pub acknowledged: usize,
     /// The rank's call has failed for want of a quorum, and has not been made again.
     pub is_unclaimed: bool,
-    /// The result that the rank holds from a quick vote. Others may have returned it.
-    pub prepared: Option<[u32; 2]>,
 }
 
 /// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
@@ -210,7 +208,7 @@ pub(crate) enum Excuse {
     Decided(u32),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Decision {
     /// The AND of the flags of each side of an intercommunicator. An intracommunicator uses the first.
     pub flags: [u32; 2],
@@ -324,13 +322,6 @@ pub struct Stage {
     pub ballot: Ballot,
     /// The ballot has its proposal, and so is in its second phase.
     pub is_moved: bool,
-}
-
-impl Decision {
-    /// The decision of an agree that all members have entered.
-    pub fn of_everybody(flags: [u32; 2]) -> Self {
-        Self { flags, ..Self::default() }
-    }
 }
 
 impl FailureLog {

@@ -242,7 +242,7 @@ impl<F: Fabric> Comm<F> {
         };
         let (comm_error, bytes) = (self.error_state.comm_error, header.length());
         match frame {
-            Frame::Fault(frame) => self.agreements.quick_vote.hear(worker, &mut self.peer_table, frame),
+            Frame::Fault(_) => {}
             Frame::Coll(CollFrame::SharedSegment { key }) => self.attach_segment(worker, key),
             // This member's allowance has been lowered, and it has no use for any of its share of the reserve.
             Frame::Receiver(FromReceiver::Credit { bytes: 0, allowance_bytes })

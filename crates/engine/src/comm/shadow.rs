@@ -59,7 +59,6 @@ impl<F: Fabric> Engine<F> {
             self.comms.get_mut(&id).expect("it was just listed").raise(&mut self.worker, comm_error);
         }
         self.worker.has_new_comm_error = false;
-        self.leave_stalled_quick_votes();
         self.worker.publish_report();
     }
 }

@@ -9,7 +9,6 @@
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
-//! | [`quick_vote`] | Agrees without the agents while nothing fails |
 //! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
@@ -33,7 +32,6 @@ mod long_lists;
 mod newcomers;
 mod no_quorum;
 mod overflow;
-mod quick_vote;
 mod recovery;
 mod revocations;
 mod rollback;

@@ -11,7 +11,6 @@ use shoal_plan::Rank;
 
 use super::futility::Futility;
 use super::no_quorum::no_quorum;
-use super::quick_vote::QuickVote;
 use crate::agent::control::{
     AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
@@ -20,7 +19,7 @@ use crate::comm::create::PendingCreate;
 use crate::comm::create::failed::Origin;
 use crate::comm::peer_table::PeerTable;
 use crate::error::Cause;
-use crate::limits::{LATE_WARNING, QUICK_VOTE_TIME};
+use crate::limits::LATE_WARNING;
 use crate::range_set::RangeSet;
 use crate::worker::Fate;
 use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
@@ -28,7 +27,6 @@ use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, R
 /// A communicator's agreements, which run one after another.
 #[derive(Default)]
 pub(crate) struct Agreements {
-    pub quick_vote: QuickVote,
     futility: Futility,
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
@@ -177,9 +175,7 @@ impl<F: Fabric> Engine<F> {
         {
             return request;
         }
-        let (layout, rank) = (self.group(id).layout(), self.rank(id));
-        let awaits_frames = purpose == Purpose::Agree && layout.nodes() > 1 && layout.local_of(rank) == 0;
-        let request = self.worker.requests.open(id, awaits_frames);
+        let request = self.worker.requests.open(id, false);
         self.queue_agreement(id, Call { request, purpose, flags, made_at: self.worker.clock });
         request
     }
@@ -205,7 +201,7 @@ impl<F: Fabric> Engine<F> {
             None if is_first => self.enter_next_agreement(id),
             None => {}
         }
-        self.end_quick_votes();
+        self.worker.publish_report();
     }
 
     fn admit_latecomers(&mut self, id: CommId) {
@@ -219,9 +215,6 @@ impl<F: Fabric> Engine<F> {
     pub(super) fn keep_agreement_waiting(&mut self, id: CommId, number: u64) {
         let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
         let agreements = &mut comm.agreements;
-        if agreements.number == number && agreements.quick_vote.entered_at.is_some() {
-            return self.report_entry(id);
-        }
         if agreements.number != number || agreements.is_pending() || comm.state != CommState::InUse {
             return;
         }
@@ -275,39 +268,7 @@ impl<F: Fabric> Engine<F> {
         *is_put_off = calls.front().is_some_and(|call| call.purpose.makes_comm())
             && futility.is_too_soon(worker.outages, worker.clock)
             && has_lost_nobody();
-        let Agreements { calls, is_put_off, number, awaited, quick_vote, .. } = &mut comm.agreements;
-        let Some(call) = calls.front().filter(|_| !*is_put_off) else { return };
-        let is_sound = comm.error_state.comm_error.is_none() && comm.failed.is_empty();
-        if call.purpose == Purpose::Agree && is_sound && awaited.is_none() {
-            let flags = flags_by_side(&comm.peer_table, call.flags);
-            quick_vote.enter(worker, &mut comm.peer_table, *number, flags);
-        } else {
-            self.report_entry(id);
-        }
-    }
-
-    /// Ends the calls whose quick votes have been committed.
-    #[inline(never)]
-    pub(crate) fn end_quick_votes(&mut self) {
-        while let Some((id, flags)) = self.worker.committed_votes.pop() {
-            // This process may have been left out meanwhile, which has ended its calls.
-            if let Some(comm) = self.comms.get(&id).filter(|comm| comm.agreements.is_pending()) {
-                let key =
-                    AgreementKey { comm: comm.peer_table.key(&self.worker), number: comm.agreements.number };
-                self.carry_out(key, &Decision::of_everybody(flags));
-            }
-        }
-        self.worker.publish_report();
-    }
-
-    /// Hands to the agents each quick vote that has lasted too long, or whose communicator has been closed.
-    pub(crate) fn leave_stalled_quick_votes(&mut self) {
-        let stalled = self.comms.iter().filter(|(_, comm)| {
-            comm.agreements.quick_vote.entered_at.is_some_and(|since| {
-                comm.error_state.comm_error.is_some() || self.worker.clock >= since + QUICK_VOTE_TIME
-            })
-        });
-        for id in stalled.map(|(&id, _)| id).collect::<Vec<_>>() {
+        if !*is_put_off {
             self.report_entry(id);
         }
     }
@@ -316,7 +277,6 @@ impl<F: Fabric> Engine<F> {
     fn report_entry(&mut self, id: CommId) {
         let skipped_agree = self.skipped_agree_flag(id);
         let (worker, comm) = (&mut self.worker, self.comms.get_mut(&id).expect("the group exists"));
-        let prepared = comm.agreements.quick_vote.leave(comm.agreements.number);
         let Agreements { calls, number, excluded, .. } = &comm.agreements;
         let Some(&Call { purpose, flags: own_flags, .. }) = calls.front() else { return };
         let group = &comm.peer_table.group;
@@ -338,7 +298,6 @@ impl<F: Fabric> Engine<F> {
             flags,
             acknowledged: comm.acknowledged,
             is_unclaimed: false,
-            prepared,
         });
     }
 

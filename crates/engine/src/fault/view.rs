@@ -355,7 +355,6 @@ impl<F: Fabric> Engine<F> {
         waits.stall_queries.extend(self.roll_calls.stall_queries());
         self.add_welcomes(&mut waits.stall_queries);
         self.end_rebuilds();
-        self.leave_stalled_quick_votes();
         self.end_calls_without_quorum();
         self.judge_abandoned_agreements();
         self.report_if_done();

@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 pub(crate) use self::coll::CollFrame;
 pub use self::crc::checksum;
 pub(crate) use self::crc::{ChecksumJoiner, extend_checksum, join_checksums};
-pub(crate) use self::fault::{FaultFrame, VotePass};
+pub(crate) use self::fault::FaultFrame;
 pub(crate) use self::p2p::{FromReceiver, FromSender};
 pub(crate) use self::rma::RmaFrame;
 use crate::CommId;
@@ -261,6 +261,6 @@ mod tests {
             assert_eq!(Frame::decode(&Header::new(CommId::NONE, frame, 0, 0)), Some(frame));
             known += 1;
         }
-        assert_eq!(known, 32);
+        assert_eq!(known, 31);
     }
 }

@@ -205,12 +205,15 @@ fn a_long_transpose_in_bad_weather_ends_in_time() {
     all_pass(2_000_880_000_458, 1);
 }
 
-/// A known issue: see journal/promise-checks.md. Once it is mended, expect no panic.
+/// See journal/bugs/quick-votes.md.
 #[test]
-#[ignore = "a known issue"]
-#[should_panic(expected = "a process hangs")]
 fn an_agree_ends_though_a_rank_pauses_at_its_last_frame() {
     all_pass(5_500_610_113_761, 1);
+}
+
+#[test]
+fn a_rank_that_wakes_does_not_decide_an_agree_again() {
+    all_pass(5_500_610_259_886, 1);
 }
 
 /// A known issue: see journal/simulated-channels.md. Once it is mended, expect no panic.

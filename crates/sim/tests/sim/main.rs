@@ -37,7 +37,6 @@ mod outages;
 mod overlaps;
 mod plans;
 mod planted_bugs;
-mod quick_votes;
 mod recoveries;
 mod reminders;
 mod renewals;
@@ -50,6 +49,7 @@ mod ten_seconds;
 mod transposes;
 mod uncached;
 mod uneven;
+mod votes;
 mod weather;
 mod welcomes;
 

@@ -204,7 +204,6 @@ fn agreements_fail_at_the_deadline_and_leave_nobody_out() {
 }
 
 /// Process 3 is the only one in an agreement when it dies. The others call theirs just before, as or after it is overdue.
-/// The deadline counts from when they hear of it, which is after its second as a quick vote.
 #[test]
 fn an_agreement_whose_only_caller_has_died_fails_for_all_or_for_none() {
     (0..22).into_par_iter().for_each(|tenths| {
@@ -223,7 +222,7 @@ fn an_agreement_whose_only_caller_has_died_fails_for_all_or_for_none() {
         };
         Simulation::new(&Setup::new(&Layout::block(&[1, 1, 2]), 0), program).run(4000 * SECOND);
         let sizes = sizes.into_inner();
-        assert!(sizes == [Some(3); 3] || tenths < 21 && sizes == [None; 3], "{tenths}: {sizes:?}");
+        assert!(sizes == [Some(3); 3] || tenths < 11 && sizes == [None; 3], "{tenths}: {sizes:?}");
     });
 }
 

@@ -334,20 +334,8 @@ impl Instance {
         }
     }
 
-    /// A result that a rank holds from a quick vote counts as accepted in a ballot below all others.
-    fn accept_prepared(&mut self, context: &Context, key: AgreementKey) {
-        let prepared = |(process, entry): (SortedIndex, Option<usize>)| {
-            let flags = context.reports[process - context.job.own().start].entries[entry?].prepared?;
-            Some((Ballot::default(), Decision::of_everybody(flags)))
-        };
-        if self.accepted.is_none() {
-            self.accepted = context.attendance.of(key).find_map(prepared);
-        }
-    }
-
     /// Makes this node's promise. The members whose votes it carries are no longer awaited.
     fn promise(&mut self, context: &Context, key: AgreementKey) -> Message {
-        self.accept_prepared(context, key);
         let votes = Votes::of(context, key);
         self.awaited = votes.missing_from(context, &self.awaited);
         Message::Promise { promised: self.promised, accepted: self.accepted.clone(), votes }
@@ -360,7 +348,6 @@ impl Instance {
         key: AgreementKey,
         entrants: RangeSet,
     ) {
-        self.accept_prepared(context, key);
         if self.decided.is_none() {
             let is_complete = !self.awaited.is_empty()
                 && Votes::of(context, key).missing_from(context, &self.awaited).is_empty();

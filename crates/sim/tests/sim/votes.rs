@@ -1,4 +1,4 @@
-//! An agree with no fault is quick, and a fault in any instant of it leaves one outcome.
+//! A fault in any instant of an agree leaves one outcome.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,40 +6,10 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind, Outcome};
-use shoal_plan::{Call, Layout};
+use shoal_plan::Layout;
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
-
-#[test]
-fn a_vote_with_no_fault_costs_a_few_barriers() {
-    for sizes in [&[12][..], &[3; 8], &[1; 256], &[16; 64]] {
-        let times = Cell::new([Duration::ZERO; 2]);
-        let program = async |caller: Caller| {
-            let world = caller.world().await;
-            // The first round makes the connections.
-            for _ in 0..2 {
-                let start = caller.now();
-                for _ in 0..10 {
-                    caller.finish(caller.collective(world, Call::BARRIER, &[])).await.unwrap();
-                }
-                let middle = caller.now();
-                for vote in 0..10 {
-                    let agreed =
-                        caller.run(|engine| engine.agree(world, !(1 << (vote + caller.me() % 2)))).await;
-                    assert_eq!(agreed, Ok(Outcome::Agreed { flags: !(3 << vote), unacknowledged: None }));
-                }
-                times.set([middle - start, caller.now() - middle].map(|time| time / 10));
-            }
-            caller.run(Engine::finalize).await.unwrap();
-        };
-        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(60 * SECOND);
-        let [barrier, vote] = times.get();
-        println!("{}x{}: a barrier takes {barrier:?}, and a vote {vote:?}", sizes.len(), sizes[0]);
-        // Within a node a barrier needs no frames, and is nearly free.
-        assert!(vote < 8 * barrier.max(Duration::from_micros(1)));
-    }
-}
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
