@@ -1,8 +1,5 @@
 //! What the resilient loop needs of a file.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-
 use shoal::raw::Comm;
 
 use super::File;
@@ -22,11 +19,8 @@ impl File {
         if (0..self.comm.rank()).any(|rank| survivors.group().rank_of(members.process(rank)).is_some()) {
             return Ok(());
         }
-        self.sidecar.remove();
-        if self.mode.delete_on_close
-            && let Ok(named) = fs::metadata(&self.disk.path)
-            && named.ino() == self.disk.metadata()?.ino()
-        {
+        self.sidecar.remove(&self.disk);
+        if self.mode.delete_on_close && self.disk.has_its_name()? {
             deleting::delete(survivors, &self.disk.path)?;
         }
         Ok(())
