@@ -25,6 +25,7 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - [persistent-collectives](persistent-collectives.md): each runs in a hidden duplicate of its communicator.
 - [kernels](kernels.md): the same bits in any floating-point mode.
 - [resilient-loop](resilient-loop.md): the library calls the model and jumps out of it, and a restore takes an inventory of the copies.
+- [commits-and-files](commits-and-files.md): a commit syncs every open file, what that costs, and what a recovery still cannot undo.
 - [fencing-files](fencing-files.md): a writer holds a lock that names it, so survivors can tell whether a paused rank may still write.
 - [files](files.md): collective I/O goes through leaders to aggregators unless nodes can keep their own data, and never rewrites a hole.
 

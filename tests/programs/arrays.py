@@ -12,9 +12,9 @@ def model() -> None:
     if sys.argv[1] == "rebound":
         field = field + 1
     else:
-        field = {"moved": np.array, "transposed": np.asfortranarray, "masked": np.ma.array}[sys.argv[1]](field)  # type: ignore[operator]
+        field = np.asfortranarray(field) if sys.argv[1] == "transposed" else field.copy()
         shoal_checkpoint.protect(field=None)
-        shoal_checkpoint.protect(field=field[:])
+        shoal_checkpoint.protect(field=np.ma.array(field) if sys.argv[1] == "masked" else field[:])
     shoal_checkpoint.commit()
 
 

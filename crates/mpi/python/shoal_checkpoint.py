@@ -13,7 +13,7 @@ T = TypeVar("T")
 
 # Through mpi4py's own module, so that it is the MPI library which that is linked with.
 _library = ctypes.CDLL(MPI.__file__)
-# These keep each array alive and in place while the library has the address: the NumPy array that owns its memory, or else a view.
+# These keep each array alive and in place while the library has the address: the NumPy array that owns it, or else a view.
 _owners: dict[str, Any] = {}
 # The type of each name's elements, and whether they lie in Fortran's order. A checkpoint has only their bytes.
 _types: dict[str, Any] = {}

@@ -111,8 +111,8 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
             Err(cause) if matches!(cause.raw_os_error(), Some(libc::EBADF | libc::EINVAL)) => Ok(()),
             result => result,
         };
-        // SAFETY: the stream is lent.
         with_streams_of(file.descriptor, |stream, is_writing| {
+            // SAFETY: the stream is lent.
             check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
         })
         .and_then(|()| units.map_or(Ok(()), |units| units.flush(file)))
