@@ -312,17 +312,17 @@ static void add(void *from, void *to, int *count, MPI_Datatype *type) {
 static void operation_behind_a_file_call(void) {
     MPI_Op sum;
     MPI_Request requests[2];
-    int total;
+    static int own[1 << 18] = {1}, totals[LENGTH(own)];
     open_as("tide", NEW), MPI_Op_create(add, 1, &sum);
     for (int first = 0; first < size; first++) {
         if (rank == first)
             usleep(200000);
-        MPI_Iallreduce(&size, &total, 1, MPI_INT, sum, WORLD, &requests[0]);
+        MPI_Iallreduce(own, totals, LENGTH(own), MPI_INT, sum, WORLD, &requests[0]);
         if (rank == first)
             MPI_Wait(&requests[0], IGNORE);
         OK(MPI_File_iwrite_at_all(file, rank, "a", 1, MPI_CHAR, &requests[1]));
         OK(MPI_File_write_at_all(file, size + rank, "b", 1, MPI_CHAR, IGNORE));
-        CHECK(!MPI_Waitall(2, requests, MPI_STATUSES_IGNORE) && total == size * size, "the sum is %d", total);
+        CHECK(!MPI_Waitall(2, requests, MPI_STATUSES_IGNORE) && totals[0] == size, "the sum is %d", totals[0]);
     }
     close_and_expect_size("tide", 2 * size);
 }
