@@ -102,6 +102,16 @@ static void lost_before_the_wait(void) {
     CHECK(class_of(MPIX_Checkpoint_wait()) == MPI_ERR_IO, "the wait has succeeded");
 }
 
+/* Ranks are lost once the first commit is on disk, but before it is confirmed. */
+static void lost_after_the_first_commit(void) {
+    if (step++ > 0)
+        return;
+    MPIX_Checkpoint_commit();
+    run_on_rank_0("for try in $(seq 3000); do [ -e saved/*/1-*/confirmed ] && break; sleep 0.01; done");
+    lose_victims();
+    MPI_Barrier(WORLD);
+}
+
 /* The disk is stalled until the survivors have left their wait for it. */
 static void lost_during_the_wait(void) {
     static int passes;
@@ -243,7 +253,7 @@ static void only_spares(void) {
 }
 
 static int run_pass(void *model) {
-    MPIX_Checkpoint_protect("step", &step, 1, MPI_LONG);
+    MPIX_Checkpoint_protect("step", &step, 1, setting("RETYPED") ? MPI_DOUBLE : MPI_LONG);
     first_step = step;
     if (rank == 0)
         printf("from %ld\n", step);
@@ -256,7 +266,7 @@ int main(int argc, char **argv) {
         CASE(plain),        CASE(late_array),     CASE(lost_before_the_wait), CASE(abandoned),     CASE(fails_after_the_loop),
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
-        CASE(lost_during_the_wait),
+        CASE(lost_during_the_wait), CASE(lost_after_the_first_commit),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init(&argc, &argv);

@@ -155,6 +155,21 @@ fn a_wait_for_a_stalled_disk_hears_of_a_crash() {
 }
 
 #[test]
+fn the_disks_checkpoint_is_taken_even_if_none_was_confirmed() {
+    let run = Site::new().run("VICTIMS=10", "lost_after_the_first_commit");
+    assert_recovered(&run);
+    assert_eq!(starts(&run).last(), Some(&"1"), "{run}");
+}
+
+#[test]
+fn an_array_is_not_resumed_as_another_type() {
+    let site = Site::stopped("", "plain");
+    // These names are in users' checkpoints.
+    assert_failed(&site.run("SHOAL_RESUME=on RETYPED=1", "plain"), "has the type F64, but had I64 when");
+    site.assert_resumes("plain", "2");
+}
+
+#[test]
 fn racks_are_known_even_if_the_names_of_nodes_have_dots() {
     let run = Site::new().run("VICTIMS=10 DOTTED_NAMES=1", "plain");
     assert_recovered(&run);

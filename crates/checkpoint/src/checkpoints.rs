@@ -63,12 +63,16 @@ pub struct Checkpoints<'job> {
     saver: Option<Saver>,
     /// The names that this pass has restored.
     restored: BTreeSet<String>,
+    /// The types of their elements, where those are known.
+    types: BTreeMap<String, String>,
     /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, FirstValue>,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
+    /// The first error of a sync. The kernel reports a lost write only once.
+    lost_output: Option<String>,
     /// For a binding that has windows to fill in.
     pub window_use: WindowUse,
     /// What removes the checkpoints from the disk, once the job has succeeded.
@@ -94,9 +98,11 @@ impl<'job> Checkpoints<'job> {
             memory: Memory::default(),
             saver,
             restored: BTreeSet::new(),
+            types: BTreeMap::new(),
             first_values: BTreeMap::new(),
             first_balance: 0,
             rack,
+            lost_output: None,
             window_use: WindowUse::default(),
             clean_up: None,
         })
@@ -105,11 +111,15 @@ impl<'job> Checkpoints<'job> {
     /// Fills `values` from the checkpoint from which this pass starts. If that lacks the name, or there is none, they get
     /// what they held when the name was first given. Each pass calls it for each array, before it commits that.
     pub fn restore<T: Data>(&mut self, name: &str, values: &mut [T]) -> Result {
-        shoal_os::scope(|scope| self.restore_region(name, &scope.borrow_mut(values)))
+        // Only the names of the built-in types are the same in every build.
+        let element = Some(std::any::type_name::<T>()).filter(|name| !name.contains("::"));
+        shoal_os::scope(|scope| {
+            self.restore_region(name, element.map(String::from), &scope.borrow_mut(values))
+        })
     }
 
-    /// Like [`restore`](Self::restore), for memory that is no slice.
-    pub fn restore_region(&mut self, name: &str, region: &Region) -> Result {
+    /// Like [`restore`](Self::restore), for memory that is no slice. `element` names the type of its values, if they have one.
+    pub fn restore_region(&mut self, name: &str, element: Option<String>, region: &Region) -> Result {
         if self.restored.contains(name) {
             fail!(Misuse, "two arrays have the name `{name}`");
         }
@@ -119,6 +129,19 @@ impl<'job> Checkpoints<'job> {
             && !region.is_empty()
         {
             saver.check_new_array(self.latest.number, name)?;
+        }
+        if let Some(ours) = element {
+            let foreign =
+                image.map(|image| &image.header).filter(|header| header.label.run != self.latest.run);
+            if let Some(theirs) =
+                foreign.and_then(|header| header.types.get(name)).filter(|&theirs| *theirs != ours)
+            {
+                fail!(
+                    Checkpoint,
+                    "the array `{name}` has the type {ours}, but had {theirs} when it was saved"
+                );
+            }
+            self.types.insert(name.into(), ours);
         }
         match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(|it| &*it.bytes)) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),
@@ -157,8 +180,10 @@ impl<'job> Checkpoints<'job> {
         check_no_fault()?;
         self.check_names(regions)?;
         // What was written before this commit will never be written again.
-        shoal_os::open_files::sync_all(&self.folder_name())
-            .or_else(|cause| -> Result { fail!(Io, "{cause}") })?;
+        if let Err(cause) = shoal_os::open_files::sync_all(&self.folder_name()) {
+            self.lost_output.get_or_insert(cause.to_string());
+        }
+        self.check_no_output_lost()?;
         self.comm.flush_all_windows()?;
         // Between this collective and that of the check, all ranks are in the commit. So none sends, or writes to another's window.
         self.confirm(Occasion::Commit)?;
@@ -171,6 +196,7 @@ impl<'job> Checkpoints<'job> {
             label,
             rank: self.comm.rank(),
             command: program::command(),
+            types: self.types.clone(),
             arrays: regions.iter().map(|(name, region)| (name.clone(), region.len())).collect(),
         };
         let image = Image::capture(header, regions.values(), self.memory.buffer());
@@ -192,6 +218,10 @@ impl<'job> Checkpoints<'job> {
         let latest =
             self.memory.image(self.latest.number, self.comm.rank()).map(|image| (self.latest, image));
         self.saver.as_mut().map_or(Ok(()), |saver| saver.wait(&self.comm, latest))
+    }
+
+    fn check_no_output_lost(&self) -> Result {
+        self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))
     }
 
     /// The name of the folder in which this job writes its checkpoints.
@@ -277,6 +307,7 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn end_pass(&mut self) -> Result {
         check_no_fault()?;
         self.check_all_restored()?;
+        self.check_no_output_lost()?;
         self.confirm(Occasion::End)?;
         if let Some(saver) = &mut self.saver {
             self.clean_up = Some(Box::new(saver.end_pass(&self.comm, self.latest)?));
@@ -296,6 +327,7 @@ impl<'job> Checkpoints<'job> {
     /// The caller must finish another collective before it commits. That shows that no rank still has an image with a later number.
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         self.restored.clear();
+        self.types.clear();
         self.first_balance = self.comm.backlog().balance;
         self.meet()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);
@@ -303,7 +335,9 @@ impl<'job> Checkpoints<'job> {
         self.memory.keep_only(|number| number <= self.latest.number);
         match inventory {
             Some(inventory) => self.memory.repair(&self.comm, &self.partners, &inventory)?,
-            None if self.confirmed > 0 => self.load()?,
+            None if self.confirmed > 0 || self.saver.as_ref().and_then(Saver::oldest).is_some() => {
+                self.load()?
+            }
             None => {}
         }
         let number = self.latest.number;
@@ -344,6 +378,9 @@ impl<'job> Checkpoints<'job> {
         let (lost, ranks) = (self.confirmed, self.latest.ranks);
         let choice = self.saver.as_mut().map_or(Ok(None), |saver| saver.go_back(&self.comm))?;
         let (Some(Saver { disk, .. }), Some(label)) = (&self.saver, choice) else {
+            if lost == 0 {
+                return Ok(());
+            }
             fail!(
                 Checkpoint,
                 "checkpoint {lost} was lost with a rank and its partner, and none is on disk (SHOAL_CHECKPOINT_DIR)"
@@ -353,7 +390,7 @@ impl<'job> Checkpoints<'job> {
         if label.ranks != ranks {
             fail!(Checkpoint, "{} is of {} ranks, and this job has {ranks}", folder.display(), label.ranks);
         }
-        let image = disk.read(label, self.comm.rank())?;
+        let image = disk.read(label, self.comm.rank(), self.memory.buffer())?;
         if !program::is_command(&image.header.command, disk.record(label.run)?.as_ref()) {
             let [theirs, ours] = [&image.header.command, &program::command()].map(|words| words.join(" "));
             fail!(Checkpoint, "{} is of `{theirs}`, and this job runs `{ours}`", folder.display());

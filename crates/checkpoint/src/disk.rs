@@ -13,7 +13,7 @@
 use std::collections::HashSet;
 use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -116,9 +116,14 @@ impl Disk {
         attempt().map_err(cannot("write", &path))
     }
 
-    pub fn read(&self, label: Label, rank: Rank) -> Result<Image> {
+    /// The image takes over the memory of `buffer`.
+    pub fn read(&self, label: Label, rank: Rank, mut buffer: Vec<u8>) -> Result<Image> {
         let path = self.file(label, rank);
-        match Image::open(fs::read(&path).map_err(cannot("read", &path))?.into()) {
+        buffer.clear();
+        File::open(&path)
+            .and_then(|mut file| file.read_to_end(&mut buffer))
+            .map_err(cannot("read", &path))?;
+        match Image::open(buffer.into()) {
             Ok(image) if (image.header.label, image.header.rank) == (label, rank) => Ok(image),
             Ok(_) => fail!(Checkpoint, "{} belongs to another checkpoint or rank", path.display()),
             Err(flaw) => fail!(Checkpoint, "{} {flaw}", path.display()),
@@ -271,4 +276,18 @@ fn ignoring<T: Default>(kind: io::ErrorKind, result: io::Result<T>) -> io::Resul
 
 fn cannot(verb: &str, path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Final(ErrorKind::Io, format!("cannot {verb} {}: {cause}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_is_read_into_the_memory_that_is_given() {
+        let disk = Disk(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/stored/version-1").into());
+        let label = disk.latest(disk.runs().unwrap()[0]).unwrap().unwrap();
+        let buffer = vec![1; 4096];
+        let address = buffer.as_ptr();
+        assert_eq!(disk.read(label, 2, buffer).unwrap().bytes.as_ptr(), address);
+    }
 }

@@ -1,13 +1,15 @@
 //! One rank's part of a checkpoint. It has the same bytes in memory, on the wire and in a file.
 //!
-//! | Bytes | Of version 1 |
+//! | Bytes | Of version 2 |
 //! |---|---|
 //! | 8 | `SHOALCKP` |
 //! | 4 | The version, little-endian |
 //! | | The [`Header`], in postcard's encoding |
+//! | | Its `types`, likewise. Version 1 lacks them |
 //! | | The arrays' bytes, end to end |
 //! | 8 | The CRC-64/NVME of all before it, little-endian |
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crc_fast::{CrcAlgorithm, Digest};
@@ -18,7 +20,7 @@ use shoal_os::Region;
 use crate::limits::COPY_BYTES;
 
 const MAGIC: &[u8] = b"SHOALCKP";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const CRC: CrcAlgorithm = CrcAlgorithm::Crc64Nvme;
 
 pub fn checksum(bytes: &[u8]) -> u64 {
@@ -45,6 +47,9 @@ pub struct Header {
     pub command: Vec<String>,
     /// The name of each array, and its size in bytes.
     pub arrays: Vec<(String, usize)>,
+    /// What the binding calls the elements of each array, where it knows. Those names must never change.
+    #[serde(skip)]
+    pub types: BTreeMap<String, String>,
 }
 
 #[derive(Clone)]
@@ -61,7 +66,7 @@ impl Image {
         regions: impl Iterator<Item = &'a Region>,
         mut buffer: Vec<u8>,
     ) -> Self {
-        let encoded = postcard::to_allocvec(&header).expect("a header is plain data");
+        let encoded = postcard::to_allocvec(&(&header, &header.types)).expect("a header is plain data");
         let front = [MAGIC, &VERSION.to_le_bytes(), &encoded].concat();
         let data_bytes: usize = header.arrays.iter().map(|array| array.1).sum();
         fit(&mut buffer, front.len() + data_bytes + size_of::<u64>());
@@ -87,13 +92,18 @@ impl Image {
         let rest = covered.strip_prefix(MAGIC).ok_or("is not a checkpoint of Shoal's")?;
         let (version, rest) = rest.split_first_chunk().ok_or(DAMAGED)?;
         let version = u32::from_le_bytes(*version);
-        if version != VERSION {
-            return Err(format!("has format version {version}, and this Shoal reads version {VERSION}"));
+        if !(1..=VERSION).contains(&version) {
+            return Err(format!(
+                "has format version {version}, and this Shoal reads versions 1 to {VERSION}"
+            ));
         }
         if checksum(covered) != u64::from_le_bytes(*sum) {
             return Err(DAMAGED.into());
         }
-        let (header, data) = postcard::take_from_bytes::<Header>(rest).map_err(|_| DAMAGED)?;
+        let (mut header, mut data) = postcard::take_from_bytes::<Header>(rest).map_err(|_| DAMAGED)?;
+        if version > 1 {
+            (header.types, data) = postcard::take_from_bytes(data).map_err(|_| DAMAGED)?;
+        }
         if header.arrays.iter().try_fold(data.len(), |left, array| left.checked_sub(array.1)) != Some(0) {
             return Err(DAMAGED.into());
         }
@@ -165,7 +175,7 @@ mod tests {
     #[test]
     fn a_later_version_is_refused_by_its_number() {
         let mut bytes = VERSION_1.to_vec();
-        bytes[MAGIC.len()] = 2;
-        assert_eq!(refusal(&bytes), "has format version 2, and this Shoal reads version 1");
+        bytes[MAGIC.len()] = 3;
+        assert_eq!(refusal(&bytes), "has format version 3, and this Shoal reads versions 1 to 2");
     }
 }

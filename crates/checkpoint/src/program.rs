@@ -16,11 +16,16 @@ pub fn command() -> Vec<String> {
 
 /// Whether `theirs` is this command. The first release, which wrote no record, saved what the program had made of its arguments.
 pub fn is_command(theirs: &[String], record: Option<&Record>) -> bool {
-    theirs == command() || record.is_none() && theirs == words(env::args_os())
+    theirs == command()
+        || record.is_none()
+            && theirs == words(env::args_os().map(|word| word.to_string_lossy().as_ref().into()))
 }
 
 fn words(arguments: impl Iterator<Item = OsString>) -> Vec<String> {
-    let mut words: Vec<String> = arguments.map(|word| word.to_string_lossy().into()).collect();
+    // Bytes that are no UTF-8 are escaped, so that different words stay different.
+    let mut words = Vec::from_iter(arguments.map(|word| {
+        word.into_string().unwrap_or_else(|word| word.as_encoded_bytes().escape_ascii().to_string())
+    }));
     if let Some(program) = words.first_mut() {
         *program = Path::new(program).file_name().unwrap_or_default().to_string_lossy().into();
     }

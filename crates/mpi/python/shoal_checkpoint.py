@@ -78,10 +78,13 @@ def protect(**arrays: Any) -> None:
     """Restores each array in place, and has every commit save it. To put another under its name, first give None."""
     for name, array in arrays.items():
         view = MPI.buffer.frombuffer(bytearray() if array is None else array, readonly=False)
+        datatype = MPI.BYTE
         if _is_numpy(array):
             _check_layout(name, array)
-        start, count = ctypes.c_void_p(view.address), ctypes.c_int64(view.nbytes)
-        _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(MPI.BYTE.handle)))
+            if array.dtype.char in "bBhHiIlLqQfdFD":
+                datatype = MPI.Datatype.fromcode(array.dtype.char)
+        start, count = ctypes.c_void_p(view.address), ctypes.c_int64(view.nbytes // datatype.size)
+        _check(_library.MPIX_Checkpoint_protect_c(name.encode(), start, count, ctypes.c_void_p(datatype.handle)))
         _owners[name] = _owner(array, view)
 
 

@@ -4,6 +4,7 @@ use std::ffi::{OsStr, c_int};
 use std::mem::ManuallyDrop;
 use std::os::fd::{BorrowedFd, FromRawFd, RawFd};
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::{fs, io};
 
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
@@ -98,7 +99,10 @@ impl Bookmarks {
 /// Writes out what C's streams and Fortran's units hold for regular files, and syncs every such file that is open for writing.
 /// Those in a folder with the name `spared` are left alone. An error names the file.
 pub fn sync_all(spared: &OsStr) -> io::Result<()> {
-    let units = Units::find();
+    // The files whose names the last call has seen to.
+    static NAMED: Mutex<Vec<(u64, PathBuf)>> = Mutex::new(Vec::new());
+    let (units, mut named) = (Units::find(), NAMED.lock().expect("nothing panics under it"));
+    let named_before = std::mem::take(&mut *named);
     for file in list(spared)?.iter().filter(|file| !file.is_deleted) {
         let descriptor = borrow(file.descriptor);
         if !fcntl_getfl(descriptor).is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR)) {
@@ -106,18 +110,31 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
         }
         // SAFETY: as in `borrow`, and it is never closed.
         let handle = ManuallyDrop::new(unsafe { fs::File::from_raw_fd(file.descriptor) });
-        let sync = |()| match handle.sync_data() {
-            // It has been closed meanwhile, or is one of the kernel's own.
-            Err(cause) if matches!(cause.raw_os_error(), Some(libc::EBADF | libc::EINVAL)) => Ok(()),
-            result => result,
-        };
+        let name = (file.inode, file.path.clone());
         with_streams_of(file.descriptor, |stream, is_writing| {
             // SAFETY: the stream is lent.
             check(if is_writing { unsafe { libc::fflush(stream) } } else { 0 })
         })
         .and_then(|()| units.map_or(Ok(()), |units| units.flush(file)))
-        .and_then(sync)
+        .and_then(|()| unless_pointless(handle.sync_data()))
+        .and_then(|()| if named_before.contains(&name) { Ok(()) } else { sync_name(file) })
         .map_err(|cause| io::Error::other(format!("cannot write {}: {cause}", file.path.display())))?;
+        named.push(name);
     }
     Ok(())
+}
+
+fn sync_name(file: &OpenFile) -> io::Result<()> {
+    unless_pointless(match fs::File::open(file.path.with_file_name("")) {
+        Ok(folder) => folder.sync_all(),
+        // A folder may allow writing but not reading.
+        Err(_) => rustix::fs::syncfs(borrow(file.descriptor)).map_err(Into::into),
+    })
+}
+
+/// Passes a sync of a descriptor that has been closed meanwhile, or of one of the kernel's own files.
+fn unless_pointless(synced: io::Result<()>) -> io::Result<()> {
+    synced.or_else(|cause| {
+        if matches!(cause.raw_os_error(), Some(libc::EBADF | libc::EINVAL)) { Ok(()) } else { Err(cause) }
+    })
 }

@@ -145,11 +145,13 @@ fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Re
 }
 
 pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Datatype) -> Result {
-    let (name, region) = (name.read()?, datatype::get_for(count, datatype)?.output(start, count)?);
+    let (name, datatype) = (name.read()?, datatype::get_for(count, datatype)?);
+    let region = datatype.output(start, count)?;
+    let element = datatype.element.filter(|_| !region.is_empty()).map(|element| format!("{element:?}"));
     in_pass(|checkpoints, arrays| {
         // An array moves by way of a count of 0. Any other second use of a name is refused.
         if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
-            checkpoints.restore_region(&name, &region)?;
+            checkpoints.restore_region(&name, element, &region)?;
             checkpoints.window_use.has_restored |= rma::rollback::note_restore(&region)?;
         }
         arrays.insert(name, region);

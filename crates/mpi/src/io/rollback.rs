@@ -19,9 +19,10 @@ pub fn finish_calls() {
     }
 }
 
-/// Succeeds if all that this rank has begun to write is in its files. After a commit, nothing would write it again.
+/// Succeeds if all that this rank has begun to write is durable. After a commit, nothing would write it again.
 pub fn check_written() -> Result {
-    finish_calls();
+    let files = lock(&UNCLOSED).clone();
+    files.iter().try_for_each(|file| file.flush())?;
     unchecked::check()
 }
 
