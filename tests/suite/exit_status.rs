@@ -68,12 +68,8 @@ fn having_been_an_idle_spare_in_a_scripts_first_program_is_no_excuse_in_its_seco
     fs::write(&script, lines).unwrap();
     let arguments =
         format!("{} {} loop", script.path().display(), Program::test("resilient").path().display());
-    let run = Program::at("/bin/sh")
-        .job(&arguments)
-        .env("AT", "15")
-        .layout("3x1")
-        .options("--spares 1")
-        .run();
+    let run =
+        Program::at("/bin/sh").job(&arguments).env("AT", "15").layout("3x1").options("--spares 1").run();
     assert_eq!(run.stdout.matches("of 3 passed").count(), 6, "{run}");
     assert_status(run, 1);
 }
@@ -90,4 +86,11 @@ fn a_wrapper_hides_no_failure_after_finalizing() {
 fn an_abort_keeps_its_code_after_a_crash_that_the_job_recovered_from() {
     let model = Model::new("step 9");
     assert_status(model.job.layout("3x1").env("ABORT", "42").run(), 42);
+}
+
+#[test]
+fn an_earlier_jobs_list_of_excuses_is_refused() {
+    let (model, list) = (Model::new(""), NamedTempFile::new().unwrap());
+    let run = model.job.env("SHOAL_EXCUSED", list.path().to_str().unwrap()).run_under_hydra(2);
+    assert!(!run.status.success() && run.stderr.contains("SHOAL_EXCUSED"), "{run}");
 }

@@ -47,6 +47,7 @@ mod scripts;
 mod seals;
 mod sites;
 mod slurm;
+mod spares;
 mod startup;
 mod status;
 mod surroundings;

@@ -56,7 +56,7 @@ fn a_spare_takes_a_killed_ranks_place_and_idle_spares_leave() {
 #[test]
 fn an_abort_ends_every_task_even_one_that_is_stopped() {
     let run = case("aborted").run_under_slurm(SBATCH);
-    assert_eq!(run.status.code(), Some(KILLED), "{run}");
+    assert_eq!(run.status.code(), Some(7), "{run}");
     assert!(run.stdout.is_empty() && run.stderr.contains("MPI_Abort was called with code 7"), "{run}");
 }
 
@@ -149,4 +149,54 @@ fn a_job_of_one_node_replaces_a_lost_node_of_another_and_answers_for_its_own_tas
         assert_eq!(run.value("states"), states, "{run}");
         assert_eq!(run.stdout.matches("of 12 passed").count(), 12, "{run}");
     }
+}
+
+/// Runs the lines of a batch script, which has the program in `$1` and Shoal's commands on its path.
+fn batch(options: &str, lines: &str) -> shoal_tests::Run {
+    let script = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&script, format!("#!/bin/sh\nPATH=$PWD/build/prefix/bin:$PATH\n{lines}")).unwrap();
+    case("").run_under_slurm(&format!("sbatch {options} {}", script.path().display()))
+}
+
+#[test]
+fn a_task_that_is_lost_with_its_node_fails_the_job() {
+    let run = case("nodes 0").run_under_slurm(&format!("{SBATCH} tests/slurm/lose-node.sh"));
+    assert!(run.status.code() == Some(1) && run.stderr.contains("never seen to end"), "{run}");
+    let run = batch("--no-kill --nodes=2", "mpiexec -n 2 tests/slurm/lose-node.sh true");
+    assert!(run.status.code() == Some(1) && run.stderr.contains("rank 1 was never seen to end"), "{run}");
+}
+
+#[test]
+fn mpiexec_owns_the_input_the_output_and_the_signals() {
+    let lines = r#"
+        head -c 8000000 /dev/zero | mpiexec -n 2 wc -c | sort
+        mpiexec -n 2 echo lost > /dev/full || echo "status $?"
+        mpiexec -n 2 sh -c '[ $SLURM_PROCID = 1 ] || printf "%01020d" 0 >&2' 2>&1 | wc -c
+        mpiexec -n 2 sh -c 'trap "echo saved; exit 0" TERM; echo ready; while :; do sleep 0.1; done' > /run/said &
+        until [ "$(grep -c ready /run/said)" = 2 ]; do sleep 0.1; done
+        kill $! && wait $! && grep -c saved /run/said"#;
+    let run = batch("--nodes=2", lines);
+    assert_eq!(run.stdout, "0\n8000000\nstatus 1\n1020\n2\n", "{run}");
+}
+
+#[test]
+fn mpiexec_fills_each_node_as_ppn_says() {
+    let lines = "mpiexec -n 9 -ppn 4 printenv SLURMD_NODENAME | grep -c n2";
+    let run = batch("--nodes=3 --ntasks-per-node=4", lines);
+    assert_eq!(run.stdout, "1\n", "{run}");
+}
+
+#[test]
+fn mpiexec_refuses_a_heterogeneous_job() {
+    let run = batch("--nodes=1", "SLURM_HET_SIZE=2 mpiexec -n 2 true");
+    assert!(run.status.code() == Some(2) && run.stderr.contains("heterogeneous"), "{run}");
+}
+
+#[test]
+fn the_batch_scripts_settings_reach_the_tasks_whatever_sbatch_exports() {
+    let job = case("")
+        .env("PATH", &format!("{}:/usr/bin:/bin", shoal_tests::built("prefix/bin", "make").display()));
+    let run =
+        job.run_under_slurm("sbatch --export=PATH examples/slurm/job.sbatch printenv SHOAL_CHECKPOINT_DIR");
+    assert_eq!(run.stdout.matches("/shoal-1\n").count(), 12, "{run}");
 }

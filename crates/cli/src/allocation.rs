@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::{env, fmt, fs};
 
 /// Variables that hold a number of nodes.
-const NODE_COUNTS: [&str; 5] =
-    ["SLURM_JOB_NUM_NODES", "SLURM_NNODES", "PBS_NUM_NODES", "NHOSTS", "FLUX_JOB_NNODES"];
+const NODE_COUNTS: [&str; 6] =
+    ["SLURM_HET_SIZE", "SLURM_JOB_NUM_NODES", "SLURM_NNODES", "PBS_NUM_NODES", "NHOSTS", "FLUX_JOB_NNODES"];
 
 /// Variables that name a file with a host at the start of each line.
 const HOST_FILES: [&str; 8] = [

@@ -1,6 +1,8 @@
 //! The options by which new spares join a running job.
 
 use std::ffi::OsString;
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -40,7 +42,10 @@ impl Joining {
             return Ok(None);
         }
         ensure!(!has_machines, "with --machines, --respawn needs a --join-dir that all machines share");
-        let directory = TempDir::with_prefix("shoal-join-")
+        let directory = tempfile::Builder::new()
+            .prefix("shoal-join-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()
             .context("--respawn cannot make a directory; see --join-dir")?;
         settings.join_directory = Some(directory.path().into());
         Ok(Some(directory))

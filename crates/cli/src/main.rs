@@ -79,6 +79,9 @@ fn obey(mut words: Vec<OsString>) -> Result<u8> {
     if words.get(1).is_some_and(|word| word == "task") {
         return mpiexec::run_as_task(words.split_off(1));
     }
+    if words.get(1).is_some_and(|word| word == "srun") {
+        return srun::run_on_all_tasks(&words[2..]);
+    }
     if words.get(1).is_some_and(|word| word == "run") {
         run::respell_np(&mut words[2..]);
     }

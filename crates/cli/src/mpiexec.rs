@@ -95,10 +95,10 @@ pub fn run(words: Vec<OsString>) -> Result<u8> {
     run::start(setup, translation.programs)
 }
 
-/// Becomes one rank of a command line that was [handed over](srun).
+/// Runs one rank of a command line that was [handed over](srun).
 pub fn run_as_task(words: Vec<OsString>) -> Result<u8> {
     let (translation, setup) = read(&words)?;
-    srun::become_rank(&setup, &translation.programs)
+    srun::run_rank(&setup, &translation.programs)
 }
 
 fn read(words: &[OsString]) -> Result<(Translation, Setup)> {

@@ -178,7 +178,9 @@ pub fn start(setup: Setup, mut programs: Vec<Program>) -> Result<u8> {
     let depart = |machines| Departure::new(machines, cluster.place, spares as usize);
     let departure = machines.map(depart).transpose()?;
     // A bad setting would be reported by every rank. Here it is reported once.
-    let mut settings = Settings::from_env()?;
+    let given = programs.iter().flat_map(|program| program.environment.clone());
+    let is_for_all = |pair: &_| programs.iter().all(|program| program.environment.contains(pair));
+    let mut settings = Settings::from_variables(std::env::vars_os().chain(given.filter(is_for_all)))?;
     let _join_directory = joining.apply(&mut settings, departure.is_some())?;
     for directory in programs.iter().filter_map(|program| program.directory.as_ref()) {
         // Otherwise it would be the program that is not found.

@@ -1,31 +1,27 @@
 //! `mpiexec` in a Slurm allocation of several nodes.
 //!
-//! It becomes `srun`, which starts `shoal task` with the same command line for every rank. Each task picks its own program,
-//! variables and cores from that, and becomes the program.
+//! It runs `srun`, which starts `shoal task` with the same command line for every rank. Each task picks its own program,
+//! variables and cores from that, and runs the program.
 
 use std::ffi::OsString;
-use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::{env, iter};
 
-use anyhow::{Context, Result};
-use shoal::init::settings::Settings;
+use anyhow::{Context, Result, ensure};
+use shoal::init::settings::{Join, Settings};
 
 use crate::allocation::{self, number};
 use crate::joining;
-use crate::launch::Program;
+use crate::launch::{self, Program};
 use crate::run::Setup;
 
-/// As under `shoal run`, the survivors of a failure decide whether the job goes on. The tasks bind themselves.
-const FLAGS: [&str; 7] = [
-    "--mpi=pmi2",
-    "--no-kill",
-    "--kill-on-bad-exit=0",
-    "--wait=0",
-    "--cpu-bind=none",
-    "--export=ALL",
-    "--quiet",
-];
+/// As under `shoal run`, the survivors of a failure decide whether the job goes on.
+const FLAGS: [&str; 7] =
+    ["--mpi=pmi2", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=0", "--export=ALL", "--quiet"];
+
+/// These would have `srun` send the tasks' records elsewhere, or cut them up.
+const REDIRECTIONS: [&str; 5] =
+    ["SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SRUN_OUTPUT", "SRUN_ERROR", "SLURM_UNBUFFEREDIO"];
 
 /// Stands for the colon between two programs, at which `srun` would cut the command line itself.
 pub const COLON: &str = "--shoal-next-program";
@@ -43,7 +39,13 @@ pub fn can_start_step() -> bool {
     env::var_os("SLURM_JOB_ID").is_some() && !allocation::is_users_step()
 }
 
-/// Returns only if it fails.
+/// `shoal srun`, for the batch script: one rank for each of the allocation's tasks, bound as Slurm likes, even on one node.
+pub fn run_on_all_tasks(command: &[OsString]) -> Result<u8> {
+    let words = [&["--bind-to".into(), "none".into(), "--".into()], command].concat();
+    run(Command::new("srun"), None, &words, &Settings::from_env()?)
+}
+
+/// Returns the job's exit status.
 pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8> {
     setup.check_for_real_nodes()?;
     let ranks_per_node = spread.ranks_per_node.or(setup.binding.ranks_per_machine()?);
@@ -52,10 +54,12 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     let mut settings = Settings::from_env()?;
     setup.joining.apply(&mut settings, true)?;
     let mut srun = Command::new("srun");
-    srun.args(FLAGS).envs(setup.outputs.environment()?).envs(joining::environment(&settings));
-    srun.args(tasks.map(|tasks| format!("--ntasks={tasks}")));
+    // The tasks bind themselves.
+    srun.arg("--cpu-bind=none").envs(setup.outputs.environment()?).envs(joining::environment(&settings));
     if let (Some(tasks), Some(each)) = (tasks, ranks_per_node) {
         srun.args([format!("--ntasks-per-node={each}"), format!("--nodes={}", tasks.div_ceil(each))]);
+        // By itself that is only a maximum.
+        srun.args((!spread.is_cyclic && tasks % each != 0).then(|| format!("--distribution=plane={each}")));
     }
     // Some versions of srun do not take this over from the allocation.
     srun.args(number("SLURM_CPUS_PER_TASK").map(|cpus| format!("--cpus-per-task={cpus}")));
@@ -66,12 +70,29 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     if setup.spares > 0 {
         srun.env("SHOAL_SPARES", setup.spares.to_string());
     }
-    let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
-    Err(srun.arg(env::current_exe()?).arg("task").args(words).exec()).context("cannot run srun")
+    run(srun, tasks, words, &settings)
 }
 
-/// Returns only if it fails.
-pub fn become_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
+fn run(mut srun: Command, tasks: Option<usize>, words: &[OsString], settings: &Settings) -> Result<u8> {
+    ensure!(
+        number("SLURM_HET_SIZE") <= Some(1),
+        "this Slurm job is heterogeneous; start the program with `srun --mpi=pmi2 --het-group=...`, or add `-host localhost` to use only this node"
+    );
+    // As srun would choose.
+    let tasks = tasks
+        .or(number("SLURM_NTASKS"))
+        .or_else(|| Some(number("SLURM_JOB_NUM_NODES")? * number("SLURM_NTASKS_PER_NODE").unwrap_or(1)));
+    let tasks = tasks.context("there is no Slurm allocation that says how many ranks to start")?;
+    for variable in REDIRECTIONS {
+        srun.env_remove(variable);
+    }
+    let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
+    srun.args(FLAGS).arg(format!("--ntasks={tasks}")).arg(env::current_exe()?).arg("task").args(words);
+    launch::run_step(srun, tasks, settings.join == Join::On)
+}
+
+/// Runs this task's rank, and returns its status.
+pub fn run_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     let place = || Some((number("SLURM_PROCID")?, number("SLURM_LOCALID")?, tasks_on_this_node()?));
     let (rank, local, locals) = place().context("`shoal task` is for srun to start")?;
     let index = Program::number(programs, rank);
@@ -81,7 +102,7 @@ pub fn become_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     if let Some(processors) = setup.binding.plan(locals, |it| (it == local).then_some(rank)).get(local) {
         shoal_os::launch::start_bound(&mut command, processors);
     }
-    Err(command.exec()).with_context(|| format!("cannot run `{}`", program.words[0].display()))
+    launch::run_task(command, rank)
 }
 
 /// Slurm lists the nodes' tasks like `4(x2),3`.

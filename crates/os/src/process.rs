@@ -206,3 +206,11 @@ pub fn exit_now(code: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(code) }
 }
+
+/// This process and its ancestors, nearest first, by their names in `/proc`.
+pub fn lineage() -> impl Iterator<Item = String> {
+    std::iter::successors(Some("self".to_owned()), |process| {
+        let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+        status.lines().find_map(|line| Some(line.strip_prefix("PPid:")?.trim().to_owned()))
+    })
+}

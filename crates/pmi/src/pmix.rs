@@ -7,11 +7,11 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Instant;
-use std::{fs, io, iter, thread};
+use std::{fs, io, thread};
 
 use shoal_os::descriptor::Checked;
 use shoal_os::pmix::{Session, WILDCARD};
-use shoal_os::process::{explain_no_thread, with_signals_blocked};
+use shoal_os::process::{explain_no_thread, lineage, with_signals_blocked};
 
 use crate::limits::{FAREWELL, PMIX_VALUE_BYTES, PROCESSES};
 use crate::{Bootstrap, Error};
@@ -150,11 +150,7 @@ impl AsFd for Client {
 
 /// The library that the nearest ancestor has loaded. Open MPI often brings its own, where the loader would not look.
 fn launchers_library() -> Option<PathBuf> {
-    let parent = |process: &String| {
-        let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
-        status.lines().find_map(|line| Some(line.strip_prefix("PPid:")?.trim().to_owned()))
-    };
-    iter::successors(Some("self".to_owned()), parent).find_map(|process| {
+    lineage().find_map(|process| {
         let maps = fs::read_to_string(format!("/proc/{process}/maps")).ok()?;
         let mut files = maps.lines().filter_map(|line| Some(PathBuf::from(&line[line.find('/')?..])));
         files.find(|file| {

@@ -127,7 +127,7 @@ fn write(
 }
 
 /// Waits for a slow reader, even if whoever shares the descriptor has made it nonblocking.
-fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
+pub fn write_all(file: BorrowedFd, mut bytes: &[u8]) -> io::Result<()> {
     while !bytes.is_empty() {
         match rustix::io::write(file, bytes) {
             Ok(written) => bytes = &bytes[written..],

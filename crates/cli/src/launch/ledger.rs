@@ -31,14 +31,14 @@ struct Account {
     has_finished: bool,
     has_failed_finalize: bool,
     has_ended: bool,
+    /// Whether it was left out or hit by an injected fault. It then gives the job its status only if nothing else does.
+    is_victim: bool,
 }
 
 struct Failure {
     rank: Rank,
     account: Account,
     ending: Ending,
-    /// Whether it was left out or hit by an injected fault. It then gives the job its status only if nothing else does.
-    is_victim: bool,
 }
 
 /// Why a job's status is not 0.
@@ -104,9 +104,10 @@ impl Ledger {
     }
 
     pub fn end(&mut self, rank: Rank, ending: Ending, is_victim: bool) {
-        self.account(rank).has_ended = true;
+        let account = self.account(rank);
+        (account.has_ended, account.is_victim) = (true, is_victim);
         if ending.status() != 0 {
-            self.failures.push(Failure { rank, account: self.accounts[&rank], ending, is_victim });
+            self.failures.push(Failure { rank, account: self.accounts[&rank], ending });
         }
     }
 
@@ -130,6 +131,10 @@ impl Ledger {
         self.excused.is_some()
     }
 
+    pub fn has_finalized(&self, rank: Rank) -> bool {
+        self.accounts[&rank].has_finished || self.has_failed_finalize(rank)
+    }
+
     pub fn has_failed_finalize(&self, rank: Rank) -> bool {
         self.accounts[&rank].has_failed_finalize
     }
@@ -145,7 +150,7 @@ impl Ledger {
     }
 
     fn unexcused(&self, are_victims: bool) -> impl Iterator<Item = (Rank, Ending)> {
-        let counts = move |it: &&Failure| it.is_victim == are_victims && !self.excuses(&it.account);
+        let counts = move |it: &&Failure| it.account.is_victim == are_victims && !self.excuses(&it.account);
         self.failures.iter().filter(counts).map(|it| (it.rank, it.ending))
     }
 
@@ -162,8 +167,9 @@ impl Ledger {
             self.accounts.iter().find(|(_, it)| is_wanted(it) && !self.excuses(it)).map(|(&rank, _)| rank)
         };
         ended(false)
-            .or_else(|| first(|it| it.has_failed_finalize).map(Objection::FailedFinalize))
+            .or_else(|| first(|it| it.has_failed_finalize && !it.is_victim).map(Objection::FailedFinalize))
             .or_else(|| ended(true))
+            .or_else(|| first(|it| it.has_failed_finalize).map(Objection::FailedFinalize))
             .or_else(|| first(|it| !it.has_ended).map(Objection::NeverEnded))
     }
 

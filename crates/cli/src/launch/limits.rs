@@ -119,6 +119,12 @@ pub const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// A machine tells the others of at most one crash in this time, since all ranks of a large job may crash at once.
 pub const CRASH_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 
+/// How long a task of Slurm's stays after its rank's crash. Slurm might otherwise kill the node's witness before that has spoken.
+pub const WITNESS_TIME: Duration = Duration::from_secs(1);
+
+/// How many runs of processes fit in a task's record, which Slurm must not cut.
+pub const RECORD_RUNS: usize = 50;
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

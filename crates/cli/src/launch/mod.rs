@@ -33,6 +33,7 @@ mod proxy;
 mod rank_table;
 mod signals;
 mod site;
+mod step;
 mod supervisor;
 mod wire;
 
@@ -56,7 +57,8 @@ pub use self::program::Program;
 use self::proxies::Proxies;
 pub use self::proxy::keep;
 pub use self::site::Site;
-use self::supervisor::Supervisor;
+pub use self::step::{run_step, run_task};
+use self::supervisor::{Event, Supervisor};
 use crate::binding::Processors;
 
 /// What to run, and what to do to it.
@@ -88,7 +90,7 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let shares = capacity::divide(&job.site)?;
     let emulated_network = job.emulated_network().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
-    signals::relay(events.clone())
+    signals::relay(events.clone(), Event::Signal)
         .and_then(|()| console::open(events.clone(), job.label))
         .map_err(explain_no_thread)?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);

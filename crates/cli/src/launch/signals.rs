@@ -18,7 +18,6 @@ use signal_hook::consts::{
 use signal_hook::iterator::Signals;
 
 use super::limits::STACK_BYTES;
-use super::supervisor::Event;
 
 const REQUESTS_TO_END: [i32; 5] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGXCPU];
 
@@ -50,7 +49,7 @@ pub fn obey_until_relayed() -> io::Result<()> {
 }
 
 /// Turns signals into events from now on.
-pub fn relay(events: Sender<Event>) -> io::Result<()> {
+pub fn relay<Event: Send + 'static>(events: Sender<Event>, event: fn(i32) -> Event) -> io::Result<()> {
     let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(OTHERS).chain([SIGTSTP]).collect();
     relayed.retain(|&signal| signal != SIGHUP || !is_ignored(Signal::HUP));
     let mut signals = Signals::new(&relayed)?;
@@ -60,7 +59,7 @@ pub fn relay(events: Sender<Event>) -> io::Result<()> {
     unblock(&relayed);
     thread_with_stack(STACK_BYTES).spawn(move || {
         for signal in signals.forever() {
-            let _ = events.send(Event::Signal(signal));
+            let _ = events.send(event(signal));
         }
     })?;
     Ok(())

@@ -343,6 +343,7 @@ impl<'job> Supervisor<'job> {
                 self.rank_table.run(rank);
             }
             Report::Said(rank, statement) => self.handle_statement(rank, statement),
+            Report::Warning(text) => say(text),
             Report::Trouble(text, status) => self.fail(&text, status),
             Report::Leftover(name) if self.loss.is_none() => {
                 self.loss = Some(1);
@@ -481,11 +482,8 @@ impl<'job> Supervisor<'job> {
         };
         let is_as_asked =
             self.request_to_end.is_some_and(|(signal, _)| ending.status() == Ending::Killed(signal).status());
-        // A rank that has finalized has had the chance to explain itself.
-        let is_crash = self.curfew.is_none()
-            && !is_as_asked
-            && !self.rank_table.is_victim(rank)
-            && !matches!(ending, Ending::Exited(_));
+        let is_crash =
+            self.curfew.is_none() && !is_as_asked && !self.rank_table.is_victim(rank) && ending.is_crash();
         let is_news = is_crash && !self.rank_table.has_failure();
         self.rank_table.end(rank, ending);
         let text = format!("{} {ending}", self.job.site.describe(rank));
@@ -502,7 +500,9 @@ impl<'job> Supervisor<'job> {
             }
         }
         self.note_absence(format!("{} has ended", self.job.site.describe(rank)));
-        let may_respawn = self.has_started && !is_ending && !self.injector.is_restarting();
+        // A program may handle a request to end, and go on.
+        let may_respawn =
+            self.has_started && self.curfew.is_none() && !is_as_asked && !self.injector.is_restarting();
         if may_respawn && self.respawns_left > 0 && self.rank_table.respawn(rank, ending) {
             self.respawns_left -= 1;
             self.proxies.order(self.job.site.layout.node_of(rank), &Order::Respawn(rank));

@@ -78,6 +78,8 @@ pub enum Report {
     Ended(Rank, Ending),
     Said(Rank, Statement),
     Restarted(Rank),
+    /// A line for the user.
+    Warning(String),
     /// The job cannot go on, for this reason and with this exit status.
     Trouble(String, u8),
     /// The proxy is about to kill the process of this name, which a rank has left running, and any others.
@@ -125,6 +127,11 @@ impl Ending {
     pub fn of(status: rustix::process::WaitStatus) -> Option<Self> {
         let exited = status.exit_status().map(|code| Self::Exited(code as u8));
         exited.or(status.terminating_signal().map(Self::Killed))
+    }
+
+    /// A rank that has finalized and exited has had the chance to explain itself.
+    pub fn is_crash(self) -> bool {
+        !matches!(self, Self::Exited(_))
     }
 
     /// As a shell would give it, except that not finalizing is never a success.

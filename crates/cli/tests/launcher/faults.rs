@@ -25,11 +25,11 @@ fn an_abort_ends_everything_with_its_code() {
 }
 
 #[test]
-fn a_killed_node_does_not_fail_the_job_and_its_time_is_logged() {
+fn a_killed_node_does_not_end_the_others_and_its_time_is_logged() {
     let now = || clock_gettime(ClockId::Monotonic).tv_sec;
     let script = "[ $SHOAL_NODE = node1 ] && sleep 1000; sleep 3; echo $PMI_RANK";
     let (before, outcome) = (now(), run(&mut after_startup("--layout 3x2 --fault kill:node=1@1s", script)));
-    outcome.assert_one_line(0, "fault kill:node=1@1s applied at ");
+    outcome.assert_one_line(137, "fault kill:node=1@1s applied at ");
     assert_eq!(outcome.sorted_lines(), ["0", "1", "4", "5"]);
     let logged = outcome.errors.split_once(" at ").unwrap().1.split_once('.').unwrap().0;
     assert!((before + 1..=now()).contains(&logged.parse().unwrap()));
@@ -39,7 +39,7 @@ fn a_killed_node_does_not_fail_the_job_and_its_time_is_logged() {
 fn a_paused_rank_is_waited_for_only_if_it_will_be_resumed() {
     let script = "[ $PMI_RANK = 1 ] && sleep 2; echo $PMI_RANK";
     let paused = run(&mut after_startup("-n 2 --fault pause:rank=1", script));
-    assert_eq!((paused.status, paused.sorted_lines()), (0, vec!["0"]));
+    assert_eq!((paused.status, paused.sorted_lines()), (137, vec!["0"]));
     let resumed = run(&mut after_startup("-n 2 --fault pause:rank=1 --fault resume:rank=1@4s", script));
     assert_eq!((resumed.status, resumed.sorted_lines()), (0, vec!["0", "1"]));
 }
@@ -49,7 +49,7 @@ fn a_restarted_rank_is_refused_and_the_job_goes_on() {
     let script = "[ $PMI_RANK = 1 ] && sleep 1000; sleep 1; echo $PMI_RANK";
     let outcome = run(&mut after_startup("--layout 2x1 --fault restart:node=1@200ms", script));
     assert!(outcome.errors.contains("this rank was started before"), "{outcome:?}");
-    assert_eq!((outcome.status, outcome.output.as_str()), (0, "0\n"));
+    assert_eq!((outcome.status, outcome.output.as_str()), (137, "0\n"));
 }
 
 #[test]

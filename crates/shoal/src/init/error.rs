@@ -71,6 +71,8 @@ pub enum StartupError {
     JoinDirectory(PathBuf, io::Error),
     #[error("another job has used {} as its SHOAL_JOIN_DIR; give each job a new one", .0.display())]
     OldJoinDirectory(PathBuf),
+    #[error("SHOAL_EXCUSED names {}, which exists and would pass for this job's list; remove it", .0.display())]
+    OldExcuses(PathBuf),
     #[error("SHOAL_JOIN and SHOAL_JOIN_DIR need a launcher, such as `shoal run`")]
     JoinWithoutLauncher,
     #[error("the process that hosts this node's start-up has gone")]

@@ -40,12 +40,12 @@ mod transport;
 mod udp_check;
 
 use std::fs::File;
+use std::io;
 use std::net::{IpAddr, Ipv4Addr};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Instant;
-use std::{env, io};
 
 use rustix::fs::{MemfdFlags, memfd_create};
 use shoal_engine::Process;
@@ -145,6 +145,9 @@ fn join_under(
     if spares >= size && ticket.is_none() {
         return Err(StartupError::OnlySpares { spares, size });
     }
+    if let Some(path) = settings.excused.as_ref().filter(|path| ticket.is_none() && path.exists()) {
+        return Err(StartupError::OldExcuses(path.clone()));
+    }
     let emulated_network =
         settings.emulation.filter(|_| ticket.is_none()).map(open_emulated_network).transpose()?;
 
@@ -158,10 +161,10 @@ fn join_under(
     };
     let endpoints = Endpoint::bind_each(&interfaces, settings.ports.clone(), &settings.sockets);
     let mut endpoints = endpoints.map_err(|cause| cannot_listen(&interfaces, cause))?;
-    let label = settings.node.clone().or_else(|| env::var("SLURMD_NODENAME").ok());
+    let label = settings.node.clone().or_else(|| settings::slurm_node_variable("SLURMD_NODENAME"));
     let sample = if settings.single_copy { Sample::offer()? } else { None };
     let program = match pmi.as_deref_mut() {
-        Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi, settings.program)?),
+        Some(pmi) if spares > 0 || is_open => Some(program::fingerprint(pmi, settings)?),
         _ => None,
     };
     let mut attempt = Attempt::new(

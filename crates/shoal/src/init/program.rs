@@ -15,15 +15,18 @@ use shoal_pmi::Bootstrap;
 use super::StartupError;
 use super::limits::EXECUTABLE_CHUNK_BYTES;
 use super::records::Record;
+use super::settings::Settings;
 
-/// A hash of this process's executable, of its name and arguments, and of its launcher's number for the program.
-pub fn fingerprint(pmi: &mut dyn Bootstrap, number: Option<usize>) -> Result<u64, StartupError> {
+/// A hash of this process's executable, of its name and arguments, of its launcher's number for the program, and of its
+/// role. Unless that is given it is the working directory, since the same command may read other input elsewhere.
+pub fn fingerprint(pmi: &mut dyn Bootstrap, settings: &Settings) -> Result<u64, StartupError> {
     let mut words: Vec<_> = env::args_os().collect();
     if let Some(name) = words.first().and_then(|program| Path::new(program).file_name()) {
         words[0] = name.to_owned();
     }
+    let role = settings.role.clone().ok_or_else(|| env::current_dir().ok());
     // An executable that may be run but not read is known by its name alone.
-    Ok(hash((hash_executable().ok(), words, pmi.program()?.or(number))))
+    Ok(hash((hash_executable().ok(), words, role, pmi.program()?.or(settings.program).unwrap_or(0))))
 }
 
 /// Hashes the executable's contents, since machines may keep one program at different paths, or different

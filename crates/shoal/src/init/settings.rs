@@ -56,6 +56,8 @@ pub struct Settings {
     pub report: Option<PathBuf>,
     /// `SHOAL_RESUME`
     pub resume: bool,
+    /// `SHOAL_ROLE`
+    pub role: Option<String>,
     /// `SHOAL_SINGLE_COPY`
     pub single_copy: bool,
     /// `SHOAL_CONGESTION` and `SHOAL_DSCP`
@@ -74,6 +76,19 @@ pub struct Settings {
     pub vacancies: usize,
     /// A line for each `SHOAL_*` variable that is no setting. One process of a job prints them.
     pub warnings: Vec<String>,
+}
+
+/// A variable in which Slurm describes this node. Hydra and `mpirun` hand on those of the batch script, or of their own host.
+pub(super) fn slurm_node_variable(name: &str) -> Option<String> {
+    let is_inherited =
+        ["MPI_LOCALRANKID", "OMPI_COMM_WORLD_RANK"].iter().any(|it| std::env::var_os(it).is_some());
+    std::env::var(name).ok().filter(|_| !is_inherited || has_slurm_ancestor())
+}
+
+/// Whether one of Slurm's daemons has started this process, however indirectly, and so has set those variables on this host.
+fn has_slurm_ancestor() -> bool {
+    shoal_os::process::lineage()
+        .any(|process| std::fs::read(format!("/proc/{process}/comm")).is_ok_and(|it| it == b"slurmstepd\n"))
 }
 
 /// Whether a process joins a job that is already running.
@@ -319,6 +334,13 @@ pub const SETTINGS: &[Setting] = &[
         apply: |settings, text| switch(text).map(|on| settings.resume = on),
     },
     Setting {
+        name: "SHOAL_ROLE",
+        takes: "a name of up to 255 bytes",
+        default: "the working directory",
+        about: "What a spare must share with the rank that it replaces, beside the program and its arguments. Set it if ranks differ by their variables, or if ranks that are alike run in different directories. If every machine has it, `--machines` allows different commands.",
+        apply: |settings, text| name(text).map(|name| settings.role = Some(name)),
+    },
+    Setting {
         name: "SHOAL_SINGLE_COPY",
         takes: "on or off",
         default: "on",
@@ -405,6 +427,7 @@ impl Default for Settings {
             rack: None,
             report: None,
             resume: false,
+            role: None,
             single_copy: true,
             sockets: SocketOptions::default(),
             spares: 0,
@@ -421,7 +444,7 @@ impl Default for Settings {
 impl Settings {
     /// This node's rack: `SHOAL_RACK`, or else the switches above it in Slurm's topology.
     pub fn rack_or_switches(&self) -> Option<String> {
-        let switches = || Some(std::env::var("SLURM_TOPOLOGY_ADDR").ok()?.rsplit_once('.')?.0.to_owned());
+        let switches = || Some(slurm_node_variable("SLURM_TOPOLOGY_ADDR")?.rsplit_once('.')?.0.to_owned());
         self.rack.clone().or_else(switches)
     }
 
@@ -438,7 +461,10 @@ impl Settings {
         Self::from_variables(std::env::vars_os())
     }
 
-    fn from_variables(variables: impl Iterator<Item = (OsString, OsString)>) -> Result<Self, SettingsError> {
+    /// Reads these variables. Of two with one name, the later counts.
+    pub fn from_variables(
+        variables: impl Iterator<Item = (OsString, OsString)>,
+    ) -> Result<Self, SettingsError> {
         let mut settings = Self::default();
         for (name, value) in variables {
             let (name, value) = (name.to_string_lossy(), value.to_string_lossy());

@@ -10,7 +10,7 @@
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -50,7 +50,7 @@ impl Ticket {
         let Settings { spares, vacancies, .. } = *settings;
         let ticket = Self { folder: folder.clone(), secret, spares, vacancies, machine, records };
         let write = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            make_private(folder)?;
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(folder.join(TICKET_FILE))?;
             file.write_all(&encode(&(terms::for_newcomers(settings), ticket)))?;
@@ -165,7 +165,7 @@ impl Ticket {
                 own.interfaces.len()
             ))
         } else if own.programs().any(|(_, own)| own != program) {
-            Err("its spares run another program, or have other arguments".into())
+            Err("its spares run another program, have other arguments, or have another working directory or SHOAL_ROLE".into())
         } else if !own.may_fetch
             && own.residents.len() > 1
             && self.records.iter().all(|record| record.may_fetch)
@@ -180,6 +180,26 @@ impl Ticket {
             Ok(())
         }
     }
+}
+
+/// Makes the folder if need be. Whoever could write in it could remove the ticket, and so keep every newcomer out.
+fn make_private(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let about = fs::metadata(folder)?;
+    if about.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::Error::other("it is another user's; name a new directory"));
+    }
+    if about.mode() & 0o022 != 0 {
+        // One that holds files is in use for something else. The second look is for any that came meanwhile.
+        let ensure_empty = || match fs::read_dir(folder)?.next() {
+            Some(_) => Err(io::Error::other("other users can write in it; name a new directory")),
+            None => Ok(()),
+        };
+        ensure_empty()?;
+        fs::set_permissions(folder, fs::Permissions::from_mode(about.mode() & 0o7755))?;
+        ensure_empty()?;
+    }
+    Ok(())
 }
 
 /// The nodes that have joined, with their numbers. One whose file cannot be read, or is still being written, is left out.

@@ -3,7 +3,7 @@
 mod child;
 mod lines;
 mod sentinel;
-mod session;
+pub mod session;
 mod standby;
 
 use std::collections::HashSet;
@@ -33,7 +33,7 @@ use super::family::{self, Process};
 use super::limits::{
     HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES, RECEIPT_BYTES, TICK,
 };
-use super::wire::{self, Assignment, Ending, Order, Pace, Report, Stream};
+use super::wire::{self, Assignment, Ending, Order, Pace, Report, Statement, Stream};
 
 /// What has become readable. Child ranks are named by their index.
 #[derive(Clone, Copy)]
@@ -235,7 +235,7 @@ impl Proxy {
                 self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
-            Order::Respawn(rank) => self.start_again(self.index_of(rank), &[("SHOAL_JOIN", "alone")])?,
+            Order::Respawn(rank) => self.respawn(rank),
             Order::Receipt => self.receipts_owed -= 1,
             Order::Finish(pace) => {
                 let has_ranks =
@@ -349,6 +349,15 @@ impl Proxy {
         self.child_ranks[index].session.bar();
         self.report(Report::Restarted(self.child_ranks[index].rank));
         Ok(())
+    }
+
+    /// The job may well go on without the new process.
+    fn respawn(&mut self, rank: Rank) {
+        if let Err(error) = self.start_again(self.index_of(rank), &[("SHOAL_JOIN", "alone")]) {
+            self.report(Report::Warning(format!("rank {rank} is not respawned: {}", self.explain(&error))));
+            self.report(Report::Said(rank, Statement::Withdrew));
+            self.report(Report::Ended(rank, Ending::Exited(0)));
+        }
     }
 
     fn start_again(&mut self, index: usize, settings: &[(&str, &str)]) -> io::Result<()> {
@@ -508,14 +517,19 @@ impl Proxy {
     fn explain(&self, error: &io::Error) -> String {
         let Assignment { programs, ranks, .. } = &self.assignment;
         let (unstarted, _) = ranks.get(self.child_ranks.len()).unwrap_or(&ranks[0]);
-        let program = programs[Program::number(programs, *unstarted)].words[0].display();
-        let advice = match error.kind() {
-            io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
-            io::ErrorKind::PermissionDenied => "check that it is an executable file",
-            _ => "check the program, and the machine's limits on processes, files and memory",
-        };
-        format!("cannot run `{program}`: {error}; {advice}")
+        let program = programs[Program::number(programs, *unstarted)].words[0].as_os_str();
+        explain(program, error)
     }
+}
+
+/// Says why a program could not be started.
+pub fn explain(program: &std::ffi::OsStr, error: &io::Error) -> String {
+    let advice = match error.kind() {
+        io::ErrorKind::NotFound => "check its name, and write ./NAME for a program in this folder",
+        io::ErrorKind::PermissionDenied => "check that it is an executable file",
+        _ => "check the program, and the machine's limits on processes, files and memory",
+    };
+    format!("cannot run `{}`: {error}; {advice}", program.display())
 }
 
 fn watch(epoll: &OwnedFd, sources: &mut Vec<Source>, file: impl AsFd, source: Source) -> io::Result<()> {
@@ -529,6 +543,6 @@ fn numbered(signal: i32) -> Signal {
 }
 
 /// What a shell gives for a program that it cannot find, or cannot run.
-fn exit_status(error: &io::Error) -> u8 {
+pub fn exit_status(error: &io::Error) -> u8 {
     if error.kind() == io::ErrorKind::NotFound { 127 } else { 126 }
 }
