@@ -1,6 +1,7 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
 
 mod agent;
+mod checkpoints;
 mod closed;
 mod collectives;
 mod communicators;
@@ -15,6 +16,7 @@ mod errors;
 mod examples;
 mod exit_status;
 mod exiting;
+mod file_losses;
 mod files;
 mod finalizing;
 mod fortran;
@@ -29,6 +31,7 @@ mod launcher;
 mod left_out;
 mod libfabric;
 mod messages;
+mod mishaps;
 mod mismatches;
 mod model;
 mod objects;
@@ -42,6 +45,7 @@ mod replay;
 mod report;
 mod requests;
 mod resilient;
+mod rollback;
 mod saving;
 mod scripts;
 mod seals;

@@ -171,7 +171,7 @@ fn mpiexec_owns_the_input_the_output_and_the_signals() {
     let lines = r#"
         head -c 8000000 /dev/zero | mpiexec -n 2 wc -c | sort
         mpiexec -n 2 echo lost > /dev/full || echo "status $?"
-        mpiexec -n 2 sh -c '[ $SLURM_PROCID = 1 ] || printf "%01020d" 0 >&2' 2>&1 | wc -c
+        mpiexec -n 2 sh -c '[ $SLURM_PROCID = 1 ] || printf "%01020d" 0 >&2' 2>&1 | sed '/^srun: /d' | wc -c
         mpiexec -n 2 sh -c 'trap "echo saved; exit 0" TERM; echo ready; while :; do sleep 0.1; done' > /run/said &
         until [ "$(grep -c ready /run/said)" = 2 ]; do sleep 0.1; done
         kill $! && wait $! && grep -c saved /run/said"#;

@@ -12,8 +12,13 @@
 //! Then every rank has one ward. Only if a domain has more than half of the ranks do the others have several.
 
 use std::collections::HashMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 
-use shoal::Rank;
+use shoal::{Communicator, Rank};
+
+use crate::error::Result;
+use crate::image::checksum;
 
 /// Labels of a rank's rack and of its node.
 pub type Place = [u64; 2];
@@ -26,7 +31,36 @@ pub struct Partners {
 }
 
 impl Partners {
-    pub fn new(places: &[Place]) -> Self {
+    /// All ranks call it, and get the same.
+    ///
+    /// A process that was respawned or has joined is a node of its own, but is lost with its host, whatever that is called. So
+    /// nodes are known by the first of these in which any differ: their kernel, their network namespace, their name.
+    pub fn choose(comm: &Communicator, rack: Option<&str>) -> Result<Self> {
+        let own = [
+            checksum(rack.unwrap_or_default().as_bytes()),
+            checksum(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()),
+            fs::metadata("/proc/self/ns/net").map_or(0, |namespace| namespace.ino()),
+            checksum(comm.node_name().as_bytes()),
+        ];
+        let mut labels = vec![[0; 4]; comm.size()];
+        comm.allgather(&own, labels.as_flattened_mut())?;
+        let layout = comm.layout();
+        let of_node = |node| (node, labels[layout.rank_at(node, 0)]);
+        Ok(Self::by_labels(&Vec::from_iter((0..layout.size()).map(|rank| of_node(layout.node_of(rank))))))
+    }
+
+    /// Takes each rank's node, and that node's labels. One that could not be read is 0, and tells nothing.
+    fn by_labels(ranks: &[(usize, [u64; 4])]) -> Self {
+        let kind = (1..4).find(|&kind| {
+            let mut labels = ranks.iter().map(|(_, labels)| labels[kind]);
+            labels.clone().all(|label| label != 0) && labels.any(|label| label != ranks[0].1[kind])
+        });
+        let places =
+            ranks.iter().map(|&(node, labels)| [labels[0], kind.map_or(node as u64, |kind| labels[kind])]);
+        Self::new(&Vec::from_iter(places))
+    }
+
+    fn new(places: &[Place]) -> Self {
         let size = places.len();
         let [racks, nodes] = [0, 1].map(|level| {
             let mut lowest = HashMap::new();
@@ -72,6 +106,16 @@ impl Partners {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_newcomer_is_paired_off_its_own_host_whatever_its_name() {
+        // Ranks 1 and 5 have joined the two hosts, under one name.
+        let (nodes, names) = ([0, 2, 0, 0, 1, 3, 1, 1], [1, 3, 1, 1, 2, 3, 2, 2]);
+        let ranks =
+            Vec::from_iter((0..8).map(|rank| (nodes[rank], [0, 1 + rank as u64 / 4, 1, names[rank]])));
+        let partners = Partners::by_labels(&ranks);
+        assert!((0..8).all(|rank| partners.of(rank) / 4 != rank / 4));
+    }
 
     #[test]
     fn on_every_layout_of_up_to_eight_ranks_a_partner_is_elsewhere_and_wards_are_spread_evenly() {

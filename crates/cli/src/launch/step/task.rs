@@ -21,7 +21,7 @@ use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
 use crate::launch::wire::{Ending, Statement};
 
-/// Runs `command` as this rank, and returns its status. Slurm sends each signal to the rank too, so this process heeds none.
+/// Runs `command` as this rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
 pub fn run_task(mut command: Command, rank: Rank) -> Result<u8> {
     let mark = Mark(env::var(Mark::VARIABLE).context("`shoal task` is for mpiexec to start")?);
     command.env_remove(Mark::VARIABLE);
@@ -34,7 +34,8 @@ pub fn run_task(mut command: Command, rank: Rank) -> Result<u8> {
         if ending.status() > 128 {
             thread::sleep(WITNESS_TIME);
         }
-        Ok(ending.status())
+        // Returning would let in the signals that are pending.
+        std::process::exit(ending.status().into())
     })
 }
 

@@ -1,0 +1,21 @@
+"""Treats a protected array in the way that the argument names, and commits."""
+
+import sys
+
+import numpy as np
+import shoal_checkpoint  # type: ignore[import-not-found]
+
+
+def model() -> None:
+    field = np.zeros((3, 4))
+    shoal_checkpoint.protect(field=field[1:])
+    if sys.argv[1] == "rebound":
+        field = field + 1
+    else:
+        field = np.asfortranarray(field) if sys.argv[1] == "transposed" else field.copy()
+        shoal_checkpoint.protect(field=None)
+        shoal_checkpoint.protect(field=np.ma.array(field) if sys.argv[1] == "masked" else field[:])
+    shoal_checkpoint.commit()
+
+
+shoal_checkpoint.run_resilient(model)
