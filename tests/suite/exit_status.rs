@@ -87,3 +87,10 @@ fn an_abort_keeps_its_code_after_a_crash_that_the_job_recovered_from() {
     let model = Model::new("step 9");
     assert_status(model.job.layout("3x1").env("ABORT", "42").run(), 42);
 }
+
+#[test]
+fn an_earlier_jobs_list_of_excuses_is_refused() {
+    let (model, list) = (Model::new(""), NamedTempFile::new().unwrap());
+    let run = model.job.env("SHOAL_EXCUSED", list.path().to_str().unwrap()).run_under_hydra(2);
+    assert!(!run.status.success() && run.stderr.contains("SHOAL_EXCUSED"), "{run}");
+}

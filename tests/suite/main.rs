@@ -51,6 +51,7 @@ mod scripts;
 mod seals;
 mod sites;
 mod slurm;
+mod spares;
 mod startup;
 mod status;
 mod surroundings;
