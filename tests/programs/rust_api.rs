@@ -16,6 +16,7 @@ fn main() -> Result<()> {
         abandoned_sends,
         abandoned_collectives,
         splitting,
+        shipping,
         wrong_length,
         revoking,
     ] {
@@ -277,6 +278,15 @@ fn splitting(comm: &Communicator) -> Result<()> {
     let part = comm.split((comm.rank() > 0).then_some(0), -(comm.rank() as i64))?;
     let place = part.map(|part| (part.rank(), part.size()));
     assert_eq!(place, (comm.rank() > 0).then(|| (comm.size() - 1 - comm.rank(), comm.size() - 1)));
+    Ok(())
+}
+
+fn shipping(comm: &Communicator) -> Result<()> {
+    let (next, previous) = ((comm.rank() + 1) % comm.size(), (comm.rank() + comm.size() - 1) % comm.size());
+    let blocks = [vec![1; 4], vec![2; 5]];
+    let sends = blocks.iter().map(|block| (next, block.clone().into())).collect();
+    let receives = blocks.iter().map(|block| (previous, vec![0; block.len()])).collect();
+    assert_eq!(comm.ship(sends, receives).wait()?, blocks);
     Ok(())
 }
 

@@ -77,10 +77,13 @@ static void locks(void) {
         CHECK(!error && *word % 2 == 0 && MPI_Win_flush(0, window) == MPI_SUCCESS, "a reader met a writer");
         round % 2 ? MPI_Win_unlock_all(window) : MPI_Win_unlock(0, window);
     }
-    if (local > 0)
-        MPI_Win_free(&window);
-    MPI_Barrier(node);
+    MPI_Request finished;
+    MPI_Ibarrier(node, &finished);
+    if (local == 0)
+        MPI_Wait(&finished, MPI_STATUS_IGNORE);
     CHECK(local > 0 || *word == 2L * ROUNDS * locals, "the sum is %ld", *word);
+    CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "nothing has failed");
+    MPI_Wait(&finished, MPI_STATUS_IGNORE);
 }
 
 static int forget(MPI_Win window, int keyval, void *value, void *state) {
@@ -160,7 +163,7 @@ static void abandoned(void) {
     CHECK(!signal || class_of(error) == MPIX_ERR_PROC_FAILED, "class %d", class_of(error));
     if (rank == 0 && signal == SIGSTOP)
         kill(word[holder], SIGKILL);
-    CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
+    CHECK(MPI_Win_free(&window) && window == MPI_WIN_NULL, "it is freed, with an error");
     size -= signal != 0; /* the survivors report as a job of their own */
     if (signal)
         finalize_class = MPIX_ERR_PROC_FAILED;
@@ -195,7 +198,7 @@ static void left_out(void) {
         CHECK(rank == sleeper ? class && class != MPI_ERR_RMA_SYNC : class == MPIX_ERR_PROC_FAILED,
               "call %zu gave class %d", call, class);
     }
-    CHECK(MPI_Win_free(&window) == MPI_SUCCESS, "free is never refused");
+    CHECK(MPI_Win_free(&window) && window == MPI_WIN_NULL, "it is freed, with an error");
     finalize_class = MPIX_ERR_PROC_FAILED;
 }
 

@@ -362,23 +362,30 @@ impl<F: Fabric> Engine<F> {
     }
 
     /// Says that the caller blocks until one of `requests` completes. If all wait for members that have finalized or
-    /// freed their communicator, the first fails. That cannot happen unasked: a receive may be meant to be cancelled.
+    /// freed their communicator, the first fails, unless another thread could yet cancel it. That cannot happen
+    /// unasked: a receive may be meant to be cancelled.
     #[inline]
     pub fn insist(&mut self, requests: impl IntoIterator<Item = Request, IntoIter: Clone>) {
         let requests = requests.into_iter();
         self.worker.requests.insisted = requests.clone().next();
         if self.worker.keeps_message_deadlines() {
-            if self.worker.anybody_spent {
-                self.give_up_if_hopeless(requests.clone());
+            if self.worker.anybody_spent
+                && let Some((comm, request, failure)) = self.first_if_all(requests.clone(), Comm::prognosis)
+                && !self.worker.fabric.has_other_callers()
+            {
+                self.with_comm(comm, |comm, worker| comm.give_up(worker, request, failure));
             }
             self.keep_message_deadline(requests, true);
         }
     }
 
-    /// Like [`insist`](Self::insist), for a caller that will return for nothing else, and at no time limit.
+    /// Like [`insist`](Self::insist), for a request that nobody can cancel, and a caller that has no time limit.
     #[inline]
     pub fn block_on(&mut self, request: Request) {
         self.worker.requests.blocking = Some(request);
+        if self.worker.anybody_spent {
+            self.give_up_if_hopeless([request]);
+        }
         self.insist([request]);
     }
 
@@ -591,7 +598,14 @@ impl<F: Fabric> Engine<F> {
         if self.worker.upcalls.is_empty() || !is_program_thread() {
             return None;
         }
-        self.worker.upcalls.pop_front()
+        let place = self.worker.upcalls.iter().position(|upcall| upcall.function.suits_this_thread())?;
+        self.worker.upcalls.remove(place)
+    }
+
+    /// Whether an upcall waits for its thread.
+    #[inline]
+    pub fn has_upcalls(&self) -> bool {
+        !self.worker.upcalls.is_empty()
     }
 
     /// Whether something outstanding waits for another node.

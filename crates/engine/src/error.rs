@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 
 use crate::limits::{ERROR_CHARACTERS, SILENCE};
 use crate::wire::signature::Signature;
-use crate::{Group, JobConfig, Process};
+use crate::{Envelope, Group, JobConfig, Process};
 
 /// Why a request failed. Its text names the call, the cause, and the culprit's rank and node.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,10 +19,11 @@ pub struct Error {
     account: Arc<Account>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 struct Account {
     text: String,
     finding: Option<Finding>,
+    received: Option<Envelope>,
 }
 
 /// An error as it is sent to another process.
@@ -40,7 +41,7 @@ impl Complaint {
 
     pub fn into_error(self, call: &str) -> Error {
         let text = format!("{call} failed: {}", self.reason);
-        Error { kind: self.kind, account: Arc::new(Account { text, finding: self.finding }) }
+        Error { kind: self.kind, account: Arc::new(Account { text, finding: self.finding, received: None }) }
     }
 }
 
@@ -92,6 +93,17 @@ impl Error {
             .into_error(&format!("receive from rank {sender}"))
     }
 
+    /// The message that a combined send and receive has taken, though its send failed. It is in the receive's buffer.
+    pub fn received(&self) -> Option<Envelope> {
+        self.account.received
+    }
+
+    #[cold]
+    pub(crate) fn after_receiving(mut self, message: Envelope) -> Self {
+        Arc::make_mut(&mut self.account).received = Some(message);
+        self
+    }
+
     /// The process that the text blames, if it blames one.
     pub fn culprit(&self) -> Option<Process> {
         self.failure().map(|failure| failure.culprit)
@@ -118,10 +130,7 @@ impl Error {
             ErrorKind::Revoked | ErrorKind::Evicted | ErrorKind::NoMajority => self,
             _ => {
                 let text = format!("{self}, and the group was revoked");
-                Self {
-                    kind: ErrorKind::Revoked,
-                    account: Arc::new(Account { text, finding: self.finding() }),
-                }
+                Self { kind: ErrorKind::Revoked, account: Arc::new(Account { text, ..*self.account }) }
             }
         }
     }

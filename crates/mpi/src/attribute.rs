@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_os::unwinding::call_back;
 
@@ -40,6 +42,8 @@ pub struct Attribute {
     keyval: c_int,
     key: Arc<Key>,
     value: Address,
+    /// Set by the one call that gives this value to the delete function.
+    is_deleted: Arc<AtomicBool>,
 }
 
 /// `None` once the program has freed it.
@@ -106,13 +110,20 @@ fn find<H: Annotated>(object: H, keyval: c_int) -> Result<Option<Attribute>> {
     Ok(found)
 }
 
+/// Other threads see the old value until the new one is there.
 pub fn set_attr<H: Annotated>(object: H, keyval: c_int, value: Address) -> Result {
-    let key = match find(object, keyval)? {
-        Some(old) => old.delete(object).map(|()| old.key),
-        None => key::<H>(keyval),
-    }?;
-    lock(&object.annotations()?.attributes).push(Attribute { keyval, key, value });
-    Ok(())
+    let key = find(object, keyval)?.map_or_else(|| key::<H>(keyval), |old| Ok(old.key))?;
+    loop {
+        let mut attributes = lock(&object.annotations()?.attributes);
+        let is_live = |each: &&Attribute| each.keyval == keyval && !each.is_deleted.load(Relaxed);
+        let Some(old) = attributes.iter().find(is_live).cloned() else {
+            attributes.retain(|each| each.keyval != keyval);
+            attributes.push(Attribute { keyval, key, value, is_deleted: Arc::default() });
+            return Ok(());
+        };
+        drop(attributes);
+        old.delete_value(object)?;
+    }
 }
 
 pub fn get_attr(object: impl Annotated, keyval: c_int, value: Address, flag: &Cell<c_int>) -> Result {
@@ -133,7 +144,8 @@ pub fn copy_all<H: Annotated>(original: H, duplicate: H) -> Result {
     let attributes = lock(&original.annotations()?.attributes).clone();
     for attribute in attributes {
         if let Some(value) = (attribute.key.copy)(original.bits(), attribute.keyval, attribute.value)? {
-            lock(&duplicate.annotations()?.attributes).push(Attribute { value, ..attribute });
+            let copy = Attribute { value, is_deleted: Arc::default(), ..attribute };
+            lock(&duplicate.annotations()?.attributes).push(copy);
         }
     }
     Ok(())
@@ -150,8 +162,18 @@ pub fn delete_all(object: impl Annotated) -> Result {
 
 impl Attribute {
     fn delete(&self, object: impl Annotated) -> Result {
-        (self.key.delete)(object.bits(), self.keyval, self.value)?;
-        lock(&object.annotations()?.attributes).retain(|each| each.keyval != self.keyval);
+        self.delete_value(object)?;
+        lock(&object.annotations()?.attributes)
+            .retain(|each| !Arc::ptr_eq(&each.is_deleted, &self.is_deleted));
         Ok(())
+    }
+
+    /// Calls the delete function, unless another call has.
+    fn delete_value(&self, object: impl Annotated) -> Result {
+        if self.is_deleted.swap(true, Relaxed) {
+            return Ok(());
+        }
+        (self.key.delete)(object.bits(), self.keyval, self.value)
+            .inspect_err(|_| self.is_deleted.store(false, Relaxed))
     }
 }

@@ -2,7 +2,8 @@
 
 use std::ffi::c_int;
 use std::panic;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal::raw::{Missed, Purpose};
 
@@ -14,6 +15,13 @@ use crate::env::init;
 use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Cause, Error, Result};
 use crate::ft::resilient;
+
+static HAS_REPORTED_FAULT: AtomicBool = AtomicBool::new(false);
+
+/// Whether a call has told the program of a failed rank or a revocation, and the program has gone on.
+pub fn has_reported_fault() -> bool {
+    HAS_REPORTED_FAULT.load(Ordering::Relaxed)
+}
 
 /// A call's name, and its flags from `table/`.
 pub struct Entry {
@@ -56,13 +64,23 @@ pub fn call_or_reject(
 ) -> c_int {
     let uncancellable = if entry.cancellable { None } else { init::put_off_cancellation() };
     let result = match if entry.anytime { Ok(()) } else { init::get().map(drop) } {
-        Ok(()) => work(),
+        Ok(()) => with_pinned(owner, work),
         refusal => refusal,
     };
     match result {
         Ok(()) => SUCCESS,
         Err(error) => raise(entry, owner, error, &reject, uncancellable),
     }
+}
+
+/// Runs `work`, during which another thread may free its communicator. That one's handler still hears of an error.
+#[inline(always)]
+fn with_pinned(owner: Owner, work: impl FnOnce() -> Result) -> Result {
+    let pinned = if let Owner::Comm(comm) = owner { comm::pin(comm) } else { None };
+    work().map_err(|error| match pinned.as_deref() {
+        Some(comm) if comm::get_even_unfinished(comm.handle()).is_err() => error.on(Arc::clone(comm)),
+        _ => error,
+    })
 }
 
 pub fn unsupported() -> Result {
@@ -131,6 +149,9 @@ fn raise(
     }
     listener.end_if_fatal(&error);
     listener.keep_if_unasked(entry.name, &error);
+    if matches!(error.class(), MPIX_ERR_PROC_FAILED | MPIX_ERR_REVOKED) {
+        HAS_REPORTED_FAULT.store(true, Ordering::Relaxed);
+    }
     // Before the program's handler, which may never return.
     if error.cause() == Cause::Caller && init::get().is_ok() {
         reject();

@@ -11,6 +11,7 @@ pub mod descriptor;
 pub mod dry_run;
 pub mod exit;
 mod file_limit;
+pub mod fork;
 mod hints;
 pub mod hwloc;
 pub mod jump;

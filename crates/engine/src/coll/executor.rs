@@ -746,10 +746,8 @@ impl<M: Clone> StrandState<M> {
                     bytes: part.len(),
                     is_uncached,
                 };
-                if !self.reader.fetch(worker, peer_table, reading) {
-                    return Ok(None);
-                }
-                return Ok(Some(self.finish_part(part, bytes)));
+                let read_bytes = self.reader.fetch(worker, peer_table, reading);
+                return Ok(read_bytes.map(|read| self.finish_part(part.start..part.start + read, bytes)));
             }
             Step::Send { to, tag, from, bytes } => {
                 let lane = if bytes == 0 { Lane::Small } else { context.lane };

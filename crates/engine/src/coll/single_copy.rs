@@ -167,12 +167,12 @@ impl<F: Fabric> Worker<F> {
         &mut self,
         peer_table: &mut PeerTable,
         (reader, lane): (Rank, Lane),
-        request: Request,
+        request: Option<Request>,
         fallback: u64,
         wanted: Range<usize>,
     ) -> Result<(), Cause> {
-        let covers = |posting: &&Posting<_>| posting.request == request && wanted.end <= posting.bytes;
-        let Some(posting) = self.single_copy.postings.iter().find(covers) else { return Ok(()) };
+        let covers = |posting: &&Posting<_>| Some(posting.request) == request && wanted.end <= posting.bytes;
+        let posting = self.single_copy.postings.iter().find(covers).ok_or(Cause::Unreadable)?;
         let ((memory, start), bytes) =
             (posting.buffer.clone(), wanted.len().min(peer_table.frame_bytes(self, reader)));
         let frame = Frame::Coll(CollFrame::Fetched { fallback });
@@ -275,37 +275,37 @@ pub(crate) struct Reading<'a, M> {
     pub is_uncached: bool,
 }
 
-/// How far one strand has got with a [`Reading`].
+/// The fragment that one strand has asked an owner for, if any.
 #[derive(Default)]
 pub(crate) struct SingleCopyReader {
-    done_bytes: usize,
     fallback: Option<u64>,
 }
 
 impl SingleCopyReader {
-    /// Carries out the read. False if it has to be tried again.
+    /// Reads from the start of `reading`, and returns how many bytes came. `None` if it has to be tried again.
+    ///
+    /// The length may differ from try to try, so a fragment may be longer than this try asks. The start must not.
     pub fn fetch<F: Fabric>(
         &mut self,
         worker: &mut Worker<F>,
         peer_table: &mut PeerTable,
         reading: Reading<F::Region>,
-    ) -> bool {
-        let Reading { request, lane, exposer, board, offset, to: At(memory, start), bytes, is_uncached } =
-            reading;
+    ) -> Option<usize> {
+        let Reading { request, lane, exposer, board, offset, to, bytes, is_uncached } = reading;
         if let Some(number) = self.fallback {
             let is_back =
                 |fallback: &CopyFallback<_>| fallback.number == number && fallback.fragment.is_some();
-            let Some(index) = worker.single_copy.fallbacks.iter().position(is_back) else { return false };
+            let index = worker.single_copy.fallbacks.iter().position(is_back)?;
             let fragment = worker.single_copy.fallbacks.swap_remove(index).fragment.expect("it is back");
-            worker.copy(At(&fragment.memory, 0), At(memory, start + self.done_bytes), fragment.bytes);
-            (self.done_bytes, self.fallback) = (self.done_bytes + fragment.bytes, None);
+            let fragment_bytes = fragment.bytes;
+            worker.copy(At(&fragment.memory, 0), to, fragment_bytes);
             worker.recycle(fragment);
+            self.fallback = None;
+            return Some(fragment_bytes);
         }
-        let (offset, to, bytes) =
-            (offset + self.done_bytes, At(memory, start + self.done_bytes), bytes - self.done_bytes);
         let posting = worker.fabric.observe(board);
         if !is_up(posting) {
-            return false;
+            return None;
         }
         if bytes == 0
             || worker.read_exposed(
@@ -316,8 +316,7 @@ impl SingleCopyReader {
                 (to, is_uncached),
             )
         {
-            self.done_bytes = 0;
-            return true;
+            return Some(bytes);
         }
         // An owner that has died or given up does not answer, and then the news of that ends the call.
         worker.single_copy.fallbacks_sent += 1;
@@ -332,6 +331,6 @@ impl SingleCopyReader {
             At(&nothing, 0),
             0,
         );
-        false
+        None
     }
 }

@@ -27,12 +27,17 @@ pub trait UserFunction<Memory>: Debug + Send + Sync {
 
     /// Element by element, `right = op(left, right)` on the first `bytes`. It may spoil `left`.
     fn apply(&self, left: &Memory, right: &Memory, bytes: usize);
+
+    /// Whether the calling thread may apply it.
+    fn suits_this_thread(&self) -> bool {
+        true
+    }
 }
 
 /// One step's worth of a user's function.
 pub struct Upcall<Memory> {
     pub(crate) request: Request,
-    function: Arc<dyn UserFunction<Memory>>,
+    pub(crate) function: Arc<dyn UserFunction<Memory>>,
     rows: Vec<Buffer<Memory>>,
     is_done: AtomicBool,
 }

@@ -270,9 +270,9 @@ impl<F: Fabric> Comm<F> {
             }
             Frame::Coll(CollFrame::Fetch { fallback, offset, bytes }) => {
                 let wanted = offset..offset.saturating_add(bytes);
-                if let Some(request) = self.collectives.running_on(lane)
-                    && let Err(cause) =
-                        worker.run_fallback(&mut self.peer_table, (from, lane), request, fallback, wanted)
+                let request = self.collectives.running_on(lane);
+                if let Err(cause) =
+                    worker.run_fallback(&mut self.peer_table, (from, lane), request, fallback, wanted)
                 {
                     self.close(worker, self.peer_table.blame(self.peer_table.rank, cause));
                 }

@@ -91,7 +91,7 @@ impl<F: Fabric> Comm<F> {
         let (mut peers, any_source) = self.stalled_peers(worker, fresh);
         // A receive from any rank waits for the next that might yet send, so that it notices when none is left.
         peers.extend(self.hopes().take(any_source.into()));
-        self.blame_the_silent(worker, &peers, any_source || self.creates_from_group > 0 && !peers.is_empty());
+        self.blame_the_silent(worker, &peers, any_source);
         let has_open_call = self.has_open_call(worker);
         peers.retain(|&peer| has_lasted(worker, self.watch.messages, STALL) && !self.has_taken_all(peer));
         if any_source && has_lasted(worker, self.watch.messages, STALL) {
@@ -172,37 +172,48 @@ impl<F: Fabric> Comm<F> {
         (peers, any_source)
     }
 
-    fn blame_the_silent(&mut self, worker: &mut Worker<F>, peers: &[Rank], needs_everybody: bool) {
+    /// Fails the stalled waits that need a silent member. Only a wait for messages gives up the channel to it.
+    fn blame_the_silent(&mut self, worker: &mut Worker<F>, peers: &[Rank], any_source: bool) {
         if worker.view.silent.is_empty() {
             return;
         }
-        let group = self.peer_table.group.clone();
-        let mut needed = peers.to_vec();
-        if self.error_state.comm_error.is_none() {
-            let everybody = group.sorted_indices(&worker.everybody);
-            let silent = everybody.intersection(&worker.view.silent).first();
-            let layout = worker.everybody.layout();
-            let culprit = silent.filter(|_| needs_everybody || self.watch.call.is_some());
-            let culprit = culprit.and_then(|sorted_index| group.rank_of(layout.rank_at_sorted(sorted_index)));
-            needed.splice(..0, culprit);
+        let needs_everybody = self.watch.call.is_some() || self.creates_from_group > 0 && !peers.is_empty();
+        if any_source || needs_everybody {
+            match self.next_silent_member(worker) {
+                Some(member) if any_source => self.lose_link(worker, member, Cause::LinkDown),
+                Some(member) => self.close(worker, self.blame_unreachable(worker, member, Cause::LinkDown)),
+                None => {}
+            }
         }
-        for peer in needed.into_iter().filter(|&peer| peer != self.peer_table.rank).collect::<Vec<_>>() {
-            let process = group.process(peer);
-            if worker.view.silent.contains(worker.sorted_index(process)) {
+        for &peer in peers {
+            if worker.view.silent.contains(worker.sorted_index(self.peer_table.group.process(peer))) {
                 self.lose_link(worker, peer, Cause::LinkDown);
             }
         }
     }
 
-    /// Stops all traffic with a peer that cannot be reached. If it is silent, that is the better explanation.
+    /// The first other member that is silent, and has not been given up yet.
+    fn next_silent_member(&self, worker: &Worker<F>) -> Option<Rank> {
+        let (group, layout) = (&self.peer_table.group, worker.everybody.layout());
+        let silent = group.sorted_indices(&worker.everybody).intersection(&worker.view.silent);
+        let mut ranks =
+            silent.below(layout.size()).filter_map(|index| group.rank_of(layout.rank_at_sorted(index)));
+        ranks.find(|&rank| rank != self.peer_table.rank && self.peer_table.broken(rank).is_none())
+    }
+
+    /// Stops all traffic with a peer that cannot be reached.
     pub fn lose_link(&mut self, worker: &mut Worker<F>, peer: Rank, cause: Cause) {
+        if self.peer_table.broken(peer).is_none() {
+            self.fail_peer(worker, peer, self.blame_unreachable(worker, peer, cause));
+        }
+    }
+
+    /// If `peer` is silent, that is a better explanation than `cause`.
+    fn blame_unreachable(&self, worker: &Worker<F>, peer: Rank, cause: Cause) -> Failure {
         let (layout, group) = (self.peer_table.layout(), &self.peer_table.group);
         let is_silent = |rank| worker.view.silent.contains(worker.sorted_index(group.process(rank)));
         let whole_node = layout.ranks_on(layout.node_of(peer)).all(is_silent);
-        let cause = if is_silent(peer) { Cause::Silent { whole_node } } else { cause };
-        if self.peer_table.broken(peer).is_none() {
-            self.fail_peer(worker, peer, self.peer_table.blame(peer, cause));
-        }
+        self.peer_table.blame(peer, if is_silent(peer) { Cause::Silent { whole_node } } else { cause })
     }
 
     /// Whether something has long been waiting for `peer`, perhaps to send behind another communicator's

@@ -56,6 +56,13 @@ fn guard_from(checksum: u32) -> BufferGuard {
     BufferGuard::MIN.saturating_add(checksum.into())
 }
 
+/// The guard of a message whose parts, each of `part_bytes`, have these checksums.
+pub(crate) fn guard_of_parts(checksums: &[u32], part_bytes: usize) -> BufferGuard {
+    guard_from(
+        checksums.iter().copied().reduce(|sum, part| join_checksums(sum, part, part_bytes)).unwrap_or(0),
+    )
+}
+
 pub(crate) fn guard_of<F: Fabric>(fabric: &mut F, data: &Buffer<F::Region>) -> BufferGuard {
     guard_from(if data.bytes > 0 { fabric.checksum(At(&data.memory, 0), data.bytes) } else { 0 })
 }

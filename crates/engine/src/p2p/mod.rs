@@ -25,7 +25,7 @@ mod send;
 
 use shoal_plan::Rank;
 
-pub(crate) use self::buffer_guard::{BufferGuard, guard_of};
+pub(crate) use self::buffer_guard::{BufferGuard, guard_of, guard_of_parts};
 pub use self::receive::Claim;
 pub(crate) use self::receive::{Incoming, Pattern};
 pub(crate) use self::send::Outgoing;

@@ -13,7 +13,7 @@ mod target;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{Acquire, Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_plan::Rank;
 
@@ -57,7 +57,6 @@ pub enum WindowMessage {
 #[derive(Default)]
 pub struct WindowStatus {
     has_failed: AtomicBool,
-    has_commands: AtomicBool,
 }
 
 impl WindowStatus {
@@ -65,13 +64,6 @@ impl WindowStatus {
     #[inline]
     pub fn has_failed(&self) -> bool {
         self.has_failed.load(Relaxed)
-    }
-
-    /// Whether a flush may have anything to wait for.
-    #[inline]
-    pub fn has_commands(&self) -> bool {
-        // Acquire: pairs with the release in `forget_ended_commands`.
-        self.has_commands.load(Acquire)
     }
 }
 

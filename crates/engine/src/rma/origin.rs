@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use shoal_plan::{Lane, Rank};
 
@@ -77,7 +76,6 @@ impl<F: Fabric> Engine<F> {
         let bytes: usize = head.iter().map(|it| it.len()).chain(operands.iter().map(|it| it.bytes)).sum();
         let room_bytes = self.command_bytes(id, target).checked_sub(bytes).expect("the command fits a batch");
         self.with_comm(id, |comm, worker| {
-            comm.window_mut().status.has_commands.store(true, Relaxed);
             let mut batch = comm.take_batch(worker, target, room_bytes);
             for part in head {
                 worker.fabric.write(At(&batch.memory, batch.bytes), part);
@@ -128,14 +126,12 @@ impl<F: Fabric> Comm<F> {
     }
 
     fn forget_ended_commands(&mut self, worker: &Worker<F>) {
-        let Window { origin, status, .. } = self.window_mut();
+        let origin = self.origin();
         while origin.outstanding.front().is_some_and(|it| worker.requests.pending_in(it.1).is_none()) {
             origin.outstanding.pop_front();
         }
         if origin.outstanding.is_empty() && origin.unconfirmed.is_empty() {
             origin.sent_bytes = 0;
-            // Release: pairs with the acquire in `WindowStatus::has_commands`.
-            status.has_commands.store(false, Release);
         }
     }
 

@@ -34,6 +34,27 @@ impl<F: Fabric> Engine<F> {
             Work::Pair(Pair { comm, send: Some(send), receive: None, result, receive_failed_at }),
         )
     }
+
+    /// Whether a request is a [pair](Self::pair) that has not ended.
+    pub fn is_pending_pair(&self, request: Request) -> bool {
+        let task = self.tasks.get(&request.index);
+        task.is_some_and(|task| task.request == request && matches!(task.work, Work::Pair(_)))
+    }
+}
+
+impl Outcome {
+    /// The first error of a pair's two halves, or else the second's outcome. An error [tells](Error::received) of a
+    /// message that the other half has taken.
+    #[inline(always)]
+    pub fn of_pair(first: Result<Self, Error>, second: Result<Self, Error>) -> Result<Self, Error> {
+        match (first, second) {
+            (Ok(Self::Received(message) | Self::Truncated(message)), Err(error))
+            | (Err(error), Ok(Self::Received(message) | Self::Truncated(message))) => {
+                Err(error.after_receiving(message))
+            }
+            (first, second) => first.and(second),
+        }
+    }
 }
 
 impl Pair {
@@ -44,11 +65,11 @@ impl Pair {
     pub fn advance<F: Fabric>(&mut self, engine: &mut Engine<F>) -> Ending {
         if let Some(Err(error)) = collect(engine, &mut self.send) {
             self.receive.inspect(|&receive| engine.cancel(receive));
-            self.result = self.result.clone().and(Err(error));
+            self.result = Outcome::of_pair(self.result.clone(), Err(error));
         }
         if let Some(received) = collect(engine, &mut self.receive) {
             self.receive_failed_at = received.is_err().then_some(engine.worker.clock);
-            self.result = self.result.clone().and(received);
+            self.result = Outcome::of_pair(self.result.clone(), received);
         }
         if let Some(failed_at) = self.receive_failed_at
             && (engine.worker.buffered_bytes <= SEND_BUFFER_BYTES

@@ -7,7 +7,7 @@ use shoal_plan::Rank;
 
 use super::{Ending, Task, Work};
 use crate::error::Cause;
-use crate::p2p::{BufferGuard, channel_tag, guard_of, invitation_tag};
+use crate::p2p::{BufferGuard, channel_tag, guard_of_parts, invitation_tag};
 use crate::request::Requests;
 use crate::{At, Buffer, CommId, Engine, Error, ErrorKind, Fabric, Request, SendMode, Tag};
 
@@ -29,7 +29,7 @@ pub(crate) struct Partitioned<M> {
     channel: Channel<M>,
     /// `None` once the send has been abandoned.
     data: Option<Buffer<M>>,
-    /// Made as soon as all its parts are ready.
+    /// Covers each part as it was when it became ready.
     guard: Option<BufferGuard>,
     ready: Request,
     send: Option<Request>,
@@ -68,6 +68,14 @@ impl<F: Fabric> Engine<F> {
             comm,
             Work::Partitioned(Partitioned { channel, data: Some(data), guard: None, ready, send: None }),
         )
+    }
+
+    /// Guards a partitioned send that is about to become ready, by the checksums of its parts.
+    pub fn guard_partitions(&mut self, send: Request, checksums: &[u32], part_bytes: usize) {
+        let task = self.tasks.get_mut(&send.index).filter(|task| task.request == send);
+        if let Some(Work::Partitioned(partitioned)) = task.map(|task| &mut task.work) {
+            partitioned.guard = Some(guard_of_parts(checksums, part_bytes));
+        }
     }
 
     /// Has the partitioned sends that have yet to leave fail instead.
@@ -113,7 +121,6 @@ impl<M: Clone> Partitioned<M> {
             if !engine.is_complete(self.ready) {
                 return None;
             }
-            self.guard.get_or_insert_with(|| guard_of(&mut engine.worker.fabric, data));
             if !engine.has_ended_or_is_given_up(self.channel.invited) {
                 return None;
             }

@@ -44,7 +44,10 @@ pub struct Communicator {
 
 /// `MPI_COMM_WORLD` and `MPI_COMM_SELF`, in boxes. Null until `MPI_Init`.
 static PREDEFINED: [AtomicPtr<Arc<Communicator>>; 2] = [const { AtomicPtr::new(std::ptr::null_mut()) }; 2];
-pub static COMMS: Table<Comm, Arc<Communicator>> = Table::new(ERR_COMM);
+pub static COMMS: Table<Comm, Pinned> = Table::new(ERR_COMM);
+
+/// Keeps the reference that [`get`] lends in place, though the handle is freed and its slot is used again.
+type Pinned = Arc<Arc<Communicator>>;
 
 pub fn predefine(world: raw::Comm, alone: raw::Comm) {
     for (handle, raw) in [(COMM_WORLD, world), (COMM_SELF, alone)] {
@@ -94,9 +97,19 @@ pub fn is_inter(comm: Comm) -> bool {
 pub fn get_even_unfinished<'call>(comm: Comm) -> Result<&'call Arc<Communicator>> {
     match comm {
         COMM_WORLD | COMM_SELF => predefined(comm).ok_or_else(|| COMMS.invalid(comm)),
-        // SAFETY: by the caller's contract no other thread frees it, and no call keeps the reference.
-        _ => unsafe { COMMS.get(comm) },
+        // SAFETY: the slot is read only here. Where another thread may free the handle, the call has [`pin`]ned it.
+        _ => unsafe { COMMS.get(comm) }.map(Arc::as_ref),
     }
+}
+
+/// Lets a call go on with its communicator if another thread frees that meanwhile.
+#[inline(always)]
+pub fn pin(comm: Comm) -> Option<Pinned> {
+    if matches!(comm, COMM_WORLD | COMM_SELF | COMM_NULL) || !init::has_concurrent_calls() {
+        return None;
+    }
+    // SAFETY: by the caller's contract the handle is not freed before its call has begun.
+    unsafe { COMMS.get(comm) }.ok().cloned()
 }
 
 /// For the calls that are not defined on intercommunicators.
@@ -166,7 +179,7 @@ impl Communicator {
 
     /// Gives the communicator a handle.
     pub fn register(self) -> Result<Comm> {
-        COMMS.insert_named(|handle| Arc::new(Self { handle: handle.into(), ..self }))
+        COMMS.insert_named(|handle| Arc::new(Arc::new(Self { handle: handle.into(), ..self })))
     }
 }
 
@@ -330,7 +343,7 @@ pub fn comm_free(comm: &Cell<Comm>) -> Result {
 
 /// Freeing lets what is pending complete later. This waits for that, and for every member.
 pub fn comm_disconnect(comm: &Cell<Comm>) -> Result {
-    if !matches!(comm.get(), COMM_WORLD | COMM_SELF) {
+    if !matches!(comm.get(), COMM_WORLD | COMM_SELF) && !shoal_os::fork::is_child() {
         get(comm.get())?.meet(Purpose::Disconnect.signature())?;
         get(comm.get())?.finish_messages()?;
     }

@@ -6,7 +6,6 @@ use std::io::{self, Write};
 use std::process;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, ThreadId};
 
 use shoal::raw;
 use shoal_os::unwinding::Uncancellable;
@@ -21,13 +20,16 @@ use crate::{attribute, comm, guard, request};
 struct Initialized {
     job: raw::Job,
     thread_level: c_int,
-    main_thread: ThreadId,
     pid: u32,
 }
 
 static INIT_CALLED: AtomicBool = AtomicBool::new(false);
 static INITIALIZED: OnceLock<Initialized> = OnceLock::new();
 static FINALIZED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_MAIN_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 #[inline]
 fn running() -> Result<&'static Initialized> {
@@ -47,6 +49,12 @@ pub fn get() -> Result<&'static raw::Job> {
 #[inline]
 pub fn put_off_cancellation() -> Option<Uncancellable> {
     INITIALIZED.get().is_none_or(|it| it.thread_level != THREAD_SINGLE).then(Uncancellable::begin)
+}
+
+/// Whether several threads may be in calls at once.
+#[inline]
+pub fn has_concurrent_calls() -> bool {
+    INITIALIZED.get().is_some_and(|it| it.thread_level == THREAD_MULTIPLE)
 }
 
 type Argc<'a> = Option<&'a Cell<c_int>>;
@@ -73,12 +81,8 @@ pub fn init_thread(_: Argc, _: Argv, required: c_int, provided: &Cell<c_int>) ->
     if thread_level == THREAD_MULTIPLE {
         job.expect_threads();
     }
-    INITIALIZED.get_or_init(|| Initialized {
-        job,
-        thread_level,
-        main_thread: thread::current().id(),
-        pid: process::id(),
-    });
+    INITIALIZED.get_or_init(|| Initialized { job, thread_level, pid: process::id() });
+    IS_MAIN_THREAD.set(true);
     provided.set(thread_level);
     Ok(())
 }
@@ -138,7 +142,8 @@ pub fn query_thread(provided: &Cell<c_int>) -> Result {
 }
 
 pub fn is_thread_main(flag: &Cell<c_int>) -> Result {
-    flag.set((running()?.main_thread == thread::current().id()).into());
+    running()?;
+    flag.set(IS_MAIN_THREAD.get().into());
     Ok(())
 }
 

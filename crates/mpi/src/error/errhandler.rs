@@ -65,6 +65,7 @@ pub struct Handler {
 
 impl Handler {
     pub const FATAL: Self = Self { errhandler: ERRORS_ARE_FATAL, is_file_default: false };
+    pub const RETURN: Self = Self { errhandler: ERRORS_RETURN, is_file_default: false };
     pub const FILE_DEFAULT: Self = Self { errhandler: ERRORS_RETURN, is_file_default: true };
 
     /// Checks that `errhandler` is one for objects of the kind `H`.
@@ -89,7 +90,7 @@ impl Handler {
     }
 
     /// `MPI_ERRORS_ABORT` ends as much as `MPI_Abort` does, which is the whole job.
-    fn is_fatal(&self) -> bool {
+    pub fn is_fatal(&self) -> bool {
         matches!(self.errhandler, ERRORS_ARE_FATAL | ERRORS_ABORT)
     }
 }
@@ -149,6 +150,9 @@ impl Listener {
     pub fn to(error: &Error, owner: Owner) -> Self {
         if let Some(file) = error.file() {
             return Self { handler: file.errhandler.get(), object_bits: file.handle.bits() };
+        }
+        if let (Some(window), Some(handler)) = (error.0.window, &error.0.last_handler) {
+            return Self { handler: Handler { ..*handler }.counted(), object_bits: window.bits() };
         }
         let own = match (error.comm(), error.0.window.map_or(owner, Owner::Win)) {
             (Some(comm), _) => Ok(Self::of_communicator(comm)),

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use shoal::FailureKind;
 use shoal_os::exit::avoiding_heap;
 
+use self::errhandler::Handler;
 use crate::abi::*;
 use crate::comm::Communicator;
 use crate::guard::lock;
@@ -45,6 +46,8 @@ struct Details {
     file: Option<Arc<OpenFile>>,
     /// The window whose handler applies, if the call's arguments do not say.
     window: Option<Win>,
+    /// That window's handler, if the call has freed it.
+    last_handler: Option<Handler>,
     failure: Option<shoal::Failure>,
     /// The communicators of the persistent collectives that the call has failed to start.
     unstarted: Vec<Arc<Communicator>>,
@@ -80,6 +83,7 @@ impl Error {
                 comm: None,
                 file: None,
                 window: None,
+                last_handler: None,
                 failure: None,
                 unstarted: Vec::new(),
                 is_fatal: false,
@@ -142,6 +146,11 @@ impl Error {
     pub fn on_window(mut self, window: Win) -> Self {
         self.0.window = Some(window);
         self
+    }
+
+    pub fn on_freed_window(mut self, window: Win, handler: Handler) -> Self {
+        self.0.last_handler = Some(handler);
+        self.on_window(window)
     }
 
     pub fn on(mut self, comm: Arc<Communicator>) -> Self {

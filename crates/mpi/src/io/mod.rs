@@ -154,6 +154,10 @@ pub fn file_close(handle: Option<&Cell<File>>) -> Result {
     let handle = argument::present(handle, "fh").map_err(guard::out_of_step)?;
     let file = FILES.remove(handle.get())?;
     handle.set(FILE_NULL);
+    if shoal_os::fork::is_child() {
+        std::mem::forget(file);
+        return Ok(());
+    }
     lock(&UNCLOSED).retain(|other| !Arc::ptr_eq(other, &file.raw));
     file.raw.close().map_err(|error| Error::from(error).on_file(file))
 }

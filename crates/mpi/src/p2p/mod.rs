@@ -97,7 +97,8 @@ pub fn sendrecv(
     let (input, output) = ((input, input_count, input_type), (output, output_count, output_type));
     if to == PROC_NULL || from == PROC_NULL {
         let send = sending(comm, input, to, send_tag, SendMode::Standard)?;
-        return mode.perform_pair(comm, send, receiving(comm, output, from, receive_tag)?);
+        let receive = receiving(comm, output, from, receive_tag)?;
+        return mode.perform(comm, if to == PROC_NULL { receive } else { send }, Continuation::Receive);
     }
     let mut send = to_rank(comm, input, to, send_tag, SendMode::Standard)?;
     let receive = from_rank(comm, output, from, receive_tag)?;

@@ -65,7 +65,7 @@ impl Mode for StatusOut<'_> {
     /// Halos are exchanged like this at every step, so it is spared the making of an engine task.
     #[inline(always)]
     fn perform_pair(self, comm: &Arc<Communicator>, send: impl Act, receive: impl Act) -> Result {
-        Continuation::Receive.follow(comm, &comm.exchange(send, receive)?, self)
+        Continuation::Receive.report(comm, &comm.exchange(send, receive), self)
     }
 }
 
@@ -118,8 +118,17 @@ impl Continuation {
     fn report(&self, comm: &Communicator, result: &raw::Result<Outcome>, status: StatusOut) -> Result {
         match result {
             Ok(outcome) => self.follow(comm, outcome, status),
-            Err(error) => Err(Error::from(error.clone())),
+            Err(failure) => Err(self.report_failure(comm, failure, status)),
         }
+    }
+
+    /// The status of a receive says whether it has taken a message, as it may have beside a send that failed.
+    #[cold]
+    fn report_failure(&self, comm: &Communicator, failure: &shoal::Failure, status: StatusOut) -> Error {
+        if matches!(self, Self::Receive) {
+            failure.received().map_or(Status::EMPTY, |message| Status::of(comm, message)).store(status);
+        }
+        failure.clone().into()
     }
 
     #[inline(always)]
@@ -336,6 +345,11 @@ pub fn cancel(request: &Cell<Request>) -> Result {
         return generalized.cancel();
     }
     if let Some(raw) = raw {
+        if job.is_pending_pair(raw) {
+            let text = "an MPI_Isendrecv cannot be cancelled, since half of it may have happened; \
+                        use MPI_Isend and MPI_Irecv";
+            return blame(request.get(), Error::new(ERR_REQUEST, text));
+        }
         job.cancel(raw);
         job.retract(raw);
     }
@@ -349,7 +363,9 @@ pub fn request_free(request: &Cell<Request>) -> Result {
         return Ok(());
     }
     let (raw, generalized) = inspect(handle, |pending| (pending.raw, Generalized::of(pending)))?;
-    raw.inspect(|&raw| job.detach(raw));
+    if let Some(raw) = raw.filter(|_| !shoal_os::fork::is_child()) {
+        job.detach(raw);
+    }
     request.set(REQUEST_NULL);
     generalized.map_or_else(|| unregister(handle), |generalized| generalized.abandon(handle))
 }

@@ -112,19 +112,19 @@ impl Window {
         Ok(())
     }
 
-    /// Waits until no other rank needs the window. Freeing is never refused, so a failure only ends the wait.
-    pub fn wind_up(&self) {
+    /// Waits until no other rank needs the window. It fails unless every member's accesses are complete.
+    pub fn wind_up(&self) -> raw::Result<()> {
         let Epochs { locks, lock_all, started, posted, .. } = std::mem::take(&mut *lock(&self.epochs));
         // Others may be waiting for such an epoch to end, and what it guards may be half written.
         if started.is_some() || locks.values().any(|&hold| hold == Hold::Locked(Access::Exclusive)) {
             self.raw.abandon();
         }
+        let mut result = lock_all.map_or(Ok(()), |hold| self.release_all(hold));
         for (target, hold) in locks {
-            drop(self.release(target, hold));
+            result = result.and(self.release(target, hold));
         }
-        drop(lock_all.map(|hold| self.release_all(hold)));
-        drop(self.raw.quiesce());
-        drop(posted.map(|exposure| self.raw.test(exposure)));
+        result = result.and(self.raw.quiesce());
+        result.and(posted.and_then(|exposure| self.raw.test(exposure)).unwrap_or(Ok(())))
     }
 
     fn release(&self, target: Rank, hold: Hold) -> raw::Result<()> {

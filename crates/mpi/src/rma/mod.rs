@@ -21,7 +21,7 @@ use crate::env::info;
 use crate::error::errhandler::{Handled, Handler, Slot};
 use crate::error::{Error, Result, fail};
 use crate::handle::Table;
-use crate::{attribute, comm, env};
+use crate::{attribute, comm, env, guard};
 
 const APART_HINT: &str = "alloc_shared_noncontig";
 
@@ -259,15 +259,19 @@ pub fn win_get_info(window: Win, used: &Cell<Info>) -> Result {
     info::give([(APART_HINT, is_apart), env::MEMORY_KINDS].into_iter().chain(DEFAULT_HINTS), used)
 }
 
+/// A window that has failed is freed too, and then the call returns its error.
 pub fn win_free(window: &Cell<Win>) -> Result {
     // A callback may change the program's variable.
     let handle = window.get();
-    // This comes first, since a callback may free the window's memory.
-    if get(handle)?.raw.flavour() != Flavour::Shared {
-        get(handle)?.wind_up();
+    if shoal_os::fork::is_child() {
+        return WINDOWS.remove(window.replace(WIN_NULL)).map(std::mem::forget);
     }
+    // This comes first, since a callback may free the window's memory.
+    let wound_up = get(handle)?.wind_up();
     attribute::delete_all(handle)?;
-    WINDOWS.remove(handle)?;
+    let handler = WINDOWS.remove(handle)?.errhandler.get();
     window.set(WIN_NULL);
-    Ok(())
+    // Freeing is a step of recovery, so it does not end a program that has already outlived a fault.
+    let handler = if handler.is_fatal() && guard::has_reported_fault() { Handler::RETURN } else { handler };
+    wound_up.map_err(|failure| Error::from(failure).on_freed_window(handle, handler))
 }

@@ -268,7 +268,10 @@ fn update(op: Op, datatype: Type, bytes: usize) -> Result<Update> {
     let element_bytes = match rule {
         Rule::Combine(operator) => operator.element_bytes(),
         _ if datatype.is_basic() => datatype.size_bytes,
-        _ => datatype.element.and_then(|element| element.bytes()).unwrap_or(1),
+        _ => {
+            let of_values = || datatype.typemap?.signature().value_bytes();
+            datatype.element.and_then(|element| element.bytes()).or_else(of_values).unwrap_or(1)
+        }
     };
     let [operand, comparand, previous] = Default::default();
     Ok(Update { rule, element_bytes, operand, comparand, previous })

@@ -94,10 +94,7 @@ impl Region {
             if !self.is_scattered() {
                 let Runs { address: first, bytes, count, stride } = runs;
                 let last = first.checked_add_signed((count as isize - 1).checked_mul(stride)?)?;
-                first.max(last).checked_add(bytes).filter(|&end| end <= self.len())?;
-                let run = Part::run((self.address() + first) as isize, bytes);
-                builder.push_of(Part { count, stride, ..run }, shape);
-                return Some(());
+                return (first.max(last).checked_add(bytes)? <= self.len()).then_some(());
             }
             (0..runs.count as isize).try_for_each(|index| {
                 let offset = runs.address.wrapping_add_signed(index.wrapping_mul(runs.stride));
@@ -111,8 +108,14 @@ impl Region {
         // SAFETY: `shape` keeps the lists alive.
         walk(&mut unsafe { Local::new(add) }, (0, &picked), 0, count.checked_mul(shape.bytes())?, 0)?;
         // SAFETY: the runs are this region's, which the guard keeps.
-        let selection =
-            unsafe { Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), self.is_writable()) };
+        let selection = unsafe {
+            if self.is_scattered() {
+                Self::from_shape(ptr::null_mut(), 1, 0, &builder.finish(), self.is_writable())
+            } else {
+                let origin = self.source(0, self.len()).cast_mut().wrapping_offset(origin);
+                Self::from_shape(origin, count, stride, shape, self.is_writable())
+            }
+        };
         Some(selection.guarded(self.clone()))
     }
 

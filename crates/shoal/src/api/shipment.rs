@@ -19,20 +19,23 @@ pub struct Shipment<'job> {
 impl<'job> Communicator<'job> {
     /// Starts a collective in which this rank sends a block to each of a few ranks, and receives one from each of a few.
     /// The two ends of a block must agree on its length. It takes the bulk lane, so small calls pass it.
+    /// If a rank is listed several times, its blocks travel as one, in the order of the list.
     ///
     /// # Panics
     /// If a rank does not exist.
     pub fn ship(&self, sends: Vec<(Rank, Arc<Vec<u8>>)>, receives: Vec<(Rank, Vec<u8>)>) -> Shipment<'job> {
-        let [mut inputs, mut outputs] = [(); 2].map(|()| vec![Region::default(); self.size()]);
+        let [mut inputs, mut outputs] = [(); 2].map(|()| vec![Vec::new(); self.size()]);
         for (to, block) in sends {
-            inputs[to] = Region::sharing(block);
+            inputs[to].push(Region::sharing(block));
         }
         let mut spaces = Vec::new();
         for (from, space) in receives {
             let (loan, region) = Loan::new(space);
-            outputs[from] = region;
+            outputs[from].push(region);
             spaces.push(loan);
         }
+        let [inputs, outputs] =
+            [inputs, outputs].map(|ranks| ranks.into_iter().map(Region::joined).collect());
         let request =
             self.raw.start_on_own_memory(Action::vector_coll(Flow::AllToAll, Some(inputs), outputs));
         Shipment { job: self.job, request, spaces }

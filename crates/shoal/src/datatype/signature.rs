@@ -46,6 +46,12 @@ impl Signature {
         }
     }
 
+    /// The size of each value, if all are alike.
+    pub fn value_bytes(&self) -> Option<usize> {
+        let [(_, Term::Scalar(scalar))] = self.terms[..] else { return None };
+        Some(scalar.bytes())
+    }
+
     /// The size in the external32 format.
     pub fn external_bytes(&self) -> usize {
         self.total.external_bytes

@@ -189,8 +189,8 @@ pub const MOST_EXIT_COPY_BYTES: usize = 1 << 30;
 /// How long a signal handler waits for the engine while its own thread seems to be the holder.
 pub const HANDLER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// How long a signal handler makes way for a thread that wants the engine, which may be its own.
-pub const WAY_TIME: Duration = Duration::from_millis(100);
+/// How long a blocked call leaves the engine to other threads. It has a bound since threads that poll always want it.
+pub const WAY_TIME: Duration = Duration::from_micros(100);
 
 /// How long an aborting process waits for the launcher to read its last words, and how often it looks.
 pub const LAST_WORDS_TIME: Duration = Duration::from_millis(500);

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use shoal_os::{BiasedGuard, BiasedMutex, exit};
+use shoal_os::{BiasedGuard, BiasedMutex, exit, fork};
 
 use super::limits::{HANDLER_TIMEOUT, LAST_WORDS_INTERVAL, WAY_TIME};
 use super::service::give_up;
@@ -43,6 +43,9 @@ impl<T> Lock<T> {
 
     #[inline(always)]
     pub fn enter(&self) -> BiasedGuard<'_, T> {
+        if fork::is_child() {
+            fork::end_child();
+        }
         self.try_enter().unwrap_or_else(|| self.contend())
     }
 
@@ -111,17 +114,13 @@ impl<T> Lock<T> {
         self.contenders.load(Relaxed) > 0
     }
 
-    /// Lets those who want the lock have it, and takes it again.
+    /// Lets those who want the lock have it for a moment, and then queues for it like them.
     #[cold]
     pub fn make_way<'a>(&'a self, guard: BiasedGuard<'a, T>) -> BiasedGuard<'a, T> {
         drop(guard);
         // The mutex is not fair: taking it again at once would beat a thread that has yet to wake.
-        let mut look_at = Some(Instant::now() + WAY_TIME);
-        while self.is_wanted() {
-            // It may be wanted by the very call that a signal handler has interrupted.
-            if look_at.take_if(|at| Instant::now() >= *at).is_some() && exit::is_in_signal_handler() {
-                break;
-            }
+        let start = Instant::now();
+        while self.is_wanted() && start.elapsed() < WAY_TIME {
             thread::yield_now();
         }
         self.enter()

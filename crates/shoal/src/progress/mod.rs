@@ -72,6 +72,7 @@ pub struct Runtime {
 impl Runtime {
     /// Starts the engine, the service thread and the heartbeat thread.
     pub(crate) fn start(joined: Joined, settings: &Settings) -> io::Result<Self> {
+        shoal_os::fork::mark_children()?;
         let job = job(&joined, settings);
         let Joined {
             me,
@@ -287,6 +288,9 @@ impl Runtime {
             if state.pass(Some(&self.lock)) {
                 thread::yield_now();
             }
+            if state.engine.has_upcalls() {
+                state.wake_parked();
+            }
             if self.lock.is_wanted() {
                 state = self.lock.make_way(state);
             }
@@ -312,16 +316,15 @@ impl Runtime {
     /// Sleeps until another thread has news of the engine.
     #[cold]
     fn park<'a>(&'a self, mut state: BiasedGuard<'a, State>) -> BiasedGuard<'a, State> {
-        let me = thread::current();
+        // Not `thread::park`, which is gone by the time that the destructors of a thread's keys run.
+        let news = Arc::new(OnceLock::new());
         state.engine.fabric().stand_down();
-        state.parked.push(me.clone());
+        state.parked.push(news.clone());
         state.keep_timers_running();
         state.alarm.ring();
         drop(state);
-        // An `unpark` that comes first is not lost: it makes this return at once.
-        thread::park();
+        news.wait();
         let mut state = self.lock.enter();
-        state.parked.retain(|thread| thread.id() != me.id());
         if let Some(question) = state.sleepers_question.take() {
             // This takes the loader's lock, whose holder may want the engine's.
             State::leave(state);

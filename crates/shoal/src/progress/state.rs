@@ -2,7 +2,7 @@
 
 use std::hint;
 use std::io::{self, Write};
-use std::thread::Thread;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use rustix::time::Timespec;
@@ -33,7 +33,7 @@ pub struct State {
     /// The control queues that bring the questions of `shoal status`.
     pub queues: ControlQueues,
     /// Callers asleep until something moves. The service thread drives the engine for them.
-    pub parked: Vec<Thread>,
+    pub parked: Vec<Arc<OnceLock<()>>>,
     pub next_tick: Option<Instant>,
     /// This is a spare that will not be needed.
     pub is_dismissed: bool,
@@ -333,7 +333,9 @@ impl State {
 
     #[cold]
     fn unpark_all(&mut self) {
-        self.parked.drain(..).for_each(|thread| thread.unpark());
+        for news in self.parked.drain(..) {
+            news.get_or_init(|| ());
+        }
     }
 
     /// There may be work that the last tick knew nothing of.

@@ -135,8 +135,13 @@ impl Act for Action {
     #[inline(always)]
     fn run_on(self, comm: &Comm) -> Result<Outcome> {
         match self {
-            Self::Collective { call, input, output, operator } => {
+            Self::Collective { call, input, output, mut operator } => {
+                operator::keep_on_this_thread(&mut operator);
                 comm.run_collective(invocation(call, input, output, operator))
+            }
+            Self::Cross(mut call) => {
+                operator::keep_on_this_thread(&mut call.2);
+                comm.start_and_wait(Self::Cross(call))
             }
             other => comm.start_and_wait(other),
         }

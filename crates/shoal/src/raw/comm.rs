@@ -160,7 +160,7 @@ impl Comm {
             }
             // Both must have let go of their buffers, whichever fails.
             sent.as_ref().and(received.as_ref())?;
-            Some(sent.take()?.and(received.take()?))
+            Some(Outcome::of_pair(sent.take()?, received.take()?))
         })
     }
 
@@ -365,6 +365,8 @@ fn may_outlast_main() -> bool {
 
 impl Drop for Comm {
     fn drop(&mut self) {
-        self.runtime.with(|engine| engine.free(self.comm));
+        if !shoal_os::fork::is_child() {
+            self.runtime.with(|engine| engine.free(self.comm));
+        }
     }
 }

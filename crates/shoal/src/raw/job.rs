@@ -251,6 +251,11 @@ impl Job {
         self.runtime.with(|engine| request.cancel(engine));
     }
 
+    /// Whether a request is an [`Action::Pair`](super::Action::Pair) that has not ended.
+    pub fn is_pending_pair(&self, request: Request) -> bool {
+        request.0.is_some_and(|request| self.runtime.with(|engine| engine.is_pending_pair(request)))
+    }
+
     /// Tries to cancel a send, which ends one way or the other whatever the receiver's program does.
     pub fn retract(&self, request: Request) {
         request.0.inspect(|&request| self.runtime.with(|engine| engine.retract(request)));

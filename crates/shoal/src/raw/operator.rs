@@ -1,6 +1,9 @@
 //! Predefined operations and the program's own, as one type.
 
-use shoal_engine::Signature;
+use std::sync::Arc;
+
+use rustix::thread::{Pid, gettid};
+use shoal_engine::{Signature, UserFunction};
 use shoal_os::Region;
 use shoal_plan::Reduction;
 
@@ -42,5 +45,34 @@ pub(crate) fn describe_operator(code: u16) -> String {
         Some(_) if code >= Signature::LARGE_ELEMENTS => "a user's operation".into(),
         Some(bytes) => format!("a user's operation on elements of {bytes} bytes"),
         None => shoal_os::Operator::describe(code),
+    }
+}
+
+/// Keeps a user's operation on the calling thread, which is about to block until its call ends. The function may use
+/// that thread's own data or rounding mode.
+#[inline(always)]
+pub(super) fn keep_on_this_thread(operator: &mut Option<Operator>) {
+    if let Some(Operator::User(function)) = operator {
+        *function = Arc::new(OnOneThread { function: function.clone(), thread: gettid() });
+    }
+}
+
+#[derive(Debug)]
+struct OnOneThread {
+    function: Arc<dyn UserFunction<Region>>,
+    thread: Pid,
+}
+
+impl UserFunction<Region> for OnOneThread {
+    fn element_bytes(&self) -> usize {
+        self.function.element_bytes()
+    }
+
+    fn apply(&self, left: &Region, right: &Region, bytes: usize) {
+        self.function.apply(left, right, bytes);
+    }
+
+    fn suits_this_thread(&self) -> bool {
+        self.thread == gettid()
     }
 }

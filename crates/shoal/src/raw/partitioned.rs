@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use shoal_engine::{Channel, Tag};
+use shoal_engine::{At, Channel, Memory, Tag};
 use shoal_os::Region;
 use shoal_plan::Rank;
 
@@ -21,6 +21,9 @@ struct Round {
     awaited: usize,
     /// The generalized request that completes once no partition is awaited.
     grequest: Request,
+    send: Request,
+    /// The checksum of each partition that is ready, as it was then.
+    checksums: Vec<u32>,
 }
 
 impl Comm {
@@ -38,7 +41,13 @@ impl PartitionedSend {
         let route = message.map(|(to, tag, data)| {
             (comm.runtime.with(|engine| engine.find_channel(comm.comm, to, tag)), data)
         });
-        let round = Round { is_awaited: vec![false; partitions], awaited: 0, grequest: Request(None) };
+        let round = Round {
+            is_awaited: vec![false; partitions],
+            awaited: 0,
+            grequest: Request(None),
+            send: Request(None),
+            checksums: vec![0; partitions],
+        };
         Self { route, round: round.into() }
     }
 
@@ -47,7 +56,7 @@ impl PartitionedSend {
         let mut round = self.round();
         round.is_awaited.fill(true);
         round.awaited = round.is_awaited.len();
-        Request(Some(comm.runtime.with(|engine| {
+        round.send = Request(Some(comm.runtime.with(|engine| {
             let grequest = engine.start_grequest();
             round.grequest = Request(Some(grequest));
             if round.awaited == 0 {
@@ -56,18 +65,30 @@ impl PartitionedSend {
             self.route.clone().map_or(grequest, |(channel, data)| {
                 engine.send_partitioned(comm.comm, channel, whole(data), grequest)
             })
-        })))
+        })));
+        round.send
     }
 
     /// Returns false, and does nothing, unless the round awaits this partition.
     pub fn mark_ready(&self, job: &Job, partition: usize) -> bool {
         let mut round = self.round();
-        let was_awaited = round.is_awaited.get_mut(partition).is_some_and(std::mem::take);
-        round.awaited -= usize::from(was_awaited);
-        if was_awaited && round.awaited == 0 {
+        if !round.is_awaited.get_mut(partition).is_some_and(std::mem::take) {
+            return false;
+        }
+        round.awaited -= 1;
+        if let (Some((_, data)), Request(Some(send))) = (&self.route, round.send) {
+            let bytes = data.len() / round.checksums.len();
+            job.runtime.with(|engine| {
+                round.checksums[partition] = engine.fabric().checksum(At(data, partition * bytes), bytes);
+                if round.awaited == 0 {
+                    engine.guard_partitions(send, &round.checksums, bytes);
+                }
+            });
+        }
+        if round.awaited == 0 {
             job.fulfil(round.grequest);
         }
-        was_awaited
+        true
     }
 
     fn round(&self) -> MutexGuard<'_, Round> {

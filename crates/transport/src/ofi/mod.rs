@@ -249,9 +249,11 @@ impl Ofi {
     fn watch_device(&self, events: Events) {
         if events != self.watched.get()
             && let Some(fd) = self.cx.device.as_ref().and_then(Device::wait_fd)
-            && self.poller.change(fd, Token::Datagram, self.watched.get(), events).is_ok()
         {
-            self.watched.set(events);
+            let mut watched = self.watched.get();
+            // After an error, the next call tries again.
+            let _ = self.poller.change(fd, Token::Datagram, &mut watched, events);
+            self.watched.set(watched);
         }
     }
 

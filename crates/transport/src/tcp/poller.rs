@@ -109,14 +109,18 @@ impl Poller {
         }
     }
 
-    pub fn change(&self, file: BorrowedFd, token: Token, old: Events, new: Events) -> io::Result<()> {
-        for (set, old, new) in [(&self.0[0], old.any, new.any), (&self.0[1], old.control, new.control)] {
+    /// Brings `old` up to `new`. After an error, `old` says what each set holds.
+    pub fn change(&self, file: BorrowedFd, token: Token, old: &mut Events, new: Events) -> io::Result<()> {
+        for (set, old, new) in
+            [(&self.0[0], &mut old.any, new.any), (&self.0[1], &mut old.control, new.control)]
+        {
             match (old.is_empty(), new.is_empty()) {
                 (true, true) => {}
                 (true, false) => epoll::add(set.get()?, file, encode(token), new)?,
                 (false, true) => epoll::delete(set.get()?, file)?,
                 (false, false) => epoll::modify(set.get()?, file, encode(token), new)?,
             }
+            *old = new;
         }
         Ok(())
     }
@@ -150,8 +154,8 @@ impl Watched {
     #[inline]
     pub fn watch(&mut self, token: Token, events: Events) -> io::Result<()> {
         if (token, events) != (self.token, self.events) {
-            self.poller.change(self.socket()?.as_fd(), token, self.events, events)?;
-            (self.token, self.events) = (token, events);
+            self.poller.change(self.socket.get()?.as_fd(), token, &mut self.events, events)?;
+            self.token = token;
         }
         Ok(())
     }
@@ -174,7 +178,7 @@ pub(crate) struct Timer {
 impl Timer {
     pub fn new(poller: &Poller) -> io::Result<Self> {
         let timer = Checked::new(time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?);
-        poller.change(timer.unchecked(), Token::Clock, Events::NONE, Events::READ)?;
+        poller.change(timer.unchecked(), Token::Clock, &mut { Events::NONE }, Events::READ)?;
         Ok(Self { timer, phase: UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(monotonic_time()) })
     }
 }
@@ -202,4 +206,21 @@ impl Clock for Timer {
 
 pub(crate) fn timespec(duration: Duration) -> Timespec {
     Timespec { tv_sec: duration.as_secs() as i64, tv_nsec: duration.subsec_nanos().into() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::net::UnixDatagram;
+
+    use super::*;
+
+    #[test]
+    fn a_change_that_fails_half_way_can_be_repeated() -> io::Result<()> {
+        let poller = Poller::new()?;
+        let mut watched = poller.adopt(std::os::fd::OwnedFd::from(UnixDatagram::unbound()?).into());
+        epoll::add(poller.control(), watched.socket()?, encode(Token::Listener), EventFlags::IN)?;
+        assert!(watched.watch(Token::Listener, Events::READ).is_err());
+        epoll::delete(poller.control(), watched.socket()?)?;
+        watched.watch(Token::Listener, Events::READ)
+    }
 }

@@ -85,8 +85,8 @@ impl<M: Clone> Incoming<M> {
         matched: Key,
     ) -> Vec<(Key, usize)> {
         let prefetches = &self.unexpected.prefetches;
-        let mut messages = self.unexpected.range(matched..=(usize::MAX, u64::MAX));
-        let (_, first) = messages.next().expect("it has just been found");
+        let first = self.unexpected.get(matched);
+        let messages = self.unexpected.range((matched.0, matched.1 + 1)..=(usize::MAX, u64::MAX));
         let wanted_tag = first.envelope(matched.0).tag;
         if !prefetches.is_running_low() && (first.is_whole() || prefetches.costs.contains_key(&matched)) {
             return Vec::new();

@@ -111,7 +111,12 @@ impl<M: Clone> UnexpectedStore<M> {
     }
 
     pub fn envelope(&self, key: Key) -> Envelope {
-        self.messages.get(key).expect("it has just been found").envelope(key.0)
+        self.get(key).envelope(key.0)
+    }
+
+    /// A message that has been found or [set aside](Self::set_aside).
+    pub fn get(&self, key: Key) -> &Unexpected<M> {
+        self.messages.get(key).or_else(|| self.aside.get(&key)).expect("it has just been found")
     }
 
     pub fn range(&self, keys: RangeInclusive<Key>) -> impl Iterator<Item = (Key, &Unexpected<M>)> {

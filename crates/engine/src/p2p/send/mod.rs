@@ -335,8 +335,6 @@ impl<M: Clone> Outbox<M> {
         mut message: Message<M>,
     ) {
         message.buffer(worker);
-        // The call has yet to return, so a copy is sound.
-        message.guard = message.guard.filter(|_| !message.buffered);
         let tag = matched_part(message.tag);
         self.held_by_tag.insert((tag, message.number));
         self.held.insert(message.number, message);

@@ -1,8 +1,9 @@
 //! Taking and giving up [locks](super::locks). Those of this node are in shared memory. One on another node is tried by its
 //! target, again and again if need be.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use shoal_engine::{Sequel, Tag, WindowMessage};
@@ -20,8 +21,8 @@ use crate::raw::{Action, Comm, Request, Result};
 const PAUSE_DIVISOR: u32 = 8;
 const LONGEST_PAUSE: Duration = Duration::from_millis(20);
 
-/// While all targets are locked: those on other nodes whose locks have been taken.
-pub type LazyLocks = Option<BTreeSet<Rank>>;
+/// While all targets are locked: the attempts on those of other nodes. Threads with the same target share one.
+pub type LazyLocks = Option<BTreeMap<Rank, Arc<OnceLock<Result<()>>>>>;
 
 /// Waiting for a lock fails if its holder fails or drops the window. What such a rank was writing may be half done, so its
 /// locks are never given to another.
@@ -45,27 +46,27 @@ impl Window {
     /// Takes a shared lock of every target: those of this node at once, and any other [when needed](Self::lock_lazily).
     pub fn lock_all(&self) -> Result<()> {
         self.lock_on_node(0..self.neighbours.len(), Access::Shared)?;
-        *locked(&self.lazy_locks) = Some(BTreeSet::new());
+        *locked(&self.lazy_locks) = Some(BTreeMap::new());
         Ok(())
     }
 
     /// Must come before each access to `target` while [all are locked](Self::lock_all).
     #[inline]
     pub fn lock_lazily(&self, target: Rank) -> Result<()> {
-        if self.local(target).is_none()
-            && let Some(taken) = &mut *locked(&self.lazy_locks)
-            && !taken.contains(&target)
-        {
-            self.lock_afar(target, Access::Shared)?;
-            taken.insert(target);
+        if self.local(target).is_some() {
+            return Ok(());
         }
-        Ok(())
+        let attempt =
+            locked(&self.lazy_locks).as_mut().map(|attempts| attempts.entry(target).or_default().clone());
+        attempt
+            .map_or(Ok(()), |attempt| attempt.get_or_init(|| self.lock_afar(target, Access::Shared)).clone())
     }
 
     /// Completes all accesses, and undoes [`lock_all`](Self::lock_all).
     pub fn unlock_all(&self) -> Result<()> {
-        let taken = locked(&self.lazy_locks).take().filter(|taken| !taken.is_empty());
-        let afar = taken.map_or(Ok(()), |taken| self.unlock_afar(self.comm.side(), taken));
+        let attempts = locked(&self.lazy_locks).take().unwrap_or_default();
+        let taken = attempts.iter().filter(|(_, attempt)| attempt.get() == Some(&Ok(())));
+        let afar = self.unlock_afar(self.comm.side(), taken.map(|(&target, _)| target));
         afar.and(self.unlock_on_node(self.comm.side(), 0..self.neighbours.len()))
     }
 
@@ -79,11 +80,16 @@ impl Window {
     }
 
     fn lock_on_node(&self, locks: Range<usize>, access: Access) -> Result<()> {
-        let mut bid = self.locks.bid(locks, access);
+        let (mut bid, mut crowd) = (self.locks.bid(locks, access), None);
         loop {
             self.comm.runtime.with(|engine| engine.check_window(self.comm.comm, "locking a window"))?;
             let Err(obstacle) = bid.try_lock() else { return Ok(()) };
-            Watch::new(&self.comm, obstacle.rank).wait_until(|| bid.is_clear_of(obstacle))?;
+            let is_crowded = || self.locks.has_several_readers(obstacle.target);
+            if is_crowded() {
+                crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
+            }
+            Watch::new(&self.comm, Some(obstacle.rank))
+                .wait_until(|| bid.is_clear_of(obstacle) || crowd.is_none() && is_crowded())?;
         }
     }
 
@@ -96,17 +102,20 @@ impl Window {
         let command =
             Command::new(if access == Access::Shared { Verb::LockShared } else { Verb::LockExclusive });
         let (mut refusal, reply) = (Refusal::default(), Region::zeroed(size_of::<Refusal>()));
-        let (start, mut watch) = (Instant::now(), None::<Watch>);
+        let (start, mut watch, mut crowd) = (Instant::now(), None::<Watch>, None);
         loop {
             let head = [command.as_bytes(), refusal.ticket.as_bytes()];
             self.send(target, &head, Default::default(), Sequel::Reply(whole(reply.clone())))?;
             self.flush(target..target + 1)?;
             reply.read(0, refusal.as_mut_bytes());
             let Some(rank) = refusal.obstacle() else { return Ok(()) };
-            watch.take_if(|watch| watch.rank != rank);
+            if refusal.has_several_readers() {
+                crowd.get_or_insert_with(|| Watch::new(&self.comm, None));
+            }
+            watch.take_if(|watch| watch.rank != Some(rank));
             let next_try = Instant::now() + (start.elapsed() / PAUSE_DIVISOR).min(LONGEST_PAUSE);
             watch
-                .get_or_insert_with(|| Watch::new(&self.comm, rank))
+                .get_or_insert_with(|| Watch::new(&self.comm, Some(rank)))
                 .wait_until(|| Instant::now() >= next_try)?;
         }
     }
@@ -123,20 +132,20 @@ impl Window {
 }
 
 /// A receive for a message that is never sent. While it stands, the engine watches its source as it does anybody who is
-/// waited for.
+/// waited for. One without a source watches all members, for a lock that any number of them may hold.
 struct Watch<'a> {
     comm: &'a Comm,
-    rank: Rank,
+    rank: Option<Rank>,
     receive: Request,
 }
 
 impl<'a> Watch<'a> {
-    fn new(comm: &'a Comm, rank: Rank) -> Self {
+    fn new(comm: &'a Comm, rank: Option<Rank>) -> Self {
         let tag = Some(WindowMessage::Never as Tag);
         Self {
             comm,
             rank,
-            receive: comm.start(Action::Receive { from: Some(rank), tag, space: Region::default() }),
+            receive: comm.start(Action::Receive { from: rank, tag, space: Region::default() }),
         }
     }
 

@@ -70,7 +70,11 @@ impl Locks {
         let Err(obstacle) = bid.try_lock() else { return Refusal::default() };
         bid.show_ticket();
         // Taken out of the bid, the ticket stays on show.
-        Refusal { obstacle: name(obstacle.rank), ticket: std::mem::replace(&mut bid.ticket, Ticket::NONE).0 }
+        Refusal {
+            obstacle: name(obstacle.rank),
+            has_several_readers: self.has_several_readers(target).into(),
+            ticket: std::mem::replace(&mut bid.ticket, Ticket::NONE).0,
+        }
     }
 
     pub fn bid(&self, targets: Range<Rank>, access: Access) -> Bid<'_> {
@@ -83,6 +87,11 @@ impl Locks {
             let _ = self.writer(target).compare_exchange(name(self.me), 0, SeqCst, SeqCst);
             self.readers(target, word).fetch_and(!bit, SeqCst);
         }
+    }
+
+    pub fn has_several_readers(&self, target: Rank) -> bool {
+        let count = |word| self.readers(target, word).load(SeqCst).count_ones();
+        (0..bitmap::words(self.ranks)).map(count).sum::<u32>() > 1
     }
 
     fn is_held(&self, target: Rank, holder: Rank) -> bool {
@@ -122,10 +131,16 @@ impl Locks {
 #[repr(C)]
 pub struct Refusal {
     obstacle: u64,
+    has_several_readers: u64,
     pub ticket: u64,
 }
 
 impl Refusal {
+    /// Whether more ranks are in the way than the one that is named.
+    pub fn has_several_readers(&self) -> bool {
+        self.has_several_readers != 0
+    }
+
     /// The rank that is in the way.
     pub fn obstacle(&self) -> Option<Rank> {
         named(self.obstacle)
@@ -144,7 +159,7 @@ pub struct Bid<'a> {
 /// A rank that is in the way at a lock: it holds that, or has waited for it longer.
 #[derive(Clone, Copy)]
 pub struct Obstacle {
-    target: Rank,
+    pub target: Rank,
     pub rank: Rank,
 }
 

@@ -18,10 +18,7 @@ mod target;
 mod transfers;
 
 use std::ops::Range;
-use std::sync::atomic::{
-    self, AtomicU32,
-    Ordering::{Relaxed, SeqCst},
-};
+use std::sync::atomic::{self, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use shoal_engine::{Purpose, WindowMessage, WindowStatus};
@@ -40,9 +37,6 @@ use super::{Action, Comm, Request, Result};
 use crate::Failure;
 use crate::progress::RealEngine;
 use crate::shm::limits::WINDOW_BYTES;
-
-/// One in so many flushes with nothing to wait for makes a pass, since its caller may be polling for another rank's access.
-const FLUSHES_PER_PASS: u32 = 32;
 
 /// Where a window's memory comes from.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -104,8 +98,6 @@ pub struct Window {
     /// The largest command for any of them.
     near_command_bytes: usize,
     status: Arc<WindowStatus>,
-    /// Counts the flushes that had nothing to wait for. Threads may lose counts.
-    idle_flushes: AtomicU32,
     /// Whether any rank needs commands to reach any part.
     is_served: bool,
     attachments: Arc<Mutex<Attachments>>,
@@ -165,19 +157,31 @@ impl Window {
     #[inline(never)]
     pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);
-        self.comm.runtime.poll(|engine| engine.check_window(self.comm.comm, "synchronizing a window"))
+        self.comm.runtime.poll(|_| ());
+        self.check_intact()
+    }
+
+    /// Fails if the window has, or if the job has left this process out. Every call that completes an access ends with
+    /// this, since the requests of a failed window end without telling anybody.
+    fn check_intact(&self) -> Result<()> {
+        let mut engine = self.comm.runtime.lock_engine();
+        let result = engine
+            .check_membership_if_open(self.comm.comm)
+            .and_then(|()| engine.check_window(self.comm.comm, "synchronizing a window"));
+        engine.end();
+        result
     }
 
     /// Completes this process's accesses to `targets`.
     #[inline]
     pub fn flush(&self, targets: Range<Rank>) -> Result<()> {
-        self.complete(|engine| engine.flush_window(self.comm.comm, targets))
+        self.wait_for(|engine| engine.flush_window(self.comm.comm, targets))
     }
 
     /// Waits until this process's accesses to `targets` have done with their buffers.
     #[inline]
     pub fn flush_local(&self, targets: Range<Rank>) -> Result<()> {
-        self.complete(|engine| engine.await_buffers(self.comm.comm, targets, 0))
+        self.wait_for(|engine| engine.await_buffers(self.comm.comm, targets, 0))
     }
 
     /// A barrier, after which every rank sees what any has stored, put or accumulated before it.
@@ -217,7 +221,10 @@ impl Window {
 
     /// Like [`wait`](Self::wait), but `None` if that would take time.
     pub fn test(&self, exposure: Request) -> Option<Result<()>> {
-        self.comm.runtime.poll(|engine| exposure.take(engine)).map(|result| result.map(drop))
+        self.comm
+            .runtime
+            .poll(|engine| exposure.take(engine))
+            .map(|result| result.and_then(|_| self.check_intact()))
     }
 
     /// Fails the window for all ranks, since this one will never end an epoch that it has opened.
@@ -232,17 +239,6 @@ impl Window {
         self.comm.meet(Purpose::FreeWindow.signature())
     }
 
-    #[inline(always)]
-    fn complete(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
-        if self.status.has_commands() {
-            return self.wait_for(start);
-        }
-        let count = self.idle_flushes.load(Relaxed).wrapping_add(1);
-        self.idle_flushes.store(count, Relaxed);
-        atomic::fence(SeqCst);
-        if self.status.has_failed() || count.is_multiple_of(FLUSHES_PER_PASS) { self.sync() } else { Ok(()) }
-    }
-
     #[inline(never)]
     fn wait_for(&self, start: impl FnOnce(&mut RealEngine) -> Option<shoal_engine::Request>) -> Result<()> {
         let mut engine = self.comm.runtime.lock_engine();
@@ -252,9 +248,8 @@ impl Window {
             return self.sync();
         }
         atomic::fence(SeqCst);
-        engine
-            .wait(self.comm.comm, wait_for([request].into_iter()), |engine| request.insist(engine))
-            .map(drop)
+        engine.wait(self.comm.comm, wait_for([request].into_iter()), |engine| request.insist(engine))?;
+        self.check_intact()
     }
 }
 

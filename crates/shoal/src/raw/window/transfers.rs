@@ -10,6 +10,7 @@ use zerocopy::IntoBytes;
 
 use super::command::{Command, Stretch, Verb};
 use super::{Window, WindowError, locked};
+use crate::Failure;
 use crate::datatype::Typemap;
 use crate::raw::action::whole;
 use crate::raw::{Request, Result};
@@ -107,16 +108,19 @@ impl Window {
     }
 
     /// Makes an access to `target`, and returns a request that ends when that has done with its buffers.
-    pub fn with_request<E>(
+    pub fn with_request<E: From<Failure>>(
         &self,
         target: Rank,
         access: impl FnOnce() -> std::result::Result<(), E>,
     ) -> std::result::Result<Request, E> {
         let since = self.comm.runtime.with(|engine| engine.requests_made());
         access()?;
-        Ok(Request(
-            self.comm.runtime.with(|engine| engine.await_buffers(self.comm.comm, target..target + 1, since)),
-        ))
+        let request =
+            self.comm.runtime.with(|engine| engine.await_buffers(self.comm.comm, target..target + 1, since));
+        if request.is_none() {
+            self.check_intact()?;
+        }
+        Ok(Request(request))
     }
 
     /// `None` if there is no data. Only its target can check an access to a dynamic window.

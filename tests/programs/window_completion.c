@@ -1,0 +1,183 @@
+/* One-sided calls that must neither succeed without their effect nor wait for ever. */
+#define THREAD_LEVEL MPI_THREAD_MULTIPLE
+#include "check.h"
+
+#include <pthread.h>
+#include <signal.h>
+#include <wchar.h>
+
+static MPI_Win window;
+
+static void *allocate(MPI_Aint bytes) {
+    void *base;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Win_allocate(bytes, 1, MPI_INFO_NULL, WORLD, &base, &window);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    return base;
+}
+
+static void tell(int to, int value) { MPI_Send(&value, 1, MPI_INT, to, 0, WORLD); }
+
+static int hear(int from) {
+    int value;
+    CHECK(!MPI_Recv(&value, 1, MPI_INT, from, 0, WORLD, MPI_STATUS_IGNORE), "from rank %d", from);
+    return value;
+}
+
+/* Rank 1 fails one window after another, while rank 0 gets from it in several commands. */
+static void gets_while_the_window_fails(void) {
+    enum { RUNS = 20000, ROUNDS = 30 };
+    static int places[RUNS];
+    static char source[4 * RUNS], copy[RUNS];
+    MPI_Datatype scattered;
+    for (int i = 0; i < RUNS; i++)
+        places[i] = 4 * i + mix(0, i) % 3;
+    MPI_Type_create_indexed_block(RUNS, 1, places, MPI_BYTE, &scattered);
+    MPI_Type_commit(&scattered);
+    memset(source, 1, sizeof source);
+    for (int round = 0; round < ROUNDS; round++) {
+        MPI_Comm comm;
+        MPI_Request request;
+        MPI_Comm_dup(WORLD, &comm);
+        MPI_Win_create(source, sizeof source, 1, MPI_INFO_NULL, comm, &window);
+        MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+        MPI_Win_lock_all(MPI_MODE_NOCHECK, window);
+        MPI_Barrier(WORLD);
+        if (rank == 1)
+            usleep(1000 + 37 * round), MPIX_Comm_revoke(comm);
+        while (rank == 0 && !MPI_Rget(memset(copy, 0, RUNS), RUNS, MPI_BYTE, 1, 0, 1, scattered, window, &request) &&
+               !MPI_Wait(&request, MPI_STATUS_IGNORE))
+            CHECK(!memchr(copy, 0, RUNS), "a get succeeded without its data in round %d", round);
+        CHECK(MPI_Win_free(&window) && window == MPI_WIN_NULL, "the window has failed");
+    }
+}
+
+/* With an argument, the window's errors are fatal, but the program has already outlived the crash. */
+static void free_without_a_member(void) {
+    allocate(8);
+    if (rank == 1)
+        hear(0), raise(SIGKILL);
+    tell(1, 0);
+    if (argument) {
+        MPI_Win_set_errhandler(window, MPI_ERRORS_ARE_FATAL);
+        CHECK(MPI_Barrier(WORLD), "rank 1 is dead");
+    }
+    CHECK(class_of(MPI_Win_free(&window)) == MPIX_ERR_PROC_FAILED && window == MPI_WIN_NULL, "it never came");
+    size--, finalize_class = MPIX_ERR_PROC_FAILED;
+}
+
+static void free_of_a_shared_window_waits(void) {
+    MPI_Win_allocate_shared(8, 1, MPI_INFO_NULL, WORLD, &(void *){NULL}, &window);
+    int has_left = false;
+    for (double start = MPI_Wtime(); rank == 1 && MPI_Wtime() < start + 0.3;) {
+        MPI_Iprobe(0, 0, WORLD, &has_left, MPI_STATUS_IGNORE);
+        CHECK(!has_left, "rank 0 has left the call before this rank entered it");
+    }
+    MPI_Win_free(&window);
+    rank == 0 ? tell(1, 0) : (void)hear(0);
+}
+
+static volatile sig_atomic_t is_woken;
+
+static void note_waking(int signal) { is_woken = signal; }
+
+/* The sleeper spins, so that it is under way again before the library's own thread. */
+static void tickets_after_being_left_out(void) {
+    allocate(sizeof(long));
+    MPI_Win_lock_all(0, window);
+    finalize_class = MPIX_ERR_PROC_FAILED;
+    if (rank == 1) {
+        signal(SIGCONT, note_waking);
+        tell(0, getpid());
+        raise(SIGSTOP);
+        while (!is_woken) {}
+        CHECK(MPI_Fetch_and_op(&(long){1}, &(long){0}, MPI_LONG, 0, 0, MPI_SUM, window) || MPI_Win_flush(0, window),
+              "a rank that was left out has drawn a ticket");
+    } else {
+        pid_t sleeper = rank == 0 ? hear(1) : 0;
+        MPIX_Comm_agree(WORLD, &(int){1});
+        if (sleeper)
+            kill(sleeper, SIGCONT);
+    }
+}
+
+static void wide_characters_are_replaced_whole(void) {
+    allocate(sizeof(wchar_t));
+    MPI_Datatype one;
+    MPI_Type_contiguous(1, MPI_WCHAR, &one);
+    MPI_Type_commit(&one);
+    MPI_Win_lock_all(0, window);
+    wchar_t own = rank ? -1 : 0, old;
+    for (double start = MPI_Wtime(); MPI_Wtime() < start + 0.5;) {
+        MPI_Get_accumulate(&own, 1, one, &old, 1, one, 0, 0, 1, one, MPI_REPLACE, window);
+        MPI_Win_flush(0, window);
+        CHECK(old == 0 || old == (wchar_t)-1, "it holds %#x", (unsigned)old);
+    }
+    MPI_Win_free(&window);
+}
+
+static void *put_to_rank_1(void *unused) {
+    MPI_Put(&rank, 1, MPI_INT, 1, 0, 1, MPI_INT, window);
+    return unused;
+}
+
+/* Rank 1 keeps its own lock until rank 0 has reached rank 2. */
+static void threads_wait_for_locks_apart(void) {
+    allocate(sizeof rank);
+    if (rank == 1) {
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window);
+        tell(0, 0), hear(0);
+        MPI_Win_unlock(1, window);
+    } else if (rank == 0) {
+        pthread_t thread;
+        hear(1);
+        MPI_Win_lock_all(0, window);
+        pthread_create(&thread, NULL, put_to_rank_1, NULL);
+        usleep(200000);
+        CHECK(!MPI_Put(&rank, 1, MPI_INT, 2, 0, 1, MPI_INT, window), "rank 2 is not locked");
+        tell(1, 0);
+        pthread_join(thread, NULL);
+    }
+    CHECK(!MPI_Win_free(&window), "nothing has failed");
+}
+
+/* Ranks 1 and 2 hold a shared lock, and rank 2 is paused. */
+static void paused_second_reader(void) {
+    allocate(8);
+    if (rank > 0) {
+        MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window);
+        tell(0, getpid()), hear(0);
+    } else {
+        pid_t paused = (hear(1), hear(2));
+        kill(paused, SIGSTOP);
+        double start = MPI_Wtime();
+        int error = MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window);
+        CHECK(class_of(error) == MPIX_ERR_PROC_FAILED && MPI_Wtime() - start < 10, "after %.1f s", MPI_Wtime() - start);
+        kill(paused, SIGKILL);
+        tell(1, 0);
+    }
+    size--, finalize_class = MPIX_ERR_PROC_FAILED;
+}
+
+static void put_of_structs_takes_no_memory(void) {
+    enum { CELLS = 1 << 19, CELL_BYTES = 24, MOST_KIB = 16 << 10 };
+    memset(allocate(CELLS * CELL_BYTES), 0, CELLS * CELL_BYTES);
+    char *cells = guarded(CELLS * CELL_BYTES);
+    MPI_Datatype cell;
+    MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 12}, (MPI_Datatype[]){MPI_DOUBLE, MPI_INT}, &cell);
+    MPI_Type_create_resized(cell, 0, CELL_BYTES, &cell);
+    MPI_Type_commit(&cell);
+    MPI_Win_fence(0, window);
+    long before_kib = status_kib("VmHWM:");
+    CHECK(!MPI_Put(cells, CELLS, cell, rank, 0, CELLS, cell, window), "it fits");
+    CHECK(status_kib("VmHWM:") - before_kib < MOST_KIB, "it took %ld KiB", status_kib("VmHWM:") - before_kib);
+    MPI_Win_free(&window);
+}
+
+int main(int argc, char **argv) {
+    const Case cases[] = {CASE(gets_while_the_window_fails), CASE(free_without_a_member),
+                          CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
+                          CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
+                          CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};
+    return run_case(argc, argv, cases, LENGTH(cases));
+}

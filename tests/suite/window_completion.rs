@@ -1,0 +1,56 @@
+//! One-sided calls neither succeed without their effect nor wait for ever.
+
+use shoal_tests::{Program, Run};
+
+use crate::passes_on;
+
+const KILLED: i32 = 128 + 9;
+
+fn run(layout: &str, case: &str) -> Run {
+    Program::test("window_completion").job(case).layout(layout).run()
+}
+
+#[test]
+fn freeing_a_window_fails_if_a_member_has_died_and_does_not_end_a_program_that_knows() {
+    for case in ["free_without_a_member", "free_without_a_member 1"] {
+        assert_eq!(run("1x2", case).assert_passed_with_status(KILLED), 1);
+    }
+}
+
+#[test]
+fn the_first_flush_of_a_rank_that_was_left_out_fails() {
+    // Nobody recovers, so the job fails.
+    assert_eq!(run("1x3", "tickets_after_being_left_out").assert_passed_with_status(1), 3);
+}
+
+#[test]
+fn a_writer_notices_the_pause_of_any_reader() {
+    for layout in ["1x3", "1,2"] {
+        assert_eq!(run(layout, "paused_second_reader").assert_passed_with_status(KILLED), 2);
+    }
+}
+
+#[test]
+fn a_get_with_a_request_has_its_data_or_an_error() {
+    passes_on("2x1", "block", "window_completion", "gets_while_the_window_fails");
+}
+
+#[test]
+fn freeing_a_shared_window_waits_for_every_member() {
+    passes_on("1x2", "block", "window_completion", "free_of_a_shared_window_waits");
+}
+
+#[test]
+fn a_derived_type_of_wide_characters_is_replaced_atomically() {
+    passes_on("1x2", "block", "window_completion", "wide_characters_are_replaced_whole");
+}
+
+#[test]
+fn a_thread_that_waits_for_one_lock_of_all_does_not_hold_up_the_others() {
+    passes_on("3x1", "block", "window_completion", "threads_wait_for_locks_apart");
+}
+
+#[test]
+fn a_put_of_structs_inside_a_node_takes_no_memory_for_each() {
+    passes_on("1x1", "block", "window_completion", "put_of_structs_takes_no_memory");
+}
