@@ -1,6 +1,7 @@
 //! Shoal on real processes. Each test names a case of a C program in `tests/programs`, which does the checking.
 
 mod agent;
+mod checkpoints;
 mod closed;
 mod collectives;
 mod communicators;
@@ -14,7 +15,9 @@ mod emulation;
 mod endings;
 mod errors;
 mod examples;
+mod exit_status;
 mod exiting;
+mod file_losses;
 mod files;
 mod finalizing;
 mod fortran;
@@ -30,6 +33,7 @@ mod launcher;
 mod left_out;
 mod libfabric;
 mod messages;
+mod mishaps;
 mod mismatches;
 mod model;
 mod objects;
@@ -43,6 +47,7 @@ mod replay;
 mod report;
 mod requests;
 mod resilient;
+mod rollback;
 mod saving;
 mod scripts;
 mod seals;

@@ -4,6 +4,7 @@
 
 #![expect(unsafe_code, reason = "this crate exists to hold it")]
 
+pub mod arguments;
 mod biased;
 mod crc;
 pub mod cycles;
@@ -12,6 +13,7 @@ pub mod dry_run;
 pub mod exit;
 mod file_limit;
 pub mod fork;
+pub mod fortran_units;
 mod hints;
 pub mod hwloc;
 pub mod jump;
@@ -24,6 +26,7 @@ mod lines;
 mod loan;
 mod mapped_file;
 mod mapping;
+pub mod open_files;
 pub mod pmix;
 pub mod process;
 mod racy;

@@ -48,6 +48,7 @@ pub use self::heap::{Heap, abandon_heap, avoiding_heap};
 pub use self::output::{abandon_own_output, save_output};
 pub use self::shield::{hide_crash, raise_shield};
 pub use self::stdio::buffer_stdout_by_lines;
+pub(crate) use self::stdio::with_streams_of;
 pub use self::vigil::exit_with_last_thread;
 pub use self::warning::{
     Destructor, Main, ask_for_warning, at_thread_exit, exit, is_status_known, renew_warning, repeat_warning,
@@ -59,7 +60,7 @@ static ENDING_THREAD: AtomicI32 = AtomicI32::new(0);
 /// What that thread means to exit with.
 static STATUS: AtomicI32 = AtomicI32::new(0);
 static WATCH: OnceLock<Watch> = OnceLock::new();
-static BEFORE_OBEYING: OnceLock<fn(is_request: bool)> = OnceLock::new();
+static BEFORE_OBEYING: OnceLock<fn(signal: i32, is_request: bool)> = OnceLock::new();
 
 struct Watch {
     /// A child from `fork` inherits handlers and buffers, but is no rank.
@@ -98,7 +99,7 @@ pub fn wait_for_the_end() -> ! {
 
 /// From now on a fatal signal [saves the output](save_output) first, and `exit` calls `on_exit`.
 /// `before_obeying` runs once the output is saved, and is told whether the signal is a request to end, and not a crash.
-pub fn watch(on_exit: fn(status: u8), before_obeying: fn(is_request: bool)) {
+pub fn watch(on_exit: fn(status: u8), before_obeying: fn(signal: i32, is_request: bool)) {
     BEFORE_OBEYING.get_or_init(|| before_obeying);
     WATCH.get_or_init(|| {
         register_exit_handler();
