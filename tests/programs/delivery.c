@@ -106,6 +106,27 @@ static void pair_with_a_dead_destination(void) {
     }
 }
 
+/* Only `comm` returns errors. */
+static void requests_use_their_handler(void) {
+    static char data[1 << 20], buffer[2 * sizeof data];
+    MPI_Comm comm;
+    MPI_Request receive, flush;
+    MPI_Comm_dup(WORLD, &comm);
+    MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+    if (rank == 0) {
+        MPI_Comm_attach_buffer(comm, buffer, sizeof buffer);
+        MPI_Bsend(data, sizeof data, MPI_BYTE, 1, 0, comm);
+        MPI_Precv_init(data, 1, 1, MPI_BYTE, 1, 0, comm, MPI_INFO_NULL, &receive);
+        MPI_Start(&receive);
+    }
+    lose_last_rank();
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_ARE_FATAL);
+    CHECK(MPI_Parrived(receive, 0, &(int){0}) && MPI_Wait(&receive, MPI_STATUS_IGNORE), "the sender is dead");
+    MPI_Comm_iflush_buffer(comm, &flush);
+    CHECK(MPI_Wait(&flush, MPI_STATUS_IGNORE), "the receiver is dead");
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+}
+
 /* Rank 0 stops the last rank, and gets its process id. */
 static pid_t pause_last_rank(void) {
     int pid = getpid();
@@ -177,6 +198,6 @@ static void changed_partition(void) {
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(columns_beside_steps), CASE(matched_probes_in_a_flood), CASE(cancelled_pair),
                           CASE(pair_with_a_dead_destination), CASE(wildcard_after_two_losses),
-                          CASE(messages_after_a_pause), CASE(changed_partition)};
+                          CASE(messages_after_a_pause), CASE(changed_partition), CASE(requests_use_their_handler)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

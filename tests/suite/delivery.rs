@@ -49,3 +49,9 @@ fn a_partition_that_changes_once_it_is_ready_is_not_delivered() {
         passes_on(layout, "block", "delivery", "changed_partition");
     }
 }
+
+#[test]
+fn parrived_and_a_nonblocking_flush_use_their_communicators_handler() {
+    let run = Program::test("delivery").job("requests_use_their_handler").layout("1x2").run();
+    assert_eq!(run.assert_passed_with_status(KILLED), 1);
+}

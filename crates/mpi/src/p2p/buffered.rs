@@ -55,16 +55,17 @@ impl Berth {
     fn detach<C: Counted>(&self, address: Address, size: &Cell<C>) -> Result {
         // SAFETY: by the caller's contract it is the place of a pointer.
         let address = unsafe { argument::required(address.cast::<Aint>(), "buffer_addr")? };
-        let flushed = self.flush(Blocking);
+        let flushed = self.flush(COMM_SELF, Blocking);
         let attached = self.lock().take();
         address.set(attached.as_ref().map_or(0, |attached| attached.address));
         size.set(C::or_undefined(Some(attached.map_or(0, |attached| attached.size_bytes))));
         flushed
     }
 
-    fn flush(&self, mode: impl Mode) -> Result {
-        let action = self.get().map_or(Action::Nothing, |attached| attached.buffer.flush());
-        mode.perform(comm::get(COMM_SELF)?, action, Continuation::Nothing)
+    /// The handler of `comm` hears of a request's error.
+    fn flush(&self, comm: Comm, mode: impl Mode) -> Result {
+        let (comm, action) = self.get().map_or((COMM_SELF, Action::Nothing), |it| (comm, it.buffer.flush()));
+        mode.perform(comm::get(comm)?, action, Continuation::Nothing)
     }
 }
 
@@ -126,7 +127,7 @@ pub fn buffer_detach<C: Counted>(address: Address, size: &Cell<C>) -> Result {
 }
 
 pub fn buffer_flush(mode: impl Mode) -> Result {
-    PROCESS.flush(mode)
+    PROCESS.flush(COMM_SELF, mode)
 }
 
 pub fn comm_attach_buffer(comm: Comm, address: Address, size: Count) -> Result {
@@ -138,5 +139,5 @@ pub fn comm_detach_buffer<C: Counted>(comm: Comm, address: Address, size: &Cell<
 }
 
 pub fn comm_flush_buffer(comm: Comm, mode: impl Mode) -> Result {
-    comm::get(comm)?.berth.flush(mode)
+    comm::get(comm)?.berth.flush(comm, mode)
 }

@@ -82,7 +82,11 @@ pub fn parrived(request: Request, partition: c_int, flag: &Cell<c_int>) -> Resul
     if !(0..partitions).contains(&(partition as usize)) {
         fail!(ERR_ARG, "there is no partition {partition} among {partitions}");
     }
-    let result = init::get()?.peek(iter::repeat(()).zip(raw)).pop().map(|((), result)| result).transpose()?;
+    let result =
+        match init::get()?.peek(iter::repeat(()).zip(raw)).pop().map(|((), result)| result).transpose() {
+            Ok(result) => result,
+            Err(failure) => return request::blame(request, failure.into()),
+        };
     if let Some(Outcome::Received(message)) = &result
         && message.bytes < bytes / partitions * (partition as usize + 1)
     {
