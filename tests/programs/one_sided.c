@@ -49,11 +49,13 @@ static void open_window(size_t bytes) {
     MPI_Allgather(&start, 1, MPI_AINT, starts, 1, MPI_AINT, WORLD);
 }
 
-static void close_window(void) {
-    EXPECT(MPI_SUCCESS, MPI_Win_free(&window));
+static void free_window(int error_class) {
+    EXPECT(error_class, MPI_Win_free(&window));
     if (flavour != ALLOCATED)
         forbid(own, own_bytes);
 }
+
+static void close_window(void) { free_window(MPI_SUCCESS); }
 
 typedef enum { FENCE, START, LOCK, LOCK_ALL, EPOCHS } Epoch;
 
@@ -246,7 +248,7 @@ static void outside(void) {
             EXPECT(is_dynamic ? MPI_SUCCESS : MPI_ERR_RMA_RANGE, error);
             EXPECT(is_dynamic ? MPI_ERR_RMA_RANGE : MPI_SUCCESS, MPI_Win_unlock(target, window));
         }
-        EXPECT(MPI_SUCCESS, MPI_Win_free(&window));
+        EXPECT(is_dynamic ? MPI_ERR_RMA_RANGE : MPI_SUCCESS, MPI_Win_free(&window));
         CHECK(memcmp(memory, zeroes, sizeof memory) == 0, "trial %d has written", trial);
     }
 }
@@ -363,7 +365,7 @@ static void fault(void) {
     }
     EXPECT(MPIX_ERR_PROC_FAILED, depend_on(victim, buffer, BYTES));
     forbid(buffer, BYTES);
-    close_window();
+    free_window(MPIX_ERR_PROC_FAILED);
     CHECK(MPI_Wtime() - fault_at < 10, "the error took %.1f s", MPI_Wtime() - fault_at);
     kill(pid, SIGKILL);
 
@@ -387,7 +389,7 @@ static void freed_in_epoch(void) {
     MPI_Barrier(WORLD);
     if (rank > 0)
         EXPECT(MPIX_ERR_PROC_FAILED, MPI_Win_lock(MPI_LOCK_SHARED, 1, 0, window));
-    close_window();
+    free_window(MPIX_ERR_PROC_FAILED);
 }
 
 /* Rank 0 frees the window without the post that the others wait for. */
@@ -396,7 +398,7 @@ static void freed_early(void) {
     MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
     if (rank > 0)
         EXPECT(MPIX_ERR_PROC_FAILED, MPI_Win_start(group_of(0), 0, window));
-    close_window();
+    free_window(MPIX_ERR_PROC_FAILED);
 }
 
 /* Rank 0 revokes the window's communicator, while each of four others waits for it in another way. */
@@ -418,7 +420,7 @@ static void revoked(void) {
                                  : rank == 3 ? MPI_Win_start(group_of(0), 0, window)
                                              : MPI_Win_wait(window));
         MPI_Barrier(WORLD);
-        close_window();
+        free_window(MPIX_ERR_REVOKED);
     }
 }
 
@@ -493,7 +495,7 @@ static void exiting(void) {
     EXPECT(MPIX_ERR_PROC_FAILED, error);
     puts("accessed: rightly");
     MPI_Win_unlock(0, window);
-    close_window();
+    free_window(MPIX_ERR_PROC_FAILED);
     MPI_Finalize();
     exit(0);
 }
@@ -505,7 +507,7 @@ static void free_window_at_exit(void) {
     fill(pending, sizeof pending, UNWRITTEN);
     int error = MPI_Win_fence(0, window);
     CHECK(argument || !error, "the fence has failed");
-    close_window();
+    free_window(argument ? MPIX_ERR_PROC_FAILED : MPI_SUCCESS);
     MPI_Finalize();
     printf("untouched: %d\n", is_filled(pending, sizeof pending, UNWRITTEN));
 }
@@ -522,7 +524,7 @@ static void freed_at_exit(void) {
         exit(0);
     }
     MPI_Win_fence(0, window);
-    close_window();
+    free_window(argument ? MPIX_ERR_PROC_FAILED : MPI_SUCCESS);
     MPI_Finalize();
     exit(0);
 }

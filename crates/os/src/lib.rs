@@ -12,6 +12,7 @@ pub mod descriptor;
 pub mod dry_run;
 pub mod exit;
 mod file_limit;
+pub mod fork;
 pub mod fortran_units;
 mod hints;
 pub mod hwloc;
