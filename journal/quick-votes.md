@@ -1,5 +1,7 @@
 # A vote with no fault
 
+**Deleted**, for [two hangs and two split results](bugs/quick-votes.md). [quick-votes.patch](quick-votes.patch) has the code.
+
 `MPIX_Comm_agree` took about a millisecond a node, since one agent talked to all others within a ration of packets. A recipe that votes on every leg would spend most of a large run voting.
 
 A uniform outcome needs two rounds: one to learn the result, and one to learn that all hold it. So two allreduces are the floor.

@@ -48,10 +48,14 @@ int mkdir(const char *name, mode_t mode) { return lacks_inodes ? errno = ENOSPC,
 
 int symlink(const char *to, const char *name) { return lacks_inodes ? errno = ENOSPC, -1 : symlinkat(to, AT_FDCWD, name); }
 
+ssize_t pwrite64(int descriptor, const void *data, size_t bytes, off64_t at) {
+    return writes_left-- <= 0 ? errno = ENOSPC, -1 : syscall(SYS_pwrite64, descriptor, data, bytes, at);
+}
+
 ssize_t pwrite(int descriptor, const void *data, size_t bytes, off_t at) {
     if (stalls_in_write && at > 0)
         stalls_in_write = false, announce("stalled"), await("go");
-    return writes_left-- <= 0 ? errno = ENOSPC, -1 : syscall(SYS_pwrite64, descriptor, data, bytes, at);
+    return pwrite64(descriptor, data, bytes, at);
 }
 
 /* Permissions then bind this thread even if it is root's. */

@@ -73,11 +73,11 @@ static MPI_File open_file(const char *name, int mode) {
     return file;
 }
 
-/* Rank 0 runs the command MEANWHILE in step 3. */
+/* Rank 0 runs the command IN_BETWEEN in step 3. */
 static void plain(void) {
     while (next_step())
-        if (step == 3 && getenv("MEANWHILE"))
-            run_on_rank_0(getenv("MEANWHILE"));
+        if (step == 3 && getenv("IN_BETWEEN"))
+            run_on_rank_0(getenv("IN_BETWEEN"));
 }
 
 static void late_array(void) {

@@ -212,7 +212,7 @@ fn a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that() {
         format!("env -i {settings} {} run -n 4 -- {} plain", shoal.display(), program.path().display());
     let job = site.job("VICTIMS=10 SHOAL_CHECKPOINT_INTERVAL=1h", &program, "plain").layout("4x1");
     let meanwhile = format!("[ -e branch ] || {branch} > branch 2>&1; grep -q 'saved 6' branch");
-    let run = job.options("--spares 2").env("MEANWHILE", &meanwhile).run();
+    let run = job.options("--spares 2").env("IN_BETWEEN", &meanwhile).run();
     assert_recovered(&run);
     assert!(run.stderr.contains("checkpoint 1 is read"), "{run}");
 }
@@ -221,7 +221,7 @@ fn a_running_job_keeps_its_own_checkpoint_when_another_goes_on_from_that() {
 fn a_disk_that_comes_back_empty_is_written_again() {
     let site = Site::new();
     let job = site.job("STOP=6", &Program::test("rollback"), "plain").layout("4x1");
-    assert_failed(&job.env("MEANWHILE", "rm -r saved/*").run(), "MPI_Abort");
+    assert_failed(&job.env("IN_BETWEEN", "rm -r saved/*").run(), "MPI_Abort");
     site.assert_resumes("plain", "6");
 }
 

@@ -10,19 +10,9 @@ use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
 use crate::limits::DELIVERY_WAIT;
 use crate::losses::has_unacknowledged_messages;
-use crate::range_set::RangeSet;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
-
-impl<F: Fabric> Worker<F> {
-    /// The program does without these members. One that has only left a communicator lives on, and may yet be lost.
-    pub(super) fn note_recovered(&mut self, members: &RangeSet) {
-        let failed = self.processes(members).into_iter().filter(|process| self.failed.contains_key(process));
-        let failed = failed.map(|process| self.sorted_index(process)).collect();
-        self.report.recovered.add(&failed);
-    }
-}
 
 impl<F: Fabric> Engine<F> {
     /// Leaves every communicator, and completes once every live process has, and has seen its freed requests

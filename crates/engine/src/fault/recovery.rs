@@ -145,7 +145,7 @@ impl<F: Fabric> Engine<F> {
             if after > before {
                 let sorted_index = |&rank: &Rank| worker.sorted_index(comm.peer_table.group.process(rank));
                 let news = comm.failed[before..after].iter().map(sorted_index).collect();
-                worker.note_recovered(&news);
+                worker.report.recovered.add(&news);
                 worker.publish_report();
             }
             after
@@ -413,7 +413,7 @@ impl<F: Fabric> Engine<F> {
 
     /// The program goes on without the members and the messages that `parent` has lost, so they do not fail finalizing.
     fn note_recovery(&mut self, parent: CommId) {
-        self.worker.note_recovered(&self.comms[&parent].agreements.excluded);
+        self.worker.report.recovered.add(&self.comms[&parent].agreements.excluded);
         self.worker.requests.note_recovery(parent);
         self.worker.recoveries += 1;
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Engine, ErrorKind, Outcome};
+use shoal_engine::{ErrorKind, Outcome};
 use shoal_plan::Layout;
 use shoal_sim::{Caller, Setup, Simulation};
 
