@@ -14,7 +14,7 @@
 # make test                 the quick tests; first installs any Debian package that they miss (docs/testing.md)
 # make long-tests           the other tests that CI runs, some of them as root
 # make lint                 rustfmt, clippy, ruff, mypy and shellcheck
-# make known-issues         the tests of docs/known-issues.md, which are expected to fail, as root; ISSUES=NAME picks one
+# make known-issues         the tests of the README's known issues, which are expected to fail, as root; ISSUES=NAME picks one
 # make large-simulations    the simulated tests of hundreds of nodes that `make test` leaves out; SKIP= adds those that take tens of gigabytes
 # make compare              time Shoal and its peers, as root, and draw build/compare.svg; TRIALS='main halo' picks some
 # make compare-messages     the same for ping-pong and halos of every size, inside and between nodes, REPEATS times each
@@ -363,7 +363,8 @@ doc-tests: test-programs
 simulated-tests: nextest test-programs
 	@nice $(RUN_TESTS) --filterset '($(CHOSEN)) & ($(SIMULATED))'
 
-known-issues: all hydra build/audit-workload build/audit-player
+known-issues: all hydra open-mpi mpi4py build/audit-workload build/audit-player
+	tests/install.sh test long-tests known-issues
 	python3 tests/known/check.py $(ISSUES)
 
 large-simulations:

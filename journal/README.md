@@ -141,20 +141,32 @@ their day. "The testbed" is [bench/testbed](../bench/testbed/README.md).
 - Excusing only failed processes was undone: it failed `MPI_Finalize` after valid recoveries. A member that has left a communicator can still hide its crash.
 
 ## Bugs
-One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../docs/known-issues.md).
+One file for each cause: how it showed, the fix, its test and its cost. Those that are still open are the [known issues](../README.md#known-issues).
+- [After one crash, a small disk took no more checkpoints](bugs/abandoned-checkpoint-fills-the-disk-for-good.md)
+- [An abandoned pass's text was written into the result at exit](bugs/abandoned-pass-writes-into-result-at-exit.md)
+- [An abort got the status of a crash that was over](bugs/abort-got-an-old-status.md)
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
+- [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
+- [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
+- [A blocking call in the destructor of a thread's key panicked](bugs/call-in-a-keys-destructor.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
+- [A cancelled `MPI_Isendrecv` was delivered](bugs/cancelled-isendrecv.md)
 - [A send that was not cancelled was dropped](bugs/cancelled-sends.md)
+- [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
+- [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [A collective read of a device met a false end of file](bugs/collective-read-without-a-size.md)
+- [A transpose of columns hung beside small allreduces](bugs/column-transpose-beside-steps.md)
+- [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
@@ -162,27 +174,47 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
+- [A short lack of kernel memory left a rank deaf](bugs/deaf-after-a-lack-of-memory.md)
 - [A link with a deep queue was called broken](bugs/deep-queues.md)
 - [A datatype of very many levels overflowed the stack](bugs/deep-types.md)
+- [Deleting failed under `umask 177`](bugs/delete-under-a-umask.md)
+- [Deleting needed a free inode](bugs/delete-without-inodes.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [A member that had left was hidden behind one that computed](bugs/deserter-behind-a-late-member.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
+- [Going back to the disk left a later array as it was](bugs/disk-rollback-keeps-newer-array.md)
+- [Dots in the names of nodes hid their racks](bugs/dotted-node-names-hide-racks.md)
+- [Each return to the disk cost one more image of memory](bugs/each-disk-rollback-leaks-an-image.md)
+- [A frozen rank of an earlier job overwrote the next job's file](bugs/earlier-jobs-writer.md)
+- [A disk that came back empty was never written again](bugs/emptied-checkpoint-disk-is-never-used-again.md)
+- [`MPI_File_close` dropped the error of close(2)](bugs/error-of-closing.md)
 - [Calls that make a group kept errors to themselves](bugs/errors-kept-from-those-making-a-group.md)
 - [Errors and inquiries did not cross the last link that heartbeats crossed](bugs/errors-missed-the-last-link.md)
 - [An error waited behind those of other communicators](bugs/errors-queued-behind-others.md)
 - [A neighbourhood collective against any other hung](bugs/exchanges-had-no-number.md)
+- [An excuse outlived its program](bugs/excuse-outlived-its-program.md)
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
+- [A forked child's exit gave its parent wrong sums](bugs/exit-of-a-forked-child.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [external32 padded records as this machine does](bugs/external32-padding.md)
+- [external32 dropped a stride that was given in bytes](bugs/external32-stride.md)
+- [A job that could not write its result deleted its checkpoint](bugs/failed-output-deletes-checkpoint.md)
+- [The file of a failed pass was never synced](bugs/failed-pass-leaves-its-file-unsynced.md)
 - [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
+- [A harmless fault hid a rank's failure](bugs/fault-excused-a-failure.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
+- [Only rank 0's `file_perm` counted](bugs/file-perm-of-other-ranks.md)
+- [The hint `filename` was not the given name](bugs/filename-hint.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
 - [A forked child that finalized hung, and broke its parent's links](bugs/finalize-in-a-child.md)
 - [A signal handler that finalized hung the job](bugs/finalize-in-a-signal-handler.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
 - [`MPI_Finalize` waited twice for one pause](bugs/finalize-waited-twice-for-a-pause.md)
+- [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
+- [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
 - [A stripped Fortran library that never called MPI could hand on an `MPI_IN_PLACE` that was taken for data](bugs/fortran-handed-on.md)
 - [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
 - [A Fortran library with a private `MPI_IN_PLACE` had it taken for data](bugs/fortran-private-blocks.md)
@@ -190,7 +222,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A handler that aborted while gfortran held its table of units lost every Fortran buffer](bugs/fortran-table-locked.md)
 - [A Fortran library that was linked without MPI and hid its symbols had `MPI_IN_PLACE` taken for data](bugs/fortran-unlinked-library.md)
 - [Frames were sent before the peer had proved itself](bugs/frames-before-the-handshake.md)
+- [Freeing a communicator beside a blocked receive gave the wrong source](bugs/free-beside-a-blocked-call.md)
+- [Freeing a shared window waited for nobody](bugs/free-of-a-shared-window.md)
 - [A new key found the attribute of a freed one](bugs/freed-keyval-came-back.md)
+- [Writes whose requests were freed passed a commit](bugs/freed-write-slips-through-a-commit.md)
+- [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
+- [A full checkpoint disk ended a healthy job](bugs/full-checkpoint-disk-ends-job.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
@@ -207,9 +244,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
+- [Other users could write in a join directory](bugs/join-directory-was-shared.md)
+- [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
+- [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
 - [A rank whose last thread had ended lived on](bugs/last-thread.md)
+- [A left-out rank deleted the file that the survivors had renamed into place](bugs/late-deletion-of-a-replacement.md)
 - [A late rank that entered the call started the ten seconds afresh](bugs/late-entry-restarted-soundings.md)
 - [Agree, shrink and rebuild had no deadline](bugs/late-for-an-agreement.md)
 - [Inquiries left too late in a large job](bugs/late-inquiries.md)
@@ -217,64 +258,117 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A rank that woke just after its node was taken for paused](bugs/late-riser.md)
 - [The launcher lost output, and exited with 0](bugs/launcher-loses-output.md)
 - [Signals killed the ranks, missed them, or were missed](bugs/launcher-signals.md)
+- [A thread that waited for one lock of `MPI_Win_lock_all` blocked the others](bugs/lazy-lock-blocks-other-threads.md)
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
 - [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
 - [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
+- [A listening thread's wait failed before it could be cancelled](bugs/listener-fails-before-its-cancel.md)
+- [A living rank was excused in advance](bugs/living-rank-was-excused.md)
 - [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
+- [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
+- [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
+- [Two living ranks could not exchange messages after a collective had failed for a pause](bugs/messages-after-a-pause.md)
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
+- [The shared pointer started again after a folder was moved](bugs/moved-folder.md)
+- [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
+- [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
+- [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
 - [Containers and tight limits](bugs/odd-surroundings.md)
+- [A failed pass's buffered send ended a job that had recovered](bugs/old-bsend-error-ends-recovered-job.md)
 - [A node with one link left was left out](bugs/one-link-left.md)
+- [One open gave its ranks different files](bugs/one-open-two-files.md)
+- [A user's operation hung behind a file call](bugs/operation-behind-a-file-call.md)
+- [A blocking reduction ran its operation on another thread](bugs/operation-on-another-thread.md)
+- [An ordered write and another thread's shared write got the same bytes](bugs/ordered-beside-shared.md)
 - [Survivors could not go on under Slurm and Hydra](bugs/other-launchers.md)
 - [A receiver with no file left hung the job](bugs/out-of-files.md)
 - [Saving output damaged files, and missed some](bugs/output-saved-while-in-use.md)
 - [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
+- [A wait for a lock overlooked a paused second reader](bugs/paused-second-reader.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
+- [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
+- [Threads that polled starved a blocking call](bugs/pollers-starve-a-blocking-call.md)
+- [A fault inside a `print` hung the loop](bugs/print-of-a-global-sum-hangs-the-loop.md)
+- [Printing a write's error let lost output end in status 0](bugs/printed-file-error.md)
 - [Private memory passed its budget](bugs/private-memory.md)
+- [A put of structs inside a node took ten times their size](bugs/put-of-structs-takes-memory.md)
+- [In Python, commits saved an array that the model had dropped](bugs/python-commit-saves-an-array-that-the-model-has-dropped.md)
+- [A Python model that used `COMM_SELF` could not recover](bugs/python-loop-fails-after-using-comm-self.md)
+- [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
+- [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
+- [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
+- [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
+- [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
+- [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
+- [A relative seek undid another thread's write](bugs/relative-seek.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
+- [A replaced rank took its failed write along](bugs/replaced-rank-takes-its-write-error-along.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
+- ["NATIVE" was refused](bugs/representation-in-capitals.md)
+- [Requests from before the loop defeated every recovery](bugs/request-from-before-loop-defeats-recovery.md)
+- [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
+- [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
+- [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
+- [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
+- [A restore overwrote quicker ranks' accumulates](bugs/restore-overwrites-one-sided-update.md)
+- [A job with other arguments resumed a checkpoint](bugs/resume-accepts-other-arguments.md)
+- [A program with one more array resumed a checkpoint that lacked it](bugs/resume-accepts-other-arrays.md)
+- [An array was resumed as another type](bugs/resume-reads-an-array-as-another-type.md)
+- [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
+- [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
+- [A running job recovered from another job's checkpoint](bugs/running-job-loads-another-jobs-checkpoint.md)
+- [In Rust, a pass that had met a fault could finish the loop](bugs/rust-pass-that-met-a-fault-succeeds.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [A scratch file outlived its failed pass](bugs/scratch-file-outlives-its-failed-pass.md)
 - [A pending collective's buffer was sent after the program had freed it](bugs/sealed-collectives.md)
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
 - [Failing or cancelling very many sends took minutes](bugs/search-for-a-send.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
+- [A failed `MPI_Sendrecv` hid that it had taken a message](bugs/sendrecv-swallows-a-message.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
 - [Another user could share a port of the job's](bugs/shared-ports.md)
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
+- [`Communicator::ship` dropped a block if a rank was listed twice](bugs/ship-drops-a-block.md)
 - [Numbers that are cut short, or wrap](bugs/short-numbers.md)
 - [A partition that was never sent had arrived](bugs/short-partitioned-message.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
+- [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
 - [A transpose keeps copies of the slabs that arrive out of turn](bugs/slabs-out-of-turn.md)
 - [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
+- [A stalled checkpoint disk hid a crash](bugs/slow-checkpoint-disk-hides-a-crash.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
+- [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
 - [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
+- [Spares alone ignored the disk's checkpoint](bugs/spares-ignore-the-disks-checkpoint.md)
 - [Spares that left at the same instant crowded each other out](bugs/spares-left-together.md)
 - [Spares never joined if the last member died just after its rebuild](bugs/spares-lost-with-the-last-member.md)
 - [An answer that came late was taken for a new one](bugs/stale-answers.md)
 - [A freed handle came back after 511 objects, and an error's code after 127 errors](bugs/stale-handles.md)
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
+- [On a full disk, a stalled deletion removed the survivors' file](bugs/stalled-deletion.md)
 - [A job that shares its core with others can be starved](bugs/starved-transposes.md)
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
@@ -298,11 +392,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Suspicions about what ranks compare](bugs/suspicions-mismatches.md)
 - [Suspicions about strangers](bugs/suspicions-strangers.md)
 - [Soundings and probes swamp a very slow node](bugs/swamped-node.md)
+- [Sync and close succeeded without syncing](bugs/sync-without-a-sync.md)
 - [Partitioned messages whose tags differed by a multiple of 2^29 failed](bugs/tags-that-collided.md)
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
 - [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
+- [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
+- [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
@@ -310,12 +407,18 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
+- [A wait succeeded for a commit that had skipped the disk](bugs/wait-confirms-commit-that-skipped-disk.md)
 - [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
 - [`MPI_Waitany` outlasts a peer that has finalized](bugs/waitany-outlasts-a-finalized-peer.md)
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [A wildcard receive hung on the second lost rank](bugs/wildcard-and-a-second-loss.md)
 - [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
+- [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
+- [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
+- [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
+- [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)

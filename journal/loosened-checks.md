@@ -181,7 +181,7 @@ The page had gained many exceptions since 6873b5f. It was held against that comm
 
 ### Taken back
 
-Each promise has its old strength again, or more. What breaks it is a bug, with a line in the [known issues](../docs/known-issues.md) and a test that is expected to fail.
+Each promise has its old strength again, or more. What breaks it is a bug, with a line in the [known issues](../README.md#known-issues) and a test that is expected to fail.
 
 | The exception that has gone | Its test |
 |---|---|

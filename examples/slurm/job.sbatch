@@ -10,7 +10,8 @@
 
 # Shoal's launcher is beside the library that the program is linked with, or else on the PATH.
 for word; do
-    file=$(command -v -- "$word") && [ -x "$file" ] || continue
+    file=$(command -v -- "$word") || continue
+    [ -x "$file" ] || continue
     prefix=$(ldd "$file" 2> /dev/null | sed -n 's|.*=> \(.*\)/lib/.*libmpi_abi\.so.*|\1|p')
     [ -n "$prefix" ] && [ -x "$prefix/bin/shoal" ] && break
 done

@@ -15,5 +15,5 @@ agreements use it as their relay. A node that nobody has answered for 1.5 s find
 
 **Attacked.** A second reader broke it twice (simulated). Among 1,000 nodes the link was found too late, and among 200 a node whose other links worked one way kept to those.
 The search mends both, and a ping no longer displaces a gateway that answers. A gateway that loses power did no harm. The tests are in `agent::tests::second_reader`.
-Among 1,000 nodes the search has one round, so one lost packet can still cost the node its place. That is a [known issue](../../docs/known-issues.md), and `also_if_that_link_loses_one_packet` is expected to fail.
+Among 1,000 nodes the search has one round, so one lost packet can still cost the node its place. That is a [known issue](../../README.md#known-issues), and `also_if_that_link_loses_one_packet` is expected to fail.
 No mend has been tried.

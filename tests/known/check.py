@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""check.py [--small] [NAME...]: runs the tests of docs/known-issues.md, which are all expected to fail.
+"""check.py [--small] [NAME...]: runs the tests of the README's known issues, which are all expected to fail.
 
 Each folder here has a `run PREFIX` that exits with 1 if its bug shows, 0 if the promise holds, and 2 if it could not be staged.
 Many depend on a race or on the number of cores, so no outcome fails this script, but one that begins to pass is reported.
@@ -16,6 +16,8 @@ ROOT = HERE.parent.parent
 LARGE = set((HERE / "large.txt").read_text().split())
 SMALL_LIMIT_S, LARGE_LIMIT_S = 150, 600
 CORES_EACH = 2
+# Where `make known-issues` has put the other libraries and a Python with mpi4py.
+os.environ.setdefault("PEERS", str(ROOT / "build"))
 OUTCOMES = {1: "fails, as expected", 0: "NOW PASSES: is it still a known issue?"}
 
 

@@ -1,0 +1,4 @@
+module library
+  use mpi
+  integer :: levels = 3
+end module
