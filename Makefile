@@ -330,7 +330,7 @@ LONG := binary(endurance) | binary(launcher) | binary(flood) \
 	| binary(sim) & test(/^($(LONG_SIMULATIONS))::/) \
 	| package(shoal-engine) & test(/::tests::($(LONG_AGENT_TESTS))::/) \
 	| binary(suite) & not test(/^($(QUICK_JOBS))::/) \
-	| binary(suite) & test(/gibibyte|mebibyte|hundred_thousand|strided_buffer|scattered_buffers|run_ahead|with_one_copy|python_example|python_example/)
+	| binary(suite) & test(/gibibyte|mebibyte|hundred_thousand|strided_buffer|scattered_buffers|run_ahead|with_one_copy|python_example|wait_out_an_outage/)
 
 # `make test long-tests` runs both sets in one pass, so that the short tests fill the gaps between the long ones.
 WITH_LONG := $(filter long-tests,$(MAKECMDGOALS))

@@ -30,7 +30,9 @@ static int run_leg(MPI_Comm comm) {
  * a broken link spoils one new communicator after another. */
 static int shrink(MPI_Comm *comm) {
     MPI_Comm survivors;
-    int error = MPIX_Comm_shrink(*comm, &survivors);
+    int error;
+    do error = MPIX_Comm_shrink(*comm, &survivors);
+    while (error == MPIX_ERR_NO_QUORUM);
     if (error != MPI_SUCCESS) {
         char text[MPI_MAX_ERROR_STRING];
         int length;
@@ -51,10 +53,12 @@ int main(int argc, char **argv) {
 
     int legs = 0, goal = argc > 1 ? atoi(argv[1]) : DEFAULT_LEGS;
     while (legs < goal) {
-        int succeeded = run_leg(comm) == MPI_SUCCESS;
+        int error, succeeded = run_leg(comm) == MPI_SUCCESS;
         if (!succeeded)
             MPIX_Comm_revoke(comm);
-        if (MPIX_Comm_agree(comm, &succeeded) == MPI_SUCCESS && succeeded)
+        do error = MPIX_Comm_agree(comm, &succeeded);
+        while (error == MPIX_ERR_NO_QUORUM); /* wait for the network */
+        if (error == MPI_SUCCESS && succeeded)
             legs++; /* on every survivor, or on none */
         else if (shrink(&comm) != MPI_SUCCESS)
             break; /* say why, and end with a failure */

@@ -49,7 +49,10 @@ contains
     integer, intent(in) :: code
     integer :: flag, ierror
     flag = merge(1, 0, code == MPI_SUCCESS)
-    call MPIX_Comm_agree(comm, flag, ierror)
+    do
+      call MPIX_Comm_agree(comm, flag, ierror)
+      if (ierror /= MPIX_ERR_NO_QUORUM) exit
+    end do
     all_succeeded = flag == 1 .and. ierror == MPI_SUCCESS
   end function
 
@@ -58,7 +61,10 @@ contains
     character(MPI_MAX_ERROR_STRING) :: text
     integer :: ierror, length
     call MPIX_Comm_revoke(comm)
-    call MPIX_Comm_shrink(comm, survivors, ierror)
+    do
+      call MPIX_Comm_shrink(comm, survivors, ierror)
+      if (ierror /= MPIX_ERR_NO_QUORUM) exit
+    end do
     if (ierror /= MPI_SUCCESS) then
       ! If the others have gone on without this rank, its status does not count. But perhaps nobody has.
       call MPI_Error_string(ierror, text, length)

@@ -4,6 +4,8 @@
 """
 
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 import numpy as np
 from mpi4py import MPI
@@ -11,6 +13,8 @@ from mpi4py import MPI
 BATCHES = 30
 POINTS = 10_000
 LOSSES = MPI.ERR_PROC_FAILED, MPI.ERR_REVOKED
+NO_QUORUM = 16272  # MPIX_ERR_NO_QUORUM, which mpi4py does not know
+Result = TypeVar("Result")
 
 
 def integrate(comm, batch):
@@ -31,6 +35,16 @@ def unless_lost(call, *arguments):
         return None
 
 
+def through_outages(call: Callable[..., Result], *arguments: object) -> Result:
+    """Repeats a vote until the network is back."""
+    while True:
+        try:
+            return call(*arguments)
+        except MPI.Exception as error:
+            if error.error_code != NO_QUORUM:
+                raise
+
+
 def main():
     comm = MPI.COMM_WORLD
     areas: list[float] = []
@@ -39,11 +53,11 @@ def main():
         area = unless_lost(integrate, comm, len(areas))
         if area is None:
             comm.Revoke()
-        if unless_lost(comm.Agree, area is not None):
+        if unless_lost(through_outages, comm.Agree, area is not None):
             areas.append(area)
         else:
             # Where there is no way on, this raises an error that says why, and the job fails.
-            comm = comm.Shrink()
+            comm = through_outages(comm.Shrink)
     if comm.rank == 0:
         print(f"pi is {sum(areas):.9f}, say {comm.size} ranks")
 

@@ -214,12 +214,39 @@ static void buffered_sends(void) {
         finalize_class = MPIX_ERR_REVOKED;
 }
 
+/* They are short enough to go eagerly, but there is credit for only some. */
+static void short_buffered_sends(void) {
+    MPI_Comm comm = duplicate();
+    void *address;
+    int bytes;
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0);
+    for (int message = 0; message < 40; message++)
+        MPI_Bsend(data, 64 << 10, MPI_BYTE, (rank + 1) % size, 0, comm);
+    revoke_together(comm);
+    CHECK(class_of(MPI_Buffer_detach(&address, &bytes)) == MPIX_ERR_REVOKED, "a detach confirmed lost messages");
+    shrink(WORLD);
+}
+
+static int fail_to_save(MPI_Comm comm, int key, void *value, void *context) {
+    (void)comm, (void)key, (void)value, (void)context;
+    return MPI_ERR_IO;
+}
+
+static void failed_callback(void) {
+    int key;
+    MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, fail_to_save, &key, NULL);
+    if (rank == 1)
+        MPI_Comm_set_attr(MPI_COMM_SELF, key, NULL), finalize_class = MPI_ERR_IO;
+}
+
 int main(int argc, char **argv) {
     static const Case cases[] = {
         CASE(unnoticed_death), CASE(fatal_loss), CASE(agreed_only), CASE(own_handler), CASE(acknowledged_by_one),
         CASE(shrunk_by_others), CASE(death_after_a_shrink), CASE(freed_receive), CASE(unreceived_freed_send),
         CASE(freed_sends_before_a_shrink), CASE(buffered_sends), CASE(ignored_loss), CASE(truncated_freed_receive),
-        CASE(sends_left_in_a_duplicate), CASE(send_after_a_silence),
+        CASE(sends_left_in_a_duplicate), CASE(send_after_a_silence), CASE(short_buffered_sends), CASE(failed_callback),
     };
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -87,7 +87,6 @@ static void shrink_and_step(void) {
         usleep(1000);
 }
 
-/* A child's next vote can reach its parent in the very pass in which that commits the last. */
 static void votes_in_a_row(void) {
     for (int vote = 0; vote < 2000; vote++) {
         int flag = rank == vote % size ? vote : -1;
@@ -96,12 +95,28 @@ static void votes_in_a_row(void) {
     }
 }
 
+/* Rank 0 has another argument than the spare. Later the launcher cuts off the spare and rank 3. */
+static void refused_rebuild(void) {
+    MPI_Comm three, two;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPI_Barrier(WORLD);
+    if (rank == 0)
+        raise(SIGKILL);
+    CHECK(class_of(MPIX_Comm_rebuild(WORLD, &three)) == MPI_ERR_SPAWN, "the spare took another program's rank");
+    CHECK(MPIX_Comm_shrink(WORLD, &three) == MPI_SUCCESS, "cannot shrink");
+    while (MPI_Barrier(three) == MPI_SUCCESS)
+        usleep(10000);
+    if (rank == 3)
+        _exit(1);
+    CHECK(MPIX_Comm_shrink(three, &two) == MPI_SUCCESS, "two ranks of three are no quorum");
+}
+
 static void work_briefly(void) {
     sleep(2);
 }
 
 int main(int argc, char **argv) {
     const Case cases[] = {CASE(older_names), CASE(survivors_make_a_group), CASE(outage), CASE(shrink_and_step),
-                          CASE(work_briefly), CASE(votes_in_a_row)};
+                          CASE(work_briefly), CASE(votes_in_a_row), CASE(refused_rebuild)};
     return run_case(argc, argv, cases, LENGTH(cases));
 }

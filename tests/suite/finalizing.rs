@@ -55,7 +55,7 @@ fn it_returns_the_error_of_a_freed_request() {
 
 #[test]
 fn a_flush_or_a_detach_returns_the_error_of_a_buffered_send() {
-    for (case, status) in [("buffered_sends 0", 1), ("buffered_sends 1", 0)] {
+    for (case, status) in [("buffered_sends 0", 1), ("buffered_sends 1", 0), ("short_buffered_sends", 0)] {
         job(case).run().assert_passed_with_status(status);
     }
 }
@@ -75,4 +75,9 @@ fn a_job_that_ignores_the_error_fails_under_hydra_and_slurm_too() {
         assert!(run.status.code() == Some(1) && run.stderr.contains("MPI_Finalize failed"), "{run}");
         assert_eq!(run.stdout.matches("unflushed").count(), 3, "{run}");
     }
+}
+
+#[test]
+fn the_error_of_an_attributes_callback_fails_the_job() {
+    job("failed_callback").run().assert_passed_with_status(1);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shoal_tests::Program;
+use shoal_tests::{Program, built};
 
 use crate::passes_on;
 
@@ -35,4 +35,13 @@ fn votes_in_a_row_do_not_mix() {
     for layout in ["1x16", "3x2"] {
         passes_on(layout, "block", "recovery", "votes_in_a_row");
     }
+}
+
+#[test]
+fn a_refused_rebuild_gives_no_idle_spare_a_vote() {
+    let program = format!("{} refused_rebuild", Program::test("recovery").path().display());
+    let arguments =
+        format!("--layout 4x1 --spares 1 --fault cut:node=3,4@6s -n 1 {program} 1 : -n 3 {program}");
+    let run = Program::at(built("prefix/bin/mpiexec", "make")).job(&arguments).run_alone();
+    assert_eq!(run.stdout.matches("passed").count(), 2, "{run}");
 }

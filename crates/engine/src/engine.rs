@@ -71,10 +71,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) excluded: Option<Cause>,
     /// The call of `finalize`, until it ends.
     pub(crate) finalizing: Option<Request>,
-    /// Whether `finalize` is still waiting for freed receives.
+    /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     pub(crate) is_draining: bool,
-    /// Until when `finalize` waits for messages that an outage has held up.
-    pub(crate) delivery_deadline: Option<Duration>,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
     has_worked: bool,
@@ -127,7 +125,6 @@ impl<F: Fabric> Engine<F> {
             excluded: None,
             finalizing: None,
             is_draining: false,
-            delivery_deadline: None,
             views: 0,
             has_worked: false,
             has_news: false,

@@ -2,9 +2,6 @@
 
 use std::time::Duration;
 
-/// How long `MPI_Finalize` waits for messages that an outage has held up. A channel may take 3.6 s to find that its link has healed.
-pub const DELIVERY_WAIT: Duration = Duration::from_secs(5);
-
 /// The size of a fixed table. The simulator can be built with the small one, so that a short run fills it.
 pub(crate) const fn table(usual: usize, small: usize) -> usize {
     if cfg!(feature = "small-tables") { small } else { usual }
@@ -214,6 +211,8 @@ pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 /// An agree, a shrink or a rebuild lasts at least this long before it fails for want of a quorum. So a program
 /// that calls again need not sleep in between.
 pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
+/// How long a rank that has missed an agreement's result waits to hear that all have, before it leaves the job.
+pub(crate) const WITNESS_WAIT: Duration = Duration::from_secs(8);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.
 pub(crate) const FUTILE_RECOVERIES: u32 = 4;
 /// The least time from each such recovery to the next. Most outages are short, and a call that waits must still end

@@ -1,7 +1,9 @@
-//! The errors of requests that nobody collects, kept so that a flush or finalizing can return them.
+//! What a flush or finalizing must report: the errors of requests that nobody collects, and the peers that were given up.
 
-use crate::error::Cause;
-use crate::{CommId, Error, ErrorKind, Fabric, Process};
+use std::collections::BTreeMap;
+
+use crate::error::{Cause, Failure};
+use crate::{CommId, Error, ErrorKind, Process};
 
 /// Why the program cannot wait for a request, and so never sees its error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,14 +11,14 @@ pub(crate) enum Unattended {
     Freed,
     /// A send from the buffer with this number.
     Buffered(u32),
-    /// A standard send, which completed before its message had arrived.
-    Completed,
 }
 
 #[derive(Default)]
 pub(crate) struct Losses {
     /// The errors from which the program has not recovered, oldest first. Finalizing returns them.
     standing: Vec<Loss>,
+    /// The peers with which traffic has been cut off since the last recovery.
+    given_up: BTreeMap<Process, Failure>,
     /// The first error of each send buffer since its last flush.
     unflushed: Vec<(u32, Error)>,
     /// Communicators that were freed with requests left in them after an error, each with the process that it blamed.
@@ -28,35 +30,32 @@ struct Loss {
     error: Error,
     /// A shrink or a rebuild of any communicator makes up for it, and not only one of its own communicator.
     ends_with_any_recovery: bool,
-    /// It is no loss if this process acknowledges the communicator's eager messages after all.
-    awaited: Option<Process>,
 }
 
 impl Losses {
     /// Keeps `error` for finalizing. One for each communicator and culprit is enough, however many requests fail.
     #[cold]
-    pub fn keep(&mut self, comm: CommId, request: Unattended, error: &Error) {
-        let ends_with_any_recovery = request == Unattended::Completed || error.kind == ErrorKind::Revoked;
-        let key = (comm, error.culprit(), ends_with_any_recovery, None);
+    pub fn keep(&mut self, comm: CommId, error: &Error) {
+        let ends_with_any_recovery = error.kind == ErrorKind::Revoked;
+        let key = (comm, error.culprit(), ends_with_any_recovery);
         if !self
             .standing
             .iter()
             .rev()
-            .any(|it| (it.comm, it.error.culprit(), it.ends_with_any_recovery, it.awaited) == key)
+            .any(|it| (it.comm, it.error.culprit(), it.ends_with_any_recovery) == key)
         {
-            self.standing.push(Loss { comm, error: error.clone(), ends_with_any_recovery, awaited: None });
+            self.standing.push(Loss { comm, error: error.clone(), ends_with_any_recovery });
         }
     }
 
-    /// Keeps the error of completed sends whose messages may yet reach `receiver`.
-    pub fn keep_until_delivered(&mut self, comm: CommId, receiver: Process, error: Error) {
-        self.standing.push(Loss { comm, error, ends_with_any_recovery: true, awaited: Some(receiver) });
+    /// Messages to or from `peer` may have been lost. `failure` is in the ranks of the whole job.
+    pub fn give_up(&mut self, peer: Process, failure: Failure) {
+        self.given_up.entry(peer).or_insert(failure);
     }
 
-    /// Drops those of such errors whose messages have arrived, and returns the receivers of the rest.
-    pub fn drop_delivered(&mut self, have_arrived: impl Fn(CommId, Process) -> bool) -> Vec<Process> {
-        self.standing.retain(|loss| !loss.awaited.is_some_and(|receiver| have_arrived(loss.comm, receiver)));
-        self.standing.iter().filter_map(|loss| loss.awaited).collect()
+    /// Why the first peer was given up, of those that the program has not done without.
+    pub fn first_given_up(&self, has_done_without: impl Fn(Process) -> bool) -> Option<Failure> {
+        self.given_up.iter().find(|&(&peer, _)| !has_done_without(peer)).map(|(_, &failure)| failure)
     }
 
     pub fn keep_for_flush(&mut self, buffer: u32, error: &Error) {
@@ -80,6 +79,7 @@ impl Losses {
     /// The program has shrunk or rebuilt `comm`.
     pub fn note_recovery(&mut self, comm: CommId) {
         self.standing.retain(|loss| loss.comm != comm && !loss.ends_with_any_recovery);
+        self.given_up.clear();
     }
 
     pub fn has_any_in(&self, comm: CommId) -> bool {
@@ -104,9 +104,4 @@ impl Losses {
         loss.error.failure().filter(|failure| failure.cause == Cause::Departed)?;
         self.abandoned.iter().find(|&&(comm, _)| comm == loss.comm).map(|&(_, culprit)| culprit)
     }
-}
-
-/// Whether `receiver` may lack some data of the messages that have left for it on `comm`.
-pub(crate) fn has_unacknowledged_messages(fabric: &impl Fabric, comm: CommId, receiver: Process) -> bool {
-    fabric.is_unacknowledged(receiver, &|header| header.comm() == comm && header.carries_message())
 }

@@ -173,7 +173,7 @@ impl Requests {
             self.losses.keep_for_flush(buffer, &error);
         }
         if !is_superseded {
-            self.losses.keep(comm, unattended, &error);
+            self.losses.keep(comm, &error);
         }
     }
 

@@ -190,6 +190,8 @@ pub(crate) struct Entry {
     pub acknowledged: usize,
     /// The rank's call has failed for want of a quorum, and has not been made again.
     pub is_unclaimed: bool,
+    /// The rank's shares in the agreements that it has abandoned on other communicators.
+    pub shares: i64,
 }
 
 /// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
@@ -198,6 +200,8 @@ pub(crate) struct Participants {
     pub members: RangeSet,
     /// How many more members the communicator has, which earlier agreements did without.
     pub excluded: usize,
+    /// For a rebuild: the members, excluded ones too, and the spares that run another program than the last spare.
+    pub other_programs: RangeSet,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +222,8 @@ pub(crate) struct Decision {
     pub acknowledged: usize,
     /// Some participant's entry [was unclaimed](Entry::is_unclaimed), so an agree fails for all.
     pub is_unclaimed: bool,
+    /// The sum of the entries' shares. It is 0 if each agreement that any has abandoned was abandoned by all its members.
+    pub shares: i64,
     /// Two participants that made different calls.
     pub mismatch: Option<[(SortedIndex, Purpose); 2]>,
     /// For a rebuild: a spare for each missing member, or else all that are left.

@@ -1,4 +1,5 @@
-//! Seeing freed sends and receives through when the process finalizes, since the program has no other way to wait for them.
+//! Seeing freed requests and the copies of completed sends through when the process finalizes, since the program has no other
+//! way to wait for them.
 //!
 //! A request that has a match simply ends. One that has none is given up when its peer has departed, or at a
 //! [stalemate](crate::fault::stalemate).
@@ -10,7 +11,8 @@ use crate::worker::Worker;
 use crate::{CommId, Fabric, Request};
 
 impl<F: Fabric> Comm<F> {
-    fn frames(&self) -> u64 {
+    /// How many frames of messages have come and gone.
+    pub(crate) fn frames(&self) -> u64 {
         self.peer_table.posted_frames + self.peer_table.taken_frames
     }
 
@@ -25,15 +27,18 @@ impl<F: Fabric> Comm<F> {
         receives.filter(|&(request, _)| worker.requests.is_freed(request))
     }
 
-    /// Whether a freed receive may yet get its message, or a freed send its receive.
+    /// Whether a freed receive may yet get its message, or a freed send or the copy of a completed one its receive.
     pub fn is_draining(&self, worker: &Worker<F>) -> bool {
         let may_be_taken = |to| !self.is_calm() || to != self.peer_table.rank && !self.has_taken_all(to);
-        self.outgoing.receivers_of_freed_sends(&worker.requests).any(may_be_taken)
+        let is_programs = self.peer_table.id != CommId::JOB && self.window.is_none();
+        let has_copies = |&to: &Rank| is_programs && self.outgoing.has_copies_for(to);
+        let receivers_of_copies = self.outgoing.waits().map(|(to, _)| to).filter(has_copies);
+        self.outgoing.receivers_of_freed_sends(&worker.requests).chain(receivers_of_copies).any(may_be_taken)
             || self.freed_receives(worker).any(|(_, source)| {
                 !self.is_calm()
                     || match source {
                         Some(source) => source != self.peer_table.rank && !self.has_sent_all(source),
-                        None => self.error_state.comm_error.is_none() && self.hopes().next().is_some(),
+                        None => self.hopes().next().is_some(),
                     }
             })
     }

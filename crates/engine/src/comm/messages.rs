@@ -124,6 +124,7 @@ impl<F: Fabric> Comm<F> {
         if let Some(key) = self.incoming.choose(pattern) {
             self.incoming.receive_unexpected(worker, &mut self.peer_table, key, (request, pattern), buffer);
         } else if let Some(failure) = self.obstacle(pattern.source) {
+            self.note_given_up(worker, pattern.source, failure);
             worker
                 .requests
                 .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
@@ -143,6 +144,7 @@ impl<F: Fabric> Comm<F> {
         let request = worker.requests.open(self.peer_table.id, self.may_be_remote(worker, pattern.source));
         if !self.incoming.receive_claimed(worker, &mut self.peer_table, request, claim, buffer) {
             let failure = self.obstacle(pattern.source).expect("only a failure drops a claimed message");
+            self.note_given_up(worker, pattern.source, failure);
             worker
                 .requests
                 .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
@@ -181,6 +183,7 @@ impl<F: Fabric> Comm<F> {
         let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);
         failure.map_or(Ok(None), |failure| {
+            self.note_given_up(worker, pattern.source, failure);
             Err(self.peer_table.message_error(worker, failure, &pattern.describe()))
         })
     }

@@ -237,7 +237,7 @@ impl<F: Fabric> Comm<F> {
     ) {
         let frame = match self.peer_table.admit(from, lane, header) {
             Ok(Some(frame)) => frame,
-            Ok(None) => return self.keep_error_of_refused_frame(worker, from, header),
+            Ok(None) => return,
             Err(cause) => return self.fail_peer(worker, from, self.peer_table.blame(from, cause)),
         };
         let (comm_error, bytes) = (self.error_state.comm_error, header.length());

@@ -1,15 +1,13 @@
 //! The two ways in which a job ends.
 //!
 //! Finalizing needs no agreement. A barrier ends it quickly when all is well. Otherwise it ends when the agent sees that
-//! every process is done, has failed or is silent. It fails if a process or a message was lost, and the program has not
+//! every process is done, has failed or is silent. It fails if a process was lost or a message may have been, and the program has not
 //! recovered from that.
 
 use crate::agent::control::{Abort, Phase};
 use crate::comm::CommState;
 use crate::comm::create::Continuation;
 use crate::error::{Cause, Failure};
-use crate::limits::DELIVERY_WAIT;
-use crate::losses::has_unacknowledged_messages;
 use crate::wire::signature::Signature;
 use crate::worker::Worker;
 use crate::{AsyncEvent, CommId, Engine, Error, Fabric, Invocation, Outcome, Process, Request};
@@ -19,13 +17,13 @@ impl<F: Fabric> Engine<F> {
     /// through. Until then this one still delivers its messages and answers for itself.
     ///
     /// Finalizing fails if this process is out of the job, if another died or fell silent at work, or if a
-    /// message was lost after its call had returned. The last two do not count once the program has recovered
+    /// message may have been lost after its call had returned. The last two do not count once the program has recovered
     /// from them.
     pub fn finalize(&mut self) -> Request {
-        self.stop_waiting_for_quorum();
         for comm in self.comms.values_mut().filter(|comm| comm.peer_table.id != CommId::JOB) {
             comm.state = comm.state.max(CommState::Left);
         }
+        self.abandon_all_agreements();
         self.worker.is_finalizing = true;
         let request = self.worker.requests.open(CommId::JOB, false);
         (self.finalizing, self.is_draining) = (Some(request), true);
@@ -34,12 +32,9 @@ impl<F: Fabric> Engine<F> {
         request
     }
 
-    /// The peers of freed sends and receives must stay until those have ended.
+    /// The peers of freed requests and of copied sends must stay until those have ended.
     pub(super) fn enter_barrier_if_drained(&mut self) {
-        if !self.is_draining
-            || self.comms.values().any(|comm| comm.is_draining(&self.worker))
-            || self.awaits_delivery()
-        {
+        if !self.is_draining || self.comms.values().any(|comm| comm.is_draining(&self.worker)) {
             return;
         }
         self.is_draining = false;
@@ -58,20 +53,6 @@ impl<F: Fabric> Engine<F> {
             );
             self.detach(barrier);
         }
-    }
-
-    /// Whether messages that an outage has held up may yet prove to have arrived. That must be settled before this process
-    /// is done, while their receivers can still fail for refusing them.
-    fn awaits_delivery(&mut self) -> bool {
-        let Worker { requests, fabric, failed, .. } = &mut self.worker;
-        let awaited = requests.losses.drop_delivered(|comm, receiver| {
-            !failed.contains_key(&receiver) && !has_unacknowledged_messages(fabric, comm, receiver)
-        });
-        if awaited.iter().all(|&it| self.worker.failed.contains_key(&it) || self.is_silent(it)) {
-            return false;
-        }
-        self.worker.read_clock();
-        self.worker.clock < *self.delivery_deadline.get_or_insert(self.worker.clock + DELIVERY_WAIT)
     }
 
     /// The job must not end while a spare has yet to hear that it has work. A silent one is waited for no more than any
@@ -137,12 +118,16 @@ impl<F: Fabric> Engine<F> {
         )
     }
 
-    /// The first error of a request that nobody could collect.
+    /// The first error of a request that nobody could collect, or else for a peer that was [given up](super::given_up).
     fn lost_message(&self) -> Option<Error> {
         let worker = &self.worker;
         let recovered = worker.view.failure_log.recovered.union(&worker.report.recovered);
         let is_recovered = |process| recovered.contains(worker.sorted_index(process));
-        worker.requests.losses.first(is_recovered).cloned()
+        let losses = &worker.requests.losses;
+        losses.first(is_recovered).cloned().or_else(|| {
+            let failure = losses.first_given_up(is_recovered)?;
+            Some(failure.found_among(&worker.everybody).to_error(&worker.config, "confirming all messages"))
+        })
     }
 
     /// The processes whose endings do not count against a job that has finished, in ascending order: failed ones that the

@@ -2,15 +2,14 @@
 
 use shoal_plan::Rank;
 
+use super::given_up::Recovery;
 use crate::agent::control::{CommError, CommKey, ErrorBroadcast, View};
 use crate::comm::Comm;
 use crate::comm::create::failed::Origin;
 use crate::error::{Cause, Failure};
 use crate::limits::REPORTED_ERRORS;
-use crate::losses::{Unattended, has_unacknowledged_messages};
-use crate::wire::Header;
 use crate::worker::{Fate, Worker};
-use crate::{CommId, Fabric, Process};
+use crate::{Fabric, Process};
 
 /// Whether a communicator is closed, and why. An error needs no consensus: whoever finds one announces it.
 #[derive(Default)]
@@ -22,8 +21,8 @@ pub(crate) struct ErrorState {
     /// The number of the earliest call that has failed to make a duplicate here. Such calls run in turn, so
     /// no later one can have ended anywhere. But a later one may be the first to be seen to fail.
     first_lost_duplicate: Option<u64>,
-    /// [`Worker::recoveries`] when the communicator was closed.
-    recoveries: u64,
+    /// Set if the program has recovered since the communicator was closed.
+    pub(super) last_recovery: Option<Recovery>,
 }
 
 fn is_in_failure_log(comm_error: &CommError) -> bool {
@@ -51,9 +50,6 @@ impl<F: Fabric> Comm<F> {
             self.error_state.comm_error =
                 Some(CommError { revoked: comm_error.revoked, ..known.unwrap_or(comm_error) });
             worker.has_new_comm_error = true;
-            if known.is_none() {
-                self.error_state.recoveries = worker.recoveries;
-            }
             if comm_error.failure.cause == Cause::Departed && comm_error.failure.fits(self.peer_table.size())
             {
                 let departed_member = self.peer_table.group.process(comm_error.failure.culprit);
@@ -233,52 +229,13 @@ impl<F: Fabric> Comm<F> {
 
     fn break_channel(&mut self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         if self.peer_table.broken(peer).is_none() {
-            self.keep_error_of_completed_sends(worker, peer, failure);
+            self.note_break(worker, peer, failure);
             self.peer_table.break_channel(peer, failure);
             worker.anybody_spent = true;
             worker.requests.wake_all();
             self.incoming.fail_sender(worker, &self.peer_table, peer, failure);
             self.outgoing.fail(worker, &self.peer_table, failure, |to| to == peer);
             self.fail_wildcards(worker, failure);
-        }
-    }
-
-    /// Whether messages that `failure` cuts off are a living peer's, and the program has not recovered since the
-    /// communicator was closed.
-    fn counts_lost_messages(&self, worker: &Worker<F>, failure: Failure) -> bool {
-        (failure.cause.breaks_link() || matches!(failure.cause, Cause::Silent { .. } | Cause::Overdue))
-            && self.peer_table.id != CommId::JOB
-            && self.error_state.recoveries == worker.recoveries
-    }
-
-    /// A frame has come on a broken channel. If it is of a message, its sender may take that for delivered, and then only
-    /// this process knows of the loss.
-    #[cold]
-    pub(crate) fn keep_error_of_refused_frame(&self, worker: &mut Worker<F>, from: Rank, header: &Header) {
-        if let Some(failure) = self.peer_table.broken(from)
-            && self.counts_lost_messages(worker, failure)
-            && !self.peer_table.is_revoked
-            && header.carries_message()
-        {
-            let error = self.peer_table.error(worker, failure, &format!("a send from rank {from}"));
-            worker.requests.losses.keep(self.peer_table.id, Unattended::Completed, &error);
-        }
-    }
-
-    /// Standard sends to a living `peer` are lost if their copies still wait here, or may be if their frames are stuck.
-    /// Of those that arrive after all, the receiver [answers for](Self::keep_error_of_refused_frame) any that it refuses.
-    fn keep_error_of_completed_sends(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
-        if !self.counts_lost_messages(worker, failure) || self.peer_table.posted_frames == 0 {
-            return;
-        }
-        let (id, process) = (self.peer_table.id, self.peer_table.group.process(peer));
-        let error =
-            |worker: &Worker<F>| self.peer_table.error(worker, failure, &format!("send to rank {peer}"));
-        if self.outgoing.has_copies_for(peer) {
-            worker.requests.losses.keep(id, Unattended::Completed, &error(worker));
-        } else if worker.fabric.is_stuck(process) && has_unacknowledged_messages(&worker.fabric, id, process)
-        {
-            worker.requests.losses.keep_until_delivered(id, process, error(worker));
         }
     }
 

@@ -10,6 +10,7 @@
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
 //! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
+//! | [`repeats`] | Refuses a repeated call that might get another's result |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
 //! | [`revocations`] | Repeats a revocation for members that may have missed it |
 //! | [`deadlines`] | Ends waits for messages that last too long |
@@ -19,6 +20,7 @@
 //! | [`long_lists`] | Finds failures among more requests than a wait can watch |
 //! | [`spares`] | Brings standbys into a rebuilt communicator |
 //! | [`rollback`] | Revokes everything, for a program that goes back to a checkpoint |
+//! | [`given_up`] | Notes the peers whose messages may have been lost |
 //! | [`ending`] | Finalizes and aborts |
 
 mod answers;
@@ -28,11 +30,13 @@ pub(crate) mod departure;
 mod ending;
 pub(crate) mod error_state;
 mod futility;
+mod given_up;
 mod long_lists;
 mod newcomers;
 mod no_quorum;
 mod overflow;
 mod recovery;
+mod repeats;
 mod revocations;
 mod rollback;
 mod spares;

@@ -2,17 +2,21 @@
 //!
 //! A call that has no quorum must return in time, but a decision may yet count its rank. So the agreement
 //! stays open, under a request of the library's own, and is *unclaimed*. When the program makes the call again
-//! it gets that request, and with it the result that every other member gets.
+//! it gets that request, and with it the result that every other member gets. A call that might be the repeat
+//! of either of two is [refused](super::repeats).
 //!
 //! A program may *abandon* the agreement instead, by freeing the communicator or by going on from an agree to a
-//! shrink or a rebuild. That is harmless if the agreement fails for all, as an agree does whose roll call finds
+//! shrink or a rebuild. That is harmless if the agreement fails for all, as any does whose roll call finds
 //! it unclaimed, or if all abandon it. If others take a result, this process withdraws, so the survivors still agree.
 
+use std::time::Duration;
+
 use super::recovery::Call;
-use crate::agent::control::{Decision, Purpose};
+use super::repeats::{has_no_quorum, out_of_step};
+use crate::agent::control::{AgreementKey, Decision, Entry, Purpose, SortedIndex, digest};
 use crate::comm::CommState;
 use crate::error::Cause;
-use crate::limits::QUORUM_WAIT;
+use crate::limits::{QUORUM_WAIT, WITNESS_WAIT};
 use crate::{AsyncEvent, CommId, Engine, Error, ErrorKind, Fabric, Outcome, Request};
 
 /// The flag of a member that enters a shrink or a rebuild without the result of the agree before it.
@@ -28,6 +32,25 @@ pub(crate) struct Unclaimed {
     is_abandoned: bool,
     /// It has done so on this very communicator, so a later call is no repeat.
     is_superseded: bool,
+    /// This member's part of a sum that is 0 only over all members of the agreement.
+    share: i64,
+    witness: Witness,
+    /// Since when it has been known that the program has missed a result.
+    missed_at: Option<Duration>,
+}
+
+/// A shrink or a rebuild of another communicator, which shows whether all members have abandoned an agreement.
+#[derive(Clone, Copy, PartialEq)]
+enum Witness {
+    None,
+    Asked(AgreementKey),
+    /// All have, so nobody took the result.
+    Cleared,
+}
+
+fn share_of(Entry { key, participants, .. }: &Entry, me: SortedIndex) -> i64 {
+    let (weight, members) = (i64::from(digest(key)) + 1, &participants.members);
+    if members.first() == Some(me) { weight * (1 - members.len() as i64) } else { weight }
 }
 
 pub(super) fn no_quorum(purpose: Purpose) -> Error {
@@ -39,13 +62,14 @@ impl<F: Fabric> Engine<F> {
     /// Fails the calls that have waited for long enough in agreements that have no quorum.
     pub(super) fn end_calls_without_quorum(&mut self) {
         for key in self.worker.view.without_quorum.clone() {
-            if self.worker.report.entries.iter().any(|entry| entry.key == key) {
-                self.end_calls_if_overdue(key.comm.id);
+            if let Some(entry) = self.worker.report.entries.iter().find(|entry| entry.key == key) {
+                let share = share_of(entry, self.worker.sorted_index(self.worker.config.me));
+                self.end_calls_if_overdue(key.comm.id, share);
             }
         }
     }
 
-    fn end_calls_if_overdue(&mut self, id: CommId) {
+    fn end_calls_if_overdue(&mut self, id: CommId, share: i64) {
         let Self { worker, comms, unclaimed, .. } = self;
         let agreements = &mut comms.get_mut(&id).expect("the group exists").agreements;
         let is_awaited = |call: &&Call| {
@@ -56,6 +80,7 @@ impl<F: Fabric> Engine<F> {
         if awaited.first().is_none_or(|call| worker.clock < call.made_at + QUORUM_WAIT) {
             return;
         }
+        agreements.repeats.note_failures(awaited.iter().map(|call| call.purpose));
         // Only the first call has been entered. Nobody knows of the rest, so they can simply be dropped.
         agreements.latecomers.clear();
         let dropped = (agreements.number + 1..).zip(agreements.calls.split_off(1));
@@ -69,6 +94,9 @@ impl<F: Fabric> Engine<F> {
                 request,
                 is_abandoned: false,
                 is_superseded: false,
+                share,
+                witness: Witness::None,
+                missed_at: None,
             });
             self.report_unclaimed(id, true);
         }
@@ -95,16 +123,21 @@ impl<F: Fabric> Engine<F> {
         if purpose.makes_comm() {
             self.abandon_agreements(id, |it| it.purpose == Purpose::Agree);
         }
+        if !self.with_comm(id, |comm, worker| comm.agreements.repeats.admit(purpose, &worker.requests)) {
+            return Some(self.failed_request(id, out_of_step(purpose)));
+        }
         let index = self.unclaimed.iter().position(|it| it.comm == id && !it.is_superseded)?;
-        let open = self.unclaimed[index].purpose;
+        let Unclaimed { purpose: open, request, .. } = self.unclaimed[index];
+        // It has failed for all, so each member's next call begins a new one.
+        if has_no_quorum(&self.worker.requests, request) {
+            self.unclaimed.remove(index);
+            self.detach(request);
+            return None;
+        }
         if open != purpose {
             let reason =
                 format!("a {} of this group had no quorum, and must be called again first", open.name());
-            let request = self.worker.requests.open(id, false);
-            self.worker
-                .requests
-                .complete(request, Err(Error::new(ErrorKind::Mismatch, purpose.name(), &reason)));
-            return Some(request);
+            return Some(self.failed_request(id, Error::new(ErrorKind::Mismatch, purpose.name(), &reason)));
         }
         let request = self.unclaimed.remove(index).request;
         self.with_comm(id, |comm, worker| {
@@ -116,9 +149,28 @@ impl<F: Fabric> Engine<F> {
         Some(request)
     }
 
+    fn failed_request(&mut self, id: CommId, error: Error) -> Request {
+        let request = self.worker.requests.open(id, false);
+        self.worker.requests.complete(request, Err(error));
+        request
+    }
+
+    /// An agreement has failed for all, and other members may repeat it next. A call of the same kind that is queued here
+    /// would be taken for that repeat, so the whole queue fails.
+    pub(super) fn end_calls_behind(&mut self, id: CommId, failed: Purpose) {
+        let agreements = &mut self.comms.get_mut(&id).expect("the group exists").agreements;
+        if agreements.calls.iter().any(|call| call.purpose == failed) {
+            agreements
+                .repeats
+                .note_failures(agreements.calls.iter().map(|call| call.purpose).chain([failed]));
+            self.fail_queued_calls(id, |_, purpose| out_of_step(purpose));
+        }
+    }
+
     /// The program has freed the communicator, so it will claim no agreement of it.
     pub(crate) fn abandon_agreement_of(&mut self, id: CommId) {
         self.abandon_agreements(id, |it| it.comm == id);
+        self.judge_abandoned_agreements();
     }
 
     fn abandon_agreements(&mut self, id: CommId, picks: impl Fn(&Unclaimed) -> bool) {
@@ -126,18 +178,24 @@ impl<F: Fabric> Engine<F> {
             agreement.is_abandoned = true;
             agreement.is_superseded |= agreement.comm == id;
         }
-        self.judge_abandoned_agreements();
     }
 
     /// Withdraws if the other members may have had a result that the program here has not.
     pub(super) fn judge_abandoned_agreements(&mut self) {
         let mut missed = Vec::new();
-        self.unclaimed.retain(|it| {
+        self.unclaimed.retain_mut(|it| {
             match self.worker.requests.peek(it.request).filter(|_| it.is_abandoned) {
                 None => {}
                 // An agreement on 0 tells the others to commit nothing, as the error has told this process.
-                Some(Ok(Outcome::Created(_) | Outcome::Agreed { flags: 1.., unacknowledged: None })) => {
-                    missed.push(*it)
+                Some(Ok(Outcome::Created(_) | Outcome::Agreed { flags: 1.., unacknowledged: None }))
+                    if it.witness != Witness::Cleared =>
+                {
+                    // The wait has a limit, since whoever took the result may be waiting for this process elsewhere.
+                    let now = self.worker.fabric.now();
+                    let is_overdue = now >= *it.missed_at.get_or_insert(now) + WITNESS_WAIT;
+                    missed.extend(
+                        (it.is_superseded || it.witness == Witness::None || is_overdue).then_some(*it),
+                    );
                 }
                 Some(_) if it.is_superseded => {
                     self.worker.requests.detach(it.request, None);
@@ -159,6 +217,24 @@ impl<F: Fabric> Engine<F> {
     /// The flag with which to enter a shrink or a rebuild of `id`.
     pub(super) fn skipped_agree_flag(&self, id: CommId) -> u32 {
         if self.unclaimed.iter().any(|it| it.comm == id && it.is_superseded) { SKIPPED_AGREE } else { 0 }
+    }
+
+    /// The shares with which to enter the shrink or the rebuild `key`, for the agreements that were abandoned elsewhere.
+    /// A rebuild has none, since its spares take its result.
+    pub(super) fn ask_witness(&mut self, key: AgreementKey) -> i64 {
+        let mut shares = 0_i64;
+        for it in self.unclaimed.iter_mut().filter(|it| it.is_abandoned && !it.is_superseded) {
+            if it.witness == Witness::None && it.purpose != Purpose::Rebuild {
+                (it.witness, shares) = (Witness::Asked(key), shares.wrapping_add(it.share));
+            }
+        }
+        shares
+    }
+
+    pub(super) fn hear_witness(&mut self, key: AgreementKey, decision: &Decision) {
+        for it in self.unclaimed.iter_mut().filter(|it| it.witness == Witness::Asked(key)) {
+            it.witness = if decision.shares == 0 { Witness::Cleared } else { Witness::None };
+        }
     }
 
     /// Takes the decision after an agree whose result the program has missed. Withdraws unless all have missed it.
@@ -188,10 +264,18 @@ impl<F: Fabric> Engine<F> {
     /// For a process that is ending. If it is still without a quorum, it leaves the job, and so cannot end the
     /// job of a majority that has gone on.
     pub fn stop_waiting_for_quorum(&mut self) {
-        let is_stuck = |comm| self.worker.view.without_quorum.iter().any(|key| key.comm.id == comm);
-        if self.unclaimed.iter().any(|it| !it.is_abandoned || is_stuck(it.comm)) {
+        let view = &self.worker.view;
+        let is_stuck = |comm| view.is_in_doubt || view.without_quorum.iter().any(|key| key.comm.id == comm);
+        if self.unclaimed.iter().any(|it| !self.is_complete(it.request) && is_stuck(it.comm)) {
             self.withdraw();
         }
+    }
+
+    /// The program is finalizing, so it will claim no agreement.
+    pub(super) fn abandon_all_agreements(&mut self) {
+        self.stop_waiting_for_quorum();
+        self.abandon_agreements(CommId::NONE, |_| true);
+        self.judge_abandoned_agreements();
     }
 
     /// A process that is out of the job gets no more results.

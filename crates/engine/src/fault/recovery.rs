@@ -11,6 +11,7 @@ use shoal_plan::Rank;
 
 use super::futility::Futility;
 use super::no_quorum::no_quorum;
+use super::repeats::Repeats;
 use crate::agent::control::{
     AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
@@ -21,13 +22,14 @@ use crate::comm::peer_table::PeerTable;
 use crate::error::Cause;
 use crate::limits::LATE_WARNING;
 use crate::range_set::RangeSet;
-use crate::worker::Fate;
+use crate::worker::{Fate, Worker};
 use crate::{CommId, Engine, Error, ErrorKind, Fabric, Group, Outcome, Process, Request};
 
 /// A communicator's agreements, which run one after another.
 #[derive(Default)]
 pub(crate) struct Agreements {
     futility: Futility,
+    pub(super) repeats: Repeats,
     /// Whether the first call waits for a broken link to come back.
     pub is_put_off: bool,
     /// The calls that have yet to end. The first has been entered, unless it is put off.
@@ -170,11 +172,14 @@ impl<F: Fabric> Engine<F> {
 
     fn start_agreement(&mut self, id: CommId, purpose: Purpose, flags: u32) -> Request {
         self.worker.read_clock();
-        if purpose != Purpose::Overdue
-            && let Some(request) = self.resume_agreement(id, purpose)
-        {
-            return request;
-        }
+        let request =
+            self.resume_agreement(id, purpose).unwrap_or_else(|| self.begin_agreement(id, purpose, flags));
+        self.with_comm(id, |comm, _| comm.agreements.repeats.note_call(purpose, request));
+        self.judge_abandoned_agreements();
+        request
+    }
+
+    fn begin_agreement(&mut self, id: CommId, purpose: Purpose, flags: u32) -> Request {
         let request = self.worker.requests.open(id, false);
         self.queue_agreement(id, Call { request, purpose, flags, made_at: self.worker.clock });
         request
@@ -229,7 +234,7 @@ impl<F: Fabric> Engine<F> {
             );
         }
         if worker.has_expired(lateness.since, worker.config.deadline) {
-            let request = self.start_agreement(id, Purpose::Overdue, 0);
+            let request = self.begin_agreement(id, Purpose::Overdue, 0);
             self.detach(request);
         }
     }
@@ -289,16 +294,17 @@ impl<F: Fabric> Engine<F> {
         let participants = Participants {
             members: group.sorted_indices(&worker.everybody).without(excluded),
             excluded: excluded.len(),
+            other_programs: if purpose == Purpose::Rebuild {
+                other_programs(worker, group)
+            } else {
+                RangeSet::EMPTY
+            },
         };
         let key = AgreementKey { comm: comm.peer_table.key(worker), number: *number };
-        worker.report.entries.push(Entry {
-            key,
-            participants,
-            purpose,
-            flags,
-            acknowledged: comm.acknowledged,
-            is_unclaimed: false,
-        });
+        let acknowledged = comm.acknowledged;
+        let shares = if purpose.makes_comm() { self.ask_witness(key) } else { 0 };
+        let entry = Entry { key, participants, purpose, flags, acknowledged, is_unclaimed: false, shares };
+        self.worker.report.entries.push(entry);
     }
 
     pub(super) fn take_decisions(&mut self) {
@@ -314,6 +320,7 @@ impl<F: Fabric> Engine<F> {
         if missing.contains(self.worker.sorted_index(self.worker.config.me)) {
             return self.exclude(Cause::LeftOut);
         }
+        self.hear_witness(key, decision);
         self.judge_skipped_agree(id, decision);
         if self.excluded.is_some() {
             return;
@@ -345,6 +352,9 @@ impl<F: Fabric> Engine<F> {
         if let Some(pending_create) = purpose.pending_create(id, key.number) {
             self.stop_expecting(pending_create);
         }
+        if decision.is_unclaimed && decision.mismatch.is_none() {
+            self.end_calls_behind(id, purpose);
+        }
         self.enter_next_agreement(id);
         self.admit_latecomers(id);
     }
@@ -356,6 +366,9 @@ impl<F: Fabric> Engine<F> {
         decision: &Decision,
     ) -> Result<Outcome, Error> {
         if decision.mismatch.is_none() {
+            if decision.is_unclaimed {
+                return Err(no_quorum(purpose));
+            }
             self.judge_progress(key.comm.id, purpose, decision)?;
         }
         let (worker, comm) = (&self.worker, &self.comms[&key.comm.id]);
@@ -379,9 +392,6 @@ impl<F: Fabric> Engine<F> {
         let mut missing: Vec<_> = ranks(&comm.agreements.excluded).collect();
         missing.sort_unstable();
         if !purpose.makes_comm() {
-            if decision.is_unclaimed {
-                return Err(no_quorum(purpose));
-            }
             let culprit = missing.last().filter(|_| decision.acknowledged < missing.len());
             // A revocation does not change this error's class.
             let unacknowledged = culprit.map(|&rank| {
@@ -415,20 +425,28 @@ impl<F: Fabric> Engine<F> {
     fn note_recovery(&mut self, parent: CommId) {
         self.worker.report.recovered.add(&self.comms[&parent].agreements.excluded);
         self.worker.requests.note_recovery(parent);
+        for comm in self.comms.values_mut() {
+            comm.note_recovery(&self.worker);
+        }
         self.worker.recoveries += 1;
     }
 
     pub(super) fn refuse_agreements(&mut self, id: CommId, cause: Cause) {
         self.worker.report.entries.retain(|entry| entry.key.comm.id != id);
+        self.fail_queued_calls(id, |engine, purpose| engine.own_fault(id, cause, purpose.name()));
+        self.admit_latecomers(id);
+    }
+
+    /// Ends all of a communicator's calls, none of which may have an entry in the report.
+    pub(super) fn fail_queued_calls(&mut self, id: CommId, error_of: impl Fn(&Self, Purpose) -> Error) {
         let calls = self.with_comm(id, |comm, _| std::mem::take(&mut comm.agreements.calls));
         for (number, Call { request, purpose, .. }) in (self.comms[&id].agreements.number..).zip(calls) {
-            let error = self.own_fault(id, cause, purpose.name());
+            let error = error_of(self, purpose);
             self.worker.requests.complete(request, Err(error));
             if let Some(pending_create) = purpose.pending_create(id, number) {
                 self.stop_expecting(pending_create);
             }
         }
-        self.admit_latecomers(id);
     }
 }
 
@@ -437,6 +455,16 @@ fn flags_by_side(peer_table: &PeerTable, own_flags: u32) -> [u32; 2] {
     let mut flags = [u32::MAX; 2];
     flags[usize::from(peer_table.group.side_of(peer_table.rank).start > 0)] = own_flags;
     flags
+}
+
+/// The members of `group`, and the spares, that do not run the last spare's program.
+fn other_programs<F: Fabric>(worker: &Worker<F>, group: &Group) -> RangeSet {
+    let spares = worker.config.spare_processes();
+    let others = worker.config.other_programs.iter().cloned().flatten();
+    others
+        .filter(|it| spares.contains(it) || group.rank_of(*it).is_some())
+        .map(|it| worker.sorted_index(it))
+        .collect()
 }
 
 /// Fails unless the `spares` run the program that the `missing` ranks ran.

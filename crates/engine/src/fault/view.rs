@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 
 use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use crate::comm::Comm;
-use crate::error::Cause;
+use crate::error::{Cause, Failure};
 use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
@@ -286,9 +286,15 @@ impl<F: Fabric> Engine<F> {
         self.worker.read_clock();
         self.worker.outages.note_stuck_frames(self.worker.clock);
         // No communicator here can speak for such frames, and the peer cannot see that they are missing.
-        let has_strays = comms.iter().any(|id| *id != CommId::STALL_QUERIES && !self.comms.contains_key(id));
+        let is_stray = |id: &CommId| *id != CommId::STALL_QUERIES && !self.comms.contains_key(id);
+        let has_strays = comms.iter().any(is_stray);
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
+        }
+        if comms.iter().any(|id| *id != CommId::NONE && is_stray(id)) {
+            let failure =
+                Failure { cause: link_fault(is_damaged), culprit: peer, witness: self.worker.config.me };
+            self.worker.requests.losses.give_up(peer, failure);
         }
         self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
             comms.contains(&comm.peer_table.id)
@@ -308,11 +314,7 @@ impl<F: Fabric> Engine<F> {
             if let Some(rank) = comm.peer_table.group.rank_of(peer)
                 && affects(comm, &self.worker, rank)
             {
-                comm.lose_link(
-                    &mut self.worker,
-                    rank,
-                    if is_damaged { Cause::Damaged } else { Cause::LinkDown },
-                );
+                comm.lose_link(&mut self.worker, rank, link_fault(is_damaged));
             }
         }
         self.share_new_comm_errors();
@@ -402,4 +404,8 @@ impl<F: Fabric> Engine<F> {
             }
         }
     }
+}
+
+fn link_fault(is_damaged: bool) -> Cause {
+    if is_damaged { Cause::Damaged } else { Cause::LinkDown }
 }

@@ -105,6 +105,8 @@ pub struct Envelope {
 pub enum SendMode {
     /// Once its buffer may be reused.
     Standard,
+    /// Once the message has left. Its buffer is a copy already, so no other is made.
+    Buffered,
     /// Once its buffer may be reused and a receive has matched it.
     Synchronous,
 }

@@ -112,16 +112,6 @@ impl Header {
         self.is_eager() || Frame::decode(self) == Some(Frame::Rma(RmaFrame::BatchForReply))
     }
 
-    /// Whether the frame has a point-to-point message, or some of its data.
-    pub(crate) fn carries_message(&self) -> bool {
-        matches!(
-            Frame::decode(self),
-            Some(Frame::Sender(
-                FromSender::Eager { .. } | FromSender::Head { .. } | FromSender::Fragment { .. }
-            ))
-        )
-    }
-
     /// The size of the payload.
     #[inline(always)]
     pub fn length(&self) -> usize {

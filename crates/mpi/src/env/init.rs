@@ -107,9 +107,13 @@ pub fn finalize() -> Result {
         if result.is_ok() {
             job.warn_of_unfinished(crate::request::is_any_active());
         }
-        result.map_err(Error::from).and(flushed).and_then(|()| unchecked::check()).map_err(end_if_fatal)
-    })?;
-    deleted
+        result
+            .map_err(Error::from)
+            .and(flushed)
+            .and_then(|()| unchecked::check())
+            .and(deleted)
+            .map_err(end_if_fatal)
+    })
 }
 
 /// Once the process has left the job it can tell neither the other ranks nor the launcher, so this cannot wait.

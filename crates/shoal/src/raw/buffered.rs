@@ -55,7 +55,7 @@ impl SendBuffer {
         if !fits(&backlog) {
             return Ok(false);
         }
-        let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Standard };
+        let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Buffered };
         comm.runtime.with(|engine| {
             let send = send.start(engine, comm.comm);
             if let Some(result) = send.take(engine) {

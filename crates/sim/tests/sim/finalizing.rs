@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shoal_engine::{Engine, Process, SendMode};
+use shoal_engine::{CommId, Engine, Process, SendMode};
 use shoal_plan::Layout;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -66,7 +66,7 @@ fn a_spare_counts_once_it_has_a_rank() {
 
 /// Only heartbeats go round the link, so nobody is silent. One message leaves at once, and of 40 some wait as copies.
 #[test]
-fn a_completed_send_that_a_broken_link_has_lost_fails_it_unless_the_sender_recovers() {
+fn a_completed_send_that_a_broken_link_has_lost_fails_it_at_both_ends_unless_they_recover() {
     for (messages, recovers) in [(1, false), (40, false), (40, true)] {
         let work = async |caller: &Caller| {
             let world = caller.world().await;
@@ -88,7 +88,7 @@ fn a_completed_send_that_a_broken_link_has_lost_fails_it_unless_the_sender_recov
             it.set_cut(0, 1, true);
         };
         let results = finalize_after(0, cut, work);
-        assert_eq!(results, [(0, recovers), (1, true), (2, true)], "{messages} messages");
+        assert_eq!(results, [(0, recovers), (1, recovers), (2, true)], "{messages} messages");
     }
 }
 
@@ -164,4 +164,167 @@ fn a_suspension_of_the_whole_job_does_not_fail_it() {
         while simulation.step(30 * SECOND) {}
         assert_eq!(results.take(), vec![Ok(()); NODES], "seed {seed}");
     }
+}
+
+fn pause(simulation: &mut Simulation, process: Process, seconds: std::ops::Range<u32>) {
+    for (at, is_paused) in [(seconds.start, true), (seconds.end, false)] {
+        while simulation.step(at * SECOND) {}
+        simulation.set_paused(process, is_paused);
+    }
+}
+
+async fn send(caller: &Caller, comm: CommId, to: Process, bytes: usize) {
+    caller.finish(caller.send(comm, to, 0, vec![0; bytes], SendMode::Standard)).await.unwrap();
+}
+
+async fn receives(caller: &Caller, comm: CommId, from: Process, bytes: usize) -> bool {
+    caller.finish(caller.receive(comm, Some(from), Some(0), bytes)).await.is_ok()
+}
+
+#[test]
+fn a_rank_has_not_finished_while_copies_of_its_sends_wait() {
+    const BYTES: usize = 64 << 10;
+    for is_killed in [false, true] {
+        let work = async |caller: &Caller| {
+            let world = caller.world().await;
+            for _ in 0..if caller.me() == 2 { 40 } else { 0 } {
+                send(caller, world, 0, BYTES).await;
+            }
+            if caller.me() == 0 {
+                caller.compute(3 * SECOND).await;
+                while receives(caller, world, 2, BYTES).await {}
+            }
+        };
+        assert_eq!(finalize_after(0, |it| lose_process_2(it, is_killed), work), [(0, false), (1, false)]);
+    }
+}
+
+/// The message has left its sender's engine, and a short cut holds it up until the sender dies.
+#[test]
+fn a_message_that_dies_with_a_sender_that_has_finalized_fails_it_for_the_receiver() {
+    for received_at in [2, 5] {
+        let work = async |caller: &Caller| {
+            let world = caller.world().await;
+            caller.compute(if caller.me() == 0 { received_at } else { 2 } * SECOND).await;
+            match caller.me() {
+                0 => assert!(!receives(caller, world, 2, 8).await),
+                2 => send(caller, world, 0, 8).await,
+                _ => {}
+            }
+        };
+        let faults = |simulation: &mut Simulation| {
+            simulation.set_cut(0, 2, true);
+            while simulation.step(3 * SECOND) {}
+            simulation.kill(2);
+        };
+        assert_eq!(finalize_after(0, faults, work), [(0, false), (1, true)]);
+    }
+}
+
+#[test]
+fn a_message_that_is_dropped_behind_a_long_one_fails_it() {
+    let work = async |caller: &Caller| {
+        let world = caller.world().await;
+        if caller.me() == 0 {
+            let long = caller.send(world, 1, 1, vec![0; 1 << 20], SendMode::Standard);
+            send(caller, world, 1, 8).await;
+            caller.finish(long).await.unwrap_err();
+            caller.compute(8 * SECOND).await;
+        } else if caller.me() == 1 {
+            caller.finish(caller.receive(world, Some(0), Some(2), 8)).await.unwrap_err();
+            assert!(!receives(caller, world, 0, 8).await);
+        }
+    };
+    assert_eq!(finalize_after(0, |it| pause(it, 1, 3..13), work), [(0, false), (1, false), (2, true)]);
+}
+
+/// Rank 0 gives up rank 1, which never hears of that. All shrink the world, but go on using it.
+#[test]
+fn no_shrink_makes_up_for_a_message_that_is_lost_after_it() {
+    for (shrinks_first, sends) in [(true, true), (false, true), (false, false)] {
+        let work = async |caller: &Caller| {
+            let world = caller.world().await;
+            for is_first in [true, false] {
+                if is_first == shrinks_first {
+                    caller.run(|engine| engine.shrink(world)).await.unwrap();
+                } else {
+                    assert!(caller.me() != 0 || !receives(caller, world, 1, 8).await);
+                    caller.compute(14 * SECOND - caller.now()).await;
+                }
+            }
+            match caller.me() {
+                0 if sends => assert!(!receives(caller, world, 1, 8).await),
+                1 if sends => send(caller, world, 0, 8).await,
+                _ => {}
+            }
+        };
+        assert_eq!(finalize_after(0, |it| pause(it, 1, 1..12), work), [(0, !sends), (1, true), (2, true)]);
+    }
+}
+
+/// Rank 0's message is stuck from before the shrink, and its link is given up only afterwards.
+#[test]
+fn a_shrink_makes_up_for_what_its_fault_later_does_to_a_communicator_that_is_left_behind() {
+    let work = async |caller: &Caller| {
+        let world = caller.world().await;
+        caller.compute(2 * SECOND).await;
+        if caller.me() == 0 {
+            send(caller, world, 1, 8).await;
+        }
+        caller.with(|engine| engine.reject(world));
+        caller.run(|engine| engine.shrink(world)).await.unwrap();
+        caller.compute(12 * SECOND).await;
+    };
+    let cut = |it: &mut Simulation| {
+        it.refuse_relays();
+        it.set_cut(0, 1, true);
+    };
+    assert_eq!(finalize_after(0, cut, work), [0, 1, 2].map(|process| (process, true)));
+}
+
+#[test]
+fn a_message_that_is_stuck_fails_it_though_its_communicator_is_forgotten() {
+    let work = async |caller: &Caller| {
+        let (world, mut comms) = (caller.world().await, Vec::new());
+        for _ in 0..70 {
+            comms.push(caller.split(world, 0).await.unwrap());
+        }
+        caller.compute(4 * SECOND).await;
+        if caller.me() == 0 {
+            send(caller, comms[0], 1, 8).await;
+            comms.into_iter().for_each(|comm| caller.with(|engine| engine.free(comm)));
+        } else if caller.me() == 1 {
+            assert!(!receives(caller, comms[0], 0, 8).await);
+        }
+    };
+    let cut = |it: &mut Simulation| {
+        while it.step(3 * SECOND) {}
+        it.refuse_relays();
+        it.set_cut(0, 1, true);
+    };
+    assert_eq!(finalize_after(0, cut, work), [(0, false), (1, false), (2, true)]);
+}
+
+#[test]
+fn a_freed_wildcard_receive_is_seen_through_after_an_acknowledged_death() {
+    let work = async |caller: &Caller| {
+        let world = caller.world().await;
+        caller.compute(2 * SECOND).await;
+        caller.with(|engine| engine.acknowledge(world, 1));
+        if caller.me() == 0 {
+            // It is too short, so finalizing fails if it gets its message.
+            let receive = caller.receive(world, None, Some(0), 1);
+            caller.with(|engine| engine.free_request(receive.request));
+        } else {
+            caller.compute(SECOND).await;
+            send(caller, world, 0, 8).await;
+        }
+    };
+    let faults = |simulation: &mut Simulation| {
+        simulation.kill(2);
+        simulation.open_black_hole(1, 0);
+        while simulation.step(4 * SECOND) {}
+        simulation.close_black_hole(1, 0);
+    };
+    assert_eq!(finalize_after(0, faults, work), [(0, false), (1, true)]);
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{Engine, ErrorKind, Outcome};
+use shoal_engine::{Engine, Error, ErrorKind, Outcome};
 use shoal_plan::Layout;
 use shoal_sim::fabric::OUTAGE_DEADLINE;
 use shoal_sim::faults::{self, FIRST_WITH_OUTAGES, Tally};
@@ -62,13 +62,13 @@ fn a_shrink_that_begins_after_the_error_waits_out_a_cut_of_eleven_seconds() {
 }
 
 #[test]
-fn only_the_same_call_gets_a_shrink_that_was_decided_meanwhile() {
+fn only_the_same_call_may_follow_a_shrink_that_is_still_open() {
     with_a_cut(0, 12 * SECOND, async |caller| {
         let world = caller.world().await;
         caller.compute(2 * SECOND).await;
         assert_eq!(caller.run(|engine| engine.shrink(world)).await.unwrap_err().kind, ErrorKind::NoQuorum);
-        caller.compute(20 * SECOND).await;
         assert_eq!(caller.run(|engine| engine.rebuild(world)).await.unwrap_err().kind, ErrorKind::Mismatch);
+        caller.compute(20 * SECOND).await;
         let Ok(Outcome::Created(both)) = caller.run(|engine| engine.shrink(world)).await else { panic!() };
         assert_eq!(caller.place_in(both).1, 2);
         caller.run(Engine::finalize).await.unwrap();
@@ -76,19 +76,106 @@ fn only_the_same_call_gets_a_shrink_that_was_decided_meanwhile() {
 }
 
 #[test]
-fn a_rank_that_does_not_take_the_new_group_leaves_the_job() {
+fn a_rank_that_gives_up_a_shrink_is_in_no_new_group_and_stays_in_the_job() {
+    for repeaters in [0, 1] {
+        with_a_cut(0, 12 * SECOND, async |caller| {
+            let world = caller.world().await;
+            caller.compute(2 * SECOND).await;
+            let mut shrunk = caller.run(|engine| engine.shrink(world)).await;
+            assert!(has_no_quorum(&shrunk));
+            if caller.me() < repeaters {
+                while has_no_quorum(&shrunk) {
+                    shrunk = caller.run(|engine| engine.shrink(world)).await;
+                }
+                let Ok(Outcome::Created(alone)) = shrunk else { panic!("{shrunk:?}") };
+                assert_eq!(caller.place_in(alone).1, 1);
+            }
+            caller.with(|engine| engine.free(world));
+            caller.compute(10 * SECOND).await;
+            assert_eq!(caller.with(|engine| (engine.is_excluded(), engine.failures())), (false, 0));
+            caller.run(Engine::finalize).await.unwrap();
+        });
+    }
+}
+
+fn has_no_quorum(result: &Result<Outcome, Error>) -> bool {
+    result.as_ref().is_err_and(|error| error.kind == ErrorKind::NoQuorum)
+}
+
+/// The second agree is made while the first waits, or after it has failed unnoticed.
+#[test]
+fn an_agree_never_gets_the_result_of_another_that_had_no_quorum() {
+    for delay in [0, 10] {
+        with_a_cut(0, 16 * SECOND, async |caller| {
+            let world = caller.world().await;
+            caller.compute(2 * SECOND).await;
+            caller.with(|engine| engine.agree(world, 1));
+            caller.compute(delay * SECOND).await;
+            let mut second = caller.run(|engine| engine.agree(world, 0)).await;
+            while has_no_quorum(&second) {
+                second = caller.run(|engine| engine.agree(world, 0)).await;
+            }
+            assert_eq!(second.unwrap_err().kind, ErrorKind::Mismatch);
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            caller.run(Engine::finalize).await.unwrap();
+        });
+    }
+}
+
+/// Rank 0's agree is unclaimed when the network is back, so it fails for all. Rank 1 comes late, with two at once.
+#[test]
+fn a_repeated_agree_never_meets_the_next_of_another_member() {
     with_a_cut(0, 12 * SECOND, async |caller| {
         let world = caller.world().await;
-        caller.compute(2 * SECOND).await;
-        assert_eq!(caller.run(|engine| engine.shrink(world)).await.unwrap_err().kind, ErrorKind::NoQuorum);
-        if caller.me() == 0 {
-            caller.run(|engine| engine.shrink(world)).await.unwrap();
-        }
-        caller.with(|engine| engine.free(world));
-        caller.compute(10 * SECOND).await;
-        let state = caller.with(|engine| (engine.is_excluded(), engine.failures()));
-        assert_eq!(state, if caller.me() == 0 { (false, 1) } else { (true, 0) });
+        caller.compute([2, 18][caller.me()] * SECOND).await;
+        let first = caller.with(|engine| engine.agree(world, 1));
+        let next = (caller.me() == 1).then(|| caller.with(|engine| engine.agree(world, 0)));
+        assert!(has_no_quorum(&caller.run(|_| first).await));
+        caller.compute(25 * SECOND - caller.now()).await;
+        let second = caller.run(|engine| next.unwrap_or_else(|| engine.agree(world, 1))).await;
+        assert!(!matches!(second, Ok(Outcome::Agreed { unacknowledged: None, .. })), "{second:?}");
+        caller.run(Engine::finalize).await.unwrap();
     });
+}
+
+/// The rank that comes last does so just after the cut, so its node may already have proposed a result.
+#[test]
+fn a_shrink_of_the_parent_puts_a_rank_out_only_if_another_took_the_agree_that_it_gave_up() {
+    let takings = Cell::new(0);
+    for (last, repeaters) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+        let is_taken = Cell::new(false);
+        with_a_cut(0, 16 * SECOND, async |caller| {
+            let world = caller.world().await;
+            let team = caller.split(world, 0).await.unwrap();
+            caller.compute(if caller.me() == last { 11 } else { 5 } * SECOND / 10).await;
+            let mut agreed = caller.run(|engine| engine.agree(team, 1)).await;
+            assert!(has_no_quorum(&agreed));
+            while caller.me() < repeaters && has_no_quorum(&agreed) && caller.now() < 16 * SECOND {
+                agreed = caller.run(|engine| engine.agree(team, 1)).await;
+                is_taken.set(agreed.is_ok());
+            }
+            while has_no_quorum(&caller.run(|engine| engine.shrink(world)).await) {}
+            caller.compute(10 * SECOND).await;
+            caller.with(|engine| engine.free(team));
+            assert_eq!(caller.with(|engine| engine.is_excluded()), is_taken.get() && caller.me() == 1);
+        });
+        takings.set(takings.get() + usize::from(is_taken.get()));
+    }
+    assert!(takings.get() > 0, "no agree had a result");
+}
+
+#[test]
+fn a_rank_that_ends_leaves_the_job_only_while_it_lacks_a_quorum() {
+    for delay in [0, 15] {
+        with_a_cut(0, 12 * SECOND, async |caller| {
+            let world = caller.world().await;
+            caller.compute(2 * SECOND).await;
+            assert!(has_no_quorum(&caller.run(|engine| engine.agree(world, 1)).await));
+            caller.compute(delay * SECOND).await;
+            caller.with(Engine::stop_waiting_for_quorum);
+            assert_eq!(caller.with(|engine| engine.is_excluded()), delay == 0);
+        });
+    }
 }
 
 #[test]

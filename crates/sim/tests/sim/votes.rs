@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use shoal_engine::{ErrorKind, Outcome};
+use shoal_engine::{Engine, ErrorKind, Outcome};
 use shoal_plan::Layout;
 use shoal_sim::{Caller, Setup, Simulation};
 
@@ -94,4 +94,46 @@ fn a_fault_after_any_turn_of_a_vote_leaves_one_outcome() {
     let kinds: BTreeSet<_> = outcomes.iter().map(|&(_, has_failure)| has_failure).collect();
     println!("{} instants", outcomes.len());
     assert_eq!(kinds.len(), 2, "the faults are too tame");
+}
+
+/// Pauses `victim` so many turns into three agrees in a row. Returns false if all had ended by then.
+fn pause_among_agrees(victim: usize, turns: usize, pause: Duration) -> bool {
+    let (finished, has_begun) = (Cell::new(0), Cell::new(false));
+    let program = async |caller: Caller| {
+        let world = caller.world().await;
+        caller.run(|engine| engine.agree(world, 0)).await.unwrap();
+        caller.compute(SECOND - caller.now()).await;
+        has_begun.set(true);
+        for vote in 0..3 {
+            let agreed = caller.run(|engine| engine.agree(world, !(1 << (4 * vote + caller.me())))).await;
+            assert_eq!(agreed, Ok(Outcome::Agreed { flags: !(15 << (4 * vote)), unacknowledged: None }));
+        }
+        finished.set(finished.get() + 1);
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    let mut simulation = Simulation::new(&Setup::new(&Layout::block(&[2, 2]), 0), program);
+    while !has_begun.get() && simulation.step(2 * SECOND) {}
+    for _ in 0..turns {
+        simulation.step(2 * SECOND);
+    }
+    if finished.get() == 4 {
+        return false;
+    }
+    simulation.set_paused(victim, true);
+    while simulation.step(SECOND + pause) {}
+    simulation.set_paused(victim, false);
+    while simulation.step(30 * SECOND) {}
+    assert_eq!(finished.get(), 4, "a pause of {victim} after {turns} turns");
+    true
+}
+
+#[test]
+fn a_short_pause_after_any_turn_of_votes_in_a_row_changes_no_result() {
+    (0..4).into_par_iter().for_each(|victim| {
+        for pause_ms in [1600, 4000] {
+            let sweep =
+                (0..).take_while(|&turns| pause_among_agrees(victim, turns, Duration::from_millis(pause_ms)));
+            assert!(sweep.count() > 10);
+        }
+    });
 }

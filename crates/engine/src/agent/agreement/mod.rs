@@ -103,6 +103,7 @@ pub struct Votes {
     flags: [u32; 2],
     acknowledged: usize,
     is_unclaimed: bool,
+    shares: i64,
     /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
 }
@@ -459,6 +460,7 @@ impl Votes {
         flags: [u32::MAX; 2],
         acknowledged: usize::MAX,
         is_unclaimed: false,
+        shares: 0,
         purposes: Vec::new(),
     };
 
@@ -474,9 +476,9 @@ impl Votes {
                 continue;
             };
             let report = &context.reports[process - context.job.own().start];
-            let Entry { purpose, flags, acknowledged, is_unclaimed, .. } = report.entries[index];
+            let Entry { purpose, flags, acknowledged, is_unclaimed, shares, .. } = report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
-            votes.add(&Self { entered, flags, acknowledged, is_unclaimed, purposes, ..Self::EMPTY });
+            votes.add(&Self { entered, flags, acknowledged, is_unclaimed, shares, purposes, ..Self::EMPTY });
         }
         votes
     }
@@ -487,6 +489,7 @@ impl Votes {
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         self.is_unclaimed |= other.is_unclaimed;
+        self.shares = self.shares.wrapping_add(other.shares);
         for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
                 self.purposes.push((process, purpose));

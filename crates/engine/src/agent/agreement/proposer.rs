@@ -287,15 +287,18 @@ impl Proposer {
         transmitter: &mut Transmitter,
         key: AgreementKey,
     ) -> Option<Decision> {
-        let Participants { members, excluded } = &self.participants;
+        let Participants { members, excluded, other_programs } = &self.participants;
         let failed = members.intersection(context.detector.failed());
         let mut votes = Votes::EMPTY;
         for voter in self.voters.iter().filter(|voter| !failed.covers(&voter.members)) {
             votes.add(&voter.votes);
         }
         let departed = votes.departed.without(&failed);
+        // A rebuild that is bound to fail must make no spare an elector, since nothing could evict that.
+        let are_replaceable =
+            votes.entered.without(&failed).covers(&other_programs.without(&context.job.spares));
         let spares = match votes.purposes[..] {
-            [(_, Purpose::Rebuild)] => {
+            [(_, Purpose::Rebuild)] if are_replaceable && !votes.is_unclaimed => {
                 let wanted = excluded.saturating_add(failed.len() + departed.len());
                 self.recruiter.secure(context, transmitter, key, wanted)?
             }
@@ -306,6 +309,7 @@ impl Proposer {
         let voteless = spares.without(&context.detector.failure_log().eviction_state.enrolled);
         let is_enough = spares.len() >= excluded.saturating_add(failed.len() + departed.len());
         if is_enough
+            && spares.intersection(other_programs).is_empty()
             && !voteless.is_empty()
             && context.detector.coordinator(context.job, context.clock).is_some()
         {
@@ -320,6 +324,7 @@ impl Proposer {
             departed,
             acknowledged,
             is_unclaimed: votes.is_unclaimed,
+            shares: votes.shares,
             mismatch,
             spares,
         })

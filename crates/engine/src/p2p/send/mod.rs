@@ -208,7 +208,7 @@ impl<M: Clone> Outbox<M> {
 
     #[inline(always)]
     fn travels_whole(&self, mode: SendMode, bytes: usize) -> bool {
-        mode == SendMode::Standard
+        mode != SendMode::Synchronous
             && bytes <= self.eager_bytes
             && (eager_cost_bytes(bytes) <= self.allowance_bytes / 2 || self.may_stretch_for(bytes))
     }
