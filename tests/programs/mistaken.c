@@ -73,6 +73,8 @@ static void never_receives(void) {
         MPI_Send(field, 10, MPI_DOUBLE, 2, 7, WORLD);
     if (rank == 2)
         MPI_Probe(1, 7, WORLD, MPI_STATUS_IGNORE);
+    if (rank == 0)
+        sleep(argument);
 }
 
 int main(int argc, char **argv) {

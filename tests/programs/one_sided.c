@@ -529,9 +529,48 @@ static void freed_at_exit(void) {
     exit(0);
 }
 
+/* Nobody frees the window. The others finalize at once, the last with a lock if `argument` is 1. */
+static void never_freed(void) {
+    enum { BYTES = 1 << 20 };
+    char *data = map(BYTES);
+    open_window(BYTES);
+    MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+    if (argument == 1 && rank == size - 1)
+        MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank, 0, window);
+    MPI_Barrier(WORLD);
+    if (rank == 0) {
+        for (int round = 1; round <= 2; round++) {
+            sleep(1);
+            MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, window);
+            fill(data, BYTES, round);
+            MPI_Put(data, BYTES, MPI_BYTE, 1, starts[1], BYTES, MPI_BYTE, window);
+            EXPECT(MPI_SUCCESS, MPI_Win_flush(1, window));
+            fill(data, BYTES, UNWRITTEN);
+            MPI_Get(data, BYTES, MPI_BYTE, 1, starts[1], BYTES, MPI_BYTE, window);
+            EXPECT(MPI_SUCCESS, MPI_Win_unlock(1, window));
+            CHECK(is_filled(data, BYTES, round), "a get from a rank that is finalizing");
+        }
+        /* What needs the program of such a rank must still fail. */
+        int error;
+        if (argument == 2) {
+            MPI_Group all, other;
+            MPI_Comm_group(WORLD, &all);
+            MPI_Group_incl(all, 1, (int[]){1}, &other);
+            MPI_Win_post(other, 0, window);
+            error = MPI_Win_wait(window);
+        } else {
+            error = argument ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, size - 1, 0, window) : MPI_Win_fence(0, window);
+        }
+        CHECK(error != MPI_SUCCESS, "a call succeeded without a rank that it needs");
+    }
+    EXPECT(MPI_SUCCESS, MPI_Finalize());
+    puts("served");
+    exit(0);
+}
+
 int main(int argc, char **argv) {
     static const Case CASES[] = {CASE(transfers), CASE(requests),  CASE(counters), CASE(outside),        CASE(mistakes),
                                  CASE(flood),     CASE(computing), CASE(fault),    CASE(freed_in_epoch), CASE(freed_early),
-                                 CASE(revoked),   CASE(racing),    CASE(exiting),  CASE(freed_at_exit)};
+                                 CASE(revoked),   CASE(racing),    CASE(exiting),  CASE(freed_at_exit),  CASE(never_freed)};
     return run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -81,6 +81,7 @@ fn finalizing_warns_only_of_a_forgotten_request_or_message() {
     for (case, words) in [
         ("never_waits", "neither completed nor freed"),
         ("never_receives", "80 bytes from rank 1 with tag 7"),
+        ("never_receives 1", "80 bytes from rank 1 with tag 7"),
     ] {
         let run = mistake(case).layout("2x2").run();
         let is_named =

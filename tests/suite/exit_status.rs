@@ -53,9 +53,7 @@ fn a_respawn_is_no_excuse_unless_the_job_recovers() {
     }
 }
 
-/// A known issue. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "left: Some(0)")]
 fn having_left_a_communicator_is_no_excuse_for_a_later_crash() {
     for remedy in ["shrink", "acknowledge"] {
         let model = Model::new("finalize 9");

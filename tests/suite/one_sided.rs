@@ -121,3 +121,11 @@ fn an_exit_handler_may_free_a_window_but_gets_no_data_of_an_earlier_get() {
         assert!(run.stdout.contains("untouched: 1"), "{run}");
     }
 }
+
+#[test]
+fn a_rank_serves_its_window_while_it_waits_in_finalize() {
+    for last_call in 0..3 {
+        let run = Program::test("one_sided").job(&format!("never_freed {last_call}")).layout("1,2").run();
+        assert!(run.status.success() && run.stdout.matches("served").count() == 3, "{run}");
+    }
+}

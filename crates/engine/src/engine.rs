@@ -73,6 +73,8 @@ pub struct Engine<F: Fabric> {
     pub(crate) finalizing: Option<Request>,
     /// Whether `finalize` is still waiting for freed requests, or for the copies of sends to leave.
     pub(crate) is_draining: bool,
+    /// A message that the program has finalized without receiving. Its communicator may retire before that call ends.
+    pub(crate) unreceived: Option<crate::NearMiss>,
     /// How many views the last pass took in, and whether it did anything else.
     pub(crate) views: usize,
     has_worked: bool,
@@ -125,6 +127,7 @@ impl<F: Fabric> Engine<F> {
             excluded: None,
             finalizing: None,
             is_draining: false,
+            unreceived: None,
             views: 0,
             has_worked: false,
             has_news: false,

@@ -236,7 +236,8 @@ impl<F: Fabric> Comm<F> {
 
     /// The receives that have no match, and the sends that have had no CTS.
     pub fn unmatched(&self) -> impl Iterator<Item = (Request, Counterpart)> {
-        let receives = self.incoming.unmatched().map(|(request, from)| (request, Counterpart::Sender(from)));
+        let receives = self.incoming.unmatched().filter(|&(request, _)| !self.awaits_server(request));
+        let receives = receives.map(|(request, from)| (request, Counterpart::Sender(from)));
         receives.chain(self.outgoing.uncleared().map(|(request, to)| (request, Counterpart::Receiver(to))))
     }
 
@@ -289,6 +290,9 @@ impl<F: Fabric> Comm<F> {
     ) -> Option<Option<Rank>> {
         match self.outgoing.receiver_of(&worker.requests, request) {
             Some(to) => among(to).then_some(Some(to)),
+            None if self.awaits_server(request) => {
+                self.incoming.pattern_of(request)?.source.filter(|&target| among(target)).map(Some)
+            }
             None => self.incoming.pattern_of(request).map(|pattern| pattern.source),
         }
     }

@@ -305,6 +305,7 @@ impl<F: Fabric> Comm<F> {
             && self.tasks == 0
             && self.collectives.is_idle()
             && !self.agreements.is_pending()
+            && !self.serves_window()
             && !unfinished;
         if done {
             self.collectives.retire();

@@ -57,12 +57,15 @@ impl<F: Fabric> Engine<F> {
 
     /// A message that no receive has taken, on a communicator that is not revoked.
     pub fn unreceived(&self) -> Option<NearMiss> {
-        let comms = self.comms.iter().filter(|(id, comm)| **id != CommId::JOB && comm.window.is_none());
-        comms.filter(|(_, comm)| !comm.peer_table.is_revoked).find_map(|(_, comm)| {
-            let envelope = comm.incoming.peek(Pattern { source: None, tag: None })?;
-            let sender = comm.peer_table.group.process(envelope.source);
-            Some(NearMiss { sender, tag: envelope.tag, bytes: envelope.bytes, is_on_other_comm: false })
-        })
+        self.unreceived.clone().or_else(|| self.comms.keys().find_map(|&id| self.unreceived_in(id)))
+    }
+
+    pub(crate) fn unreceived_in(&self, id: CommId) -> Option<NearMiss> {
+        let comm = self.comms.get(&id)?;
+        (id != CommId::JOB && comm.window.is_none() && !comm.peer_table.is_revoked).then_some(())?;
+        let envelope = comm.incoming.peek(Pattern { source: None, tag: None })?;
+        let sender = comm.peer_table.group.process(envelope.source);
+        Some(NearMiss { sender, tag: envelope.tag, bytes: envelope.bytes, is_on_other_comm: false })
     }
 
     /// Describes a probe that has found nothing, as a receive with no request.

@@ -105,6 +105,15 @@ impl Purpose {
     }
 }
 
+impl<F: Fabric> Worker<F> {
+    /// Excuses those of the `missing` that have failed. One that has only left a communicator still has work to finish.
+    fn recover_from(&mut self, missing: impl Iterator<Item = Process>) {
+        let failed = missing.filter(|process| self.failed.contains_key(process));
+        let failed = failed.map(|process| self.sorted_index(process)).collect();
+        self.report.recovered.add(&failed);
+    }
+}
+
 impl<F: Fabric> Engine<F> {
     /// Ends every operation on a communicator, at every member, and refuses all but recovery from now on.
     pub fn revoke(&mut self, comm: CommId) {
@@ -143,14 +152,13 @@ impl<F: Fabric> Engine<F> {
     /// Acknowledges the first `count` of [`failed`](Self::failed). Returns how many are acknowledged in all.
     pub fn acknowledge(&mut self, comm: CommId, count: usize) -> usize {
         self.with_comm(comm, |comm, worker| {
-            let (before, after) = (comm.acknowledged, comm.acknowledge(count));
-            if after > before {
-                let sorted_index = |&rank: &Rank| worker.sorted_index(comm.peer_table.group.process(rank));
-                let news = comm.failed[before..after].iter().map(sorted_index).collect();
-                worker.report.recovered.add(&news);
+            let acknowledged = comm.acknowledge(count);
+            if count.min(acknowledged) > 0 {
+                let ranks = comm.failed.iter().take(count);
+                worker.recover_from(ranks.map(|&rank| comm.peer_table.group.process(rank)));
                 worker.publish_report();
             }
-            after
+            acknowledged
         })
     }
 
@@ -423,7 +431,8 @@ impl<F: Fabric> Engine<F> {
 
     /// The program goes on without the members and the messages that `parent` has lost, so they do not fail finalizing.
     fn note_recovery(&mut self, parent: CommId) {
-        self.worker.report.recovered.add(&self.comms[&parent].agreements.excluded);
+        let missing = self.worker.processes(&self.comms[&parent].agreements.excluded);
+        self.worker.recover_from(missing.into_iter());
         self.worker.requests.note_recovery(parent);
         for comm in self.comms.values_mut() {
             comm.note_recovery(&self.worker);

@@ -363,6 +363,8 @@ impl<F: Fabric> Comm<F> {
                 || !is_job && self.incoming.waits().any(|(source, _)| source.is_none_or(|it| it == rank));
             if let Some(failure) = self.peer_table.broken(rank) {
                 answers.push((asker, Answer::PeerFailed(failure)));
+            } else if has_left && self.serves_window() {
+                answers.extend((!self.outgoing.has_any_for(rank)).then_some((asker, Answer::OnlyListening)));
             } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
                 answers.push((asker, Answer::Departed));
             } else if has_left {

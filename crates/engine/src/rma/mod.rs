@@ -195,6 +195,24 @@ impl<F: Fabric> Engine<F> {
     }
 }
 
+impl<F: Fabric> Comm<F> {
+    /// Whether this member carries out the others' accesses. It goes on doing so while it waits for them to finalize.
+    pub fn serves_window(&self) -> bool {
+        self.window.as_ref().is_some_and(|window| window.server.is_some())
+    }
+
+    /// Whether `receive` waits for the engine of a target that still serves, and so needs nothing of that rank's program.
+    pub fn awaits_server(&self, receive: Request) -> bool {
+        let Some(pattern) = self.serves_window().then(|| self.incoming.pattern_of(receive)).flatten() else {
+            return false;
+        };
+        pattern.source.is_some_and(|target| {
+            [WindowMessage::Reply, WindowMessage::Stored].map(|it| it.sent_by(target)).contains(&pattern)
+                && !self.peer_table.is_spent(target)
+        })
+    }
+}
+
 /// Nobody collects these requests, since whatever fails one closes the communicator.
 impl<F: Fabric> Comm<F> {
     fn send_for_window(

@@ -223,6 +223,18 @@ impl<'a> Judge<'a> {
     /// "Success from `MPI_Finalize` means that every rank finished, or was replaced or left out by the program's own recovery."
     fn everybody_has_finished(&self, wait: &Wait) {
         let last = self.history.generations().last().expect("there is a world");
+        if let [Incident { fault: Fault::Misdeed(process, Misdeed::Free), span }] =
+            &self.history.incidents[..]
+        {
+            let is_late_vote = |it: &Wait| {
+                it.activity == Activity::Vote
+                    && it.end.as_ref().is_some_and(|end| end.0 >= span.start + LONG_COMPUTATION)
+            };
+            assert!(
+                self.history.waits.iter().any(is_late_vote),
+                "finalizing succeeded, though process {process} exited after the last recovery: {wait:?}"
+            );
+        }
         // Only those who gave a spare its rank can know of one that never took it up.
         let is_member = last.members.contains(&wait.process);
         for &member in last.members.iter().filter(|&&member| is_member || self.history.has_worked[member]) {
@@ -248,6 +260,10 @@ impl<'a> Judge<'a> {
                 incident.fault,
                 Fault::Misdeed(_, Misdeed::Finalize | Misdeed::Mismatch | Misdeed::InvalidArgument)
             );
+            // Such a process lives on outside the generations, and then exits without finalizing.
+            if matches!(incident.fault, Fault::Misdeed(_, Misdeed::Free)) {
+                return incident.span.start <= at;
+            }
             !(loses_nobody || incident.is_harmless())
                 && incident.span.start <= at
                 && incident.span.end.saturating_add(PROMISED) >= history.teams[&wait.meeting.0].begun_at
@@ -338,7 +354,11 @@ impl<'a> Judge<'a> {
     fn time_in_finalize(&self, wait: &Wait, ended_at: Duration, pace_in_weather: Option<&Pace>) -> Duration {
         let events = &self.ends_of_work_and_faults;
         let last = events[..events.partition_point(|&at| at <= ended_at)].last().copied();
-        let due = last.unwrap_or_default().max(wait.since);
+        // Each process has its own clock within a turn, so an entry that came first may bear a later time.
+        let waits = self.history.waits_when_finalized.get(&wait.process).copied().unwrap_or(0);
+        let last_entry = self.finalizing_waits.iter().filter(|&&index| index < waits).max();
+        let last_entry = last_entry.map(|&index| self.history.waits[index].since.min(ended_at));
+        let due = last.max(last_entry).unwrap_or_default().max(wait.since);
         let Some(pace) = pace_in_weather else { return ended_at - due };
         pace.is_kept(self.history, wait, due..ended_at);
         Duration::ZERO

@@ -11,6 +11,25 @@ use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
 
+#[test]
+fn a_vote_with_no_fault_is_exact_and_costs_a_millisecond_a_node() {
+    for sizes in [&[12][..], &[3; 8], &[1; 256], &[16; 64]] {
+        let time = Cell::new(Duration::ZERO);
+        let program = async |caller: Caller| {
+            let (world, start) = (caller.world().await, caller.now());
+            for vote in 0..20 {
+                let agreed = caller.run(|engine| engine.agree(world, !(1 << (vote + caller.me() % 2)))).await;
+                assert_eq!(agreed, Ok(Outcome::Agreed { flags: !(3 << vote), unacknowledged: None }));
+            }
+            time.set(time.get().max((caller.now() - start) / 20));
+            caller.run(Engine::finalize).await.unwrap();
+        };
+        Simulation::new(&Setup::new(&Layout::block(sizes), 0), program).run(60 * SECOND);
+        let (nodes, time) = (sizes.len() as u32, time.get());
+        assert!(time < Duration::from_micros(1100) * nodes, "a vote among {nodes} nodes takes {time:?}");
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,

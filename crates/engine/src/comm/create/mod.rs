@@ -247,6 +247,9 @@ impl<F: Fabric> Engine<F> {
     }
 
     pub(crate) fn retire(&mut self, id: CommId) {
+        if self.worker.is_finalizing && self.unreceived.is_none() {
+            self.unreceived = self.unreceived_in(id);
+        }
         if self.comms.get_mut(&id).is_some_and(|comm| comm.try_retire()) {
             self.retired.push_back(id);
             let side = self.side(id);
