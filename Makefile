@@ -27,6 +27,7 @@
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
 # make rma-tests            MPICH's tests of one-sided calls, and those of OpenCoarrays
+# make fortran-matrix       every form of Fortran buffer, by binding, call, flags and build; CELLS=--help lists the options
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make hundred-faults       two models keep their digests while 100 nodes are lost and new ones join; about five minutes
 # make aborts               400 s of jobs in which many threads abort as SIGTERM comes, on one core; none may lose output
@@ -51,7 +52,7 @@ GFORTRAN ?= gfortran
 STAGE := build/prefix
 TARGET := $(or $(CARGO_TARGET_DIR),target)
 RELEASE := $(TARGET)/release
-RELEASED := shoal-cli shoal-mpi shoal-fortran
+RELEASED := shoal-cli shoal-mpi shoal-fortran shoal-gfortran
 
 # Copies a file unless it is unchanged, and by renaming, so that running jobs keep the one that they have.
 put = cmp -s $(1) $(2) || { cp $(1) $(2).$$$$ && mv -f $(2).$$$$ $(2); }
@@ -63,14 +64,15 @@ pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/; s|@FL
 FORTRAN_FILES := $(RELEASE)/libmpi_fortran.so.1 build/fortran/mpi_fortran_blocks.o
 FORTRAN_LIBRARY := $(notdir $(FORTRAN_FILES))
 
+# gfortran's plug-in picks among these forms of the modules: by the flag that widens reals, and with -c for C descriptors.
+MODULE_FORMS := $(foreach name,default default-real-8 default-real-16 real-4-real-8 real-4-real-16,$(name) $(name)-c)
+
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
 FORTRAN_MODULES := mpi_shoal_common.mod mpi.mod mpi_f08.mod mpi_ext.mod mpi_f08_ext.mod
-# gfortran.specs picks these for a program that is compiled with such a flag. Only their constants differ.
-PROMOTIONS := default-real-8 real-4-real-8
-PROMOTED_MODULES := $(foreach name,$(PROMOTIONS),$(FORTRAN_MODULES:%=$(name)/%))
+PICKED_MODULES := $(foreach name,$(MODULE_FORMS),$(FORTRAN_MODULES:%=$(name)/%))
 FORTRAN_OBJECT := build/fortran/mpi.o
-FORTRAN_FLAGS := -B$${prefix}/include/shoal -specs=$${prefix}/include/shoal/gfortran.specs
+FORTRAN_FLAGS := -fplugin=$${prefix}/lib/shoal/shoal_gfortran.so
 endif
 
 define install_tree
@@ -83,11 +85,11 @@ define install_tree
 	@for file in $(FORTRAN_FILES); do $(call put,$$file,"$(1)/lib/$$(basename $$file)"); done
 	@$(call put,crates/mpi/fortran/link.ld,"$(1)/lib/libmpi_fortran.so")
 	@for name in mpif.h $(FORTRAN_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/$$name"); done
-	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(PROMOTIONS))
-	@for name in gfortran.specs check-sections sections.awk; do $(call put,crates/mpi/fortran/$$name,"$(1)/include/shoal/$$name"); done
+	@mkdir -p $(patsubst %,"$(1)/include/shoal/%",plain buffers $(MODULE_FORMS))
+	@$(call put,$(RELEASE)/libshoal_gfortran.so,"$(1)/lib/shoal/shoal_gfortran.so")
 	@ln -sf ../../mpif.h "$(1)/include/shoal/plain/mpif.h"
 	@$(call put,build/fortran/buffers.h,"$(1)/include/shoal/buffers/mpif.h")
-	@for name in $(PROMOTED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
+	@for name in $(PICKED_MODULES); do $(call put,build/fortran/$$name,"$(1)/include/shoal/$$name"); done
 	@for name in mpicxx mpic++ mpifort mpif90 mpif77; do ln -sf mpicc "$(1)/bin/$$name"; done
 	@for name in mpiexec mpirun; do ln -sf shoal "$(1)/bin/$$name"; done
 	@for name in shoal mpi mpi-c mpi-cxx; do $(call pkg_config,) > "$(1)/lib/pkgconfig/$$name.pc"; done
@@ -120,13 +122,18 @@ release:
 
 # A make of its own, which sees the dates of what Cargo has just built.
 fortran: release
-	@$(MAKE) --silent --no-print-directory $(FORTRAN_FILES)
+	@$(MAKE) --silent --no-print-directory $(FORTRAN_FILES) $(if $(FORTRAN_MODULES),$(MODULE_FORMS:%=build/fortran/%/built))
 	@[ -n "$(FORTRAN_MODULES)" ] || echo "No $(GFORTRAN): built mpif.h, but not the modules mpi and mpi_f08."
 
 build/fortran/mpi.o: build/fortran/mpi.f90
-	for name in $(PROMOTIONS); do mkdir -p $(@D)/$$name && cp $< $(@D)/$$name && \
-		$(GFORTRAN) -fsyntax-only -f$$name -ffree-line-length-none -J$(@D)/$$name $(@D)/$$name/$(<F) || exit; done
-	$(GFORTRAN) -O2 -fPIC -ffree-line-length-none -J$(@D) -c $< -o $@
+	$(GFORTRAN) -O2 -fPIC -cpp -DUNKNOWN_FLAGS -ffree-line-length-none -J$(@D) -c $< -o $@
+
+# gfortran looks for modules beside the source first, so each form has a copy.
+build/fortran/%/built: build/fortran/mpi.f90
+	mkdir -p $(@D) && cp $< $(@D)
+	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(*:-c=)) $(if $(filter %-c,$*),-DC_DESCRIPTORS) \
+		-ffree-line-length-none -J$(@D) $(@D)/$(<F)
+	touch $@
 
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c
 	$(CC) -O2 -fPIC -c $< -o $@
@@ -146,7 +153,7 @@ build/wheel/tree build/deb/shoal-mpi/tree: fortran
 	@rm -rf $(@D)
 	$(call install_tree,$@)
 	$(call install_extras,$@)
-	strip --strip-debug $@/bin/shoal $@/lib/libmpi_abi.so.1
+	strip --strip-debug $@/bin/shoal $@/lib/libmpi_abi.so.1 $@/lib/shoal/shoal_gfortran.so
 	python3 packaging/licences.py '$(CARGO)' $(RELEASED) > $@/share/doc/shoal/THIRD-PARTY-LICENSES
 
 # Packages are compiled and linked by a cc that has glibc 2.28, so that they load on RHEL 8.
@@ -299,6 +306,10 @@ io-tests: all $(SUITES:%=build/upstream/%/built)
 rma-tests: all build/upstream/mpich/built build/upstream/open-coarrays/built
 	$(UPSTREAM_SUITE) check mpich-rma
 	$(UPSTREAM_SUITE) check open-coarrays
+
+.PHONY: fortran-matrix
+fortran-matrix: all
+	FC=$(GFORTRAN) tests/fortran/matrix/matrix.py $(STAGE) $(CELLS)
 
 # The tests start jobs under the launchers of MPICH and Open MPI too.
 hydra: build/mpich/bin/mpiexec.hydra

@@ -45,7 +45,7 @@ and one of 64 took 32 to 35 ns and not 28 to 45 (measured, twice each). So only 
 A routine that is given a copy, and waits for its own request, is valid.
 
 `names(2:3)` is wrong because gfortran works out the size of an element as the procedure begins, before it has a length. Its descriptor equals that of a right `fixed(1:2)`, and models do broadcast arrays of names.
-So [a script](../crates/mpi/fortran/check-sections) reads gfortran's parse tree. For 100 routines that include `mpif.h`, that doubled the time to compile (6.2 to 14.1 s of processor time, on a crowded machine).
+So a script reads gfortran's parse tree. For 100 routines that include `mpif.h`, that doubled the time to compile (6.2 to 14.1 s of processor time, on a crowded machine).
 Trying 22 kinds of valid argument for false refusals found none, but a fifth wrong answer: after `associate (r => u(1, :))` or `select rank`, gfortran passes `r` to a call without an interface unpacked.
 The script refuses that too, even where the selector is a pointer or of assumed shape and might have had no gaps.
 Only a file with an MPI call, and with `character(:)`, a component or such a construct, is parsed twice. CMake's `FindMPI` drops `-specs`, and nothing that it keeps can run a script but `-fplugin`.
@@ -103,3 +103,20 @@ In microseconds, at `-O2` on one rank of a busy machine, the best of 300:
 | Sendrecv of a face of 2 x 62 x 50 doubles | 21 | 48 | 9.2 |
 | Isend, Irecv and Waitall of 8 contiguous doubles | 0.20 | 0.25 | 0.30 |
 | Allreduce of 8 bytes | 0.18 | 0.22 | 0.23 |
+
+## The plug-in
+
+Each check above passed unless it recognised a fault, and each way to build had its own means of turning it on. So CMake, `-flto` and `10 end if` each turned one off in silence.
+One plug-in of gfortran's has replaced the script, the specs file and the resizing of `MPI_REAL`. It serves every build, and refuses what it cannot read.
+It uses nothing of GCC's, so it needs no headers and loads into any version.
+
+[The matrix](../tests/fortran/matrix) chose its rules. It also found that gfortran 12 moves an allocatable array's own address to describe `h%cells%salt` to C,
+and that optimised persistent sends without an interface can send wrong data unless `-fno-tree-pta` is given.
+
+The cost is one more pass of gfortran's front end for each file, and at least two for one with MPI buffers.
+
+## What no library can see
+
+- Without the plug-in, a misplaced section or an inline copy has the address and descriptor of a right buffer, and a module's constants show no flags.
+- Without an interface, `MPI_FLOAT` for widened reals is the same call as one for `real(4)`.
+- After `associate (x => p)`, where another file has pointed `p` at parts, gfortran gets even `x(2)` wrong. The name is broken in every use.

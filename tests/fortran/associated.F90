@@ -15,6 +15,7 @@ subroutine associated_buffer(shaped, column)
   associate (row => u(1, :), buffer => SELECTOR)
     call MPI_Bcast(buffer, 2, MPI_REAL, 0, MPI_COMM_WORLD, error)
     call MPI_Bcast(row(column), 1, MPI_REAL, 0, MPI_COMM_WORLD, error)
+    call mpi_own_sum(row)
   end associate
   associate (row => u)
     call MPI_Bcast(row, 2, MPI_REAL, 0, MPI_COMM_WORLD, error)

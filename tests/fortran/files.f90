@@ -34,7 +34,7 @@ subroutine open_file(name, file)
   include 'mpif.h'
   character(len=*) :: name
   integer :: file, ierror
-  call MPI_File_open(MPI_COMM_WORLD, name, MPI_MODE_CREATE + MPI_MODE_RDWR, MPI_INFO_NULL, file, ierror)
+  call MPI_File_open(MPI_COMM_WORLD, '  ' // name, MPI_MODE_CREATE + MPI_MODE_RDWR, MPI_INFO_NULL, file, ierror)
   call MPI_File_set_view(file, 8_MPI_OFFSET_KIND, MPI_INTEGER, MPI_INTEGER, 'external32', MPI_INFO_NULL, ierror)
 end subroutine
 

@@ -13,6 +13,7 @@ program loose
   call MPI_Comm_size(world, ranks, error)
   call unused
   call halves
+  call offset
   call generous_count
   call finish
 
@@ -40,6 +41,27 @@ contains
     if (rank > 0) call MPI_Igather(mine, 1, MPI_REAL8, c_null_ptr, 1, MPI_REAL8, 0, world, request, error)
     call await
     if (rank == 0) call check(all(whole == 7), 'a buffer that only the root has')
+    counts(1) = 1
+    if (rank == 0) call MPI_Reduce_scatter(mine, whole, counts, MPI_REAL8, MPI_SUM, world, error)
+    if (rank > 0) call MPI_Reduce_scatter(mine, dummy, counts, MPI_REAL8, MPI_SUM, world, error)
+    if (rank == 0) call MPI_Exscan(mine, dummy, 1, MPI_REAL8, MPI_SUM, world, error)
+    if (rank > 0) call MPI_Exscan(mine, whole, 1, MPI_REAL8, MPI_SUM, world, error)
+    call check(whole(1) == 7 * merge(ranks, rank, rank == 0), 'buffers of ranks that get no result')
+  end subroutine
+
+  subroutine offset
+    type forcing
+      sequence
+      real(8) :: time
+      real(4) :: wind(2)
+    end type
+    type(forcing), volatile :: now
+    HANDLE(MPI_Datatype) :: winds
+    now = forcing(0, rank)
+    call MPI_Type_create_struct(1, [2], [8_MPI_ADDRESS_KIND], [MPI_REAL4], winds, error)
+    call MPI_Type_commit(winds, error)
+    call MPI_Bcast(now%time, 1, winds, 0, world, error)
+    call check(all(now%wind == 0), 'a datatype that starts beyond its variable')
   end subroutine
 
   subroutine halves

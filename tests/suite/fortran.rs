@@ -101,6 +101,72 @@ fn so_it_is_in_a_call_without_an_interface() {
     }
 }
 
+/// Runs so many cells of each form in the matrix, of those that match the pattern.
+fn matrix(pattern: &str, sample: usize) {
+    let mut matrix = Command::new(repository().join("tests/fortran/matrix/matrix.py"));
+    crate::output(matrix.arg(built("prefix", "make")).args([
+        pattern,
+        "--jobs=2",
+        &format!("--sample={sample}"),
+    ]));
+}
+
+#[test]
+fn each_form_of_buffer_is_right_or_refused() {
+    matrix("^(?!associated|beside)", 1);
+}
+
+#[test]
+fn so_is_an_associate_name_for_it() {
+    matrix("^associated.*(mpifort|config)$", 1);
+}
+
+#[test]
+fn so_it_is_in_a_file_that_would_take_c_descriptors() {
+    matrix("^beside.*/mpi(_f08)?/.*/mpifort", 1);
+}
+
+#[test]
+fn so_are_the_cells_that_each_check_was_made_for() {
+    let cells = [
+        "(sizeof|function_scalar)/mpif.h/(kind|send)/none/mpifort",
+        "(probe|floats|f90_reals|reals_beyond_their_section)/mpi/kind/wide/mpifort",
+        "points/mpi/kind/wide/by-hand",
+        "associated_row_by_(component|keyword)/only/send/none/mpifort",
+        "(component|borrowed_parts|pointer_parts|computed_vector)/only/irecv/none/mpifort",
+        "(wrong_)?after_a_labelled_end_if/mpi/send/none/mpifort",
+        "row/only/persistent/none/lgfortran",
+        "reversed/only/address/lto/mpifort",
+        "(associated_(class|deferred)_section|unlimited_words|vector)/mpi_f08/replace/none/mpifort",
+        "(deferred_component_section|associated_row)/only/send/none/cmake",
+        "fixed_component/mpif.h/irecv/none/cmake-c-first",
+        "(address|dummy_parts|pointed_function|owned_row)/mpi_f08/send/none/mpifort",
+        "(component_of_section|assumed_rank|function_from_zero)/mpi_f08/irecv/none/mpifort",
+    ];
+    matrix(&format!("^({})$", cells.join("|")), 1);
+}
+
+#[test]
+fn another_threads_calls_do_not_hide_a_temporary_copy() {
+    let program = program("polled", "-O2 -fopenmp", "polled.f90");
+    assert_refused(&program.job("").layout("1x1").run(), "MPI_Irecv: gfortran has passed a temporary copy");
+}
+
+#[test]
+fn a_copy_for_which_there_is_no_memory_ends_the_job_with_the_cause() {
+    let cramped = Program::fortran("cramped", "tests/fortran/cramped.f90");
+    let limited = format!("--core=0 --as=5900000000 {}", cramped.path().display());
+    let run = Program::at("/usr/bin/prlimit").job(&limited).layout("1x1").run();
+    assert_refused(&run, "MPI_Alltoall: out of memory for a copy");
+}
+
+#[test]
+fn a_file_whose_parse_tree_cannot_be_read_does_not_compile_if_it_passes_a_buffer() {
+    let with = |choice| compile("unreadable.F90", "-w", choice);
+    assert_eq!(with("-UPASSES_A_BUFFER"), Ok(()));
+    assert!(with("-DPASSES_A_BUFFER").is_err_and(|it| it.contains("fails to print the parse tree")));
+}
+
 /// The compiler's errors, if it fails.
 fn compile(source: &str, binding: &str, choice: &str) -> Result<(), String> {
     let folder = tempfile::tempdir().unwrap();
@@ -141,7 +207,8 @@ fn nor_without_an_interface_does_an_associate_name_that_may_have_gaps() {
     let with = |flag, selector| compile("associated.F90", flag, &format!("-DSELECTOR={selector}"));
     for selector in ["u(column,:)", "u(::2,1)", "u(1:2,:)", "shaped", "held%borrowed", "held%owned(1,:)"] {
         assert!(
-            with("-UINTERFACE", selector).is_err_and(|it| it.contains("associate name buffer")),
+            with("-UINTERFACE", selector)
+                .is_err_and(|it| it.contains("an associate name that may have gaps")),
             "{selector}"
         );
     }
@@ -181,15 +248,13 @@ const MPIFORT: &str = r#""$PREFIX/bin/mpifort" "$@""#;
 fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
     for (_, binding) in BINDINGS {
         let run = kinds(compile, &format!("{binding} {flags}"));
-        for case in ["default", "sized", "counted"] {
+        for case in ["default", "sized", "counted", "derived", "points", "size", "put"] {
             run(case).assert_passed();
         }
-        for case in ["derived", "points", "size"] {
-            assert_refused(&run(case), UNKNOWN_SIZE);
-        }
         if flags == "-fdefault-real-8" {
-            run("narrow").assert_passed();
-            assert_refused(&run("both"), UNKNOWN_SIZE);
+            for case in ["narrow", "narrow_pair", "narrow_points"] {
+                assert_refused(&run(case), UNKNOWN_SIZE);
+            }
             assert_refused(&run("double"), OTHER_SIZE);
             assert_refused(&run("integer"), OTHER_SIZE);
         }
@@ -197,7 +262,7 @@ fn assert_widened_reals_are_right_or_refused(compile: &str, flags: &str) {
 }
 
 #[test]
-fn mpi_real_takes_the_size_of_its_buffer_when_mpifort_widens_reals() {
+fn mpi_real_has_8_bytes_when_mpifort_widens_reals() {
     for flags in ["-fdefault-real-8", "-fdefault-real-8 -fdefault-double-8", "-freal-4-real-8"] {
         assert_widened_reals_are_right_or_refused(MPIFORT, flags);
     }
@@ -205,14 +270,27 @@ fn mpi_real_takes_the_size_of_its_buffer_when_mpifort_widens_reals() {
 
 #[test]
 fn so_it_does_with_the_flags_of_pkg_config() {
-    let compile = r#"gfortran "$@" $(pkg-config --cflags --libs mpi-fort) -fallow-argument-mismatch"#;
+    let compile = r#"gfortran "$@" $(pkg-config --cflags --libs mpi-fort)"#;
     assert_widened_reals_are_right_or_refused(compile, "-fdefault-real-8");
 }
 
 #[test]
+fn a_build_that_only_records_its_widening_flag_is_right_or_refused() {
+    let compile = r#"gfortran -w -fallow-argument-mismatch -frecord-gcc-switches -fdefault-real-8 \
+        -I"$PREFIX/include" "$@" $(pkg-config --libs mpi-fort)"#;
+    let run = kinds(compile, "-DBINDING=mpi");
+    for case in ["default", "sized", "narrow", "narrow_points"] {
+        run(case).assert_passed();
+    }
+    for case in ["derived", "points", "size", "put"] {
+        assert_refused(&run(case), "cannot tell which size MPI_REAL");
+    }
+}
+
+#[test]
 fn so_it_does_with_the_flags_that_cmake_keeps() {
-    let compile = r#"eval "$("$PREFIX/bin/mpifort" -show | sed -E 's/ -(B|specs)[^ ]*//g; s/ / "$@" /')""#;
-    for flags in ["-fdefault-real-8", "-freal-4-real-8 -s"] {
+    let compile = r#"eval "$("$PREFIX/bin/mpifort" -show | sed -E 's/ / "$@" /')""#;
+    for flags in ["-fdefault-real-8", "-freal-4-real-8 -s -O2 -flto"] {
         assert_widened_reals_are_right_or_refused(compile, flags);
     }
 }
@@ -479,7 +557,7 @@ fn no_constant_of_mpif_h_passes_for_data_even_from_a_stripped_library_that_calls
     }
     assert!(bottom.stdout == "7 8\n", "{bottom}");
     assert!(in_place[0].stderr.contains(LINK_IT), "{}", in_place[0]);
-    assert_refused(&own, "a hidden MPI_IN_PLACE; link it with");
+    assert!(own.stdout == "0 2\n", "{own}");
     assert_refused(&statuses, LINK_IT);
     assert_refused(&automatic, "a hidden MPI_BUFFER_AUTOMATIC; link it with");
 }

@@ -100,6 +100,19 @@ fn cmake_finds_it_for_c_and_fortran() {
 }
 
 #[test]
+fn cmake_learns_from_mpifort_what_cxx_must_link_for_fortran() {
+    let found = Moved::to("moved").shell(
+        "CXX=mpicxx FC=mpifort cmake \"$PROJECT\" >&2; grep IMPLICIT_LINK_LIBRARIES CMakeFiles/*/CMakeFortranCompiler.cmake",
+    );
+    assert!(found.contains("mpi_fortran;") && found.contains("gfortran;"), "{found}");
+}
+
+#[test]
+fn cmake_is_given_one_option_for_fortran() {
+    assert_eq!(Moved::to("moved").shell("mpifort -show").matches(" -f").count(), 1);
+}
+
+#[test]
 fn programs_launched_together_know_their_numbers() {
     let tree = Moved::to("moved");
     let source = r#"

@@ -1,8 +1,24 @@
 /* Linked into every program and library that uses -lmpi_fortran, so it sees the same common blocks as their Fortran does.
- * See src/sentinel.rs. Its one global name is weak, so it may be linked twice. */
+ * See src/sentinel.rs. Its global names are weak, so it may be linked twice. */
 
 void mpi_shoal_note_block(const char *name, const void *address);
 void mpi_shoal_note_flags(const void *address);
+void mpi_shoal_note_unknown_flags(void), mpi_shoal_note_unseen_packing(void), mpi_shoal_refuse_sizeof(void);
+void *mpi_shoal_pack(void *array), mpi_shoal_unpack(void *array, void *copy);
+
+/* Only the modules that are found without the plug-in have this block. See src/kinds.rs. */
+__attribute__((weak, visibility("hidden"))) extern char shoal_unknown_flags_[];
+
+static void *pack(void *array) { return mpi_shoal_pack(array); }
+static void unpack(void *array, void *copy) { mpi_shoal_unpack(array, copy); }
+
+/* The linker prefers these to a shared libgfortran's, wherever that is named. See src/packing.rs. */
+__attribute__((weak, visibility("protected"), alias("pack"))) void *_gfortran_internal_pack(void *);
+__attribute__((weak, visibility("protected"), alias("unpack"))) void _gfortran_internal_unpack(void *, void *);
+
+/* An interface gives it another name. */
+__attribute__((weak, visibility("hidden"))) void mpi_sizeof_(void) { mpi_shoal_refuse_sizeof(); }
+__attribute__((weak, visibility("hidden"))) void pmpi_sizeof_(void) { mpi_shoal_refuse_sizeof(); }
 
 #define NOTE(block) \
     extern char block[]; \
@@ -24,6 +40,13 @@ __attribute__((constructor(101))) static void note_blocks(void) {
 
     static const char here;
     mpi_shoal_note_flags(&here);
+    if (shoal_unknown_flags_)
+        mpi_shoal_note_unknown_flags();
+
+    /* Otherwise the compiler takes an alias for its target. */
+    void *volatile linked[] = {_gfortran_internal_pack, _gfortran_internal_unpack};
+    if (linked[0] != pack || linked[1] != unpack)
+        mpi_shoal_note_unseen_packing();
 }
 
 /* A program that uses mpi_ext or mpi_f08_ext has one of these blocks. As with mpi-ext.h, its error codes are then their classes. */

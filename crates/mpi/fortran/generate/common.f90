@@ -4,7 +4,7 @@ type, bind(c) :: MPI_Status
 end type
 
 interface
-  subroutine MPI_Sizeof(x, size, ierror) bind(c, name='mpi_sizeof_')
+  subroutine MPI_Sizeof(x, size, ierror) bind(c, name='mpi_sizeof_cdesc')
     type(*), intent(in) :: x(..)
     integer, intent(out) :: size
     integer, optional, intent(out) :: ierror
@@ -26,7 +26,7 @@ interface
     integer, optional, intent(out) :: ierror
   end subroutine
 end interface
-procedure(MPI_Sizeof), bind(c, name='pmpi_sizeof_') :: PMPI_Sizeof
+procedure(MPI_Sizeof), bind(c, name='pmpi_sizeof_cdesc') :: PMPI_Sizeof
 procedure(MPI_F_sync_reg) :: PMPI_F_sync_reg
 procedure(MPI_Status_f2f08) :: PMPI_Status_f2f08
 procedure(MPI_Status_f082f) :: PMPI_Status_f082f

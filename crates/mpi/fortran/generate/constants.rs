@@ -6,19 +6,26 @@ use crate::table::{Constant, Table, prefixed};
 /// Added to the handle of a datatype whose Fortran type a compiler's flag has widened. See `src/kinds.rs`.
 pub const PROMOTED: i32 = 0x100;
 
-/// A constant that is 0 or `PROMOTED`, by how much a flag has raised the largest exponent, and the datatypes that it is added to.
+/// Added instead if the type has more than 8 bytes. No handle is negative.
+pub const TOO_WIDE: i32 = PROMOTED * (1 - 15 * 15);
+
+/// A constant that is 0, `PROMOTED` or `TOO_WIDE`; an expression that is then 0, 1 or 16; and the datatypes that it is added to.
 type Promotion = (&'static str, &'static str, &'static [&'static str]);
 
 pub const PROMOTIONS: &[Promotion] = &[
-    ("MPI_SHOAL_REAL", "maxexponent(1.)-128", &["REAL", "2REAL", "COMPLEX"]),
-    ("MPI_SHOAL_REAL4", "maxexponent(1._4)-128", &["REAL4", "COMPLEX8"]),
+    ("MPI_SHOAL_REAL", "ibits(maxexponent(1.),10,5)", &["REAL", "2REAL", "COMPLEX"]),
+    ("MPI_SHOAL_REAL4", "ibits(maxexponent(1._4),10,5)", &["REAL4", "COMPLEX8"]),
 ];
 
 /// Without descriptors, a `double precision` of 16 bytes cannot be told from a `real(8)` either.
 pub const PROMOTIONS_WITHOUT_DESCRIPTORS: &[Promotion] = &[
     PROMOTIONS[0],
     PROMOTIONS[1],
-    ("MPI_SHOAL_DBLE", "maxexponent(1d0)-1024", &["DOUBLE_PRECISION", "2DOUBLE_PRECISION", "DOUBLE_COMPLEX"]),
+    (
+        "MPI_SHOAL_DBLE",
+        "2*ibits(maxexponent(1d0),11,4)",
+        &["DOUBLE_PRECISION", "2DOUBLE_PRECISION", "DOUBLE_COMPLEX"],
+    ),
 ];
 
 const FORTRAN_INTEGERS: [(&str, i32); 8] = [
@@ -64,7 +71,9 @@ pub fn common(table: &Table, is_module: bool, promotions: &[Promotion]) -> Vec<S
     let mut lines: Vec<String> = FORTRAN_INTEGERS.into_iter().chain(from_c).map(integer).collect();
     lines.push("integer(kind=8), parameter :: MPI_DISPLACEMENT_CURRENT = -1".to_owned());
     for (name, widening, _) in promotions {
-        lines.push(format!("integer,parameter::{name}=min0({PROMOTED},{widening})"));
+        lines.push(format!("integer,parameter::{name}_={widening}"));
+        lines.push(format!("integer {name}"));
+        lines.push(format!("parameter({name}={PROMOTED}*(1-({name}_-1)**2))"));
     }
     for (kind, name, shape) in SENTINELS {
         // Whoever uses a common block may get a private copy. A module's variable has only its one definition, and

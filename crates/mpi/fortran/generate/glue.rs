@@ -1,13 +1,14 @@
 //! Writes the procedures that Fortran calls. Each converts its arguments and calls one function of the C ABI:
 //! `mpi_send_` calls `MPI_Send` and `pmpi_send_` calls `PMPI_Send`, so a profiler in C sees a call once.
 
-use crate::constants::PROMOTED;
-use crate::procedure::{Binding, Procedure, is_handle, own_function, procedures};
+use crate::constants::{PROMOTED, TOO_WIDE};
+use crate::procedure::{Binding, Procedure, all, is_handle, own_function, procedures};
 use crate::table::{Constant, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
 /// The C ABI, as this crate sees it.
 pub fn c_declarations(table: &Table) -> String {
-    let mut lines = vec![format!("pub const PROMOTED: Handle = {PROMOTED};")];
+    let mut lines =
+        vec![format!("pub const PROMOTED: Handle = {PROMOTED}; pub const TOO_WIDE: c_int = {TOO_WIDE};")];
     for Constant { name, value } in &table.integers {
         lines.push(format!("pub const {name}: c_int = {value};"));
     }
@@ -27,10 +28,24 @@ pub fn c_declarations(table: &Table) -> String {
 }
 
 pub fn entry_points(table: &Table) -> String {
-    let all = [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding));
-    let twins = procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors);
-    let twins = twins.map(|procedure| Procedure { has_interface: false, ..procedure });
-    all.chain(twins).map(|procedure| entry_point(table, &procedure)).collect()
+    all(table).map(|procedure| entry_point(table, &procedure) + &c_forms(&procedure)).collect()
+}
+
+fn c_forms(procedure: &Procedure) -> String {
+    let names = procedure.arguments().map(|it| it.name).chain(["ierror"]);
+    let (parameters, arguments): (String, String) =
+        names.map(|it| (format!("{it}: Ref,"), format!("{it},"))).unzip();
+    let convert = |Parameter { name, .. }: &Parameter| {
+        format!("let mut {name} = c_descriptor::convert({name}); let {name}: Ref = (&raw mut {name}).cast();")
+    };
+    let conversions: String = procedure.buffers().map(convert).collect();
+    let door = |profiling| {
+        let name = format!("{profiling}{}", procedure.specific_name().to_lowercase());
+        format!(
+            "#[unsafe(no_mangle)]\nunsafe extern \"C\" fn {name}_cdesc({parameters}) {{ unsafe {{ {conversions} {name}_({arguments}) }} }}\n"
+        )
+    };
+    if procedure.has_c_form() { door("") + &door("p") } else { String::new() }
 }
 
 fn entry_point(table: &Table, procedure: &Procedure) -> String {
@@ -86,10 +101,8 @@ impl Body {
         }
         let parameters = &procedure.signature().parameters;
         parameters.iter().for_each(|parameter| body.convert(table, procedure, parameter));
-        body.fit_datatypes(procedure);
-        if !procedure.has_interface {
-            body.watch_packing(procedure);
-        }
+        body.check_datatypes(procedure);
+        body.watch_packing(procedure);
         if stages {
             body.stage(procedure);
         }
@@ -210,34 +223,50 @@ impl Body {
 
     /// See `src/packing.rs`.
     fn watch_packing(&mut self, procedure: &Procedure) {
+        let is_done_with = |it: &&Parameter| match &*it.kind.base {
+            "Request" => it.kind.direction != Direction::Out,
+            "Win" => ["fence", "unlock", "flush", "complete", "free", "detach"]
+                .iter()
+                .any(|it| procedure.name().contains(it)),
+            "File" => procedure.name().ends_with("_end"),
+            _ => false,
+        };
+        for Parameter { name, kind } in procedure.arguments().filter(is_done_with) {
+            self.before += &format!("let holders = packing::Holders::among(&{name}_c);");
+            let left = if kind.base == "Request" { format!("&{name}_c") } else { "&[]".to_owned() };
+            self.after += &format!("holders.release_all_but({left});");
+        }
+        if procedure.has_interface {
+            return;
+        }
         let used = |it: &Parameter| {
             format!("if {} {{ {} }} else {{ null_mut() }}", is_used(procedure, it.name), it.name)
         };
-        self.checks += &format!(
-            "packing::check({:?}, &[{}], {});",
-            prefixed(procedure.name()) + ": ",
-            procedure.buffers().map(used).collect::<Vec<_>>().join(", "),
-            procedure.is_nonblocking()
-        );
+        let buffers = procedure.buffers().map(used).collect::<Vec<_>>().join(", ");
+        self.checks += &format!("let used = [{buffers}]; packing::check(&used);");
+        if procedure.keeps_addresses() {
+            let find = |base| procedure.arguments().find(|it| it.kind.base == base);
+            let holder = ["Request", "Win", "File"].into_iter().find_map(find);
+            let holder = holder.map_or("None".to_owned(), |it| format!("Some({}_c[0])", it.name));
+            let call = prefixed(procedure.name()) + ": ";
+            self.after += &format!("if code == 0 {{ packing::keep({call:?}, &used, {holder}); }}");
+        }
     }
 
     /// Holds each datatype against the buffers that it describes. See `src/kinds.rs`.
-    fn fit_datatypes(&mut self, procedure: &Procedure) {
+    fn check_datatypes(&mut self, procedure: &Procedure) {
         let is_input = |it: &&Parameter| it.kind.base == "Datatype" && it.kind.direction == Direction::In;
         for Parameter { name, .. } in procedure.arguments().filter(is_input) {
-            self.checks += &format!("kinds::promote(&mut {name}_c);");
-            self.checks += &match procedure.name().trim_end_matches("_c") {
-                _ if procedure.parameter("newtype").is_some() => {
-                    self.after += "if code == 0 { parts.remember(newtype_c[0]); }";
-                    format!("let parts = kinds::Parts::of(&mut {name}_c);")
-                }
-                "Get_count" | "Get_elements" | "Get_elements_x" => {
-                    format!("kinds::fit_to_past_buffers(&mut {name}_c[0]);")
-                }
-                "Pack_size" => format!("kinds::widen(&mut {name}_c[0]);"),
-                call if call.starts_with("Type_") => format!("kinds::refuse_promoted({name}_c[0]);"),
-                _ => fit(procedure, name).unwrap_or_else(|| format!("kinds::refuse_unsure(&{name}_c);")),
-            };
+            self.checks += &follow_recorded_flags(procedure, name);
+            if procedure.parameter("newtype").is_some() {
+                self.checks += &format!("let parts = kinds::Parts::of(&{name}_c);");
+                self.after += "if code == 0 { parts.remember(newtype_c[0]); }";
+            } else if procedure.takes_descriptors() {
+                self.checks += &check_buffers(procedure, name);
+            } else if procedure.has("buffer") {
+                self.checks += &format!("kinds::refuse_promoted(&{name}_c);");
+            }
+            self.checks += &format!("kinds::resolve(&mut {name}_c);");
         }
         if procedure.name() == "Type_free" {
             self.checks += "kinds::forget(datatype_c[0]);";
@@ -297,7 +326,7 @@ impl Body {
 
     fn string(&mut self, procedure: &Procedure, Parameter { name, kind }: &Parameter) -> String {
         if kind.direction == Direction::In {
-            let strips_leading = procedure.name().starts_with("Info_");
+            let strips_leading = procedure.name().starts_with("Info_") || *name == "filename";
             self.before +=
                 &format!("let mut {name}_c = text::to_c({name}, {name}_length, {strips_leading});");
         } else {
@@ -330,33 +359,47 @@ impl Body {
     }
 }
 
-/// The statements that fit one datatype, or an array of them, to its buffers. None if the call sees none.
-fn fit(procedure: &Procedure, datatype: &str) -> Option<String> {
-    if !procedure.takes_descriptors() {
-        return None;
+/// See `src/recorded.rs`.
+fn follow_recorded_flags(procedure: &Procedure, datatype: &str) -> String {
+    let is_described = |it: &&Parameter| match datatype.strip_suffix("types") {
+        Some(side) => it.name.starts_with(side),
+        None => procedure.datatype_of(it.name) == Some(datatype),
+    };
+    let promote = |it: &Parameter| format!("recorded::promote(&mut {datatype}_c, {});", it.name);
+    let promotions: String = procedure.buffers().filter(is_described).map(promote).collect();
+    if procedure.takes_descriptors() && !promotions.is_empty() {
+        promotions
+    } else {
+        format!("recorded::refuse_unseen(&{datatype}_c);")
     }
+}
+
+/// The statements that hold one datatype, or an array of them, against its buffers.
+fn check_buffers(procedure: &Procedure, datatype: &str) -> String {
     if let Some(side) = datatype.strip_suffix("types") {
         let width = count_type(procedure.count_of(&format!("{side}buf")).expect("each datatype has a count"));
-        return Some(format!(
-            "for (peer, each) in {datatype}_c.iter_mut().enumerate() {{ \
-             kinds::fit(each, &[({side}buf, *{side}counts.cast::<{width}>().add(peer) > 0)], None); }}"
-        ));
+        return format!(
+            "for (peer, &each) in {datatype}_c.iter().enumerate() {{ \
+             if *{side}counts.cast::<{width}>().add(peer) > 0 {{ kinds::check(each, {side}buf, None); }} }}"
+        );
     }
-    let is_described = |name: &&str| procedure.datatype_of(name) == Some(datatype);
-    let names: Vec<&str> = procedure.buffers().map(|it| it.name).filter(is_described).collect();
-    let count = match procedure.count_of(names.first()?).filter(|it| it.kind.shape == Shape::Scalar) {
-        Some(count) => format!("Some(read::<{}>({}).into())", count_type(count), count.name),
-        None => "None".to_owned(),
-    };
-    let buffers: Vec<String> = names.iter().map(|name| format!("({name}, {name}_is_used)")).collect();
-    let fit = format!("kinds::fit(&mut {datatype}_c[0], &[{}], {count});", buffers.join(", "));
-    Some(match procedure.parameter("op") {
+    let mut statements = String::new();
+    if procedure.parameter("op").is_some() {
         // The program's own operation would be given a datatype that is not equal to its `MPI_REAL`.
-        Some(_) => {
-            format!("if op_c[0] >= handle::FIRST_MADE {{ kinds::refuse_promoted({datatype}_c[0]); }} {fit}")
-        }
-        None => fit,
-    })
+        statements += &format!(
+            "if op_c[0] >= handle::FIRST_MADE && {datatype}_c[0] < handle::FIRST_MADE {{ kinds::refuse_promoted(&{datatype}_c); }}"
+        );
+    }
+    for Parameter { name, .. } in
+        procedure.buffers().filter(|it| procedure.datatype_of(it.name) == Some(datatype))
+    {
+        let count = match procedure.count_of(name).filter(|it| it.kind.shape == Shape::Scalar) {
+            Some(count) => format!("Some(read::<{}>({}).into())", count_type(count), count.name),
+            None => "None".to_owned(),
+        };
+        statements += &format!("if {name}_is_used {{ kinds::check({datatype}_c[0], {name}, {count}); }}");
+    }
+    statements
 }
 
 /// An expression for the address that the program has passed. A descriptor starts with it.
@@ -476,6 +519,10 @@ fn is_used(procedure: &Procedure, buffer: &str) -> String {
     if !has_peer.is_empty() {
         conditions.push(format!("({})", has_peer.join(" || ")));
     }
+    let is_in_place = format!("sentinel::buffer({}) == sentinel::IN_PLACE", address_of(procedure, "sendbuf"));
+    if buffer == "recvbuf" && procedure.name().to_lowercase().contains("exscan") {
+        conditions.push(format!("({is_in_place} || handle::rank(read(comm)) > 0)"));
+    }
     // This comes last, since only the root need have a list of counts.
     match procedure.count_of(buffer) {
         Some(count) if count.kind.shape == Shape::Scalar => conditions.push(is_positive(count)),
@@ -485,6 +532,11 @@ fn is_used(procedure: &Procedure, buffer: &str) -> String {
             counts.name,
             count_type(counts),
             peers(procedure, buffer)
+        )),
+        Some(counts) if buffer == "recvbuf" => conditions.push(format!(
+            "({is_in_place} || *{}.cast::<{}>().add(handle::rank(read(comm))) > 0)",
+            counts.name,
+            count_type(counts)
         )),
         _ => {}
     }

@@ -1,5 +1,5 @@
 //! Writes `mpif.h`, in two forms. The plain one has no interfaces, and suits any compiler and any `-std`.
-//! `gfortran.specs` picks the one with interfaces if it can, so that buffers come with descriptors.
+//! The plug-in picks the one with interfaces if it can, so that buffers come with descriptors.
 //!
 //! Every statement fits on one line, between columns 7 and 72, and so is valid in fixed and in free form.
 //! No variable can be named after an intrinsic that the header calls, so it avoids `kind`, `min` and `abs` for rarer ones.
@@ -25,6 +25,15 @@ const REQUIREMENTS: [&str; 2] = [
     "integer(maxexponent(1._8)-1020), parameter :: MPI_NEEDS_REAL_8=0",
 ];
 
+const SIZEOF: [&str; 6] = [
+    "interface MPI_Sizeof",
+    "subroutine MPI_Sizeof_h(a,b,c) bind(c)",
+    "type(*), intent(in) :: a(..)",
+    "type(*) :: b, c",
+    "end subroutine",
+    "end interface",
+];
+
 pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
     let promotions = if has_interfaces { PROMOTIONS } else { PROMOTIONS_WITHOUT_DESCRIPTORS };
     let mut statements = Vec::from(REQUIREMENTS.map(String::from));
@@ -35,6 +44,7 @@ pub fn mpif_h(table: &Table, has_interfaces: bool) -> String {
         // Each one slows the compilation of every routine that includes the file.
         let needs_one = |it: &Procedure| it.takes_descriptors() && it.call.function.is_some();
         statements.extend(procedures(table, Binding::Mpi).filter(needs_one).flat_map(|it| interface(&it)));
+        statements.extend(SIZEOF.map(String::from));
     }
     let indent = |line: &String| format!("{}{line}\n", if line.starts_with('!') { "" } else { "      " });
     let lines: String = statements.iter().map(indent).collect();

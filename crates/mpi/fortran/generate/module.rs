@@ -12,6 +12,7 @@ const COMMON: &str = include_str!("common.f90");
 
 pub fn modules(table: &Table) -> String {
     let mut lines = vec!["! Shoal's Fortran modules. Generated from crates/mpi/table.".to_owned()];
+    lines.push("#ifdef C_DESCRIPTORS\n#define C_FORM(label) bind(c, name=label)\n#else\n#define C_FORM(label)\n#endif".to_owned());
     lines.extend(common_module(table));
     let (buffers, renames) = buffers_module(table);
     lines.push(buffers);
@@ -39,6 +40,11 @@ pub fn is_f08_callback(name: &str) -> bool {
 fn common_module(table: &Table) -> Vec<String> {
     let mut lines = vec!["module mpi_shoal_common\nimplicit none".to_owned()];
     lines.extend(constants::common(table, true, PROMOTIONS));
+    // By this block, blocks.c sees that a program has the modules which are found without the plug-in.
+    lines.push(
+        "#ifdef UNKNOWN_FLAGS\ninteger, private :: mark\ncommon /shoal_unknown_flags/ mark\n#endif"
+            .to_owned(),
+    );
     lines.push(COMMON.to_owned());
     let mut functions = vec!["contains".to_owned()];
     for name in handle_types(table) {
@@ -129,7 +135,12 @@ fn body(table: &Table, procedure: &Procedure, name: &str) -> String {
         Some(kind) => (format!("{} function", number_type(kind)), "function"),
         None => ("subroutine".to_owned(), "subroutine"),
     };
-    interface_body(&format!("{head} {name}({})", names.join(", ")), &lines, unit)
+    let binding = if procedure.has_c_form() {
+        format!(" C_FORM('{}_cdesc')", name.to_lowercase())
+    } else {
+        String::new()
+    };
+    interface_body(&format!("{head} {name}({}){binding}", names.join(", ")), &lines, unit)
 }
 
 fn interface_body(head: &str, declarations: &[String], unit: &str) -> String {
@@ -164,7 +175,7 @@ pub fn choice_buffer(procedure: &Procedure, name: &str, kind: &Kind) -> String {
     let is_read = kind.direction == Direction::In && procedure.parameter("location").is_none();
     let intent = if is_read { ", intent(in)" } else { "" };
     // This also keeps a buffer with a vector subscript from compiling. Its copy would not be copied back.
-    let is_asynchronous = procedure.has("Request") || kind.direction == Direction::Out;
+    let is_asynchronous = procedure.has("Request") || kind.direction != Direction::In;
     let asynchronous = if is_asynchronous { ", asynchronous" } else { "" };
     format!("{CHOICE}, target{intent}{asynchronous} :: {name}(..)")
 }

@@ -30,6 +30,13 @@ pub fn procedures(table: &Table, binding: Binding) -> impl Iterator<Item = Proce
         .filter(Procedure::exists)
 }
 
+/// Those of both bindings, and the twins for calls without an interface.
+pub fn all(table: &Table) -> impl Iterator<Item = Procedure<'_>> {
+    let both = [Binding::Mpi, Binding::F08].into_iter().flat_map(|binding| procedures(table, binding));
+    let twins = procedures(table, Binding::Mpi).filter(Procedure::takes_descriptors);
+    both.chain(twins.map(|procedure| Procedure { has_interface: false, ..procedure }))
+}
+
 /// The handle types that Fortran has: all but those of the tools interface.
 pub fn handle_types(table: &Table) -> impl Iterator<Item = &'static str> {
     table.handles.iter().map(|handle| handle.name).filter(|name| !name.starts_with("T_"))
@@ -79,6 +86,11 @@ impl Procedure<'_> {
     /// Whether its buffers come with gfortran's descriptors. `src/section.rs` says why they are not C's.
     pub fn takes_descriptors(&self) -> bool {
         self.has_interface && self.has("buffer") && !self.is_about_booleans()
+    }
+
+    /// Whether it has a second form, for `src/c_descriptor.rs`. That would pass a string by a descriptor too.
+    pub fn has_c_form(&self) -> bool {
+        self.takes_descriptors() && !self.has("string")
     }
 
     pub fn buffers(&self) -> impl Iterator<Item = &Parameter> {

@@ -40,6 +40,16 @@ pub fn allows_in_place(comm: c_int, root: Option<c_int>) -> bool {
     is_known && is_inter == 0 && root.is_none_or(|root| root == rank)
 }
 
+/// 0 for a communicator that is not valid, which is C's to refuse.
+pub fn rank(comm: c_int) -> usize {
+    let mut rank = 0;
+    if widen(comm) != c::COMM_NULL {
+        // SAFETY: the output is this function's own.
+        unsafe { c::PMPI_Comm_rank(widen(comm), &mut rank) };
+    }
+    rank as usize
+}
+
 pub fn is_root(comm: c_int, root: c_int) -> bool {
     root == c::ROOT || allows_in_place(comm, Some(root))
 }

@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use crate::{Ref, c, read, report, write};
+use crate::{NamedCall, Ref, c, read, refuse, report, write};
 
 type Status = [c_int; c::F_STATUS_SIZE as usize];
 
@@ -16,7 +16,8 @@ macro_rules! procedures {
     )*};
 }
 
-procedures!(mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
+// The modules' two names, that of `mpif.h`, and those that programs linked with an earlier `blocks.c` call.
+procedures!(mpi_sizeof_cdesc pmpi_sizeof_cdesc mpi_sizeof_h mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
     // SAFETY: the caller's contract.
     unsafe {
         // So a C descriptor starts. Unlike gfortran's own, it has the right length for every string.
@@ -24,6 +25,12 @@ procedures!(mpi_sizeof_ pmpi_sizeof_ => |variable, size, ierror| {
         write(size, element_bytes as c_int);
         report(ierror, c::SUCCESS);
     }
+});
+
+// `blocks.c` sends a call without an interface here.
+procedures!(mpi_shoal_refuse_sizeof => | | {
+    let _call = NamedCall::enter("MPI_Sizeof: ");
+    refuse("a call without an interface does not show the size; use mpi, with MPI_Sizeof in any list after only:, and compile again")
 });
 
 // The compiler cannot know that this does nothing to the buffer, and that is its whole use.

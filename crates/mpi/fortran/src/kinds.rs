@@ -1,63 +1,48 @@
 //! Keeps a datatype from describing numbers of another size, as `MPI_REAL` would under `-fdefault-real-8`.
 //!
-//! Under that flag some programs mean `real` by `MPI_REAL`, and others `real(4)`. So it becomes a handle of its own, which is called
-//! promoted here. A buffer's descriptor says which is meant. A call that has none is refused, unless a later buffer can confirm a guess.
-//!
-//! A module may have been used with flags that nothing shows. So every datatype is also held against its buffers.
+//! Under that flag `MPI_REAL` is a handle of its own, which is called promoted here, and has 8 bytes. No buffer changes a datatype's size.
+//! But some programs mean `real(4)` by it, so a call that moves data needs a buffer that confirms the size.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{PoisonError, RwLock};
 
-use crate::handle::{FIRST_MADE, Handle};
-use crate::object::Object;
+use crate::handle::{self, FIRST_MADE, Handle};
+use crate::number::Number;
 use crate::{Ref, c, refuse, section, sentinel};
-
-/// With its size in bytes. A logical counts as an integer, and a complex number as two reals.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Number {
-    Integer(usize),
-    Real(usize),
-}
 
 /// What a datatype is made of.
 #[derive(Clone, Copy, Default)]
 pub struct Parts {
     /// None unless they are all one kind of number.
     number: Option<Number>,
-    /// Whether one was promoted, and was taken to have its usual size.
-    is_guessed: bool,
+    has_promoted: bool,
+    /// Whether one is `MPI_REAL` or its kin, and not promoted.
+    has_default_real: bool,
 }
 
 /// The datatypes that Fortran has made.
 static DERIVED: RwLock<BTreeMap<Handle, Parts>> = RwLock::new(BTreeMap::new());
 
-/// Whether any part of the program has recorded a flag that widens `real`, and one that widens `real(4)`.
-static IS_REAL_WIDE: AtomicBool = AtomicBool::new(false);
-static IS_REAL4_WIDE: AtomicBool = AtomicBool::new(false);
+/// Whether some file has used a module without the plug-in. Its `MPI_REAL` has 4 bytes, whatever its reals have.
+static ARE_FLAGS_UNKNOWN: AtomicBool = AtomicBool::new(false);
 
-/// What promoted datatypes have been used for so far: a set of the next three bits.
-static USES: AtomicU8 = AtomicU8::new(0);
-const NARROW_BUFFER: u8 = 1;
-const WIDE_BUFFER: u8 = 2;
-const COUNTING: u8 = 4;
+/// Called by `blocks.c`.
+#[unsafe(no_mangle)]
+pub extern "C" fn mpi_shoal_note_unknown_flags() {
+    ARE_FLAGS_UNKNOWN.store(true, Relaxed);
+}
 
 impl Parts {
-    /// For a new datatype. A promoted part gets its usual size, and `fit` later demands a buffer that confirms it.
-    pub fn of(datatypes: &mut [Handle]) -> Self {
-        let each = datatypes.iter_mut().map(|datatype| match meanings(*datatype) {
-            Some([narrow, _]) => {
-                *datatype = narrow;
-                Self { is_guessed: true, ..parts(narrow) }
-            }
-            None => parts(*datatype),
-        });
+    /// For a datatype that is made of these.
+    pub fn of(datatypes: &[Handle]) -> Self {
         let join = |all: Self, next: Self| Self {
             number: all.number.filter(|_| all.number == next.number),
-            is_guessed: all.is_guessed || next.is_guessed,
+            has_promoted: all.has_promoted || next.has_promoted,
+            has_default_real: all.has_default_real || next.has_default_real,
         };
-        each.reduce(join).unwrap_or_default()
+        datatypes.iter().copied().map(parts).reduce(join).unwrap_or_default()
     }
 
     pub fn remember(self, datatype: Handle) {
@@ -70,154 +55,130 @@ pub fn forget(datatype: Handle) {
 }
 
 fn parts(datatype: Handle) -> Parts {
-    let number = match datatype {
-        c::INTEGER | c::INTEGER4 | c::_2INTEGER | c::LOGICAL => Some(Number::Integer(4)),
-        c::REAL | c::REAL4 | c::_2REAL | c::COMPLEX | c::COMPLEX8 => Some(Number::Real(4)),
-        c::DOUBLE_PRECISION | c::REAL8 | c::_2DOUBLE_PRECISION | c::DOUBLE_COMPLEX | c::COMPLEX16 => {
-            Some(Number::Real(8))
-        }
-        FIRST_MADE.. => {
-            let derived = DERIVED.read().unwrap_or_else(PoisonError::into_inner);
-            return derived.get(&datatype).copied().unwrap_or_default();
-        }
+    if datatype >= FIRST_MADE
+        && let Some(&parts) = DERIVED.read().unwrap_or_else(PoisonError::into_inner).get(&datatype)
+    {
+        return parts;
+    }
+    let wide = meaning(datatype);
+    Parts {
+        number: Number::of(wide.unwrap_or(datatype)),
+        has_promoted: wide.is_some(),
+        has_default_real: matches!(datatype, c::REAL | c::_2REAL | c::COMPLEX),
+    }
+}
+
+/// C's datatype for a promoted one. `generate/constants.rs` has the values.
+#[inline]
+fn meaning(datatype: Handle) -> Option<Handle> {
+    let wide = |offset| match datatype.wrapping_sub(offset) {
+        c::REAL | c::REAL4 | c::DOUBLE_PRECISION => Some(c::DOUBLE_PRECISION),
+        c::COMPLEX | c::COMPLEX8 | c::DOUBLE_COMPLEX => Some(c::DOUBLE_COMPLEX),
+        c::_2REAL | c::_2DOUBLE_PRECISION => Some(c::_2DOUBLE_PRECISION),
         _ => None,
     };
-    Parts { number, is_guessed: false }
+    if wide(handle::widen(c::TOO_WIDE)).is_some() {
+        refuse(
+            "a flag has widened reals beyond 8 bytes, and the library cannot tell which size MPI_REAL, MPI_DOUBLE_PRECISION \
+             or their kin then mean; name the size, as in MPI_REAL8 or MPI_REAL16, or add -fdefault-double-8",
+        );
+    }
+    wide(c::PROMOTED)
 }
 
-/// The narrow and the wide datatype that a promoted one may mean.
-fn meanings(datatype: Handle) -> Option<[Handle; 2]> {
-    let narrow = datatype.wrapping_sub(c::PROMOTED);
-    let wide = match narrow {
-        c::REAL | c::REAL4 | c::DOUBLE_PRECISION => c::DOUBLE_PRECISION,
-        c::COMPLEX | c::COMPLEX8 | c::DOUBLE_COMPLEX => c::DOUBLE_COMPLEX,
-        c::_2REAL | c::_2DOUBLE_PRECISION => c::_2DOUBLE_PRECISION,
-        _ => return None,
-    };
-    Some([narrow, wide])
-}
-
-/// Called by `blocks.c`, with an address in its program or library. CMake drops the flags by which gfortran would pick
-/// modules with promoted datatypes, but keeps `-frecord-gcc-switches`.
-#[unsafe(no_mangle)]
-extern "C" fn mpi_shoal_note_flags(address: Ref) {
-    let Some(flags) = Object::at(address).and_then(|object| object.file()?.named(c".GCC.command.line"))
-    else {
-        return;
-    };
-    let flags = String::from_utf8_lossy(&flags);
-    let is_real4_wide = flags.contains(" -freal-4-real-");
-    IS_REAL4_WIDE.fetch_or(is_real4_wide, Relaxed);
-    IS_REAL_WIDE.fetch_or(is_real4_wide || flags.contains(" -fdefault-real-"), Relaxed);
-}
-
-/// Promotes those that a recorded flag may have widened.
+/// Turns promoted datatypes into C's.
 #[inline]
-pub fn promote(datatypes: &mut [Handle]) {
+pub fn resolve(datatypes: &mut [Handle]) {
     for datatype in datatypes {
-        match *datatype {
-            c::REAL | c::_2REAL | c::COMPLEX if IS_REAL_WIDE.load(Relaxed) => *datatype += c::PROMOTED,
-            c::REAL4 | c::COMPLEX8 if IS_REAL4_WIDE.load(Relaxed) => *datatype += c::PROMOTED,
-            _ => {}
-        }
+        *datatype = meaning(*datatype).unwrap_or(*datatype);
     }
 }
 
 #[cold]
-fn refuse_unknown_size() -> ! {
+fn refuse_unconfirmed() -> ! {
     refuse(
-        "-fdefault-real-8 or a like flag has widened REAL, and this call cannot tell which size MPI_REAL, \
-         MPI_DOUBLE_PRECISION or their kin mean, here or in a derived datatype; name the size, as in MPI_REAL8 or MPI_REAL4",
+        "-fdefault-real-8 or a like flag has widened REAL, and this call cannot tell which size MPI_REAL \
+         or its kin mean, here or in a derived datatype; name the size, as in MPI_REAL8 or MPI_REAL4",
     )
 }
 
-pub fn refuse_promoted(datatype: Handle) {
-    if meanings(datatype).is_some() {
-        refuse_unknown_size();
-    }
-}
-
 /// For a call that moves data which it cannot see.
-pub fn refuse_unsure(datatypes: &[Handle]) {
-    if datatypes.iter().any(|&datatype| meanings(datatype).is_some() || parts(datatype).is_guessed) {
-        refuse_unknown_size();
+pub fn refuse_promoted(datatypes: &[Handle]) {
+    let derived = |datatype| DERIVED.read().unwrap_or_else(PoisonError::into_inner).get(&datatype).copied();
+    let has_promoted = |&datatype: &Handle| match datatype {
+        _ if meaning(datatype).is_some() => true,
+        FIRST_MADE.. => derived(datatype).is_some_and(|parts| parts.has_promoted),
+        _ => false,
+    };
+    if datatypes.iter().any(has_promoted) {
+        refuse_unconfirmed();
     }
 }
 
-/// For a call that need only give an upper bound.
-pub fn widen(datatype: &mut Handle) {
-    if let Some([_, wide]) = meanings(*datatype) {
-        *datatype = wide;
-    }
-}
-
-/// For a call that counts a message's elements. That is right if all buffers, earlier and later, agree on the size.
-pub fn fit_to_past_buffers(datatype: &mut Handle) {
-    let Some([narrow, wide]) = meanings(*datatype) else { return };
-    let (meant, size) =
-        if USES.load(Relaxed) & WIDE_BUFFER == 0 { (narrow, NARROW_BUFFER) } else { (wide, WIDE_BUFFER) };
-    note_uses(size | COUNTING);
-    *datatype = meant;
-}
-
-fn note_uses(uses: u8) {
-    if USES.fetch_or(uses, Relaxed) | uses == NARROW_BUFFER | WIDE_BUFFER | COUNTING {
-        refuse_unknown_size();
-    }
-}
-
-/// Gives a promoted datatype the size of its buffers' reals. Ends the job if a buffer has numbers of another size.
-/// Each buffer comes with whether the call uses it.
+/// Ends the job if a buffer that the call uses has numbers of another size than its datatype, or may have.
 #[inline(never)]
-pub unsafe fn fit(datatype: &mut Handle, buffers: &[(Ref, bool)], count: Option<i64>) {
+pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
     // SAFETY: the caller's contract.
     unsafe {
-        let has_data =
-            |&(buffer, is_used): &(Ref, bool)| is_used && section::first(buffer) != sentinel::IN_PLACE;
-        let mut described = parts(*datatype);
-        if let Some([narrow, wide]) = meanings(*datatype) {
-            let used = buffers.iter().copied().find(has_data);
-            let (buffer, _) = used.unwrap_or(buffers[buffers.len() - 1]);
-            let is_wide = section::number(buffer) == Some(Number::Real(8)) && !covers(buffer, count, narrow);
-            if used.is_some() {
-                note_uses(if is_wide { WIDE_BUFFER } else { NARROW_BUFFER });
-            }
-            *datatype = if is_wide { wide } else { narrow };
-            described = Parts { is_guessed: !is_wide, ..parts(*datatype) };
+        if section::first(buffer) == sentinel::IN_PLACE {
+            return;
         }
-        for each @ &(buffer, _) in buffers {
-            let held = section::number(buffer);
-            if (held.is_some() && held == described.number) || !has_data(each) {
-                continue;
-            }
-            // A derived type does not show its reals, but they are narrow if they fill the array.
-            if described.is_guessed && (held.is_some() || !covers(buffer, count, *datatype)) {
-                refuse_unknown_size();
-            }
-            let (held, named) = match (held, described.number) {
-                (Some(Number::Integer(held)), Some(Number::Integer(named))) if held > named => (held, named),
-                (Some(Number::Real(held)), Some(Number::Real(named))) => (held, named),
-                _ => continue,
-            };
-            // Old programs pass data of any type through a dummy such as `real buf(*)`, or count a wide number as two.
-            let is_untyped = held < named && section::has_assumed_size(buffer);
-            if !is_untyped && !covers(buffer, count, *datatype) {
-                refuse(&format!(
-                    "a buffer has numbers of {held} bytes, but its datatype has numbers of {named}, as -fdefault-real-8 or \
-                     -fdefault-integer-8 may cause; name a datatype of the buffer's size, such as MPI_REAL8 or MPI_INTEGER8"
-                ));
-            }
+        let (held, described) = (section::number(buffer), parts(datatype));
+        if held.is_some() && held == described.number {
+            return;
+        }
+        // A derived type does not show its reals, but they have the datatype's size if they fill it.
+        let is_confirmed = || {
+            let element_bytes = Some(section::element_bytes(buffer));
+            held.is_none()
+                && (fills(section::array_bytes(buffer), count, datatype)
+                    || datatype >= FIRST_MADE && fills(element_bytes, Some(1), datatype)
+                    || section::is_scalar(buffer) && fills(element_bytes, count, datatype))
+        };
+        if described.has_promoted && !is_confirmed() {
+            refuse_unconfirmed();
+        }
+        let may_be_wide = described.has_default_real && ARE_FLAGS_UNKNOWN.load(Relaxed);
+        if may_be_wide && section::has_derived_type(buffer) && !is_confirmed() {
+            refuse(
+                "a file was compiled without mpifort's flags, so this call cannot tell which size MPI_REAL should have \
+                 in a derived type that it does not fill; compile with mpifort, or name the size, as in MPI_REAL4 or MPI_REAL8",
+            );
+        }
+        let (held, named) = match (held, described.number) {
+            (Some(Number::Integer(held)), Some(Number::Integer(named))) if held > named => (held, named),
+            (Some(Number::Real(held)), Some(Number::Real(named))) => (held, named),
+            _ => return,
+        };
+        // Old programs pass data of any type through a dummy such as `real buf(*)`, or count a wide number as two.
+        let is_untyped = held < named && section::has_assumed_size(buffer);
+        if !is_untyped && !fills(section::array_bytes(buffer), count, datatype) && starts_in(buffer, datatype)
+        {
+            refuse(&format!(
+                "a buffer has numbers of {held} bytes, but its datatype has numbers of {named}, as -fdefault-real-8 or \
+                 -fdefault-integer-8 may cause; name a datatype of the buffer's size, such as MPI_REAL8 or MPI_INTEGER8"
+            ));
         }
     }
 }
 
-/// Whether the buffer is an array of just as many bytes as the call names.
-unsafe fn covers(buffer: Ref, count: Option<i64>, datatype: Handle) -> bool {
-    let mut bytes = 0;
-    // SAFETY: the caller's contract, and the output is this function's own.
-    unsafe {
-        let (Some(count), Some(whole_bytes)) = (count, section::array_bytes(buffer)) else { return false };
-        c::PMPI_Type_size_c(datatype, &mut bytes) == c::SUCCESS
-            && count.checked_mul(bytes) == Some(whole_bytes)
-    }
+/// Whether the call names just so many bytes.
+fn fills(whole_bytes: Option<i64>, count: Option<i64>, datatype: Handle) -> bool {
+    let (Some(count), Some(whole_bytes), mut bytes) = (count, whole_bytes, 0) else { return false };
+    // SAFETY: the output is this function's own.
+    let code = unsafe { c::PMPI_Type_size_c(meaning(datatype).unwrap_or(datatype), &mut bytes) };
+    code == c::SUCCESS && count.checked_mul(bytes) == Some(whole_bytes)
+}
+
+/// False if the variable is only the origin of the datatype's displacements.
+unsafe fn starts_in(buffer: Ref, datatype: Handle) -> bool {
+    // SAFETY: the caller's contract.
+    let bytes = unsafe {
+        if section::is_scalar(buffer) {
+            Some(section::element_bytes(buffer))
+        } else {
+            section::array_bytes(buffer)
+        }
+    };
+    (0..bytes.unwrap_or(i64::MAX)).contains(&(handle::first_offset(datatype) as i64))
 }

@@ -11,14 +11,17 @@
 #![expect(unsafe_code, reason = "Fortran passes raw pointers")]
 
 mod attribute;
+mod c_descriptor;
 mod callback;
 mod handle;
 mod intrinsic;
 mod kinds;
 mod list;
+mod number;
 mod object;
 mod packing;
 mod profiler;
+mod recorded;
 mod removed;
 mod section;
 #[path = "../../src/section_address.rs"]

@@ -1,16 +1,18 @@
 //! Watches gfortran pack arrays for calls that have no interface.
 //!
 //! Such a call gets only an address. But just before it, the program gives the array's descriptor to libgfortran's
-//! `internal_pack`, and if that made a copy, calls `internal_unpack` and frees it. This library stands in for those two, and so
+//! `internal_pack`, and if that made a copy, calls `internal_unpack` and frees it. `blocks.c` sends those two here, so this library
 //! learns of an address that may be [wrong](crate::section), and of a copy that is freed under a pending request.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::ffi::CStr;
-use std::sync::LazyLock;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError};
 use std::{mem, ptr};
 
+use crate::handle::Handle;
 use crate::section::{self, Section};
 use crate::{NamedCall, Ref, read, refuse};
 
@@ -25,41 +27,102 @@ thread_local! {
     static KEPT: Cell<(&str, [Ref; BUFFERS])> = const { Cell::new(("", NO_ADDRESSES)) };
 }
 
-/// The thread that has made the last call.
-static LAST_CALLER: AtomicUsize = AtomicUsize::new(0);
+/// For each thread, the request, window or file that holds those buffers, until a call on any thread has finished with it.
+static HOLDERS: Mutex<BTreeMap<usize, Arc<Option<Handle>>>> = Mutex::new(BTreeMap::new());
+/// Spares a program whose calls all have interfaces that lock.
+static HAS_KEPT: AtomicBool = AtomicBool::new(false);
+
+/// Whether some part of the program packs its arrays unseen.
+static IS_BLIND: AtomicBool = AtomicBool::new(false);
+
+/// Called by `blocks.c`.
+#[unsafe(no_mangle)]
+extern "C" fn mpi_shoal_note_unseen_packing() {
+    IS_BLIND.store(true, Relaxed);
+}
+
+fn holders() -> MutexGuard<'static, BTreeMap<usize, Arc<Option<Handle>>>> {
+    HOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 fn this_thread() -> usize {
     KEPT.with(|kept| ptr::from_ref(kept).addr())
 }
 
-/// Any call, on any thread, may complete the request of the one before.
+/// A copy that was made for the thread's last call has been unpacked by now.
 #[inline]
 pub fn begin_call() {
     KEPT.set(("", NO_ADDRESSES));
-    LAST_CALLER.store(this_thread(), Relaxed);
 }
 
 /// For a call without an interface. A buffer that it ignores is given as null.
-pub fn check(call: &'static str, buffers: &[Ref], is_nonblocking: bool) {
+pub fn check(buffers: &[Ref]) {
+    if IS_BLIND.load(Relaxed) {
+        refuse(
+            "a static libgfortran comes before -lmpi_fortran in the link, so a call without an interface cannot be checked \
+             for a temporary copy of a section; name libgfortran last or not at all, or use mpi without only:",
+        );
+    }
     if DOUBTFUL.replace(NO_ADDRESSES).iter().any(|it| !it.is_null() && buffers.contains(it)) {
         section::refuse_part();
     }
-    if is_nonblocking {
-        let mut kept = NO_ADDRESSES;
-        kept[..buffers.len()].copy_from_slice(buffers);
-        KEPT.set((call, kept));
+}
+
+/// For such a call that goes on using its buffers.
+pub fn keep(call: &'static str, buffers: &[Ref], holder: Option<Handle>) {
+    let mut kept = NO_ADDRESSES;
+    kept[..buffers.len()].copy_from_slice(buffers);
+    KEPT.set((call, kept));
+    HAS_KEPT.store(true, Relaxed);
+    holders().insert(this_thread(), Arc::new(holder));
+}
+
+/// The holders that a call may finish with. They are taken before it, since C may give a freed handle to another thread at once.
+pub struct Holders(Vec<Arc<Option<Handle>>>);
+
+impl Holders {
+    #[inline]
+    pub fn among(handles: &[Handle]) -> Self {
+        if !HAS_KEPT.load(Relaxed) {
+            return Self(Vec::new());
+        }
+        Self(holders().values().filter(|it| it.is_some_and(|it| handles.contains(&it))).cloned().collect())
+    }
+
+    #[inline]
+    pub fn release_all_but(self, pending: &[Handle]) {
+        for done in self.0.iter().filter(|it| it.is_some_and(|it| !pending.contains(&it))) {
+            holders().retain(|_, holder| !Arc::ptr_eq(holder, done));
+        }
     }
 }
 
-/// libgfortran's own function. A static libgfortran has none, since the linker took this library's.
+/// libgfortran's own function. A static libgfortran has none, since the linker took that of `blocks.c`.
 fn original(name: &CStr) -> Ref {
-    // SAFETY: the name ends in a zero.
-    unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }
+    // SAFETY: the names end in a zero, and nothing is loaded.
+    unsafe {
+        let versions = [c"libgfortran.so.5", c"libgfortran.so.4", c"libgfortran.so.3"].into_iter();
+        let mut loaded = versions.map(|it| libc::dlopen(it.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD));
+        loaded.find(|it| !it.is_null()).map_or(ptr::null_mut(), |library| libc::dlsym(library, name.as_ptr()))
+    }
+}
+
+/// This and the next are for a library that was linked without `blocks.c`.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn _gfortran_internal_pack(descriptor: Ref) -> Ref {
+    // SAFETY: the caller's contract.
+    unsafe { mpi_shoal_pack(descriptor) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn _gfortran_internal_unpack(descriptor: Ref, copy: Ref) {
+    // SAFETY: the caller's contract.
+    unsafe { mpi_shoal_unpack(descriptor, copy) }
 }
 
 /// The array's address if it is contiguous, or else that of a copy which the caller frees.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn _gfortran_internal_pack(descriptor: Ref) -> Ref {
+unsafe extern "C" fn mpi_shoal_pack(descriptor: Ref) -> Ref {
     type Pack = unsafe extern "C" fn(Ref) -> Ref;
     static PACK: LazyLock<Pack> = LazyLock::new(|| {
         // SAFETY: that is its type.
@@ -80,7 +143,7 @@ unsafe extern "C" fn _gfortran_internal_pack(descriptor: Ref) -> Ref {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn _gfortran_internal_unpack(descriptor: Ref, copy: Ref) {
+unsafe extern "C" fn mpi_shoal_unpack(descriptor: Ref, copy: Ref) {
     type Unpack = unsafe extern "C" fn(Ref, Ref);
     static UNPACK: LazyLock<Unpack> = LazyLock::new(|| {
         // SAFETY: that is its type.
@@ -88,12 +151,12 @@ unsafe extern "C" fn _gfortran_internal_unpack(descriptor: Ref, copy: Ref) {
             .unwrap_or(unpack)
     });
     let (call, kept) = KEPT.get();
-    let is_kept = !copy.is_null() && kept.contains(&copy) && LAST_CALLER.load(Relaxed) == this_thread();
     // SAFETY: a descriptor starts with its array's address.
-    if is_kept && copy != unsafe { read(descriptor) } {
+    let is_copy = !copy.is_null() && copy != unsafe { read(descriptor) };
+    if is_copy && kept.contains(&copy) && holders().contains_key(&this_thread()) {
         let _call = NamedCall::enter(call);
         refuse(
-            "gfortran has passed a temporary copy of a section with gaps to a nonblocking call that has no \
+            "gfortran has passed a temporary copy of a section with gaps to a call that keeps its address and has no \
              interface; use mpi, with this procedure in any list after only:, or pass a contiguous buffer",
         );
     }

@@ -8,19 +8,23 @@
 use std::ffi::c_int;
 
 use crate::handle::Handle;
-use crate::kinds::Number;
+use crate::number::Number;
 use crate::{Ref, array, c, refuse, sentinel};
 
 const INTEGER: u8 = 1;
 const LOGICAL: u8 = 2;
 const REAL: u8 = 3;
-const COMPLEX: u8 = 4;
+pub const COMPLEX: u8 = 4;
+pub const DERIVED: u8 = 5;
 const CHARACTER: u8 = 6;
 /// `type(c_ptr)`, `type(c_funptr)` or `class(*)`.
 const OPAQUE: u8 = 10;
 
+/// An attribute that gfortran never sets.
+const BYTE_STRIDES: i16 = 0x5348;
+
 #[repr(C)]
-struct Descriptor {
+pub struct Descriptor {
     first: Ref,
     _offset: isize,
     element_bytes: usize,
@@ -28,18 +32,19 @@ struct Descriptor {
     version: c_int,
     rank: i8,
     type_code: u8,
-    _attribute: i16,
+    attribute: i16,
     /// The unit of the strides. For a pointer to a component, it is the size of the whole element. Some arrays have 0.
     span_bytes: usize,
     dimensions: [Dimension; 0],
 }
 
 #[repr(C)]
-struct Dimension {
-    stride: isize,
-    lower: isize,
+#[derive(Clone, Copy, Default)]
+pub struct Dimension {
+    pub stride: isize,
+    pub lower: isize,
     /// -1 for the last of an array of assumed size.
-    upper: isize,
+    pub upper: isize,
 }
 
 impl Dimension {
@@ -76,6 +81,11 @@ pub unsafe fn check(descriptor: Ref, keeps_address: bool) {
     if unsafe { is_part(descriptor) } {
         refuse_part();
     }
+    if head.type_code == OPAQUE && head.span_bytes == 1 {
+        refuse(
+            "gfortran loses the length of strings in an array of class(*), and this one may hold some; use select type",
+        );
+    }
     if head.type_code == CHARACTER && head.element_bytes == 0 {
         refuse(
             "gfortran has lost the length of a buffer's strings, as it may for a component of character(:); \
@@ -107,6 +117,21 @@ pub fn refuse_part() -> ! {
 }
 
 impl Descriptor {
+    pub fn with_byte_strides(first: Ref, element_bytes: usize, rank: i8, type_code: u8) -> Self {
+        let (attribute, span_bytes) = (BYTE_STRIDES, element_bytes);
+        Self {
+            first,
+            _offset: 0,
+            element_bytes,
+            version: 0,
+            rank,
+            type_code,
+            attribute,
+            span_bytes,
+            dimensions: [],
+        }
+    }
+
     fn element_bytes(&self) -> usize {
         if self.type_code == OPAQUE { self.span_bytes } else { self.element_bytes }
     }
@@ -139,6 +164,21 @@ pub unsafe fn number(descriptor: Ref) -> Option<Number> {
         COMPLEX => Some(Number::Real(head.element_bytes / 2)),
         _ => None,
     }
+}
+
+pub unsafe fn has_derived_type(descriptor: Ref) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.0.type_code == DERIVED
+}
+
+pub unsafe fn element_bytes(descriptor: Ref) -> i64 {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.0.element_bytes() as i64
+}
+
+pub unsafe fn is_scalar(descriptor: Ref) -> bool {
+    // SAFETY: the caller's contract.
+    unsafe { parts(descriptor) }.1.is_empty()
 }
 
 pub unsafe fn has_assumed_size(descriptor: Ref) -> bool {
@@ -188,8 +228,9 @@ impl Section {
         };
         let mut section =
             Self { first: head.first.cast(), run_bytes: element_bytes, number_bytes, axes: Vec::new() };
+        let unit_bytes = if head.attribute == BYTE_STRIDES { 1 } else { element_bytes as isize };
         for dimension in dimensions.iter().filter(|each| each.extent() > 1) {
-            let stride_bytes = dimension.stride * element_bytes as isize;
+            let stride_bytes = dimension.stride * unit_bytes;
             let axis = Axis { count: dimension.extent() as usize, stride_bytes };
             match section.axes.last_mut() {
                 None if axis.stride_bytes == section.run_bytes as isize => section.run_bytes *= axis.count,

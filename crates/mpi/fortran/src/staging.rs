@@ -10,7 +10,7 @@ use std::ptr;
 
 use crate::handle::{Handle, PREDEFINED_TYPES};
 use crate::section::{self, Section};
-use crate::{Ref, c, section_address};
+use crate::{Ref, c, refuse, section_address};
 
 /// A blocking call copies a section of up to this size, which takes less than the 3 us of making a datatype.
 const MOST_COPIED_BYTES: usize = 16 << 10;
@@ -39,7 +39,10 @@ impl Staged {
                 other => gather(&section, other),
             }
         };
-        Self { known: if is_written { bytes.clone() } else { Vec::new() }, section, bytes }
+        let original = if is_written { &bytes[..] } else { &[] };
+        let mut known = room(original.len());
+        known.extend_from_slice(original);
+        Self { known, section, bytes }
     }
 
     unsafe fn copy_out(&self) {
@@ -73,9 +76,17 @@ impl Staged {
     }
 }
 
+fn room(bytes: usize) -> Vec<u8> {
+    let mut room = Vec::new();
+    if room.try_reserve_exact(bytes).is_err() {
+        refuse(&format!("out of memory for a copy of a section of {bytes} bytes"));
+    }
+    room
+}
+
 #[inline(always)]
 unsafe fn gather(section: &Section, run_bytes: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(section.bytes());
+    let mut bytes = room(section.bytes());
     let mut end = bytes.as_mut_ptr();
     // SAFETY: by the caller's contract the section is there, and its runs fill the copy.
     unsafe {

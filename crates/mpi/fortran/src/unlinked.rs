@@ -2,7 +2,7 @@
 //!
 //! If it hides its symbols or binds them to itself, its blocks are just zeroes among its static variables. So each library is
 //! examined when an argument first lies in it, and all are at `MPI_Init`. Its table of symbols gives the addresses.
-//! If that has been stripped, a zeroed array of statuses or weights, or a send buffer, may be a sentinel, and passing one ends the job.
+//! If that has been stripped, a zeroed array of statuses or weights may be a sentinel, and passing one ends the job.
 
 use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
@@ -28,6 +28,7 @@ pub struct Examined {
     name: CString,
     /// Its zeroed variables, if there may be unknown blocks among them.
     doubtful: Range<usize>,
+    calls_mpi: bool,
 }
 
 /// Notes the sentinels of the object that has this address. Returns that object if one that is not known may be there.
@@ -46,8 +47,15 @@ fn examined(address: Ref) -> Option<&'static Examined> {
 
 #[cold]
 fn add(address: Ref, base: usize, name: &CStr) -> &'static Examined {
-    let doubtful = Object::at(address).and_then(|it| it.search()).unwrap_or_default();
-    EXAMINED.add(Examined { base, name: name.into(), doubtful })
+    let object = Object::at(address);
+    let doubtful = object.as_ref().and_then(Object::search).unwrap_or_default();
+    let calls_mpi = !doubtful.is_empty() && object.is_some_and(|it| it.dynamic_names().any(is_mpi_procedure));
+    EXAMINED.add(Examined { base, name: name.into(), doubtful, calls_mpi })
+}
+
+fn is_mpi_procedure(name: &CStr) -> bool {
+    let name = name.to_bytes();
+    name.strip_prefix(b"p").unwrap_or(name).starts_with(b"mpi_") && name.ends_with(b"_")
 }
 
 /// Ends the job if this array may be a sentinel that is not known.
@@ -58,11 +66,11 @@ pub fn refuse_if_doubtful(address: Ref, sentinel: &str) {
     }
 }
 
-/// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, in which it was no pointer. Nothing shows which
-/// one a stripped library has included.
+/// Ends the job if this may be the `MPI_IN_PLACE` of an earlier `mpif.h`, in which it was no pointer.
+/// No release had that one, so a library that shows no sign of MPI is not suspected of it.
 #[inline]
 pub fn refuse_old_in_place(address: Ref, is_allowed: impl FnOnce() -> bool) {
-    if let Some(object) = examine(address).filter(|_| is_allowed()) {
+    if let Some(object) = examine(address).filter(|it| it.calls_mpi && is_allowed()) {
         object.refuse_zero(address, "MPI_IN_PLACE");
     }
 }

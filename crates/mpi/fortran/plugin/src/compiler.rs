@@ -1,0 +1,209 @@
+//! Runs `f951` again, with other arguments.
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs, io};
+
+use tempfile::TempDir;
+
+use crate::procedure::Procedure;
+use crate::tree::{self, Call};
+
+/// How the modules take buffers. gfortran passes some rightly only by its own descriptors, and some only by C's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Descriptors {
+    Native,
+    C,
+}
+
+/// The options that are removed or looked at, and whose value is the next argument.
+const WITH_VALUE: [&str; 8] = ["-o", "-J", "-I", "-MD", "-MMD", "-MF", "-MT", "-MQ"];
+
+/// For a file in which a call without an interface keeps an address. The library sees gfortran pack a section only if that is
+/// not done inline. And the optimiser would assume that no later call can reach the buffer.
+const FOR_BARE_ADDRESSES: &[&str] = &["-fno-inline-arg-packing", "-fno-tree-pta"];
+
+pub struct Compiler {
+    program: PathBuf,
+    /// Each with its value, if it has one. The first is the source.
+    options: Vec<Vec<OsString>>,
+    /// Where the forms of `mpif.h` and of the modules are.
+    bindings: PathBuf,
+    scratch: TempDir,
+}
+
+impl Compiler {
+    pub fn new(plugin: &Path) -> io::Result<Self> {
+        let (mut arguments, mut options) = (env::args_os().skip(1), Vec::new());
+        while let Some(argument) = arguments.next() {
+            let value = WITH_VALUE.iter().any(|it| argument == *it).then(|| arguments.next()).flatten();
+            if argument.as_bytes().strip_prefix(b"-fplugin=") != Some(plugin.as_os_str().as_bytes()) {
+                options.push([argument].into_iter().chain(value).collect());
+            }
+        }
+        let bindings = plugin.canonicalize()?.with_file_name("../../include/shoal").canonicalize()?;
+        let compiler = Self { program: env::current_exe()?, options, bindings, scratch: scratch()? };
+        if compiler.source() == Path::new("-") {
+            io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
+        }
+        Ok(compiler)
+    }
+
+    pub fn source(&self) -> &Path {
+        Path::new(&self.options[0][0])
+    }
+
+    /// What follows this start in the last option that has it.
+    fn last(&self, start: &str) -> Option<&str> {
+        self.options.iter().rev().find_map(|option| option[0].to_str()?.strip_prefix(start))
+    }
+
+    /// Without the options that start with one of `left_out`.
+    fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
+        // The interfaces of mpif.h are Fortran 2018.
+        let header =
+            if let Some("f95" | "f2003" | "f2008") = self.last("-std=") { "plain" } else { "buffers" };
+        let kinds = match (self.last("-freal-4-real-"), self.last("-fdefault-real-")) {
+            (None, None) => "default",
+            (None, Some("8")) => "default-real-8",
+            (None, Some(_)) => "default-real-16",
+            (Some("8"), None | Some("8")) => "real-4-real-8",
+            (Some(_), _) => "real-4-real-16",
+        };
+        let mut command = Command::new(&self.program);
+        if source == Path::new("-") {
+            command.stdin(fs::File::open(self.scratch.path().join("input"))?);
+        }
+        // Without an interface, gfortran objects to one routine taking buffers of two types.
+        command.arg(source).arg("-fallow-argument-mismatch");
+        if source != self.source() {
+            command.arg("-I").arg(self.source().with_file_name("."));
+        }
+        let modules = if descriptors == Descriptors::C { format!("{kinds}-c") } else { kinds.to_owned() };
+        command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
+        let is_kept = |option: &&Vec<OsString>| {
+            option[0] != self.source()
+                && !left_out.iter().any(|it| option[0].as_bytes().starts_with(it.as_bytes()))
+        };
+        command.args(self.options.iter().filter(is_kept).flatten());
+        Ok(command)
+    }
+
+    /// A command that leaves the program's own modules and its list of dependencies as they are.
+    fn aside(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
+        let mut command = self.command(source, descriptors, &[left_out, &["-J", "-M"]].concat())?;
+        for option in &self.options {
+            if let Some(folder) = option[0].as_bytes().strip_prefix(b"-J") {
+                command.arg("-I").arg(option.get(1).map_or(std::ffi::OsStr::from_bytes(folder), |it| it));
+            }
+        }
+        command.arg("-J").arg(self.scratch.path());
+        Ok(command)
+    }
+
+    /// False if it fails, and has said why.
+    pub fn compile(&self, descriptors: Descriptors, keeps_bare_address: bool) -> io::Result<bool> {
+        // No module of the program's may hand C descriptors on to another file.
+        let mut command = match descriptors {
+            Descriptors::Native => self.command(self.source(), descriptors, &[])?,
+            Descriptors::C => self.aside(self.source(), descriptors, &[])?,
+        };
+        if self.last("-fcheck=").is_some() {
+            // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
+            command.arg("-fcheck=no-recursion");
+        }
+        let status = command.args(if keeps_bare_address { FOR_BARE_ADDRESSES } else { &[] }).status()?;
+        status
+            .code()
+            .map(|code| code == 0)
+            .ok_or_else(|| io::Error::other(format!("f951 has ended with {status}")))
+    }
+
+    /// The file's MPI calls with buffers. None if it does not compile.
+    pub fn calls(&self, descriptors: Descriptors) -> io::Result<Option<Vec<Call>>> {
+        if self.last("-E").or(self.last("--help")).or(self.last("--version")).is_some() {
+            return Ok(Some(Vec::new()));
+        }
+        let left_out = ["-o", "-fdump-", "-fc-prototypes"];
+        let mut translate = match descriptors {
+            Descriptors::Native => self.command(self.source(), descriptors, &left_out)?,
+            Descriptors::C => self.aside(self.source(), descriptors, &left_out)?,
+        };
+        let Some(code) = output(translate.arg("-fdump-tree-original=stdout"))? else { return Ok(None) };
+        if Procedure::called_in(&code).next().is_none() {
+            return Ok(Some(Vec::new()));
+        }
+
+        let dump = |source, left_out| {
+            output(self.aside(source, descriptors, left_out)?.arg("-fdump-fortran-original"))
+        };
+        let preprocessed = [&left_out[..], &["-cpp"]].concat();
+        let parse_tree = match dump(self.source(), &left_out)? {
+            None => dump(&self.printable_copy(descriptors)?, &preprocessed)?,
+            whole => whole,
+        };
+        let (calls, seen) = tree::read(&parse_tree.unwrap_or_default());
+        match Procedure::called_in(&code).find(|it| !seen.contains(it.specific_name)) {
+            None => Ok(Some(calls)),
+            Some(unseen) => Err(io::Error::other(format!(
+                "gfortran fails to print the parse tree of {}, which calls {}. A labelled END IF or END SELECT in an included \
+                 file does that. Give the label to a CONTINUE, or move the MPI calls to a file of their own",
+                self.source().display(),
+                unseen.name
+            ))),
+        }
+    }
+
+    /// A preprocessed copy of the source, without what gfortran dies of as it prints a parse tree.
+    fn printable_copy(&self, descriptors: Descriptors) -> io::Result<PathBuf> {
+        let text = match self.last("-cpp") {
+            Some(_) => {
+                output(self.aside(self.source(), descriptors, &["-o"])?.arg("-E"))?.unwrap_or_default()
+            }
+            None => latin_1(&fs::read(self.source())?),
+        };
+        let copy = self.scratch.path().join(self.source().file_name().unwrap_or_default());
+        let text: String = text.lines().map(printable).collect();
+        fs::write(&copy, text.chars().map(|letter| letter as u8).collect::<Vec<_>>())?;
+        Ok(copy)
+    }
+}
+
+/// Like GCC, it passes over a `TMPDIR` that is gone.
+fn scratch() -> io::Result<TempDir> {
+    TempDir::new().or_else(|_| TempDir::new_in("/tmp"))
+}
+
+/// Keeps every byte, whatever the encoding.
+fn latin_1(bytes: &[u8]) -> String {
+    bytes.iter().copied().map(char::from).collect()
+}
+
+/// What a run prints that generates no code. None if it fails.
+fn output(command: &mut Command) -> io::Result<Option<String>> {
+    if !command.get_args().any(|it| it == "-E") {
+        command.args(["-o", "/dev/null"]);
+    }
+    let output = command.args(["-fsyntax-only", "-w"]).stderr(Stdio::null()).output()?;
+    Ok(output.status.success().then(|| latin_1(&output.stdout)))
+}
+
+/// Drops a directive, and gives the label of an `end if` or `end select` to a `continue`.
+fn printable(line: &str) -> String {
+    let statement =
+        line.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter.is_ascii_whitespace());
+    let label = &line[..line.len() - statement.len()];
+    let letters = statement.to_ascii_lowercase().replace([' ', '\t'], "");
+    if ["$acc", "$omp"]
+        .iter()
+        .any(|it| statement.get(1..5).is_some_and(|start| start.eq_ignore_ascii_case(it)))
+    {
+        "\n".to_owned()
+    } else if !label.trim().is_empty() && ["endif", "endselect"].iter().any(|it| letters.starts_with(it)) {
+        format!("{label}continue\n      {statement}\n")
+    } else {
+        format!("{line}\n")
+    }
+}

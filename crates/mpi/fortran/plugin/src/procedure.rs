@@ -1,0 +1,25 @@
+//! MPI's procedures that have buffers.
+
+pub struct Procedure {
+    /// As gfortran spells it.
+    pub specific_name: &'static str,
+    pub name: &'static str,
+    pub has_interface: bool,
+    pub keeps_addresses: bool,
+    /// Each one's place among the arguments, and whether it may be written.
+    pub buffers: &'static [(usize, bool)],
+}
+
+static ALL: &[Procedure] = include!(concat!(env!("OUT_DIR"), "/procedures.rs"));
+
+impl Procedure {
+    pub fn named(name: &str) -> Option<&'static Self> {
+        let name = Some(name.strip_prefix('p').unwrap_or(name)).filter(|name| name.starts_with("mpi"))?;
+        ALL.iter().find(|it| it.specific_name == name)
+    }
+
+    /// Those that are called in the code which gfortran has generated.
+    pub fn called_in(code: &str) -> impl Iterator<Item = &'static Self> {
+        code.lines().filter_map(|line| Self::named(line.trim_start().split_once(" (")?.0))
+    }
+}

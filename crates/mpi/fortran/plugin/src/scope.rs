@@ -1,0 +1,90 @@
+//! What the parse tree says of each name.
+
+use std::collections::HashMap;
+
+use crate::buffer::Buffer;
+use crate::syntax;
+
+/// The lines that declare a variable, a function or a component. The tree calls a variable by the name that it had before any
+/// renaming, so these may be the lines of several, and then have the dangers of all.
+#[derive(Default)]
+pub struct Declaration(pub String);
+
+impl Declaration {
+    fn words(&self) -> impl Iterator<Item = &str> {
+        self.0.split([' ', '(', ')', '\n']).filter(|word| !word.is_empty())
+    }
+
+    pub fn has(&self, attribute: &str) -> bool {
+        self.words().any(|word| word == attribute)
+    }
+
+    /// For an attribute that is a safeguard, which each of several must have.
+    pub fn is_surely(&self, attribute: &str) -> bool {
+        self.has(attribute)
+            && self.0.lines().all(|line| !line.starts_with("attributes:") || line.contains(attribute))
+    }
+
+    /// 1 for an assumed rank.
+    pub fn rank(&self) -> usize {
+        let ranks = self.words().zip(self.words().skip(1)).filter(|(_, corank)| corank.starts_with('['));
+        ranks.filter_map(|(rank, _)| rank.trim_start_matches('-').parse().ok()).max().unwrap_or(0)
+    }
+
+    fn types(&self) -> impl Iterator<Item = &str> {
+        let pairs = self.words().zip(self.words().skip(1));
+        pairs.filter(|(word, _)| ["DERIVED", "CLASS", "UNION"].contains(word)).map(|(_, name)| name)
+    }
+}
+
+#[derive(Default)]
+pub struct Scope {
+    /// A procedure's or module's name, and how far that is indented. None for a construct, which is among its own symbols.
+    pub unit: Option<(String, usize)>,
+    /// A component is here as `type%name`.
+    pub symbols: HashMap<String, Declaration>,
+    /// By associate name. The tree gives none for a `select type` or `select rank`.
+    pub selectors: HashMap<String, Option<Buffer>>,
+}
+
+/// Those round a statement, the innermost last.
+#[derive(Default)]
+pub struct Scopes(pub Vec<Scope>);
+
+impl Scopes {
+    /// With the scopes from its own inwards.
+    pub fn variable(&self, scope: &str, name: &str) -> Option<(&[Scope], &Declaration)> {
+        let is_it = |(_, it): &(usize, &Scope)| match &it.unit {
+            Some((unit, _)) => unit == scope,
+            None => it.symbols.get(scope).is_some_and(|it| it.has("LABEL")),
+        };
+        self.0
+            .iter()
+            .enumerate()
+            .rev()
+            .filter(is_it)
+            .find_map(|(at, scope)| Some((&self.0[at..], scope.symbols.get(name)?)))
+    }
+
+    /// For a name whose scope the tree does not give.
+    pub fn any(&self, name: &str) -> Declaration {
+        Declaration(self.0.iter().filter_map(|scope| scope.symbols.get(name)).map(|it| &*it.0).collect())
+    }
+
+    pub fn method(&self, name: &str) -> Declaration {
+        let all = self.0.iter().flat_map(|scope| &scope.symbols);
+        let named =
+            all.filter(|(key, it)| syntax::name(key).1.strip_prefix('%') == Some(name) && it.has("PPC"));
+        Declaration(named.map(|(_, it)| &*it.0).collect())
+    }
+
+    pub fn component(&self, whole: &Declaration, name: &str) -> Option<Declaration> {
+        let lines: String = whole.types().map(|it| self.any(&format!("{it}%{name}")).0).collect();
+        (!lines.is_empty()).then_some(Declaration(lines))
+    }
+
+    /// Adds the type, shape and attributes that a polymorphic variable keeps in a component.
+    pub fn with_data(&self, declared: &Declaration) -> Declaration {
+        Declaration(declared.0.clone() + &self.component(declared, "_data").unwrap_or_default().0)
+    }
+}

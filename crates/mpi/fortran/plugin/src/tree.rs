@@ -1,0 +1,122 @@
+//! Finds the MPI calls in what `-fdump-fortran-original` prints.
+
+use std::collections::HashSet;
+
+use crate::buffer::Buffer;
+use crate::procedure::Procedure;
+use crate::scope::{Scope, Scopes};
+use crate::syntax;
+
+pub struct Call {
+    pub procedure: &'static Procedure,
+    pub caller: String,
+    pub has_c_descriptors: bool,
+    /// One for each of the procedure's. None if it cannot be read.
+    pub buffers: Vec<Option<Buffer>>,
+    /// Whether the file has any statement such as `p => cells%depth`.
+    pub may_point_to_parts: bool,
+}
+
+#[derive(Default)]
+struct Reader {
+    scopes: Scopes,
+    /// The one that is being declared.
+    symbol: String,
+    calls: Vec<Call>,
+    seen: HashSet<&'static str>,
+    may_point_to_parts: bool,
+}
+
+/// The calls, and the names of MPI's that are called. A program may have given such a name to a procedure of its own.
+pub fn read(tree: &str) -> (Vec<Call>, HashSet<&'static str>) {
+    let mut reader = Reader::default();
+    for line in tree.lines() {
+        reader.read(line);
+    }
+    for call in &mut reader.calls {
+        call.may_point_to_parts = reader.may_point_to_parts;
+    }
+    (reader.calls, reader.seen)
+}
+
+impl Reader {
+    fn read(&mut self, whole: &str) {
+        let line = whole.trim_start_matches(|letter: char| letter == ' ' || letter.is_ascii_digit());
+        let indent = whole.len() - line.len();
+        let starts = |words: &[&str]| words.iter().any(|word| line.starts_with(word));
+        if let Some(name) = line.strip_prefix("procedure name = ") {
+            self.leave_units(indent);
+            self.scopes.0.push(Scope { unit: Some((name.trim().to_owned(), indent)), ..Scope::default() });
+        } else if starts(&["symtree: ", "code:"]) {
+            self.leave_units(indent);
+            self.symbol = line.split('\'').nth(3).unwrap_or_default().to_owned();
+        } else if starts(&["type spec : ", "attributes: ", "Array spec:"]) {
+            self.declare(self.symbol.clone(), line);
+        } else if let Some((component, rest)) = line.strip_prefix('(').map(syntax::name) {
+            self.declare(format!("{}%{component}", self.symbol), rest);
+        } else if starts(&["ASSOCIATE ", "BLOCK "]) {
+            let line = syntax::simplify(line);
+            let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
+            let selectors =
+                named.map(|(name, text)| (name.to_owned(), Buffer::read(text, &self.scopes))).collect();
+            self.scopes.0.push(Scope { selectors, ..Scope::default() });
+        } else if starts(&["END ASSOCIATE", "END BLOCK"]) {
+            self.scopes.0.pop_if(|scope| scope.unit.is_none());
+        } else if let Some(selector) = line.strip_prefix("SELECT RANK ") {
+            let selector = Buffer::read(syntax::simplify(selector).trim(), &self.scopes);
+            if let Some(scope) = self.scopes.0.last_mut() {
+                scope.selectors.insert(String::new(), selector);
+            }
+        } else if let Some(sides) = line.strip_prefix("POINTER ASSIGN ").map(syntax::simplify) {
+            let target = syntax::split(&sides, ' ').get(1).and_then(|it| Buffer::read(it, &self.scopes));
+            self.may_point_to_parts |= target.is_some_and(|it| it.is_parts);
+        } else if let Some((name, arguments)) = called(line) {
+            self.call(name, arguments);
+        }
+    }
+
+    fn leave_units(&mut self, indent: usize) {
+        let is_over = |scope: &Scope| scope.unit.as_ref().is_some_and(|(_, own)| *own >= indent);
+        if let Some(first) = self.scopes.0.iter().position(is_over) {
+            self.scopes.0.truncate(first);
+        }
+    }
+
+    fn declare(&mut self, name: String, line: &str) {
+        if let Some(scope) = self.scopes.0.last_mut() {
+            scope.symbols.entry(name).or_default().0.extend([line, "\n"]);
+        }
+    }
+
+    fn call(&mut self, name: &str, arguments: &str) {
+        let Some(procedure) = Procedure::named(name) else { return };
+        self.seen.insert(procedure.specific_name);
+        let declared = self.scopes.any(name);
+        let is_own = |attribute| declared.is_surely(attribute);
+        if !procedure.has_interface && ["MODULE-PROC", "INTERNAL-PROC", "BIND(C)"].into_iter().any(is_own) {
+            return;
+        }
+        let arguments = syntax::simplify(arguments.trim_start());
+        let arguments = syntax::arguments(&arguments);
+        let buffer = |&(at, _): &(usize, bool)| match arguments.as_ref()?.get(at) {
+            Some(text) => Buffer::read(text, &self.scopes),
+            // A build may try whether a call without arguments links.
+            None => Some(Buffer::default()),
+        };
+        let caller = self.scopes.0.iter().rev().find_map(|scope| scope.unit.clone()).unwrap_or_default().0;
+        self.calls.push(Call {
+            procedure,
+            caller,
+            has_c_descriptors: declared.has("BIND"),
+            buffers: procedure.buffers.iter().map(buffer).collect(),
+            may_point_to_parts: false,
+        });
+    }
+}
+
+/// The name and the arguments. The first statement of some constructs is on the line of their head.
+fn called(line: &str) -> Option<(&str, &str)> {
+    let is_outside_strings = |&(at, _): &(usize, &str)| line[..at].matches('\'').count().is_multiple_of(2);
+    let (at, word) = line.match_indices("CALL ").find(is_outside_strings)?;
+    Some(syntax::name(&line[at + word.len()..]))
+}

@@ -1,0 +1,86 @@
+//! Which buffers gfortran passes wrongly, of those that the library cannot see to be wrong. `tests/fortran/matrix` tries each.
+
+use crate::buffer::{Buffer, Origin};
+use crate::tree::Call;
+
+const USE_MPI: &str = "Use mpi, with this procedure in any list after only:, or copy it to an array";
+const COPY_IT: &str = "Copy it to a variable";
+
+/// Up to this version of gfortran, the library can refuse just those arrays of `class(*)` that may hold strings.
+const LAST_TO_SHOW_UNLIMITED_STRINGS: u32 = 12;
+
+impl Call {
+    pub fn errors(&self, version: u32) -> impl Iterator<Item = String> {
+        self.buffers.iter().zip(self.procedure.buffers).filter_map(move |(buffer, &(at, is_written))| {
+            let (what, remedy) = match buffer {
+                Some(buffer) => self.fault(buffer, is_written, version)?,
+                None => ("which Shoal cannot make out in the parse tree", COPY_IT),
+            };
+            let (caller, name, place) = (&self.caller, self.procedure.name, at + 1);
+            Some(format!("in {caller}, gfortran may pass {name} the wrong elements for argument {place}, {what}. {remedy}."))
+        })
+    }
+
+    /// What the buffer is, and what to do about it.
+    fn fault(&self, it: &Buffer, is_written: bool, version: u32) -> Option<(&'static str, &'static str)> {
+        let (is_bare, is_kept) = (!self.procedure.has_interface, self.procedure.keeps_addresses);
+        let name = it.name.unwrap_or_default();
+        Some(if it.is_misplaced {
+            (
+                "a section of an array of character(:)",
+                "Pass its first element, or give the array a fixed length",
+            )
+        } else if it.is_unlimited_section && version > LAST_TO_SHOW_UNLIMITED_STRINGS {
+            ("a section of an array of class(*), which may hold strings", "Use select type")
+        } else if name.drops_strides {
+            ("an associate name for a polymorphic section with gaps", "Pass the section itself")
+        } else if name.loses_length && !is_bare && it.rank > 0 {
+            ("an associate name for an array of character(*)", "Pass the array itself")
+        } else if name.hides_pointer && self.may_point_to_parts {
+            (
+                "an associate name for a pointer that may point to a part of each element",
+                "Pass the pointer itself",
+            )
+        } else if is_bare && name.hides_gaps {
+            ("an associate name that may have gaps", USE_MPI)
+        } else if it.origin == Origin::Temporary && (is_kept || is_written) {
+            ("of which it makes a temporary copy", COPY_IT)
+        } else if it.has_vector_subscript && (is_kept || is_written) && (is_bare || it.name.is_some()) {
+            ("a section with a vector subscript, of which it makes a temporary copy", COPY_IT)
+        } else if is_bare && is_kept && it.is_parts {
+            ("a part of each element, of which it makes a temporary copy", USE_MPI)
+        } else if self.has_c_descriptors && !suits_c_descriptors(it) {
+            ("which a C descriptor cannot describe", COPY_IT)
+        } else if !is_bare && !self.has_c_descriptors && it.is_pointer && it.rank == 0 {
+            ("a scalar that a function points to", "Pass a pointer that has been set to it")
+        } else {
+            return None;
+        })
+    }
+
+    /// Whether a valid buffer may be refused if it comes with gfortran's own descriptor.
+    pub fn needs_c_descriptors(&self) -> bool {
+        let needs = |it: &Buffer| {
+            let looks_copied = it.is_parts || it.keeps_bounds;
+            it.is_pointer && !it.is_section
+                || it.is_c_pointer && it.rank == 0
+                || self.procedure.keeps_addresses && looks_copied
+        };
+        self.procedure.has_interface && self.buffers.iter().flatten().any(needs)
+    }
+
+    pub fn keeps_bare_address(&self) -> bool {
+        !self.procedure.has_interface && self.procedure.keeps_addresses
+    }
+}
+
+/// The library believes a C descriptor, since a wrong one looks like any other.
+fn suits_c_descriptors(it: &Buffer) -> bool {
+    !(it.name.is_some()
+        || it.is_polymorphic
+        || it.has_deferred_length
+        || it.has_awkward_parts
+        || it.has_vector_subscript
+        || it.is_pointer && it.is_section
+        || it.origin == Origin::Constant && it.rank > 0)
+}

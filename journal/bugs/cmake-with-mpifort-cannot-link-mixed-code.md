@@ -1,0 +1,11 @@
+# With `FC=mpifort`, CMake could not link C++ with Fortran
+
+Found by a model that wrote none of the code, testing Fortran. Case: `cmake_with_mpifort_cannot_link_mixed_code`.
+
+**How it showed.** The link lacked both Fortran libraries.
+
+**Cause.** The script wrapped the link too, so CMake did not know that line of `mpifort -v`.
+
+**Fix.** Nothing is wrapped, since [the plug-in](../fortran-buffers.md#the-plug-in) runs inside the compiler proper.
+
+**Test.** `cmake_learns_from_mpifort_what_cxx_must_link_for_fortran` in [install.rs](../../tests/suite/install.rs).

@@ -1,0 +1,13 @@
+# With `-I` by hand, widened reals in a derived type were summed wrongly
+
+Found by a model that wrote none of the code, testing Fortran. Case: `handwritten_flags_sum_wide_reals_wrongly`.
+
+**How it showed.** 1.1 + 1.1 gave 281.6.
+
+**Cause.** The plain modules' `MPI_REAL` has 4 bytes, and nothing showed the flag.
+
+**Fix.** Those modules leave a mark. In a program that has it, `MPI_REAL` must fill a buffer of a derived type.
+
+**Test.** The cell `points/mpi/kind/wide/by-hand` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`.
+
+**Cost.** Such a program must say `MPI_REAL4` for a part of an array of a derived type.

@@ -1,0 +1,151 @@
+"""The axes of the matrix, and the program of each cell."""
+
+import itertools
+from dataclasses import dataclass
+
+from forms import BUFFERS, KINDS, Buffer
+
+BINDINGS = {
+    "mpif.h": "implicit none\ninclude 'mpif.h'",
+    "mpi": "use mpi\nimplicit none",
+    "only": "use mpi, only: MPI_COMM_SELF, MPI_PROC_NULL, MPI_BYTE, MPI_REAL, MPI_FLOAT, MPI_STATUS_SIZE\nimplicit none",
+    "mpi_f08": "use mpi_f08\nimplicit none",
+}
+FLAGS = {
+    "none": "",
+    "lto": "-O3 -flto",
+    "wide": "-O2 -fdefault-real-8",
+    "openmp": "-O2 -fopenmp",
+    "checks": "-fcheck=all",
+    "f2008": "-std=f2008",
+}
+BUILDS = ["mpifort", "lgfortran", "pkg-config", "cmake", "cmake-c-first", "cmake-mpifort", "by-hand"]
+
+MESSAGE = "bytes, MPI_BYTE, 0, 0"
+WAIT = "call MPI_Wait(request, status, e)"
+# Each call's traits, and its statements. A send goes to `got`, and a receive comes from `fresh`.
+CALLS = {
+    "send": ("", f"call MPI_Sendrecv(BUFFER, &\n{MESSAGE}, got, {MESSAGE}, MPI_COMM_SELF, status, e)"),
+    "recv": ("written", f"call MPI_Sendrecv(fresh, {MESSAGE}, &\nBUFFER, {MESSAGE}, MPI_COMM_SELF, status, e)"),
+    "replace": (
+        "written",
+        f"call MPI_Isend(fresh, {MESSAGE}, MPI_COMM_SELF, request, e)\n"
+        f"call MPI_Sendrecv_replace(BUFFER, &\nbytes, MPI_BYTE, MPI_PROC_NULL, 0, 0, 0, MPI_COMM_SELF, status, e)\n{WAIT}",
+    ),
+    "irecv": (
+        "written kept",
+        f"call MPI_Irecv(BUFFER, &\n{MESSAGE}, MPI_COMM_SELF, request, e)\n"
+        f"call MPI_Send(fresh, {MESSAGE}, MPI_COMM_SELF, e)\n{WAIT}",
+    ),
+    "persistent": (
+        "kept",
+        f"CLEAR\ncall MPI_Send_init(BUFFER, &\n{MESSAGE}, MPI_COMM_SELF, request, e)\nFILL\ncall MPI_Start(request, e)\n"
+        f"call MPI_Recv(got, {MESSAGE}, MPI_COMM_SELF, status, e)\n{WAIT}\ncall MPI_Request_free(request, e)",
+    ),
+    "address": (
+        "kept",
+        "CLEAR\ncall MPI_Get_address(BUFFER, place, e)\nFILL\n"
+        "call c_f_pointer(transfer(place, c_null_ptr), there)\ngot(1) = there",
+    ),
+}
+
+# It is not in things.f90, since a file with such a pointer is judged more strictly.
+SALTS = "function salts()\ninteger, pointer :: salts(:)\nsalts => cells%salt\nend function\n"
+REALS = """type point
+real :: x, y
+end type
+type(point) :: points(2) = point(1.1, 1.1), got_points(2) = point(0, 0)
+real :: own(4) = 1.1, got(4) = 0
+real(4) :: narrow(8) = [1, 2, 3, 4, 5, 6, 7, 8]
+integer :: n
+"""
+
+
+@dataclass(frozen=True)
+class Cell:
+    form: str
+    binding: str
+    call: str
+    flags: str
+    build: str
+
+    def __str__(self) -> str:
+        return f"{self.form}/{self.binding}/{self.call}/{self.flags}/{self.build}"
+
+    def traits(self) -> set[str]:
+        """A bare call has no interface, a described one has, and a native one has but cannot get C descriptors.
+
+        The buffer may be written, and its address kept.
+        """
+        has_plain_header = self.binding == "mpif.h" and (self.flags == "f2008" or self.build == "by-hand")
+        traits = {
+            "any",
+            self.flags,
+            self.form.split("_")[0],
+            "bare" if has_plain_header or self.binding == "only" else "described",
+        }
+        if "described" in traits and (self.binding == "mpif.h" or self.build == "by-hand" or "associated" in traits):
+            traits.add("native")
+        return traits | set(CALLS[self.call][0].split() if self.form in BUFFERS else ())
+
+    def may_be_refused(self) -> bool:
+        limits = (BUFFERS.get(self.form) or KINDS[self.form]).limits.split()
+        if self.form in KINDS and self.build == "by-hand":
+            limits.append("wide")
+        return any(set(limit.split("+")) <= self.traits() for limit in limits)
+
+    def is_unseen(self) -> bool:
+        """Whether the library gets just what a right program would pass it. journal/fortran-buffers.md shows why."""
+        names_a_wrong_size = self.form in ("floats", "f90_reals") and {"wide", "bare"} <= self.traits()
+        return names_a_wrong_size or (self.build == "by-hand" and self.may_be_refused())
+
+    def is_fortran(self) -> bool:
+        """False if the language itself forbids it."""
+        form, traits = BUFFERS[self.form], self.traits()
+        if "written" in traits and "intent(in)" in form.declare:
+            return False
+        return (form.is_variable or self.call == "send") and not (self.flags == "f2008" and "(..)" in form.declare)
+
+    def source(self) -> str:
+        form = BUFFERS.get(self.form)
+        actual = form.actual if form else ""
+        handles = "integer :: request, made, status(MPI_STATUS_SIZE)"
+        if self.binding == "mpi_f08":
+            handles = "type(MPI_Request) :: request\ntype(MPI_Datatype) :: made\ntype(MPI_Status) :: status"
+        body = self.transfer(form) if form else REALS + KINDS[self.form].statements
+        return (
+            f"program main\nuse things\n{BINDINGS[self.binding]}\n{handles}\ninteger :: e\nlogical :: is_right = .true.\n"
+            f"call MPI_Init(e)\ncall work({actual})\nprint '(a)', merge('right', 'wrong', is_right)\ncall MPI_Finalize(e)\n"
+            f"contains\nsubroutine work({actual and 'd'})\n{body}\nend subroutine\n"
+            f"{SALTS if 'salts' in body + actual else ''}end program\n"
+        )
+
+    def transfer(self, form: Buffer) -> str:
+        """It sets and reads one element at a time, since gfortran's faults lie in its sections."""
+        values = {element: str(1000 + index) for index, element in enumerate(form.store)}
+        fill = "\n".join(f"{element} = transfer({value}, {element})" for element, value in values.items())
+        clear = "\n".join(f"{element} = transfer(1, {element})" for element in values)
+        if "written" in self.traits():
+            values |= {element: f"fresh({index})" for index, element in enumerate(form.meant, 1)}
+        else:
+            sent = form.meant[:1] if self.call == "address" else form.meant
+            values |= {f"got({index})": f"transfer({element}, 1)" for index, element in enumerate(sent, 1)}
+        return "\n".join(
+            [
+                form.declare,
+                f"integer :: k, bytes = {4 * len(form.meant)}, got(12) = 0, fresh(12) = [(2000 + k, k=1, 12)]",
+                "integer(8) :: place\ninteger, pointer :: there",
+                form.prepare,
+                fill,
+                form.inside[0],
+                CALLS[self.call][1].replace("BUFFER", form.text).replace("FILL", fill).replace("CLEAR", clear),
+                form.inside[1],
+                *(f"if (transfer({element}, 1) /= {value}) is_right = .false." for element, value in values.items()),
+            ]
+        )
+
+
+def all_cells() -> list[Cell]:
+    buffers = itertools.starmap(Cell, itertools.product(BUFFERS, BINDINGS, CALLS, FLAGS, BUILDS))
+    kinds = itertools.starmap(Cell, itertools.product(KINDS, BINDINGS, ["kind"], FLAGS, BUILDS))
+    return [*filter(Cell.is_fortran, buffers), *kinds]

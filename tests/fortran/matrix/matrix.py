@@ -1,0 +1,109 @@
+#!/usr/bin/env python3
+"""Builds and runs a Fortran program for each form of buffer, binding, call, set of flags and way to build.
+
+A cell fails if it gives wrong data, crashes, or is refused where its form has no such limit.
+FC names the gfortran that built the tree.
+"""
+
+import argparse
+import hashlib
+import os
+import re
+import shlex
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cells import FLAGS, Cell, all_cells
+
+GFORTRAN = os.environ.get("FC", "gfortran")
+THINGS = (Path(__file__).parent / "things.f90").read_text()
+# The words before a cell's source, and after it.
+Command = tuple[list[str], list[str]]
+
+
+def cmake_command(prefix: Path, compiler: str, targets: str) -> Command:
+    """What CMake runs for a project with these targets. Asking once saves seconds for each cell."""
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        (folder / "cell.f90").touch()
+        (folder / "CMakeLists.txt").write_text(
+            "cmake_minimum_required(VERSION 3.13)\nproject(cell C Fortran)\nfind_package(MPI REQUIRED)\n"
+            f"add_executable(cell cell.f90)\ntarget_link_libraries(cell {targets})\n"
+        )
+        options = [f"-DMPI_HOME={prefix}", f"-DCMAKE_Fortran_COMPILER={compiler}"]
+        subprocess.run(["cmake", *options, "."], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        flags = re.findall(r"^Fortran_\w+ = (.*)", (folder / "CMakeFiles/cell.dir/flags.make").read_text(), re.MULTILINE)
+        link = shlex.split((folder / "CMakeFiles/cell.dir/link.txt").read_text())
+        return [compiler, *shlex.split(" ".join(flags))], [word for word in link[1:] if not word.endswith("cell.f90.o")]
+
+
+def command(prefix: Path, build: str) -> Command:
+    mpifort, output = str(prefix / "bin/mpifort"), ["-o", "cell"]
+    if build.startswith("cmake"):
+        targets = "MPI::MPI_C MPI::MPI_Fortran" if build == "cmake-c-first" else "MPI::MPI_Fortran MPI::MPI_C"
+        return cmake_command(prefix, mpifort if build == "cmake-mpifort" else GFORTRAN, targets)
+    if build == "pkg-config":
+        flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", prefix / "lib/pkgconfig/mpi-fort.pc"], text=True)
+        return [GFORTRAN], shlex.split(flags) + output
+    if build == "by-hand":
+        libraries = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lmpi_fortran", "-lmpi_abi"]
+        return [GFORTRAN, "-fallow-argument-mismatch", f"-I{prefix}/include"], libraries + output
+    return [mpifort], (["-lgfortran"] if build == "lgfortran" else []) + output
+
+
+def outcome(cell: Cell, words: Command) -> tuple[str, str]:
+    """One of right, refused, wrong and crashed, with what was printed."""
+    with tempfile.TemporaryDirectory() as folder:
+        (Path(folder) / "cell.f90").write_text(THINGS + cell.source())
+        for step in [*words[0], "-w", *FLAGS[cell.flags].split(), "cell.f90", *words[1]], ["./cell"]:
+            run = subprocess.run(step, cwd=folder, capture_output=True, text=True, errors="replace", timeout=300, check=False)
+            if run.returncode != 0:
+                break
+    if "wrong" in run.stdout:
+        return "wrong", ""
+    if run.returncode == 0 and run.stdout == "right\n":
+        return "right", ""
+    refusal = re.search(r"(Error: |internal compiler error|^shoal: MPI_\w+: ).*", run.stderr, re.MULTILINE)
+    return ("refused", refusal[0]) if refusal and run.returncode != 0 else ("crashed", " ".join(run.stderr.split())[:200])
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("prefix", type=Path, help="an installed tree")
+    parser.add_argument("pattern", nargs="?", default="", help="a regular expression for form/binding/call/flags/build")
+    parser.add_argument("--sample", type=int, help="only so many cells of each form, always the same")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--verbose", action="store_true", help="print every cell, as for comparing two trees")
+    parser.add_argument("--source", action="store_true", help="print the first cell's program")
+    arguments = parser.parse_args()
+
+    forms: dict[str, list[Cell]] = {}
+    for cell in sorted(all_cells(), key=lambda cell: (cell.form, hashlib.sha256(str(cell).encode()).digest())):
+        if re.search(arguments.pattern, str(cell)):
+            forms.setdefault(cell.form, []).append(cell)
+    cells = [cell for form in forms.values() for cell in form[: arguments.sample]]
+    if not cells:
+        parser.error("no cell matches")
+    if arguments.source:
+        print(THINGS + cells[0].source())
+        return 0
+
+    os.environ["SHOAL_FC"] = GFORTRAN
+    commands = {build: command(arguments.prefix.resolve(), build) for build in {cell.build for cell in cells}}
+    totals: Counter[str] = Counter()
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        for cell, (result, text) in zip(cells, pool.map(lambda cell: outcome(cell, commands[cell.build]), cells), strict=True):
+            holds = result == "right" or (cell.may_be_refused() if result == "refused" else cell.is_unseen())
+            totals["FAILED" if not holds else result if result in ("right", "refused") else "unseen"] += 1
+            if arguments.verbose or not holds:
+                print("ok" if holds else "FAILED", cell, result, text, flush=True)
+    print(", ".join(f"{count} {result}" for result, count in totals.most_common()))
+    return 1 if totals["FAILED"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
