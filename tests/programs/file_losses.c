@@ -19,7 +19,7 @@ enum { NEW = MPI_MODE_CREATE | MPI_MODE_RDWR, RECORDS = 300 };
 
 static MPI_File file;
 static _Atomic int files_synced, folders_synced;
-static _Atomic bool fails_to_close, lacks_inodes, stalls_in_write;
+static _Atomic bool fails_to_close, lacks_inodes, stalls_in_write, dawdles_in_write;
 static _Atomic long writes_left = LONG_MAX;
 
 static void announce(const char *event) { close(creat(event, 0600)); }
@@ -55,6 +55,8 @@ ssize_t pwrite64(int descriptor, const void *data, size_t bytes, off64_t at) {
 ssize_t pwrite(int descriptor, const void *data, size_t bytes, off_t at) {
     if (stalls_in_write && at > 0)
         stalls_in_write = false, announce("stalled"), await("go");
+    if (dawdles_in_write && access("go", F_OK))
+        announce("writing"), usleep(20000);
     return pwrite64(descriptor, data, bytes, at);
 }
 
@@ -358,6 +360,71 @@ static void queued_writes(void) {
     await("timed"), _exit(1);
 }
 
+static void two_failed_writes(void) {
+    MPI_Offset position;
+    MPI_Request requests[2];
+    open_as("/dev/full", MPI_MODE_WRONLY);
+    for (int first = 0; first < 2; first++) {
+        OK(MPI_File_iwrite(file, "a", 1, MPI_CHAR, &requests[0]) || MPI_File_iwrite(file, "b", 1, MPI_CHAR, &requests[1]));
+        CHECK(MPI_Wait(&requests[first], IGNORE) && MPI_Wait(&requests[!first], IGNORE), "a write has succeeded");
+        CHECK(!MPI_File_get_position(file, &position) && position == 0, "it is at %lld", (long long)position);
+    }
+    OK(MPI_File_close(&file));
+}
+
+static void records_with_longs(void) {
+    struct { long id; double height; } records[2] = {{1, 1.5}, {2, 2.5}};
+    MPI_Datatype record;
+    MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 8}, (MPI_Datatype[]){MPI_LONG, MPI_DOUBLE}, &record);
+    for (int round = 0; round < 2; round++, record = resized(record, sizeof *records)) {
+        MPI_Type_commit(&record), open_as("tide", NEW), view(0, record, record, "external32");
+        OK(MPI_File_write(file, records, 2, record, IGNORE));
+        close_and_expect_size("tide", 24);
+    }
+    record = resized(MPI_LONG, sizeof(long)), MPI_Type_commit(&record), open_as("tide", NEW);
+    CHECK(MPI_File_set_view(file, 0, record, record, "external32", MPI_INFO_NULL), "an etype has gained holes");
+    OK(MPI_File_close(&file));
+}
+
+static void outlive_last_rank(void) {
+    MPI_Comm survivors;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    MPIX_Comm_agree(WORLD, &(int){1});
+    if (rank == size - 1)
+        raise(SIGKILL);
+    CHECK(MPI_Barrier(WORLD), "nobody has failed");
+    OK(MPIX_Comm_shrink(WORLD, &survivors));
+}
+
+static void close_after_shrink(void) {
+    OK(MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file));
+    outlive_last_rank();
+    MPI_File_close(&file);
+}
+
+static void size_after_a_crash(void) {
+    MPI_Offset bytes;
+    open_as("tide", NEW);
+    OK(MPI_File_set_atomicity(file, 1) || MPI_File_write_at(file, rank, "x", 1, MPI_CHAR, IGNORE));
+    outlive_last_rank();
+    CHECK(!MPI_File_get_size(file, &bytes) && bytes == size, "it has no size");
+    MPI_File_close(&file);
+}
+
+/* This write takes as long as the next job needs to open the file. */
+static void slow_writer(void) {
+    static char data[1000];
+    open_as("tide", NEW), view(1, MPI_CHAR, resized(MPI_CHAR, 1 << 20), "native"), dawdles_in_write = true;
+    OK(MPI_File_write(file, data, sizeof data, MPI_CHAR, IGNORE) || MPI_File_close(&file));
+}
+
+static void job_beside_slow_writer(void) {
+    await("writing");
+    int error = MPI_File_open(WORLD, "tide", NEW, MPI_INFO_NULL, &file);
+    announce("go");
+    OK(error || MPI_File_close(&file));
+}
+
 /* These two are jobs of their own, in one folder. */
 static void stalled_writer(void) {
     open_as("tide", NEW), stalls_in_write = true;
@@ -380,6 +447,8 @@ int main(int argc, char **argv) {
         CASE(pointer_after_failure), CASE(delete_without_inodes), CASE(delete_under_strict_umask), CASE(least_permissions),
         CASE(names_as_given), CASE(interleaved_longs), CASE(external_extents), CASE(programs_lock), CASE(size_in_atomic_mode),
         CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error), CASE(no_room_to_unlock),
-        CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job)};
+        CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job),
+        CASE(two_failed_writes), CASE(records_with_longs), CASE(close_after_shrink), CASE(size_after_a_crash),
+        CASE(slow_writer), CASE(job_beside_slow_writer)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

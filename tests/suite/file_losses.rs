@@ -142,13 +142,44 @@ fn writes_in_a_queue_all_fail_within_ten_seconds() {
     assert!(run.stdout.contains("all have failed in time"), "{run}");
 }
 
-#[test]
-fn a_file_is_refused_while_a_rank_of_another_job_is_stalled_in_a_write() {
+fn pass_side_by_side(cases: [&str; 2]) {
     let folder = tempdir().unwrap();
     std::thread::scope(|scope| {
-        for case in ["stalled_writer", "next_job"] {
+        for case in cases {
             let job = job(case, "1x1", &folder).out_of_turn(Duration::from_secs(60));
             scope.spawn(move || job.run().assert_passed());
         }
     });
+}
+
+#[test]
+fn a_file_is_refused_while_a_rank_of_another_job_is_stalled_in_a_write() {
+    pass_side_by_side(["stalled_writer", "next_job"]);
+}
+
+#[test]
+fn a_long_write_that_gets_on_bars_no_other_job() {
+    pass_side_by_side(["slow_writer", "job_beside_slow_writer"]);
+}
+
+#[test]
+fn two_failed_writes_both_put_the_pointer_back() {
+    passes("two_failed_writes", "1x1");
+}
+
+#[test]
+fn a_record_without_holes_gains_none_in_external32() {
+    passes("records_with_longs", "1x1");
+}
+
+#[test]
+fn closing_a_file_after_a_recovery_does_not_fail_the_job() {
+    let run = under_faults("close_after_shrink", "");
+    assert!(run.status.success(), "{run}");
+}
+
+#[test]
+fn survivors_get_the_size_of_a_file_in_atomic_mode() {
+    let run = under_faults("size_after_a_crash", "");
+    assert!(run.status.success(), "{run}");
 }

@@ -64,3 +64,9 @@ pub const ABANDONED_LOCK_TIMEOUT: Duration = Duration::from_secs(9);
 
 /// The stack of a file's thread, which drives the engine in a collective call.
 pub const STACK_BYTES: usize = 2 << 20;
+
+/// How long a writer keeps one lock of the fence before it takes another, which shows other jobs that it is not stalled.
+pub const FENCE_RENEWAL: Duration = Duration::from_millis(250);
+
+/// How long a rank that knows of a failure waits for the lock of atomic mode, which another survivor may hold.
+pub const SURVIVORS_LOCK_TIMEOUT: Duration = Duration::from_secs(1);

@@ -13,7 +13,7 @@ use std::fs::{self, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
 use rustix::fs::{AtFlags, OFlags};
@@ -23,7 +23,7 @@ use zerocopy::IntoBytes;
 
 use crate::disk::{Disk, identity};
 use crate::error::{Error, Result, fail};
-use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES};
+use crate::limits::{ABANDONED_LOCK_TIMEOUT, LOCK_PAUSES, SURVIVORS_LOCK_TIMEOUT};
 
 const CALL: &str = "locking a file";
 
@@ -107,11 +107,18 @@ impl Sidecar {
     }
 
     pub fn lock(&self, comm: &Comm, disk: &Disk) -> Result<Locked> {
+        comm.check_members(CALL)?;
+        self.lock_despite_failures(comm, disk)
+    }
+
+    /// Succeeds after a member has failed, too, if the lock is free and unmarked. No write is then half done.
+    pub fn lock_despite_failures(&self, comm: &Comm, disk: &Disk) -> Result<Locked> {
+        let start = Instant::now();
         let file = above_standard(|| self.open(disk)).map_err(|cause| self.error(&cause))?;
         let [mut pause, longest_pause] = LOCK_PAUSES;
         let mut abandoned_since = None;
+        let patience = if comm.check_members(CALL).is_ok() { Duration::ZERO } else { SURVIVORS_LOCK_TIMEOUT };
         loop {
-            comm.check_members(CALL)?;
             match file.try_lock() {
                 Ok(()) if mark_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
                     return Ok(Locked(file));
@@ -125,7 +132,10 @@ impl Sidecar {
                 Ok(()) | Err(TryLockError::WouldBlock) => thread::sleep(pause),
                 Err(TryLockError::Error(cause)) => return Err(self.error(&cause)),
             }
-            comm.check_none_silent(CALL)?;
+            if start.elapsed() >= patience {
+                comm.check_none_silent(CALL)?;
+                comm.check_members(CALL)?;
+            }
             pause = longest_pause.min(2 * pause);
         }
     }

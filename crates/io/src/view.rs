@@ -74,6 +74,12 @@ impl View {
         representation: Representation,
         is_writable: bool,
     ) -> Result<Self> {
+        if etype.is_dense() && !representation.lay_out(etype).is_dense() {
+            fail!(
+                UnsupportedRepresentation,
+                "the etype has no holes in memory, but would have in external32; for packed records, use MPI_BYTE as etype and filetype"
+            );
+        }
         let (etype, filetype) = (representation.lay_out(etype), representation.lay_out(filetype));
         check_displacements("etype", etype, is_writable)?;
         check_displacements("filetype", filetype, is_writable)?;

@@ -122,7 +122,10 @@ impl File {
 
     /// Its size in bytes.
     pub fn size(&self) -> Result<u64> {
-        let _turn = self.take_turn()?;
+        let _turn = self
+            .takes_turns()
+            .then(|| self.sidecar.lock_despite_failures(&self.comm, &self.disk))
+            .transpose()?;
         Ok(self.disk.metadata()?.len())
     }
 

@@ -1,5 +1,7 @@
 //! The rank's own file pointer, and the one that all ranks share. Both count etypes of the view.
 
+use std::collections::BTreeMap;
+
 use super::File;
 use crate::consensus::Consensus;
 use crate::error::{Error, Result, fail};
@@ -21,6 +23,10 @@ pub enum Whence {
 pub(super) struct OwnPointer {
     pub etypes: u64,
     moves: u64,
+    /// The number of the last move that has not been taken back.
+    latest: u64,
+    /// Moves whose accesses have failed, which go back if the later ones do.
+    failed: BTreeMap<u64, Advance>,
 }
 
 /// One move of a rank's own pointer, which can be [taken back](File::take_back).
@@ -28,16 +34,22 @@ pub(super) struct OwnPointer {
 pub struct Advance {
     from_etypes: u64,
     number: u64,
+    previous: u64,
 }
 
 impl OwnPointer {
     pub fn new(etypes: u64) -> Self {
-        Self { etypes, moves: 0 }
+        Self { etypes, moves: 0, latest: 0, failed: BTreeMap::new() }
     }
 
     pub fn move_to(&mut self, etypes: u64) -> Advance {
         self.moves += 1;
-        Advance { from_etypes: std::mem::replace(&mut self.etypes, etypes), number: self.moves }
+        self.failed.clear();
+        Advance {
+            from_etypes: std::mem::replace(&mut self.etypes, etypes),
+            number: self.moves,
+            previous: std::mem::replace(&mut self.latest, self.moves),
+        }
     }
 }
 
@@ -55,11 +67,12 @@ impl File {
         Ok(())
     }
 
-    /// For an access that has failed. Puts this rank's pointer back, unless a later call has moved it.
+    /// For an access that has failed. Puts this rank's pointer back, unless a later call has moved it and not failed.
     pub fn take_back(&self, advance: Option<Advance>) {
         let pointer = &mut lock(&self.state).pointer;
-        if let Some(advance) = advance.filter(|advance| advance.number == pointer.moves) {
-            pointer.move_to(advance.from_etypes);
+        pointer.failed.extend(advance.map(|advance| (advance.number, advance)));
+        while let Some(advance) = pointer.failed.remove(&pointer.latest) {
+            (pointer.etypes, pointer.latest) = (advance.from_etypes, advance.previous);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Reading and writing: where, with whom, and on which thread. Each way gives the bytes of the buffer that it has moved.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -8,6 +8,7 @@ use super::{File, State};
 use crate::access::{Access, Buffer, Direction};
 use crate::consensus::Consensus;
 use crate::error::{Error, ErrorKind, Result, fail};
+use crate::limits::FENCE_RENEWAL;
 use crate::sidecar::Locked;
 use crate::{collective, independent, lock};
 
@@ -137,13 +138,16 @@ impl File {
         independent::transfer(&self.disk, access, access.positions.clone(), &self.fenced(access, may_go_on))
     }
 
-    /// `may_go_on`, behind the fence. Only a rank that comes to write takes the lock, and keeps it until the result is dropped.
+    /// `may_go_on`, behind the fence. Only a rank that comes to write takes a lock, and has one until the result is dropped.
     fn fenced(&self, access: &Access, may_go_on: &dyn Fn() -> Result) -> impl Fn() -> Result {
-        let held = OnceCell::new();
+        let held = RefCell::new(None::<(Instant, _)>);
         move || {
             if access.direction() == Direction::Write {
-                if held.get().is_none() {
-                    let _ = held.set(self.disk.fence(&self.comm).enter()?);
+                let mut held = held.borrow_mut();
+                held.take_if(|(since, _)| since.elapsed() > FENCE_RENEWAL);
+                if held.is_none() {
+                    let lock = self.disk.fence(&self.comm).enter()?;
+                    *held = Some((Instant::now(), lock));
                 }
                 self.comm.await_lease(CALL)?;
             }
@@ -152,11 +156,11 @@ impl File {
     }
 
     /// The lock of atomic mode, if that is on.
-    pub(super) fn take_turn(&self) -> Result<Option<Locked>> {
+    fn take_turn(&self) -> Result<Option<Locked>> {
         self.takes_turns().then(|| self.sidecar.lock(&self.comm, &self.disk)).transpose()
     }
 
-    fn takes_turns(&self) -> bool {
+    pub(super) fn takes_turns(&self) -> bool {
         self.mode.write && self.is_atomic()
     }
 

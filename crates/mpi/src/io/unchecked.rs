@@ -20,6 +20,7 @@ struct Unchecked {
     failed_open: Option<String>,
     /// The results of requests, unless they are known to have succeeded or been reported.
     requests: Vec<Arc<Moved>>,
+    has_recovered: bool,
 }
 
 struct Kept {
@@ -28,16 +29,23 @@ struct Kept {
     is_of_fault: bool,
 }
 
-static UNCHECKED: Mutex<Unchecked> =
-    Mutex::new(Unchecked { errors: Vec::new(), failed_open: None, requests: Vec::new() });
+static UNCHECKED: Mutex<Unchecked> = Mutex::new(Unchecked {
+    errors: Vec::new(),
+    failed_open: None,
+    requests: Vec::new(),
+    has_recovered: false,
+});
 
 /// For an error that `call` returns under the default handler of files.
 pub fn keep(call: &str, error: &Error) {
-    let Unchecked { errors, failed_open, .. } = &mut *lock(&UNCHECKED);
+    let Unchecked { errors, failed_open, has_recovered, .. } = &mut *lock(&UNCHECKED);
     match (call, error.class()) {
         // These lose no data, and libraries use them to probe.
         ("MPI_File_open", _) => *failed_open = Some(error.text().to_owned()),
         ("MPI_File_delete" | "MPI_File_preallocate", _) | ("MPI_File_close", ERR_FILE) => {}
+        // The program clears up after the fault, and this rank's part is synced. A new fault fails `MPI_Finalize` by itself.
+        ("MPI_File_close", _)
+            if *has_recovered && error.failure().is_some_and(shoal_checkpoint::is_fault) => {}
         (_, class) if errors.iter().any(|kept| kept.class == class) => {}
         (_, class) => {
             let cause = failed_open.as_deref().filter(|_| class == ERR_FILE);
@@ -59,12 +67,14 @@ pub fn watch(moved: Arc<Moved>) {
 
 /// A program that recovers has seen the fault, and may write its files again.
 pub fn note_recovery() {
-    lock(&UNCHECKED).errors.retain(|kept| !kept.is_of_fault);
+    let mut unchecked = lock(&UNCHECKED);
+    unchecked.errors.retain(|kept| !kept.is_of_fault);
+    unchecked.has_recovered = true;
 }
 
 /// The resilient loop repeats the calls that a fault has ended, so they have lost nothing.
 pub fn forget_failures() {
-    note_recovery();
+    lock(&UNCHECKED).errors.retain(|kept| !kept.is_of_fault);
     let has_met_fault =
         |moved: &Arc<Moved>| matches!(moved.bytes.get(), Some(Err(shoal_io::Error::Failure(_))));
     lock(&UNCHECKED).requests.retain(|moved| !has_met_fault(moved));

@@ -65,26 +65,22 @@ enum Source {
     Marker,
 }
 
+impl Bounds {
+    fn of_dense(bytes: usize, alignment_bytes: usize) -> Self {
+        let [lower, upper] = [0, bytes as isize].map(|at| Bound { source: Source::Data, displacement: at });
+        Self { lower, upper, true_lower: lower, true_upper: upper, alignment_bytes }
+    }
+}
+
 impl Typemap {
     /// One value. `element` is what a predefined operation sees in it, if any applies.
     pub fn basic(scalar: Scalar, element: Option<Element>) -> Self {
-        let of_size = |bytes: usize| {
-            let [lower, upper] =
-                [0, bytes as isize].map(|at| Bound { source: Source::Data, displacement: at });
-            let bounds = Bounds {
-                lower,
-                upper,
-                true_lower: lower,
-                true_upper: upper,
-                alignment_bytes: scalar.word_bytes,
-            };
-            Self {
-                shape: Shape::dense(bytes),
-                signature: Signature::of(scalar),
-                element,
-                bounds,
-                external: None,
-            }
+        let of_size = |bytes: usize| Self {
+            shape: Shape::dense(bytes),
+            signature: Signature::of(scalar),
+            element,
+            bounds: Bounds::of_dense(bytes, scalar.word_bytes),
+            external: None,
         };
         match scalar.external_bytes() {
             bytes if bytes == scalar.bytes() => of_size(bytes),
@@ -124,6 +120,16 @@ impl Typemap {
 
     /// `twin` was made by the same constructor, from the members' [external](Self::external) layouts.
     pub fn with_external(self, mut twin: Self) -> Self {
+        // Its displacements are those of a record in memory. If all values halve, they may as well interleave two ranks in the file.
+        if self.is_dense() && ![1, 2].map(|ratio| ratio * twin.shape.bytes()).contains(&self.shape.bytes()) {
+            let bytes = twin.shape.bytes();
+            twin = Self {
+                shape: Shape::dense(bytes),
+                bounds: Bounds::of_dense(bytes, 1),
+                external: None,
+                ..twin
+            };
+        }
         Self { external: Some(twin.external.take().unwrap_or_else(|| Arc::new(twin))), ..self }
     }
 

@@ -1,0 +1,11 @@
+# Closing a file after a shrink failed the recovered job
+
+Found by a model that wrote none of the code, testing the fixes to files.
+
+**How it showed.** `MPI_Finalize` failed for an error on a file that was not handled.
+
+**Cause.** A recovery excused only the errors before it.
+
+**Fix.** After a recovery, a close that fails for a fault is not held against the job. A rank's own failed sync still is.
+
+**Test.** `closing_a_file_after_a_recovery_does_not_fail_the_job` in [file_losses.rs](../../tests/suite/file_losses.rs).
