@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing the resilient loop. Case: 
 
 **Cause.** Opening a unit that is still connected keeps its position.
 
-**Fix.** A recovery closes the pass's units, and puts older input back where it was. It finds them by `INQUIRE` on each descriptor. Standing in for `OPEN` was rejected, since a static runtime would then lose its own.
+**Fix.** A recovery closes the pass's units, and [parks older input](recovery-rewinds-a-stream.md). It finds them by `INQUIRE` on each descriptor. Standing in for `OPEN` was rejected, since a static runtime would then lose its own.
 
 **Test.** `a_sample_of_crashes_leaves_the_output_exact` in [mishaps.rs](../../tests/suite/mishaps.rs).
 

@@ -29,7 +29,7 @@ contains
 
   subroutine model
     integer, target :: step, level
-    integer :: wind, total, skipped, log, code
+    integer :: wind, total, skipped, unheeded, log, code
     type(MPI_File) :: records
     step = 0
     level = rank
@@ -38,13 +38,17 @@ contains
     if (rank == 0) print '(a, i0)', 'from ', step
     if (setting('HAS_HEADER') < 0) open (10, file='forcing', status='old', action='read')
     if (rank == 0) open (newunit=log, file='log')
-    do skipped = 1, step
+    if (setting('REWINDS') > 0) then
+      rewind (10)
       read (10, *)
+    end if
+    do skipped = 1, step
+      read (10, *, iostat=unheeded)
       if (rank == 0) read (log, *)
     end do
     COUNTED MPI_File_open(MPI_COMM_WORLD, 'records', MPI_MODE_CREATE + MPI_MODE_WRONLY, MPI_INFO_NULL, records)
     do while (step < 7)
-      read (10, *) wind
+      read (10, *, iostat=unheeded) wind
 #ifdef SUM_IN_PRINT
       print *, global_sum(level), global_sum(level)
 #endif

@@ -26,12 +26,14 @@ static int model(void *early_forcing) {
     if (rank == 0)
         printf("from %d\n", step);
     FILE *forcing = early_forcing ? early_forcing : fopen("forcing", "r"), *log = rank == 0 ? fopen("log", "a") : NULL;
-    for (int skipped = 0; skipped < step; skipped++)
-        CHECK(fscanf(forcing, "%d", &wind) == 1, "no wind");
+    if (getenv("REWINDS"))
+        rewind(forcing);
+    for (int skipped = getenv("REWINDS") ? -1 : 0; skipped < step; skipped++)
+        CHECK(fscanf(forcing, "%d", &wind) == 1 || early_forcing, "no wind");
     CHECK(!log || ftruncate(fileno(log), log_bytes) == 0, "no log");
     CALL(MPI_File_open(WORLD, "records", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &records));
     while (step < 7) {
-        CHECK(fscanf(forcing, "%d", &wind) == 1, "no wind");
+        CHECK(fscanf(forcing, "%d", &wind) == 1 || early_forcing, "no wind");
         CALL(MPI_Allreduce(&level, &sum, 1, MPI_INT, MPI_SUM, WORLD));
         level += sum + wind;
         CALL(MPI_File_write_at_all(records, (step * size + rank) * sizeof level, &level, 1, MPI_INT, MPI_STATUS_IGNORE));

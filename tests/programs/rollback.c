@@ -215,6 +215,37 @@ static void window(void) {
     MPI_Win_free(&counter);
 }
 
+/* Valid programs with no collective before their first access. Each orders it after the restore in its own WAY. */
+static void ordered_access(void) {
+    static long count, table;
+    MPI_Win counter, tables;
+    char way = *getenv("WAY");
+    MPI_Win_create(&count, sizeof count, 1, MPI_INFO_NULL, WORLD, &counter);
+    MPI_Win_create(&table, sizeof table, 1, MPI_INFO_NULL, WORLD, &tables);
+    MPIX_Checkpoint_protect("count", &count, 1, MPI_LONG);
+    if (way == 'm')
+        MPI_Sendrecv(NULL, 0, MPI_INT, rank ^ 1, 0, NULL, 0, MPI_INT, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
+    MPI_Win used = way == 't' ? tables : counter;
+    way == 'f' ? MPI_Win_fence(MPI_MODE_NOPRECEDE, used) : MPI_Win_lock(MPI_LOCK_SHARED, rank ^ 1, 0, used);
+    MPI_Put(&one, 1, MPI_LONG, rank ^ 1, 0, 1, MPI_LONG, used);
+    way == 'f' ? MPI_Win_fence(MPI_MODE_NOSUCCEED, used) : MPI_Win_unlock(rank ^ 1, used);
+    plain();
+    MPI_Win_free(&counter), MPI_Win_free(&tables);
+}
+
+/* Reads each record once, and keeps it. The file is renamed on the way. See `main`. */
+static FILE *forcing;
+static void kept_records(void) {
+    static int records[STEPS + 1], count;
+    while (next_step()) {
+        while (count < step)
+            records[++count] = getc(forcing);
+        CHECK(records[step] == '0' + step || records[step] == EOF, "step %ld has record %c", step, records[step]);
+        if (step == 1)
+            run_on_rank_0("mv forcing old && ln -s old forcing");
+    }
+}
+
 static void probed_note(void) {
     MPI_Send(&one, 1, MPI_LONG, rank, 0, WORLD);
     MPI_Mprobe(rank, 0, WORLD, &(MPI_Message){0}, MPI_STATUS_IGNORE);
@@ -266,7 +297,7 @@ int main(int argc, char **argv) {
         CASE(plain),        CASE(late_array),     CASE(lost_before_the_wait), CASE(abandoned),     CASE(fails_after_the_loop),
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
-        CASE(lost_during_the_wait), CASE(lost_after_the_first_commit),
+        CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init(&argc, &argv);
@@ -282,6 +313,7 @@ int main(int argc, char **argv) {
         setenv("SLURM_TOPOLOGY_ADDR", address, true);
         setenv("SLURMD_NODENAME", address + strlen("top.a."), true);
     }
+    forcing = fopen("forcing", "r");
     if (model->run == early_request)
         MPI_Send_init(&one, 1, MPI_LONG, 0, 0, WORLD, &(MPI_Request){0});
     if (model->run == only_spares && is_spare() && rank == 1)

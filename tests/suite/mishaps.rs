@@ -136,18 +136,21 @@ fn fortran_recovers_with_its_checks_a_static_runtime_or_the_address_sanitizer() 
 }
 
 #[test]
-fn input_that_was_opened_before_the_loop_goes_back_to_where_it_was() {
+fn input_from_before_the_loop_is_right_if_each_pass_rewinds_it_and_otherwise_an_error() {
     for model in [in_c(), in_fortran("forced", "-O2"), in_fortran("forced-static", "-static-libgfortran")] {
-        let site = site_with_forcing();
-        let forcing = fs::read_to_string(site.path("forcing")).unwrap();
-        fs::write(site.path("forcing"), format!("999\n{forcing}")).unwrap();
-        let run = site
-            .job("CRASH_AT=17 VICTIM=1 HAS_HEADER=1", &model, "")
-            .layout("3x1")
-            .options("--spares 1")
-            .run();
-        assert!(run.stderr.contains("going on from"), "{run}");
-        assert_reference_output(&site, &run);
+        for habit in ["REWINDS=1", ""] {
+            let site = site_with_forcing();
+            let forcing = fs::read_to_string(site.path("forcing")).unwrap();
+            fs::write(site.path("forcing"), format!("999\n{forcing}")).unwrap();
+            let job = site.job(&format!("CRASH_AT=17 VICTIM=1 HAS_HEADER=1 {habit}"), &model, "");
+            let run = job.layout("3x1").options("--spares 1").run();
+            assert!(run.stderr.contains("going on from"), "{run}");
+            if habit.is_empty() {
+                crate::checkpoints::assert_failed(&run, "a read has found nothing");
+            } else {
+                assert_reference_output(&site, &run);
+            }
+        }
     }
 }
 

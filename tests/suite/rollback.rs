@@ -53,6 +53,20 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused() {
+    for way in ["message", "fence", "table"] {
+        assert_recovered(&Site::new().run(&format!("WAY={way} VICTIMS=2"), "ordered_access"));
+    }
+}
+
+#[test]
+fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
+    let site = Site::new();
+    std::fs::write(site.path("forcing"), "123456789").unwrap();
+    assert_failed(&site.run("VICTIMS=2", "kept_records"), "a read has found nothing");
+}
+
+#[test]
 fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
     assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
 }

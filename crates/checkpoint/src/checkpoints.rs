@@ -41,13 +41,14 @@ struct FirstValue {
     since: Option<u64>,
 }
 
-/// What a rank's pass has done with windows. If both hold, on any ranks, a restore could overwrite an access.
+/// What a rank's pass has done with windows. Each field has a bit for each window, the same on all ranks.
+/// If a window is in both, on any ranks, a restore could overwrite an access.
 #[derive(Default)]
 pub struct WindowUse {
-    /// It has restored an array that lies in a window.
-    pub has_restored: bool,
-    /// It has gone from restoring an array to accessing another rank, with no collective in between.
-    pub has_accessed_early: bool,
+    /// Those in which it has restored an array.
+    pub restored: u64,
+    /// Those that it has accessed after restoring an array, with no sign that the target had done so too.
+    pub accessed_early: u64,
 }
 
 /// This rank's checkpoints, and its copies of others'.
@@ -224,6 +225,15 @@ impl<'job> Checkpoints<'job> {
         self.lost_output.as_ref().map_or(Ok(()), |cause| fail!(Io, "{cause}"))
     }
 
+    /// Prints the `notice` of the first rank that has one. All ranks call it.
+    pub fn announce_first(&self, notice: Option<String>) -> Result {
+        let is_first = first_rank(&self.comm, notice.is_some())? == Some(self.comm.rank());
+        if let Some(notice) = notice.filter(|_| is_first) {
+            announce(format_args!("{notice}"));
+        }
+        Ok(())
+    }
+
     /// The name of the folder in which this job writes its checkpoints.
     pub fn folder_name(&self) -> OsString {
         run_name(self.comm.job_id())
@@ -283,12 +293,16 @@ impl<'job> Checkpoints<'job> {
     /// Returns once all ranks have their copies.
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
-        let WindowUse { has_restored, has_accessed_early } = self.window_use;
-        let mut ranks_at = [0, 0, 0, has_restored.into(), has_accessed_early.into()];
+        let WindowUse { restored, accessed_early } = self.window_use;
+        let mut ranks_at = [0, 0, 0, (restored != 0).into(), (accessed_early != 0).into()];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
         let [commit, wait, end, restorers, early_origins] = ranks_at;
+        let mut windows = [restored, accessed_early];
         if restorers > 0 && early_origins > 0 {
+            self.comm.allreduce(InPlace, &mut windows, Operation::BitOr)?;
+        }
+        if windows[0] & windows[1] != 0 {
             fail!(
                 Misuse,
                 "a one-sided access follows MPIX_Checkpoint_protect at once, so restoring a window's memory could overwrite it; put a barrier in between"
@@ -328,6 +342,7 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         self.restored.clear();
         self.types.clear();
+        self.window_use = WindowUse::default();
         self.first_balance = self.comm.backlog().balance;
         self.meet()?;
         let inventory = self.memory.take_inventory(&self.comm)?.filter(|it| it.number() >= self.confirmed);

@@ -6,6 +6,7 @@
 
 pub mod arguments;
 mod biased;
+pub mod bookmarks;
 mod crc;
 pub mod cycles;
 pub mod descriptor;

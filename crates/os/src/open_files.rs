@@ -13,17 +13,24 @@ use crate::exit::with_streams_of;
 use crate::fortran_units::Units;
 
 /// A descriptor of a regular file, other than the standard three.
-#[derive(PartialEq)]
 pub(crate) struct OpenFile {
     pub descriptor: RawFd,
     pub inode: u64,
-    path: PathBuf,
+    pub path: PathBuf,
     is_deleted: bool,
-    /// Its size and the time of its last change.
-    version: [i64; 3],
+    pub bytes: i64,
+    /// In seconds and nanoseconds.
+    pub changed_at: [i64; 2],
 }
 
-fn borrow<'a>(descriptor: RawFd) -> BorrowedFd<'a> {
+impl OpenFile {
+    pub fn is_writable(&self) -> bool {
+        fcntl_getfl(borrow(self.descriptor))
+            .is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR))
+    }
+}
+
+pub(crate) fn borrow<'a>(descriptor: RawFd) -> BorrowedFd<'a> {
     // SAFETY: it is only examined and synced. If another thread has closed it or used its number again, that harms nothing.
     unsafe { BorrowedFd::borrow_raw(descriptor) }
 }
@@ -38,9 +45,9 @@ pub(crate) fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
         }
         let facts = fstat(borrow(descriptor)).ok()?;
         let is_regular = FileType::from_raw_mode(facts.st_mode) == FileType::RegularFile;
-        let version = [facts.st_size, facts.st_mtime, facts.st_mtime_nsec as i64];
         is_regular.then_some(OpenFile {
-            version,
+            bytes: facts.st_size,
+            changed_at: [facts.st_mtime, facts.st_mtime_nsec as i64],
             descriptor,
             inode: facts.st_ino,
             path,
@@ -53,47 +60,8 @@ pub(crate) fn list(spared: &OsStr) -> io::Result<Vec<OpenFile>> {
     Ok(entries.into_iter().filter_map(describe).collect())
 }
 
-fn check(status: c_int) -> io::Result<()> {
+pub(crate) fn check(status: c_int) -> io::Result<()> {
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-/// The place that each of C's streams and Fortran's units has reached in its file.
-pub struct Bookmarks(Vec<(OpenFile, i64)>);
-
-impl Bookmarks {
-    /// Notes them.
-    pub fn take() -> io::Result<Self> {
-        let (units, mut marks) = (Units::find(), Vec::new());
-        for file in list(OsStr::new(""))? {
-            let mut offset = units.and_then(|units| units.tell(&file));
-            with_streams_of(file.descriptor, |stream, _| {
-                // SAFETY: the stream is lent.
-                offset = Some(unsafe { libc::ftello(stream) });
-                Ok(())
-            })?;
-            marks.extend(offset.filter(|&offset| offset >= 0).map(|offset| (file, offset)));
-        }
-        Ok(Self(marks))
-    }
-
-    /// Goes back to them, in the files that are still open and have only been read. See [`sync_all`] for `spared`.
-    pub fn go_back(&self, spared: &OsStr) -> io::Result<()> {
-        let (units, files) = (Units::find(), list(spared)?);
-        for &(ref file, offset) in self.0.iter().filter(|(file, _)| files.contains(file)) {
-            // SAFETY: the stream is lent.
-            with_streams_of(file.descriptor, |stream, _| unsafe {
-                check(if libc::ftello(stream) == offset {
-                    0
-                } else {
-                    libc::fseeko(stream, offset, libc::SEEK_SET)
-                })
-            })?;
-            if let Some(units) = units.filter(|units| units.tell(file) != Some(offset)) {
-                units.seek(file, offset)?;
-            }
-        }
-        Ok(())
-    }
 }
 
 /// Writes out what C's streams and Fortran's units hold for regular files, and syncs every such file that is open for writing.
@@ -103,11 +71,7 @@ pub fn sync_all(spared: &OsStr) -> io::Result<()> {
     static NAMED: Mutex<Vec<(u64, PathBuf)>> = Mutex::new(Vec::new());
     let (units, mut named) = (Units::find(), NAMED.lock().expect("nothing panics under it"));
     let named_before = std::mem::take(&mut *named);
-    for file in list(spared)?.iter().filter(|file| !file.is_deleted) {
-        let descriptor = borrow(file.descriptor);
-        if !fcntl_getfl(descriptor).is_ok_and(|flags| flags.intersects(OFlags::WRONLY | OFlags::RDWR)) {
-            continue;
-        }
+    for file in list(spared)?.iter().filter(|file| !file.is_deleted && file.is_writable()) {
         // SAFETY: as in `borrow`, and it is never closed.
         let handle = ManuallyDrop::new(unsafe { fs::File::from_raw_fd(file.descriptor) });
         let name = (file.inode, file.path.clone());

@@ -3,6 +3,7 @@
 use std::ffi::{OsStr, c_int};
 
 use shoal::raw::{self, Action};
+use shoal_os::bookmarks::{Bookmarks, Parked};
 use shoal_os::fortran_units::{Connection, Units};
 use shoal_os::{Region, open_files};
 
@@ -16,7 +17,9 @@ pub struct Baseline {
     files: Vec<File>,
     windows: Vec<Win>,
     buffer: buffered::Attachment,
-    bookmarks: open_files::Bookmarks,
+    bookmarks: Bookmarks,
+    /// Those of them that the last recovery has parked.
+    pub parked: Vec<Parked>,
     units: Vec<Connection>,
     /// The Fortran units that a recovery has closed.
     closed_units: Vec<c_int>,
@@ -48,7 +51,8 @@ impl Baseline {
             windows: rma::WINDOWS.handles_but(&[]),
             buffer: buffered::Attachment::now(),
             units: Units::find().map_or(Ok(Vec::new()), Units::connections).map_err(of_system)?,
-            bookmarks: open_files::Bookmarks::take().map_err(of_system)?,
+            bookmarks: Bookmarks::take().map_err(of_system)?,
+            parked: Vec::new(),
             closed_units: Vec::new(),
         })
     }
@@ -70,9 +74,8 @@ impl Baseline {
         comm::group::put_spares_in(comm::get(COMM_WORLD)?.group(), world.group())?;
         comm::replace_world(world);
         if !is_first {
-            self.write_out_and_close(spared)
-                .and_then(|()| self.bookmarks.go_back(spared))
-                .map_err(of_system)?;
+            self.write_out_and_close(spared).map_err(of_system)?;
+            self.parked = self.bookmarks.park_moved(spared).map_err(of_system)?;
         }
         io::rollback::abandon_all_but(&self.files)?;
         comm::get(COMM_WORLD)?.run(Action::BARRIER)?;
@@ -91,8 +94,9 @@ impl Baseline {
         Ok(())
     }
 
-    /// Fails if anything that the pass has written has missed its file.
-    pub fn check_output(&self) -> Result {
+    /// Fails if anything that the pass has written has missed its file, or if it has read from no known place.
+    pub fn check_files(&self, spared: &OsStr) -> Result {
+        Parked::check_unread(&self.parked, spared).map_err(of_system)?;
         let is_astray = |&&unit: &&c_int| Units::find().is_some_and(|units| units.has_default_file(unit));
         if let Some(unit) = self.closed_units.iter().find(is_astray) {
             fail!(

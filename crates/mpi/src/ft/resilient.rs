@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
 use shoal_os::Region;
+use shoal_os::bookmarks::Parked;
 use shoal_os::jump::{Landing, with_landing};
 
 use super::baseline::Baseline;
@@ -77,6 +78,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 .expect("no pass is running")
                 .begin_pass(world, std::mem::take(&mut is_first), &checkpoints.folder_name())
                 .map_err(for_the_loop)?;
+            checkpoints.announce_first(baseline.parked.first().map(Parked::advice))?;
             *lock(&PASS) = Some(Pass { arrays: BTreeMap::new(), fault: None, older: baseline.clone() });
             let mut code = SUCCESS;
             with_landing(&mut |landing| {
@@ -85,11 +87,13 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 code = unsafe { function(context) };
             });
             OWN_PASS.set(None);
-            checkpoints.window_use.has_accessed_early = rma::rollback::has_accessed_early();
+            checkpoints.window_use.accessed_early |= rma::rollback::take_accessed_early();
             let pass = lock(&PASS).take().expect("only the loop ends a pass");
             match pass.fault {
                 Some(fault) => Err(fault.into()),
-                None if code == SUCCESS => baseline.check_output().map_err(for_the_loop),
+                None if code == SUCCESS => {
+                    baseline.check_files(&checkpoints.folder_name()).map_err(for_the_loop)
+                }
                 None => {
                     let text = format!("the program's function returned {code} on rank {rank}");
                     Err(shoal_checkpoint::Error::Final(ErrorKind::Abandoned, text))
@@ -152,7 +156,7 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
         // An array moves by way of a count of 0. Any other second use of a name is refused.
         if !arrays.get(&name).is_some_and(|old| old.is_empty() || region.is_empty()) {
             checkpoints.restore_region(&name, element, &region)?;
-            checkpoints.window_use.has_restored |= rma::rollback::note_restore(&region)?;
+            checkpoints.window_use.restored |= rma::rollback::note_restore(&region)?;
         }
         arrays.insert(name, region);
         Ok(())
@@ -161,8 +165,8 @@ pub fn checkpoint_protect(name: Text, start: Address, count: Count, datatype: Da
 
 pub fn checkpoint_commit() -> Result {
     in_pass(|checkpoints, arrays| {
-        checkpoints.window_use.has_accessed_early = rma::rollback::has_accessed_early();
-        check_at_rest().and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(|error| {
+        checkpoints.window_use.accessed_early |= rma::rollback::take_accessed_early();
+        check_at_rest(checkpoints).and_then(|()| Ok(checkpoints.commit_regions(arrays)?)).map_err(|error| {
             if error.failure().is_some() {
                 error
             } else {
@@ -173,7 +177,7 @@ pub fn checkpoint_commit() -> Result {
 }
 
 /// Fails if this rank has something under way, or lost, that a recovery would forget.
-fn check_at_rest() -> Result {
+fn check_at_rest(checkpoints: &Checkpoints) -> Result {
     if request::is_any_active() {
         fail!(ERR_PENDING, "a request is active, and a checkpoint cannot save it; complete it first");
     }
@@ -184,7 +188,7 @@ fn check_at_rest() -> Result {
         );
     }
     let baseline = lock(&PASS).as_ref().expect("a pass is running").older.clone();
-    baseline.check_output()
+    baseline.check_files(&checkpoints.folder_name())
 }
 
 /// A failed write to disk is never fatal, since ending the job would also lose the checkpoint in memory.

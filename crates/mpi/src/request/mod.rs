@@ -144,6 +144,10 @@ impl Continuation {
         };
         report.store(status);
         match (self, outcome) {
+            (_, Outcome::Received(envelope)) => {
+                crate::rma::rollback::note_message(comm, envelope.source);
+                Ok(())
+            }
             (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
             (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created.clone())),
             (Self::Agree(place), Outcome::Agreed { flags, unacknowledged }) => {

@@ -154,6 +154,7 @@ pub fn win_fence(assertions: c_int, window: Win) -> Result {
         window.latest.end(LatestEpoch::FENCE);
     }
     drop(epochs);
+    rma::rollback::note_fence(window);
     Ok(window.raw.fence()?)
 }
 

@@ -2,27 +2,46 @@
 //!
 //! Protecting an array stores to it after a fault, and only then. So a run without faults would never show that race.
 
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use shoal::Rank;
 use shoal::raw::window::Flavour;
+use shoal::{Rank, raw};
 use shoal_os::Region;
 
 use super::{WINDOWS, Window};
 use crate::env::init;
 use crate::error::Result;
+use crate::guard::lock;
 
-/// This rank has protected an array, and has accessed no other rank's memory since.
+/// What this rank has learnt of the others since it last protected an array.
+struct Watch {
+    /// The sum of its communicators' counts of collectives at that time.
+    collectives: u64,
+    /// The processes from which it has received a message.
+    senders: BTreeSet<usize>,
+    fenced_windows: u64,
+}
+
+/// Set from the protecting of an array beside a window until the next collective.
+static WATCH: Mutex<Option<Watch>> = Mutex::new(None);
+/// Whether `WATCH` is set, for the short paths.
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
-/// The sum of its communicators' counts of collectives at that time.
-static COLLECTIVES: AtomicU64 = AtomicU64::new(0);
-static HAS_ACCESSED_EARLY: AtomicBool = AtomicBool::new(false);
+static ACCESSED_EARLY: AtomicU64 = AtomicU64::new(0);
 
-/// For an array that has been restored. Returns whether it may lie in a window.
-pub fn note_restore(array: &Region) -> Result<bool> {
-    COLLECTIVES.store(init::get()?.collectives_called(), Relaxed);
-    IS_WATCHING.store(true, Relaxed);
+/// Stands for the window in a set. Two windows may share one.
+fn bit_of(window: &Window) -> u64 {
+    1 << (window.raw.comm().number() % u64::from(u64::BITS))
+}
+
+/// For an array that has been restored. Returns the windows in which it may lie.
+pub fn note_restore(array: &Region) -> Result<u64> {
+    let (windows, collectives) = (WINDOWS.handles_but(&[]), init::get()?.collectives_called());
+    *lock(&WATCH) =
+        (!windows.is_empty()).then_some(Watch { collectives, senders: BTreeSet::new(), fenced_windows: 0 });
+    IS_WATCHING.store(!windows.is_empty(), Relaxed);
     let overlaps = |part: &Region| {
         array.is_scattered()
             || array.address() < part.address() + part.len() && part.address() < array.address() + array.len()
@@ -31,8 +50,8 @@ pub fn note_restore(array: &Region) -> Result<bool> {
         raw.flavour() == Flavour::Dynamic
             || raw.mapped(raw.comm().rank()).is_some_and(|part| !part.is_empty() && overlaps(part))
     };
-    let mut windows = WINDOWS.handles_but(&[]).into_iter();
-    Ok(!array.is_empty() && windows.any(|window| WINDOWS.inspect(window, may_hold).is_ok_and(|it| it)))
+    let bit = |window: &Window| if !array.is_empty() && may_hold(window) { bit_of(window) } else { 0 };
+    Ok(windows.into_iter().flat_map(|window| WINDOWS.inspect(window, bit)).fold(0, |set, bit| set | bit))
 }
 
 /// While this holds, every access must be [noted](note_access).
@@ -42,16 +61,43 @@ pub fn is_watching() -> bool {
 }
 
 #[cold]
-pub fn note_access(window: &Window, target: Rank) -> Result {
-    // After `MPI_Win_start`, the target itself has said that it is ready.
-    if target != window.raw.comm().rank() && !window.is_started() {
-        IS_WATCHING.store(false, Relaxed);
-        HAS_ACCESSED_EARLY.fetch_or(COLLECTIVES.load(Relaxed) == init::get()?.collectives_called(), Relaxed);
+fn with_watch(act: impl FnOnce(&mut Watch)) {
+    let collectives = init::get().ok().map(|job| job.collectives_called());
+    let mut watch = lock(&WATCH);
+    watch.take_if(|watch| Some(watch.collectives) != collectives);
+    IS_WATCHING.store(watch.is_some(), Relaxed);
+    if let Some(watch) = &mut *watch {
+        act(watch);
     }
-    Ok(())
 }
 
-/// Whether this rank has gone from protecting an array to accessing another rank, with no collective in between.
-pub fn has_accessed_early() -> bool {
-    HAS_ACCESSED_EARLY.load(Relaxed)
+/// The message may say that its sender is ready.
+#[inline(always)]
+pub fn note_message(comm: &raw::Comm, source: Rank) {
+    if is_watching() {
+        with_watch(|watch| watch.senders.extend([comm.group().process(source)]));
+    }
+}
+
+pub fn note_fence(window: &Window) {
+    if is_watching() {
+        with_watch(|watch| watch.fenced_windows |= bit_of(window));
+    }
+}
+
+#[cold]
+pub fn note_access(window: &Window, target: Rank) {
+    let comm = window.raw.comm();
+    // After `MPI_Win_start`, the target itself has said that it is ready.
+    let is_ready = target == comm.rank() || window.is_started();
+    with_watch(|watch| {
+        if !is_ready && !watch.senders.contains(&comm.group().process(target)) {
+            ACCESSED_EARLY.fetch_or(bit_of(window) & !watch.fenced_windows, Relaxed);
+        }
+    });
+}
+
+/// The windows that this rank has accessed after protecting an array, with no sign that the target had done so too.
+pub fn take_accessed_early() -> u64 {
+    ACCESSED_EARLY.swap(0, Relaxed)
 }

@@ -85,7 +85,7 @@ impl Target {
             }
             window.admit(target)?;
             if rollback::is_watching() {
-                rollback::note_access(window, target)?;
+                rollback::note_access(window, target);
             }
             act(window, Place { target, displacement: self.displacement, typemap: datatype.typemap }, bytes)
         })

@@ -57,6 +57,11 @@ impl Job {
 }
 
 impl Comm {
+    /// The same on all its members, and on no other communicator.
+    pub fn number(&self) -> u64 {
+        self.comm.to_bits()
+    }
+
     pub(crate) fn vacancies(&self) -> usize {
         self.runtime.poll(|engine| engine.vacancies(self.comm))
     }

@@ -1,0 +1,14 @@
+# A recovery rewound a stream under its reader
+
+Found by a model that wrote none of the code, testing the fixes to the resilient loop.
+
+**How it showed.** A model that reads each record once and keeps it got the first records again, and ended with a wrong total and status 0.
+
+**Cause.** An earlier fix put streams from before the loop back, for models that skip the steps that are done. The two kinds of model need different places, and make the same calls.
+
+**Fix.** Neither is guessed at. The stream is parked beyond its end, and a read there fails the next commit. Comparing places at commits was rejected: it misses an early fault, and refuses models that seek.
+A model that meets the end and then rewinds or closes the stream is not found out.
+
+**Test.** `a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record` in [rollback.rs](../../tests/suite/rollback.rs). The test of rewinding in mishaps.rs now demands the exact output if the model rewinds, and the error otherwise.
+
+**Cost.** The model that keeps its records was right in the last release, and now ends with an error at its first fault. It cannot be told from the one that skips, which was wrong.
