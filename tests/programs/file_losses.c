@@ -411,6 +411,32 @@ static void size_after_a_crash(void) {
     MPI_File_close(&file);
 }
 
+static void append_after_a_failed_close(void) {
+    open_as("tide", NEW);
+    OK((rank == 0 && append()) || MPI_File_sync(file));
+    if (rank == 0) {
+        CHECK(MPI_File_close(&file), "the close has succeeded");
+        announce("closed");
+    } else {
+        await("closed"), append(), MPI_File_close(&file);
+        int first = -1;
+        CHECK(read(open("tide", O_RDONLY), &first, sizeof first) > 0 && first == 0, "a synced record is gone");
+        puts("the record stands"), fflush(stdout), announce("checked");
+    }
+    await("checked");
+}
+
+/* The ranks reach one file through two mounts, each with its own cache and locks. */
+static void turns_on_two_mounts(void) {
+    OK(MPI_File_open(MPI_COMM_SELF, rank ? "b/log" : "a/log", MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+    for (int turn = 0; turn < 4; turn++) {
+        OK(MPI_File_sync(file) || MPI_Barrier(WORLD) || MPI_File_sync(file));
+        OK(turn % 2 == rank && (MPI_File_seek(file, 0, MPI_SEEK_END) || MPI_File_write(file, "x", 1, MPI_CHAR, IGNORE)));
+    }
+    OK(MPI_File_sync(file) || MPI_Barrier(WORLD));
+    close_and_expect_size("server/log", 4);
+}
+
 /* This write takes as long as the next job needs to open the file. */
 static void slow_writer(void) {
     static char data[1000];
@@ -449,6 +475,6 @@ int main(int argc, char **argv) {
         CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error), CASE(no_room_to_unlock),
         CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job),
         CASE(two_failed_writes), CASE(records_with_longs), CASE(close_after_shrink), CASE(size_after_a_crash),
-        CASE(slow_writer), CASE(job_beside_slow_writer)};
+        CASE(slow_writer), CASE(job_beside_slow_writer), CASE(append_after_a_failed_close), CASE(turns_on_two_mounts)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

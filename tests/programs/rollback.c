@@ -6,6 +6,7 @@
  */
 #include "check.h"
 
+#include <pthread.h>
 #include <signal.h>
 
 enum { STEPS = 6, FATAL_STEP = 5 };
@@ -246,6 +247,25 @@ static void kept_records(void) {
     }
 }
 
+static void seed_of_each_pass(void) {
+    static int passes;
+    int seed = ++passes;
+    MPI_Bcast(&seed, 1, MPI_INT, 0, WORLD);
+    MPIX_Checkpoint_protect("seed", &seed, 1, MPI_INT);
+    lose_victims();
+    plain();
+}
+
+static void *barrier(void *unused) {
+    MPI_Barrier(WORLD);
+    return unused;
+}
+
+static void call_on_a_thread(void) {
+    pthread_t thread;
+    pthread_create(&thread, NULL, barrier, NULL), pthread_join(thread, NULL);
+}
+
 static void probed_note(void) {
     MPI_Send(&one, 1, MPI_LONG, rank, 0, WORLD);
     MPI_Mprobe(rank, 0, WORLD, &(MPI_Message){0}, MPI_STATUS_IGNORE);
@@ -298,9 +318,10 @@ int main(int argc, char **argv) {
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
+        CASE(seed_of_each_pass), CASE(call_on_a_thread),
     }, *model = models;
     strtok(argv[1], "=");
-    MPI_Init(&argc, &argv);
+    MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});
     MPI_Comm_rank(WORLD, &rank);
     MPI_Comm_size(WORLD, &size);
     MPI_Comm_group(WORLD, &first_group);

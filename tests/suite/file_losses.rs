@@ -183,3 +183,14 @@ fn survivors_get_the_size_of_a_file_in_atomic_mode() {
     let run = under_faults("size_after_a_crash", "");
     assert!(run.status.success(), "{run}");
 }
+
+#[test]
+fn a_shared_write_after_the_others_close_has_failed_overwrites_nothing() {
+    let folder = tempdir().unwrap();
+    let job = job("append_after_a_failed_close", "2x1", &folder);
+    let run = job
+        .options("--fault pause:node=1@3s --fault resume:node=1@15s")
+        .out_of_turn(Duration::from_secs(90))
+        .run();
+    assert!(run.stdout.contains("the record stands"), "{run}");
+}

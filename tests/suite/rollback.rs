@@ -67,6 +67,24 @@ fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
 }
 
 #[test]
+fn ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two() {
+    assert_failed(&Site::new().run("VICTIMS=2", "seed_of_each_pass"), "the first value of `seed` differs");
+}
+
+#[test]
+fn a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares() {
+    assert_failed(&Site::new().run("VICTIMS=0", "call_on_a_thread"), "another thread or an OpenMP region");
+    assert_finished(&Site::new().run("", "call_on_a_thread"));
+}
+
+#[test]
+fn a_send_outlives_the_failure_of_pythons_sendrecv() {
+    let script = repository().join("tests/programs/shift.py");
+    let job = Program::at(built("python/bin/python", "make mpi4py")).job(&format!("-B {}", script.display()));
+    assert_eq!(job.layout("3x1").run().value("whole"), "True");
+}
+
+#[test]
 fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
     assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
 }

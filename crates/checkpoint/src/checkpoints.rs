@@ -14,6 +14,7 @@ use crate::image::{Header, Image, Label};
 use crate::memory::Memory;
 use crate::partners::Partners;
 use crate::saver::Saver;
+use crate::seeds::Seeds;
 use crate::{announce, draw_id, first_rank, program};
 
 /// Part of a rank's state, under its name.
@@ -69,6 +70,7 @@ pub struct Checkpoints<'job> {
     /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, FirstValue>,
+    seeds: Seeds,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
     rack: Option<String>,
@@ -101,6 +103,7 @@ impl<'job> Checkpoints<'job> {
             restored: BTreeSet::new(),
             types: BTreeMap::new(),
             first_values: BTreeMap::new(),
+            seeds: Seeds::default(),
             first_balance: 0,
             rack,
             lost_output: None,
@@ -144,7 +147,12 @@ impl<'job> Checkpoints<'job> {
             }
             self.types.insert(name.into(), ours);
         }
-        match image.and_then(|image| image.array(name)).or(self.first_values.get(name).map(|it| &*it.bytes)) {
+        let (saved, first) =
+            (image.and_then(|image| image.array(name)), self.first_values.get(name).map(|it| &*it.bytes));
+        if saved.is_none() {
+            self.seeds.note(name, region, first);
+        }
+        match saved.or(first) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),
             Some(saved) => {
                 fail!(
@@ -294,10 +302,21 @@ impl<'job> Checkpoints<'job> {
     fn finish_copies(&mut self, occasion: Occasion) -> Result {
         self.memory.finish_copies()?;
         let WindowUse { restored, accessed_early } = self.window_use;
-        let mut ranks_at = [0, 0, 0, (restored != 0).into(), (accessed_early != 0).into()];
+        let mut ranks_at = [
+            0,
+            0,
+            0,
+            (restored != 0).into(),
+            (accessed_early != 0).into(),
+            self.seeds.is_any_overwritten().into(),
+        ];
         ranks_at[occasion as usize] = 1;
         self.comm.allreduce(InPlace, &mut ranks_at, Operation::Sum)?;
-        let [commit, wait, end, restorers, early_origins] = ranks_at;
+        let [commit, wait, end, restorers, early_origins, overwriters] = ranks_at;
+        let seeds = std::mem::take(&mut self.seeds);
+        if overwriters > 0 {
+            seeds.check(&self.comm)?;
+        }
         let mut windows = [restored, accessed_early];
         if restorers > 0 && early_origins > 0 {
             self.comm.allreduce(InPlace, &mut windows, Operation::BitOr)?;
@@ -332,7 +351,7 @@ impl<'job> Checkpoints<'job> {
     /// For when all have agreed that the loop is finished. The job may yet fail, so the disk's checkpoint stays until all have finalized.
     pub(crate) fn end_run(&mut self) {
         if let Some(clean_up) = self.clean_up.take() {
-            self.comm.after_finalizing(clean_up);
+            shoal::raw::after_finalizing(clean_up);
         }
     }
 
@@ -342,6 +361,7 @@ impl<'job> Checkpoints<'job> {
     pub(crate) fn begin_pass(&mut self) -> Result<u64> {
         self.restored.clear();
         self.types.clear();
+        self.seeds = Seeds::default();
         self.window_use = WindowUse::default();
         self.first_balance = self.comm.backlog().balance;
         self.meet()?;

@@ -38,6 +38,7 @@ mod program;
 mod resilient;
 mod run;
 mod saver;
+mod seeds;
 mod task;
 
 pub use crate::checkpoints::{Array, Checkpoints, WindowUse};

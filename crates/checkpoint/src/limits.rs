@@ -21,3 +21,6 @@ pub const DISK_TURN: std::time::Duration = std::time::Duration::from_millis(100)
 /// Rank 0 counts a checkpoint's files until all are there. Its pauses double, since each count lists the folder.
 pub const FIRST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_millis(1);
 pub const LONGEST_COUNT_PAUSE: std::time::Duration = std::time::Duration::from_secs(1);
+
+/// The largest array whose first value is compared among the ranks. The state of a generator of random numbers fits.
+pub const SEED_BYTES: usize = 64 << 10;

@@ -459,6 +459,15 @@ impl<F: Fabric> Engine<F> {
         self.with_comm(comm, |comm, worker| comm.outgoing.disown(worker, requests));
     }
 
+    /// The same for the last request that was made, if that is a standard send.
+    pub fn buffer_last_send(&mut self, comm: CommId) {
+        let Some(serial) = self.requests_made().checked_sub(1) else { return };
+        self.with_comm(comm, |comm, worker| {
+            let send = comm.outgoing.standard_send(serial);
+            comm.outgoing.disown(worker, send.as_slice());
+        });
+    }
+
     /// Opens a generalized request, which stands for the caller's own work, and ends when it is
     /// [fulfilled](Self::fulfil).
     pub fn start_grequest(&mut self) -> Request {

@@ -163,7 +163,25 @@ impl Disk {
         self.unless_a_sync_failed(|| sync(self.file.get()?))
     }
 
-    /// The same for the file's name, which whoever made it may not have synced.
+    /// Forgets the size and the pages that this machine has cached. Another may have written the file, if the mount's locks are local.
+    pub fn refresh(&self) -> Result {
+        let refresh = || {
+            let file = self.file.get()?;
+            if matches!(self.file_system, FileSystem::Incoherent(_)) && file.metadata()?.is_file() {
+                rustix::fs::statx(
+                    file,
+                    "",
+                    rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_FORCE_SYNC,
+                    rustix::fs::StatxFlags::BASIC_STATS,
+                )?;
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+            }
+            Ok(())
+        };
+        self.named("sync", refresh())
+    }
+
+    /// Like [`sync`](Self::sync), for the file's name, which whoever made it may not have synced.
     pub fn sync_name(&self) -> Result {
         self.unless_a_sync_failed(|| {
             if self.is_name_synced.swap(true, SeqCst) || !self.file.get()?.metadata()?.is_file() {

@@ -162,6 +162,12 @@ impl Sidecar {
         }
     }
 
+    /// For a close that has failed. A rank that has yet to enter it would make a new one, and start the pointer again.
+    pub fn remove_after_finalizing(&self) {
+        let path = self.folder.join(&self.name);
+        shoal::raw::after_finalizing(Box::new(move || drop(fs::remove_file(path))));
+    }
+
     fn error(&self, cause: &io::Error) -> Error {
         let path = self.folder.join(&self.name);
         Error::of_system(cause, "keep the shared file pointer or the lock of atomic mode in", &path)

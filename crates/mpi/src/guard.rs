@@ -36,6 +36,12 @@ impl Entry {
     pub const PLAIN: Self =
         Self { name: "", anytime: false, cancellable: false, collective: false, unhandled: false };
 
+    #[inline(always)]
+    fn waits_for_others(&self) -> bool {
+        self.collective
+            || matches!(self.name, "MPI_Recv" | "MPI_Irecv" | "MPI_Sendrecv" | "MPI_Sendrecv_replace")
+    }
+
     /// What the other members are in if this rank leaves the call early. `None` unless they make it together.
     fn as_missed(&self) -> Option<Missed> {
         match self.name {
@@ -63,13 +69,24 @@ pub fn call_or_reject(
     reject: impl Fn(),
 ) -> c_int {
     let uncancellable = if entry.cancellable { None } else { init::put_off_cancellation() };
-    let result = match if entry.anytime { Ok(()) } else { init::get().map(drop) } {
+    let result = match admit(entry, owner) {
         Ok(()) => with_pinned(owner, work),
         refusal => refusal,
     };
     match result {
         Ok(()) => SUCCESS,
         Err(error) => raise(entry, owner, error, &reject, uncancellable),
+    }
+}
+
+#[inline(always)]
+fn admit(entry: &Entry, owner: Owner) -> Result {
+    if !entry.anytime {
+        init::get()?;
+    }
+    match owner {
+        Owner::Comm(comm) if entry.waits_for_others() => resilient::check_can_leave(comm),
+        _ => Ok(()),
     }
 }
 

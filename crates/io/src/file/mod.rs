@@ -57,7 +57,10 @@ impl File {
         let own_part = self.save(self.comm.rank() == 0).and_then(|()| self.check_closing());
         let saved = consensus.check(own_part).and_then(|()| self.check_shared_pointer(&consensus));
         let removed = self.on_first_rank(&consensus, || {
-            self.sidecar.remove(&self.disk);
+            match saved {
+                Ok(()) => self.sidecar.remove(&self.disk),
+                Err(_) => self.sidecar.remove_after_finalizing(),
+            }
             if self.mode.delete_on_close { self.delete() } else { Ok(()) }
         });
         saved.and(removed)
@@ -66,7 +69,7 @@ impl File {
     /// Collective. What any rank has written survives a loss of power once this has succeeded.
     pub fn sync(&self) -> Result {
         let consensus = self.begin("sync");
-        consensus.check(self.sync_own_part(self.comm.rank() == 0))?;
+        consensus.check(self.sync_own_part(self.comm.rank() == 0).and_then(|()| self.disk.refresh()))?;
         self.check_shared_pointer(&consensus)
     }
 

@@ -119,9 +119,12 @@ impl File {
         result
     }
 
-    /// Collective. Fails if the shared pointer has given two ranks the same place.
+    /// Collective. Fails if the shared pointer has given two ranks the same place. Every rank then knows how far it has come.
     pub(super) fn check_shared_pointer(&self, consensus: &Consensus) -> Result {
-        self.with_shared_pointer(consensus, |_, _| Ok(()))
+        self.with_shared_pointer(consensus, |shared, current| {
+            shared.seen = current;
+            Ok(())
+        })
     }
 
     fn find_shared_pointer(&self, consensus: &Consensus, shared: &SharedPointer) -> Result<u64> {

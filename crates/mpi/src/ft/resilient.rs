@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use shoal::{Communicator, Failure};
 use shoal_checkpoint::{Checkpoints, ErrorKind};
@@ -18,10 +18,11 @@ use shoal_os::jump::{Landing, with_landing};
 use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::init;
+use crate::error::errhandler::{Listener, Owner};
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
 use crate::p2p::matched::MESSAGES;
-use crate::{datatype, request, rma};
+use crate::{comm, datatype, request, rma};
 
 /// What any thread may need of the pass that is running.
 struct Pass {
@@ -32,6 +33,9 @@ struct Pass {
 }
 
 static PASS: Mutex<Option<Pass>> = Mutex::new(None);
+
+/// Whether the loop is running in a job that can replace a rank.
+static MAY_RECOVER: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     /// Set on the loop's thread, while it is in the program's function.
@@ -69,6 +73,7 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
     }
     let (mut baseline, mut is_first) = (Arc::new(Baseline::take()?), true);
     shoal::progress::ending::set_errors_fatal(false);
+    MAY_RECOVER.store(init::get()?.expects_spares(), Ordering::Relaxed);
     let result =
         shoal_checkpoint::run_resilient(Communicator::world_of(init::get()?), |world, checkpoints| {
             let rank = world.rank();
@@ -100,7 +105,31 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 }
             }
         });
+    MAY_RECOVER.store(false, Ordering::Relaxed);
     Ok(result?)
+}
+
+/// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
+#[inline(always)]
+pub fn check_can_leave(comm: Comm) -> Result {
+    if MAY_RECOVER.load(Ordering::Relaxed) && (OWN_PASS.get().is_none() || is_in_parallel_region(false)) {
+        return refuse_unless_asked(comm);
+    }
+    Ok(())
+}
+
+#[cold]
+fn refuse_unless_asked(comm: Comm) -> Result {
+    let error = Error::new(
+        ERR_OTHER,
+        "a fault could not leave the pass from another thread or an OpenMP region; call MPI outside it, or ask for error codes",
+    );
+    let is_shared = comm::get(comm).is_ok_and(|comm| comm.group().size() > 1);
+    if is_shared && Listener::to(&error, Owner::Comm(comm)).is_unasked() && is_in_pass() {
+        Err(error)
+    } else {
+        Ok(())
+    }
 }
 
 /// If `error` is a fault in a pass, ends all that the pass has under way. Returns where to jump, if this thread can.
@@ -114,20 +143,21 @@ pub fn give_up_pass(error: &Error) -> Option<Landing> {
     };
     let job = init::get().ok()?;
     job.revoke_all();
-    let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region())?;
+    let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region(true))?;
     // Their buffers may be on the stack that is about to be left.
     request::end_all_but(job, &older_requests);
     Some(landing)
 }
 
-/// A jump out of OpenMP's region would leave the rest of the team waiting in it.
-fn is_in_parallel_region() -> bool {
+/// A jump out of OpenMP's region would leave the rest of the team waiting in it. `looks_again` finds a runtime that was loaded late.
+fn is_in_parallel_region(looks_again: bool) -> bool {
+    static GET_LEVEL: LazyLock<Option<extern "C" fn() -> c_int>> = LazyLock::new(find_get_level);
+    GET_LEVEL.or_else(|| looks_again.then(find_get_level)?).is_some_and(|level| level() > 0)
+}
+
+fn find_get_level() -> Option<extern "C" fn() -> c_int> {
     // SAFETY: the symbol is OpenMP's function of this type, or else null.
-    unsafe {
-        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_level".as_ptr());
-        std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn() -> c_int>>(symbol)
-            .is_some_and(|level| level() > 0)
-    }
+    unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"omp_get_level".as_ptr())) }
 }
 
 fn in_pass(work: impl FnOnce(&mut Checkpoints<'static>, &mut BTreeMap<String, Region>) -> Result) -> Result {

@@ -79,11 +79,6 @@ impl<'job> Communicator<'job> {
         self.raw.job_id()
     }
 
-    /// Has `work` done if this process finalizes with success, in place of any that was given before.
-    pub fn after_finalizing(&self, work: Box<dyn FnOnce() + Send>) {
-        self.job.after_finalizing(work);
-    }
-
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
     pub fn vacancies(&self) -> usize {
         self.raw.vacancies()

@@ -256,6 +256,10 @@ impl Comm {
     pub fn claim(&self, from: Option<Rank>, tag: Option<Tag>) -> Result<Claim> {
         self.runtime.lock_engine().wait(self.comm, CallKind::Probe { from, tag }, |engine| {
             let found = engine.probe_insisting(self.comm, from, tag).transpose()?;
+            // mpi4py's `sendrecv` starts a send, and frees its buffer if this call then fails.
+            if found.is_err() {
+                engine.buffer_last_send(self.comm);
+            }
             Some(found.map(|_| engine.claim(self.comm, from, tag)))
         })
     }

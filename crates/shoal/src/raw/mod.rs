@@ -44,6 +44,7 @@ mod rollback;
 pub mod topology;
 pub mod window;
 
+pub use self::rollback::after_finalizing;
 pub use shoal_engine::{
     Claim, Form, Group, IntercommColl, Missed, Outcome, Process, Purpose, Role, Samples, SendMode, Signature,
     Tag, UserFunction,

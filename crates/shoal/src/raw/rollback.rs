@@ -6,18 +6,26 @@ use shoal_engine::Backlog;
 
 use super::{Act, Action, Comm, Job, Request, Result};
 
-static LAST_WORK: Mutex<Option<Box<dyn FnOnce() + Send>>> = Mutex::new(None);
+static LAST_WORK: Mutex<Vec<Box<dyn FnOnce() + Send>>> = Mutex::new(Vec::new());
 
 /// For a process that has finalized with success.
 pub(super) fn run_last_work() {
-    if let Some(work) = LAST_WORK.lock().expect("nothing panics under it").take() {
+    for work in LAST_WORK.lock().expect("nothing panics under it").drain(..) {
         work();
     }
 }
 
+/// Has `work` done if this process finalizes with success.
+pub fn after_finalizing(work: Box<dyn FnOnce() + Send>) {
+    LAST_WORK.lock().expect("nothing panics under it").push(work);
+}
+
 impl Job {
-    pub(crate) fn after_finalizing(&self, work: Box<dyn FnOnce() + Send>) {
-        *LAST_WORK.lock().expect("nothing panics under it") = Some(work);
+    /// Whether the job has had spares, or may get some.
+    pub fn expects_spares(&self) -> bool {
+        self.runtime.with(|engine| {
+            engine.config().spares > 0 || engine.world().is_some_and(|world| engine.vacancies(world) > 0)
+        })
     }
 
     /// Revokes every communicator that this process shares with another.

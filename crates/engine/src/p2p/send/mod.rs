@@ -691,6 +691,18 @@ impl<M: Clone> Outgoing<M> {
 
     /// The messages whose data is still in the program's buffer, and whether each is guarded.
     pub fn unbuffered(&mut self) -> impl Iterator<Item = (Request, bool, &mut M)> {
+        self.unbuffered_messages().map(|it| (it.request, it.guard.is_some(), &mut it.data.memory))
+    }
+
+    /// The request with this serial, if it is a standard send that still uses the program's buffer.
+    pub fn standard_send(&mut self, serial: u64) -> Option<Request> {
+        let mut messages = self.unbuffered_messages();
+        messages
+            .find(|it| it.request.serial() == serial && it.mode == SendMode::Standard && !it.is_retracted)
+            .map(|it| it.request)
+    }
+
+    fn unbuffered_messages(&mut self) -> impl Iterator<Item = &mut Message<M>> {
         let messages = self.outboxes.values_mut().flat_map(|Outbox { held, announced, cleared, .. }| {
             cleared
                 .iter_mut()
@@ -698,7 +710,7 @@ impl<M: Clone> Outgoing<M> {
                 .chain(announced.values_mut())
                 .chain(held.values_mut())
         });
-        messages.filter(|it| !it.buffered).map(|it| (it.request, it.guard.is_some(), &mut it.data.memory))
+        messages.filter(|it| !it.buffered)
     }
 
     /// The sends that are announced or held, with their receivers.
