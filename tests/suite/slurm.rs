@@ -179,6 +179,16 @@ fn mpiexec_owns_the_input_the_output_and_the_signals() {
     assert_eq!(run.stdout, "0\n8000000\nstatus 1\n1020\n2\n", "{run}");
 }
 
+/// Slurm cuts lines at 1,024 bytes, and with labels it ends each part.
+#[test]
+fn no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors() {
+    let lines = r#"
+        mpiexec -l sh -c 'printf "%0$((1002 + 2 * SLURM_PROCID))d" 0 | tr 0 x >&2' 2>&1 | sed '/^srun: /d' | tr -d '0-9: \n' | wc -c
+        mpiexec sh -c 'head -c 500000 /dev/zero >&2 &' 2> /run/said && sed '/^srun: /d' /run/said | wc -c"#;
+    let run = batch("--nodes=3 --ntasks-per-node=4", lines);
+    assert_eq!(run.stdout, "12156\n6000000\n", "{run}");
+}
+
 #[test]
 fn mpiexec_fills_each_node_as_ppn_says() {
     let lines = "mpiexec -n 9 -ppn 4 printenv SLURMD_NODENAME | grep -c n2";

@@ -125,6 +125,9 @@ pub const WITNESS_TIME: Duration = Duration::from_secs(1);
 /// How many runs of processes fit in a task's record, which Slurm must not cut.
 pub const RECORD_RUNS: usize = 50;
 
+/// How much of a rank's errors fits in such a line beside a mark.
+pub const PIECE_BYTES: usize = 990;
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

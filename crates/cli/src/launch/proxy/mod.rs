@@ -1,7 +1,7 @@
 //! A proxy, as in Hydra: the parent of some nodes' ranks, with one event loop.
 
 mod child;
-mod lines;
+pub mod lines;
 mod sentinel;
 pub mod session;
 mod standby;
