@@ -18,6 +18,7 @@ import subprocess
 import sys
 import traceback
 import warnings
+from collections.abc import Iterable
 
 RENDEZVOUS_PORT = 7000
 # The datagrams that carry 8 bytes of a collective.
@@ -269,12 +270,13 @@ class Network:
             entries = (f"{address(peer)} lladdr {hardware_address(peer)}" for peer in self.others([host]))
             self.ip(host, *(f"neighbour replace {entry} dev eth0 nud permanent" for entry in entries))
 
-    def signal(self, hosts, number):
-        """To every process there, the launcher included."""
+    def signal(self, hosts: Iterable[int], number: int, program: str = "") -> None:
+        """To every process there, the launcher included, or only to those of one program."""
         for pid in [int(pid) for host in hosts for pid in run("ip", "netns", "pids", f"host{host}").split()]:
             try:
-                os.kill(pid, number)
-            except ProcessLookupError:
+                if not program or os.readlink(f"/proc/{pid}/exe").endswith(program):
+                    os.kill(pid, number)
+            except (ProcessLookupError, FileNotFoundError):
                 pass
 
     def freeze(self, hosts):

@@ -2,6 +2,7 @@
 """Faults that only a real network stack shows. The limits are the promises', but a shrink after one loss gets 10 s."""
 
 import re
+import signal
 import subprocess
 import sys
 import time
@@ -112,6 +113,16 @@ class Faults(JobTest):
         self.run_job(4, 2, "transposes-until-go 4", fault)
         self.assert_transposes_hardly_stall(range(4))
         self.assertIn("by way of node host2", self.outcome.output)
+
+    def test_crash_in_a_short_cut(self) -> None:
+        def fault(network: rig.Network) -> None:
+            network.black_hole([0], [1])
+            network.signal([1], signal.SIGKILL, "network-trials")
+            time.sleep(4)
+            network.heal()
+
+        self.run_job(2, 2, "legs", fault)
+        self.assert_finishers(range(2))
 
     def test_stuck_flows_are_replaced_without_an_error(self):
         def fault(network):

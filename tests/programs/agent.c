@@ -76,6 +76,18 @@ static void most_fall_silent(void) {
     size = argument;
 }
 
+/* They are killed while they are cut off, and the network heals. */
+static void most_are_killed_in_a_cut(void) {
+    MPI_Comm rest;
+    int error;
+    sleep_until_the_fault();
+    double start = MPI_Wtime();
+    while ((error = MPIX_Comm_shrink(WORLD, &rest)) == MPIX_ERR_NO_QUORUM)
+        CHECK(MPI_Wtime() - start < 40, "the deaths are never confirmed");
+    CHECK(error == MPI_SUCCESS, "code %d", error);
+    go_on_in(rest);
+}
+
 static char *slow_page;
 
 static void be_busy(int signal) {
@@ -277,7 +289,8 @@ int main(int argc, char **argv) {
     const Case cases[] = {CASE(most_crash_and_leave_children), CASE(most_are_killed), CASE(most_fall_silent),
                           CASE(a_handler_takes_long), CASE(a_copy_takes_long), CASE(nobody_reads_the_warning),
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),
-                          CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked)};
+                          CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked),
+                          CASE(most_are_killed_in_a_cut)};
     if (argc > 1 && strcmp(argv[1], "udp_is_blocked") == 0)
         block_udp();
     return run_case(argc, argv, cases, LENGTH(cases));

@@ -35,6 +35,16 @@ fn the_launcher_confirms_the_death_of_whole_nodes() {
     assert_eq!(run.assert_passed(), 2);
 }
 
+/// By the later kill, the node takes all others for silent, and so has no neighbours left to tell.
+#[test]
+fn deaths_during_a_cut_are_confirmed_when_it_heals() {
+    let try_with = |(kill_s, heal_s)| {
+        let faults = format!("--fault cut:node=1@500ms --fault kill:node=1@{kill_s}s --fault heal@{heal_s}s");
+        assert_eq!(idle(job("most_are_killed_in_a_cut 2", "2x2").options(&faults)).run().assert_passed(), 2);
+    };
+    thread::scope(|scope| [(1, 5), (9, 13)].map(|times| drop(scope.spawn(move || try_with(times)))));
+}
+
 /// That is the usual cure for a plug-in that "cannot allocate memory in static TLS block", and the launcher inherits it.
 #[test]
 fn it_does_so_if_glibc_keeps_much_room_for_thread_local_data() {

@@ -161,3 +161,6 @@ pub const LINK_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// How long a supervisor that is leaving waits for its neighbours to take its last notes.
 pub const PARTING: Duration = Duration::from_secs(2);
+
+/// After this long, a proxy says that it stays only to tell other machines of its ranks' deaths.
+pub const UNHEARD_NOTICE: Duration = Duration::from_secs(5);

@@ -7,14 +7,15 @@
 //! Time in transit is not counted as age. So a deep queue delays heartbeats without making them look old.
 
 use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
 use super::limits::{
-    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, QUIET, RISING, SHORT_PAUSE, SHORTEST_PAUSE,
-    STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
+    AGE_UNIT_MS, DISTRUST, GOSSIP_DOUBLING, HEALING, LONGEST_GAP, LULL, QUIET, RISING, SHORT_PAUSE,
+    SHORTEST_PAUSE, STALE_TICKS, SUCCESSION, SUSPICION, WAKING, WAKING_SILENCE, WATCH, WATCHED_ALLOWANCE,
 };
 use super::status::Status;
 use super::{JobMap, Vitals, admission};
@@ -53,6 +54,8 @@ pub struct FailureDetector {
     doubted_since: Option<Duration>,
     /// The last tick at which the nodes that are not distrusted held no majority.
     outage_at: Option<Duration>,
+    /// For each node that has lately been unheard together with a majority, the last tick at which it was.
+    lulls: BTreeMap<Node, Duration>,
     relays_tried: usize,
     /// When the latest ping to be answered had left.
     pub answered_ping_at: Duration,
@@ -155,6 +158,7 @@ impl FailureDetector {
             arrears: Duration::ZERO,
             doubted_since: None,
             outage_at: None,
+            lulls: BTreeMap::new(),
             relays_tried: job.node,
             answered_ping_at: Duration::ZERO,
             gateway: None,
@@ -253,9 +257,7 @@ impl FailureDetector {
         reports: &[Report],
     ) {
         self.make_up_for_suspensions(job, clock);
-        if !self.is_majority(job, &self.derived.living.without(&self.silent_nodes(clock, DISTRUST))) {
-            self.outage_at = Some(clock);
-        }
+        self.note_outage(job, clock);
         let (mut work, mut quiet, mut finalizing) = (Work::Done, Vec::new(), Vec::new());
         for (local, process) in job.own().enumerate() {
             if self.derived.failed.contains(process) {
@@ -405,9 +407,29 @@ impl FailureDetector {
         2 * electors.intersection(&job.on_all(nodes)).len() > electors.len()
     }
 
-    /// Whether an outage has ended so lately that a node which is still silent may yet be heard.
-    pub fn is_healing(&self, clock: Duration) -> bool {
-        self.outage_at.is_some_and(|then| clock < then + HEALING)
+    /// The processes that may yet be heard, if they are silent, because an outage has only lately ended.
+    pub fn excused(&self, job: &JobMap, clock: Duration) -> RangeSet {
+        if self.outage_at.is_some_and(|then| clock < then + HEALING) {
+            return (0..job.size()).into();
+        }
+        job.on_all(&self.lulls.keys().copied().filter(|&node| self.is_suspect(node, clock)).collect())
+    }
+
+    /// Notes whether no majority is heard. A short lull may also come of losses or a pause, again and again. So it
+    /// excuses only the nodes whose silence is young enough to be its doing, and cannot put an eviction off for ever.
+    fn note_outage(&mut self, job: &JobMap, clock: Duration) {
+        self.lulls.retain(|_, then| clock < *then + HEALING);
+        let unheard = self.silent_nodes(clock, SUSPICION.min(LULL + time_to_cross(job)));
+        let leaves_majority = |silent: &RangeSet| self.is_majority(job, &self.derived.living.without(silent));
+        if leaves_majority(&unheard) {
+            return;
+        }
+        if !leaves_majority(&self.silent_nodes(clock, DISTRUST)) {
+            self.outage_at = Some(clock);
+        }
+        for node in unheard.without(&self.silent_nodes(clock, DISTRUST + LULL)).below(job.nodes()) {
+            self.lulls.insert(node, clock);
+        }
     }
 
     /// The node that calls the job's votes. There is none where too few are heard to carry one.

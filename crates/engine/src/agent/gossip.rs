@@ -20,7 +20,6 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use shoal_plan::Node;
 
-use super::Context;
 use super::error_broadcasts::{ErrorBroadcasts, Offer};
 use super::failure_detector::{FailureDetector, Heartbeat, Listing};
 use super::limits::{
@@ -29,6 +28,7 @@ use super::limits::{
     STATUS_PACKETS, SUSPECT_PINGS, TICK,
 };
 use super::packet::{Body, Budget, fill, size_of_encoded};
+use super::{Context, JobMap};
 use crate::agent::control::{ErrorBroadcast, Report};
 use crate::range_set::RangeSet;
 
@@ -263,12 +263,14 @@ impl Gossip {
         }
     }
 
-    pub fn has_told_neighbours(&self, detector: &FailureDetector) -> bool {
+    pub fn has_told_neighbours(&self, job: &JobMap, detector: &FailureDetector) -> bool {
         // Once the job has finished, a neighbour that does not answer has most likely exited.
         if detector.failure_log().is_finished {
             return self.pushes(detector).next().is_none();
         }
-        self.behind(detector).next().is_none()
+        // In a long cut all others leave the ring, and none of them has been told.
+        let is_alone = RangeSet::of(job.node).covers(detector.living_nodes());
+        self.behind(detector).next().is_none() && (is_alone || !detector.neighbours().is_empty())
     }
 
     /// The nodes that lack news and have not left it unanswered for too long, and when each may be told.

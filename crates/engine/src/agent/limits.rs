@@ -164,6 +164,8 @@ pub const EVICTION_MARGIN: Duration = Duration::from_millis(5500);
 /// A node that has heard no majority proposes no eviction until it has heard one again for this long. So the
 /// rest of a network that heals gets a whole timeout in which to be heard.
 pub const HEALING: Duration = crate::limits::SILENCE;
+/// In a small job, a majority that is unheard for this long may be an outage. Gossip takes a third as long.
+pub const LULL: Duration = Duration::from_millis(1200);
 /// How long the coordinator keeps an eviction request, and how long its sender waits before it coordinates a
 /// vote itself. That is longer than the margin, and too short for a process to come back and fall silent
 /// again.

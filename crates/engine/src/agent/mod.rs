@@ -14,6 +14,7 @@
 //! | [`error_broadcasts`] | Who has yet to be told of which error? |
 //! | [`stall_queries`] | Does whoever a rank waits for know that? |
 //! | [`agreement`] | Who is in the next communicator? |
+//! | [`held_news`] | When may ranks go on with it? |
 //! | [`admission`] | Which new nodes have joined? |
 
 mod admission;
@@ -23,6 +24,7 @@ mod error_broadcasts;
 mod failure_detector;
 mod fragments;
 mod gossip;
+mod held_news;
 mod limits;
 mod packet;
 mod stall_queries;
@@ -45,6 +47,7 @@ use self::control::{Abort, FailureLog, Phase, Report, SortedIndex, View, decode,
 use self::failure_detector::FailureDetector;
 use self::fragments::Assembly;
 use self::gossip::Gossip;
+use self::held_news::HeldNews;
 pub use self::limits::OUTAGE_DEADLINE;
 pub(crate) use self::limits::{ERROR_BROADCAST_LIFE, ERROR_BROADCASTS};
 use self::limits::{LONGEST_GAP, SPARE_GRACE, START_TICK, START_TICKS, TICK};
@@ -134,6 +137,7 @@ struct State {
     gossip: Gossip,
     stall_queries: StallQueries,
     agreements: Agreements,
+    held_news: HeldNews,
 }
 
 /// Which processes, by sorted index, are on which node.
@@ -178,6 +182,7 @@ impl Agent {
             gossip: Gossip::default(),
             stall_queries: StallQueries::default(),
             agreements: Agreements::default(),
+            held_news: HeldNews::default(),
         };
         // A newcomer's process that dies as it starts has lost no work.
         let phase = if job.node < job.founders { Phase::Working } else { Phase::Done };
@@ -247,7 +252,20 @@ impl Agent {
 
     /// Whether the neighbours have acknowledged all news, so that nothing is lost if this node falls silent.
     pub fn has_told_neighbours(&self) -> bool {
-        self.state.gossip.has_told_neighbours(&self.state.detector)
+        self.state.gossip.has_told_neighbours(&self.job, &self.state.detector)
+    }
+
+    /// Whether a process here has died at work, in a job whose other nodes may need to know that for a quorum.
+    pub fn has_deaths_to_confirm(&self) -> bool {
+        let log = self.state.detector.failure_log();
+        let crashed = log.unfinished.within(self.job.own()).without(&log.withdrawn).without(&log.evicted());
+        !crashed.is_empty() && !log.is_finished && log.abort.is_none()
+    }
+
+    /// Whether no living node is silent.
+    pub fn hears_all_nodes(&self) -> bool {
+        let State { detector, clock, .. } = &self.state;
+        detector.present_nodes(&self.job, *clock) == *detector.living_nodes()
     }
 
     /// Whether the neighbours have also been told of every process that has ended by these `vitals`.
@@ -393,7 +411,7 @@ impl Agent {
     fn new_view(&mut self) -> Option<Vec<u8>> {
         let Self {
             job,
-            state: State { clock, detector, gossip, stall_queries, agreements, .. },
+            state: State { clock, detector, gossip, stall_queries, agreements, held_news, .. },
             reports,
             attendance,
             ..
@@ -401,7 +419,7 @@ impl Agent {
         let is_in_doubt = detector.is_in_doubt(job, *clock);
         let errors = gossip.error_broadcasts(reports);
         let may_finalize = detector.is_nobody_working(job, *clock, SILENCE);
-        let view = View {
+        let mut view = View {
             failure_log: detector.failure_log().clone(),
             silent: detector.silent(job, *clock, SILENCE),
             distrusted: if errors.is_empty() { RangeSet::EMPTY } else { detector.distrusted(job, *clock) },
@@ -417,6 +435,7 @@ impl Agent {
             lost: if may_finalize { detector.lost(job, *clock) } else { RangeSet::EMPTY },
             may_dismiss_spares: detector.is_nobody_working(job, *clock, job.spare_timeout()),
         };
+        held_news.withhold(&mut view, (job, detector, *clock), reports);
         (self.published.as_ref() != Some(&view)).then(|| encode(self.published.insert(view)))
     }
 }

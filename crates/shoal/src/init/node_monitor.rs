@@ -64,13 +64,13 @@ pub fn attend() -> io::Result<()> {
         let ends = node.unattended_ends();
         if ends > announced {
             announced = ends;
-            node.announce_end()?;
+            node.announce_end(|_| true)?;
         }
         if has_ended_soon(pid) && node.living_pid() == Some(pid) {
             return Ok(()); // It has died in start-up, so there is no job.
         }
     }
-    node.announce_end()
+    node.announce_end(|_| true)
 }
 
 fn has_ended_soon(pid: u32) -> bool {

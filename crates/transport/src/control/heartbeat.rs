@@ -139,7 +139,7 @@ impl Shared {
         })?;
         // Of several that leave at once, at least one sees that all have ended.
         if block.have_all_ended() {
-            return self.control.say_last_word(&mut buffers, Some(self.local));
+            return self.control.say_last_word(&mut buffers, Some(self.local)).map(drop);
         }
         if block.lapsed_lease(block.now()).is_some() {
             block.call_successor();

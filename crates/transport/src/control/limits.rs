@@ -66,8 +66,11 @@ pub const HEAP_BYTES: usize = 2 << 20;
 /// The heartbeat thread's time slice. A short one lets it preempt a computing rank as soon as it wakes.
 pub const TIME_SLICE: Duration = Duration::from_micros(500);
 
-/// How long the agent of a node whose processes have all ended keeps telling its neighbours so.
+/// How long the agent of a node whose processes have all ended tells its neighbours so, in one try.
 pub const LAST_WORD_TIME: Duration = Duration::from_secs(2);
+
+/// It is tried again for this much longer than ranks wait for a quorum, since their wait begins only after an error.
+pub const LAST_WORD_GRACE: Duration = Duration::from_secs(30);
 
 /// How often a newcomer repeats its application. Its sponsor spends a tenth of its budget of packets on that.
 pub const APPLICATION_PERIOD: Duration = Duration::from_millis(50);

@@ -28,15 +28,16 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 
 use rustix::event::{EventfdFlags, eventfd};
+use shoal_engine::limits::HEARTBEAT_PERIOD;
 use shoal_engine::{Process, Vitals};
-use shoal_os::descriptor::Checked;
+use shoal_os::descriptor::{Checked, await_input};
 use socket2::Socket;
 
 pub use self::application::apply;
 use self::block::{Block, HolderBuffers};
 pub use self::driver::Driver;
 pub use self::heartbeat::HeartbeatThread;
-use self::limits::LAST_WORD_TIME;
+use self::limits::{LAST_WORD_GRACE, LAST_WORD_TIME};
 pub use self::limits::{PACKET_BYTES, RECEIVE_QUEUE_BYTES};
 pub use self::messages::{Author, ControlQueues, MessageHandler};
 pub use self::packets::{Keys, Kind, OWNER};
@@ -169,10 +170,24 @@ impl NodeControl {
         }
     }
 
-    /// For the launcher, once [all have ended](Self::have_all_ended) or [some have](Self::unattended_ends): runs the agent until it
-    /// has told its neighbours so.
-    pub fn announce_end(&self) -> io::Result<()> {
-        self.say_last_word(&mut HolderBuffers::default(), None)
+    /// For the launcher, once [all have ended](Self::have_all_ended) or [some have](Self::unattended_ends): tells the other
+    /// nodes so. If none has heard it, it tries again for as long as ranks may wait for a quorum, and that `is_wanted`.
+    /// That is told whether the processes had found themselves cut off before they ended.
+    pub fn announce_end(&self, is_wanted: impl Fn(bool) -> bool) -> io::Result<()> {
+        let (ControlFiles { block, socket, .. }, mut buffers) = (&self.files, HolderBuffers::default());
+        let deadline = (block.now() + LAST_WORD_GRACE).saturating_add(self.setup.outage_deadline);
+        let Some(Unheard { was_cut_off }) = self.say_last_word(&mut buffers, None)? else { return Ok(()) };
+        let is_unattended = || self.unattended_ends() > 0 || self.have_all_ended();
+        while is_unattended() && is_wanted(was_cut_off) && block.now() < deadline {
+            // Beside stopped processes the agent rests until it is pinged, or its clock would count against a job that is
+            // merely suspended.
+            let is_due =
+                self.have_all_ended() || await_input([socket.unchecked()], 1, Some(HEARTBEAT_PERIOD))[0];
+            if is_due && self.say_last_word(&mut buffers, None)?.is_none() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// How many of the node's processes have ended, if all the others have stopped and so nobody drives the agent.
@@ -183,19 +198,33 @@ impl NodeControl {
         if Vitals::are_all_stopped(&vitals, now) { ends } else { 0 }
     }
 
-    fn say_last_word(&self, buffers: &mut HolderBuffers, local: Option<usize>) -> io::Result<()> {
+    /// Runs the agent for a while, to tell of the processes that have ended. `None` if that needs no further try, as it does
+    /// not once somebody else has taken the agent over.
+    fn say_last_word(
+        &self,
+        buffers: &mut HolderBuffers,
+        local: Option<usize>,
+    ) -> io::Result<Option<Unheard>> {
         let block = &self.files.block;
         let deadline = block.now() + LAST_WORD_TIME;
-        let Some(mut driver) = Driver::take_over(self, local, buffers)? else { return Ok(()) };
+        let Some(mut driver) = Driver::take_over(self, local, buffers)? else { return Ok(None) };
         // A turn for nothing would count against a job that is merely suspended.
         if !block.have_all_ended() && driver.agent.has_told_of_ends(&block.all_vitals()) {
-            return Ok(());
+            return Ok(None);
         }
-        while driver.turn()? && !driver.agent.has_told_neighbours() && block.now() < deadline && driver.wait()
-        {
+        let was_cut_off = !driver.agent.hears_all_nodes();
+        while driver.turn()? && !driver.agent.has_told_neighbours() && driver.wait() {
+            if block.now() >= deadline {
+                return Ok(driver.agent.has_deaths_to_confirm().then_some(Unheard { was_cut_off }));
+            }
         }
-        Ok(())
+        Ok(None)
     }
+}
+
+/// News of deaths that no other node has acknowledged.
+struct Unheard {
+    was_cut_off: bool,
 }
 
 /// A descriptor that is readable from when it is rung until it is silenced.

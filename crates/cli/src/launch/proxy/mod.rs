@@ -32,6 +32,7 @@ use super::clock::Clock;
 use super::family::{self, Process};
 use super::limits::{
     HASTY_LINGER, LAST_READS, LINGER, PASS_EVENTS, PASS_PIPES, READ_BYTES, RECEIPT_BYTES, TICK,
+    UNHEARD_NOTICE,
 };
 use super::wire::{self, Assignment, Ending, Order, Pace, Report, Statement, Stream};
 
@@ -197,7 +198,7 @@ impl Proxy {
                     },
                     Source::Children => {
                         let _notices = self.children.read(&mut self.chunk)?;
-                        if !self.reap() && self.lingering.is_some() {
+                        if !self.reap() && self.is_done_lingering() {
                             return Ok(());
                         }
                     }
@@ -321,10 +322,17 @@ impl Proxy {
             *waited += step;
         }
         let (pace, waited) = (*pace, *waited);
-        if !self.reap() {
+        let has_children = self.reap();
+        self.poll_within(TICK);
+        if pace == Pace::Patient && self.assignment.has_other_machines && self.standby.is_still_needed() {
+            if waited >= UNHEARD_NOTICE && waited.saturating_sub(step) < UNHEARD_NOTICE {
+                let line = "no other machine has heard that the ranks here have ended; trying until SHOAL_OUTAGE_DEADLINE";
+                self.report(Report::Warning(line.into()));
+            }
+            return false;
+        } else if !has_children {
             return true;
         }
-        self.poll_within(TICK);
         match pace {
             Pace::Hasty => waited >= HASTY_LINGER,
             Pace::Patient if waited < LINGER => false,
@@ -410,9 +418,9 @@ impl Proxy {
         let child = &mut self.child_ranks[index];
         child.is_child_stopped = status.stopped();
         child.ending = Ending::of(status);
-        if child.ending.is_some() {
+        if let Some(ending) = child.ending {
             child.pid = None;
-            self.standby.note_end(child.rank);
+            self.standby.note_end(child.rank, ending);
         }
         self.report_news(index);
     }

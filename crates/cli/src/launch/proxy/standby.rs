@@ -16,8 +16,10 @@ use shoal::emulation::EmulatedNetwork;
 use shoal::init::handover;
 use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
+use signal_hook::consts::SIGABRT;
 
 use crate::launch::limits::{STANDBY_INTERVAL, STANDBY_STACK_BYTES};
+use crate::launch::wire::Ending;
 
 pub struct Standby {
     /// The end of the socket that ranks inherit.
@@ -30,6 +32,19 @@ struct Nodes {
     /// The nodes, each with the number of its ends that this proxy has announced.
     living: Vec<(Arc<NodeControl>, usize)>,
     announcements: Vec<JoinHandle<()>>,
+    /// Whether a rank has died of a signal that it did not choose.
+    has_crashes: bool,
+    patience: Arc<Mutex<Patience>>,
+}
+
+/// Which announcements are repeated while nobody has heard them.
+#[derive(Clone, Copy, Default)]
+enum Patience {
+    #[default]
+    All,
+    /// Not those of ranks that had their error for a cut, and then chose to end. The other side may be gone for good.
+    Surprises,
+    None,
 }
 
 impl Standby {
@@ -65,16 +80,28 @@ impl Standby {
     }
 
     /// Spares the job the time until the next look at a rank that has ended.
-    pub fn note_end(&self, rank: Rank) {
+    pub fn note_end(&self, rank: Rank, ending: Ending) {
         let mut nodes = lock(&self.nodes);
+        nodes.has_crashes |= matches!(ending, Ending::Killed(signal) if signal != SIGABRT);
         for (node, _) in nodes.living.iter().filter(|(node, _)| node.holds(rank)) {
             node.note_end();
         }
         nodes.announce_ended();
     }
 
+    /// For a proxy that has nothing else left to do: whether it must stay, since other machines have yet to hear of deaths here.
+    pub fn is_still_needed(&self) -> bool {
+        let mut nodes = lock(&self.nodes);
+        if !nodes.has_crashes {
+            *lock(&nodes.patience) = Patience::Surprises;
+        }
+        nodes.announce_ended();
+        !nodes.announcements.is_empty()
+    }
+
     /// Waits until each node that has ended has said so, or has given up.
     pub fn finish(&self) {
+        *lock(&lock(&self.nodes).patience) = Patience::None;
         for announcement in std::mem::take(&mut lock(&self.nodes).announcements) {
             let _ = announcement.join();
         }
@@ -87,10 +114,15 @@ impl Nodes {
         self.living.retain_mut(|(node, announced)| {
             let (have_all_ended, ends) = (node.have_all_ended(), node.unattended_ends());
             if have_all_ended || ends > *announced {
-                let node = node.clone();
+                let (node, patience) = (node.clone(), self.patience.clone());
+                let is_wanted = move |was_cut_off: bool| match *lock(&patience) {
+                    Patience::All => true,
+                    Patience::Surprises => !was_cut_off,
+                    Patience::None => false,
+                };
                 *announced = ends;
                 // If either fails, the other nodes find this one silent.
-                self.announcements.extend(spawn(move || drop(node.announce_end())));
+                self.announcements.extend(spawn(move || drop(node.announce_end(is_wanted))));
             }
             !have_all_ended
         });
@@ -101,6 +133,6 @@ fn spawn(body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     thread_with_stack(STANDBY_STACK_BYTES).spawn(body)
 }
 
-fn lock(nodes: &Mutex<Nodes>) -> MutexGuard<'_, Nodes> {
-    nodes.lock().expect("a panic ends the keeper")
+fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("a panic ends the keeper")
 }

@@ -101,7 +101,7 @@ impl EvictionRequest {
         let Context { job, clock, detector, .. } = context;
         let silent = self.silent.intersection(&detector.silent(job, *clock, limit));
         let absent = silent.union(&self.mute).without(detector.failed());
-        let evicted = if detector.is_healing(*clock) { RangeSet::EMPTY } else { absent };
+        let evicted = absent.without(&detector.excused(job, *clock));
         let enrolled = self.spares.without(&detector.failure_log().eviction_state.enrolled);
         let is_pending = |it: &&Newcomer| admission(job, detector.failure_log(), it) == Admission::Pending;
         let vacancies = job.most_nodes() - job.nodes();

@@ -237,3 +237,31 @@ fn a_stopped_node_wakes_in_doubt_though_its_launcher_has_lately_run_its_agent() 
     let view = &cluster.sites[2].view;
     assert!(view.is_in_doubt || view.failure_log.evicted().contains(2));
 }
+
+#[test]
+fn after_a_short_outage_a_late_node_has_a_whole_timeout_and_no_more() {
+    for (outage_s, is_lost) in [2.0, 4.0, 4.9].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = started(4);
+        cluster.run_with(outage_s, |_, _, _| false);
+        shrink(&mut cluster, &[0, 1, 2, 3], |_| true);
+        cluster.run_with(6.8, |from, to, _| from != 3 && to != 3);
+        cluster.run_with(1.5, |from, to, _| !is_lost || from != 3 && to != 3);
+        assert_eq!(left_out(&cluster, 0), Some(is_lost.then_some(3).into_iter().collect()), "{outage_s} s");
+    }
+}
+
+#[test]
+fn no_rank_sees_the_decision_that_ends_an_outage_beside_the_silence_of_that_outage() {
+    let members: Vec<_> = (0..24).collect();
+    for tenths in 0..10 {
+        let mut cluster = started(members.len());
+        cluster.run_with(8.0, |_, _, _| false);
+        shrink(&mut cluster, &members, |_| true);
+        cluster.run_with(1.0 + 0.1 * f64::from(tenths), |_, _, _| false);
+        for _ in 0..800 {
+            cluster.run(0.005);
+            assert!(cluster.sites.iter().all(|it| it.view.decisions.is_empty() || it.view.silent.is_empty()));
+        }
+        assert!(members.iter().all(|&node| left_out(&cluster, node) == Some(RangeSet::EMPTY)));
+    }
+}
