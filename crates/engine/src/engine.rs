@@ -11,6 +11,7 @@ use crate::agent::control::Phase;
 use crate::comm::Comm;
 use crate::comm::active::ActiveComms;
 use crate::comm::create::failed::{FailedCreate, NewComms};
+use crate::comm::create::generations::Generations;
 use crate::comm::create::{Continuation, PendingCreate};
 use crate::error::{Cause, Failure};
 use crate::fault::{Answers, Overflow, Spares, Unclaimed};
@@ -47,6 +48,7 @@ pub struct Engine<F: Fabric> {
     pub(crate) pending_creates: VecDeque<PendingCreate>,
     /// The latest creations that failed here.
     pub(crate) failed_creates: VecDeque<FailedCreate>,
+    pub(crate) generations: Generations,
     pub(crate) new_comms: NewComms,
     /// The calls that were [missed](crate::missed) on communicators that are being made, in order, each with the
     /// request that makes its communicator.
@@ -110,6 +112,7 @@ impl<F: Fabric> Engine<F> {
             world: None,
             pending_creates: world.is_none().then_some(PendingCreate::Welcome).into_iter().collect(),
             failed_creates: VecDeque::new(),
+            generations: Generations::default(),
             new_comms: NewComms::default(),
             early_calls: Vec::new(),
             names: 0,

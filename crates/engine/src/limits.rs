@@ -307,6 +307,9 @@ pub(crate) const CROSSED_AFTER: Duration = Duration::from_secs(4);
 /// How long a member waits in a from-group creation before it asks about all the others. Ordinary load imbalance should
 /// not cost that.
 pub(crate) const ROLL_CALL_AFTER: Duration = Duration::from_secs(3);
+
+/// How long a from-group creation goes on in its generation after the next has begun. Less than [`CROSSED_AFTER`].
+pub(crate) const OUTDATED_CREATE_WAIT: Duration = Duration::from_secs(2);
 /// How long a roll call may still be heard after its creation has ended. One that is heard later is taken to be of a
 /// later creation.
 pub(crate) const ROLL_LIFE: Duration = Duration::from_secs(5);

@@ -190,6 +190,8 @@ pub(crate) struct Entry {
     pub acknowledged: usize,
     /// The rank's call has failed for want of a quorum, and has not been made again.
     pub is_unclaimed: bool,
+    /// The rank needs a new [generation](crate::comm::create::generations) of from-group creations.
+    pub starts_generation: bool,
 }
 
 /// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
@@ -218,6 +220,8 @@ pub(crate) struct Decision {
     pub acknowledged: usize,
     /// Some participant's entry [was unclaimed](Entry::is_unclaimed), so an agree fails for all.
     pub is_unclaimed: bool,
+    /// Some participant [needs that](Entry::starts_generation).
+    pub starts_generation: bool,
     /// Two participants that made different calls.
     pub mismatch: Option<[(SortedIndex, Purpose); 2]>,
     /// For a rebuild: a spare for each missing member, or else all that are left.

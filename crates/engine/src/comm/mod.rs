@@ -14,6 +14,7 @@ use shoal_plan::{Lane, Rank};
 
 use self::active::Listing;
 use self::create::failed::Origin;
+use self::create::generations::Lapses;
 use self::create::intercomm_failure::Joining;
 pub(crate) use self::messages::Counterpart;
 use self::messages::Search;
@@ -67,6 +68,7 @@ pub(crate) struct Comm<F: Fabric> {
     pub creates_from_group: usize,
     /// One of those has failed here, and may have left messages that a later one would take for its own.
     pub has_failed_create_from_group: bool,
+    pub lapses: Lapses,
     pub listing: Listing,
     /// Failed members in the order of discovery, and how many the program has acknowledged.
     pub failed: Vec<Rank>,
@@ -103,6 +105,7 @@ impl<F: Fabric> Comm<F> {
             tasks: 0,
             creates_from_group: 0,
             has_failed_create_from_group: false,
+            lapses: Lapses::default(),
             listing: Listing::default(),
             failed: Vec::new(),
             acknowledged: 0,

@@ -232,7 +232,7 @@ impl<F: Fabric> Comm<F> {
     }
 
     fn break_channel(&mut self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
-        if self.peer_table.broken(peer).is_none() {
+        if self.peer_table.broken(peer).is_none() && !self.keeps_channel(worker, peer, failure) {
             self.keep_error_of_completed_sends(worker, peer, failure);
             self.peer_table.break_channel(peer, failure);
             worker.anybody_spent = true;

@@ -63,6 +63,11 @@ impl Agreements {
         !self.calls.is_empty()
     }
 
+    /// Whether others have entered the next agreement, and this member has not.
+    pub fn is_awaited(&self) -> bool {
+        self.awaited.is_some() && !self.is_pending()
+    }
+
     /// Whether a decision has counted this member as missing. It is then among the communicator's failed
     /// already.
     pub fn has_done_without(&self, member: SortedIndex) -> bool {
@@ -293,6 +298,7 @@ impl<F: Fabric> Engine<F> {
         let key = AgreementKey { comm: comm.peer_table.key(worker), number: *number };
         worker.report.entries.push(Entry {
             key,
+            starts_generation: self.generations.is_one_due(&participants.members),
             participants,
             purpose,
             flags,
@@ -319,6 +325,11 @@ impl<F: Fabric> Engine<F> {
             return;
         }
         self.mark_failed(&decision.failed, Fate::LeftOut);
+        if decision.starts_generation {
+            let members = self.group(id).sorted_indices(&self.worker.everybody);
+            let absent = self.comms[&id].agreements.excluded.union(&decision.departed);
+            self.start_generation(&members.without(&absent));
+        }
         self.worker.report.entries.retain(|entry| entry.key != key);
         let Call { request, purpose, made_at, .. } = self.with_comm(id, |comm, worker| {
             // Members that have left live on, but the program must be able to acknowledge them as it does the

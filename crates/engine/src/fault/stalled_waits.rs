@@ -204,7 +204,12 @@ impl<F: Fabric> Comm<F> {
     /// Stops all traffic with a peer that cannot be reached.
     pub fn lose_link(&mut self, worker: &mut Worker<F>, peer: Rank, cause: Cause) {
         if self.peer_table.broken(peer).is_none() {
-            self.fail_peer(worker, peer, self.blame_unreachable(worker, peer, cause));
+            let failure = self.blame_unreachable(worker, peer, cause);
+            self.fail_peer(worker, peer, failure);
+            if self.peer_table.id == CommId::JOB && self.creates_from_group > 0 {
+                self.lapses.insert(peer, (worker.clock, failure));
+                worker.requests.wake_all();
+            }
         }
     }
 

@@ -22,6 +22,7 @@ mod forecast;
 mod forgotten;
 mod founding;
 mod futility;
+mod generations;
 mod idle_receives;
 mod in_a_row;
 mod joins;

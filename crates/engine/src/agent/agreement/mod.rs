@@ -103,6 +103,7 @@ pub struct Votes {
     flags: [u32; 2],
     acknowledged: usize,
     is_unclaimed: bool,
+    starts_generation: bool,
     /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
 }
@@ -459,6 +460,7 @@ impl Votes {
         flags: [u32::MAX; 2],
         acknowledged: usize::MAX,
         is_unclaimed: false,
+        starts_generation: false,
         purposes: Vec::new(),
     };
 
@@ -474,9 +476,18 @@ impl Votes {
                 continue;
             };
             let report = &context.reports[process - context.job.own().start];
-            let Entry { purpose, flags, acknowledged, is_unclaimed, .. } = report.entries[index];
+            let Entry { purpose, flags, acknowledged, is_unclaimed, starts_generation, .. } =
+                report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
-            votes.add(&Self { entered, flags, acknowledged, is_unclaimed, purposes, ..Self::EMPTY });
+            votes.add(&Self {
+                entered,
+                flags,
+                acknowledged,
+                is_unclaimed,
+                starts_generation,
+                purposes,
+                ..Self::EMPTY
+            });
         }
         votes
     }
@@ -487,6 +498,7 @@ impl Votes {
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         self.is_unclaimed |= other.is_unclaimed;
+        self.starts_generation |= other.starts_generation;
         for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
                 self.purposes.push((process, purpose));

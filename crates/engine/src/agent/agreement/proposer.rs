@@ -320,6 +320,7 @@ impl Proposer {
             departed,
             acknowledged,
             is_unclaimed: votes.is_unclaimed,
+            starts_generation: votes.starts_generation,
             mismatch,
             spares,
         })

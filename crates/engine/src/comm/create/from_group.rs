@@ -7,7 +7,8 @@
 //!
 //! A failure closes the parent, as in any collective. But the [whole job](CommId::JOB) must serve again, however many
 //! have failed. There bad news takes the place of whichever control messages a member still owes. So each call sends
-//! exactly one each way along every edge of the tree, and none can be taken for a later call's.
+//! exactly one each way along every edge of the tree, and none can be taken for a later call's. Calls that some
+//! members have skipped are left behind by a new [generation](super::generations).
 //!
 //! A parent that was closed by the loss of an outsider still serves too, until a call fails on it. To close it again would
 //! tell nobody, so bad news goes along the tree there as well.
@@ -26,10 +27,10 @@ use super::query::{CreateQuestion, Schedule};
 use super::roll_call::{Place, RollCall, Title};
 use crate::comm::create::PendingCreate;
 use crate::comm::create::failed::Origin;
-use crate::error::{Cause, Failure};
+use crate::error::{Cause, Failure, Finding};
 use crate::limits::{
     CREATE_FROM_GROUP_RADIX, FROM_GROUP_MESSAGE_BYTES, FROM_GROUP_QUERY_PERIOD, LEADER_QUERY_PERIOD,
-    ROLL_CALL_AFTER, SILENCE, STALL,
+    OUTDATED_CREATE_WAIT, ROLL_CALL_AFTER, SILENCE, STALL,
 };
 use crate::task::deadline::StallDeadline;
 use crate::task::{Ending, Work, control_message};
@@ -74,6 +75,10 @@ pub(crate) struct CreateFromGroup<M> {
     roll_call: RollCall,
     /// The first member that was found to have left.
     departed_member: Option<Rank>,
+    /// A revoked communicator whose next agreement waits for this member.
+    holds_up: Option<CommId>,
+    /// Since when the group has been in a later generation than this call.
+    outdated_at: Option<Duration>,
 }
 
 struct Neighbour<M> {
@@ -87,7 +92,21 @@ impl<F: Fabric> Engine<F> {
     /// Starts making a communicator of some members of `parent`, this one among them, which ends in
     /// [`Outcome::Created`]. The others do not call. Calls that are under way together differ in `tag`.
     pub fn create_from_group(&mut self, parent: CommId, group: Arc<Group>, tag: Tag) -> Request {
-        let title = Title { members: group.digest(0), tag };
+        match self.enter_create_from_group(parent, group, tag) {
+            Some(call) => self.begin(parent, Work::CreateFromGroup(call)),
+            None => self.refuse_barred(parent, CALL, "label or other members"),
+        }
+    }
+
+    /// `None` if the call is barred.
+    fn enter_create_from_group(
+        &mut self,
+        parent: CommId,
+        group: Arc<Group>,
+        tag: Tag,
+    ) -> Option<CreateFromGroup<F::Region>> {
+        let members = if parent == CommId::JOB { self.digest_of_generation(&group) } else { group.digest(0) };
+        let title = Title { members, tag };
         let digest = group.digest(tag);
         let rank = group.rank_of(self.config().me).expect("a process musters only groups that it is in");
         let in_parent = |rank| self.group(parent).rank_of(group.process(rank)).expect("it is in the parent");
@@ -105,7 +124,7 @@ impl<F: Fabric> Engine<F> {
                 self.clear_invalid_creates(address, peer);
             }
             if self.is_barred(address, self.config().me) {
-                return self.refuse_barred(parent, CALL, "label or other members");
+                return None;
             }
         }
         self.with_comm(parent, |comm, _| comm.creates_from_group += 1);
@@ -120,24 +139,23 @@ impl<F: Fabric> Engine<F> {
         let deadline = StallDeadline::new(&mut self.worker, CALL);
         let (old_failures, create_queries) =
             (self.announced(parent).collect(), Schedule::new(self.worker.clock, FROM_GROUP_QUERY_PERIOD));
-        self.begin(
-            parent,
-            Work::CreateFromGroup(CreateFromGroup {
-                group,
-                address,
-                reply,
-                pending_create,
-                unheard,
-                above,
-                below,
-                was_closed,
-                old_failures,
-                create_queries,
-                deadline,
-                roll_call,
-                departed_member: None,
-            }),
-        )
+        Some(CreateFromGroup {
+            group,
+            address,
+            reply,
+            pending_create,
+            unheard,
+            above,
+            below,
+            was_closed,
+            old_failures,
+            create_queries,
+            deadline,
+            roll_call,
+            departed_member: None,
+            holds_up: None,
+            outdated_at: None,
+        })
     }
 
     fn listen_to(&mut self, address: Address, rank: Rank, is_below: bool) -> Neighbour<F::Region> {
@@ -167,6 +185,9 @@ impl<M> CreateFromGroup<M> {
 
 impl<M: Clone> CreateFromGroup<M> {
     pub fn advance<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>, parent: CommId) -> Ending {
+        if parent == CommId::JOB && self.deadline.waited(&engine.worker) >= STALL {
+            self.follow_recovery(engine);
+        }
         let heard = self.listen(engine, parent);
         if heard.is_ok() && self.create_queries.take_turn(engine.worker.clock) {
             self.send_queries(engine, parent, engine.is_stuck(self.deadline.waited(&engine.worker)));
@@ -195,21 +216,50 @@ impl<M: Clone> CreateFromGroup<M> {
                 Err(error)
             }
         };
-        engine.with_comm(parent, |comm, _| comm.creates_from_group -= 1);
-        engine.end_roll(
-            parent,
-            self.roll_call.title,
-            heard.map(|()| self.reply.place).map_err(|it| it.cause),
-        );
-        engine.stop_expecting(self.pending_create);
+        self.leave(engine, parent, heard.map_err(|it| it.cause));
         Some(result)
     }
 
+    fn leave<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, end: Result<(), Cause>) {
+        engine.with_comm(parent, |comm, _| comm.creates_from_group -= 1);
+        engine.end_roll(parent, self.roll_call.title, end.map(|()| self.reply.place));
+        engine.stop_expecting(self.pending_create);
+    }
+
+    /// For a call on the job's communicator that has stalled: looks at the agreements around it.
+    fn follow_recovery<F: Fabric<Region = M>>(&mut self, engine: &mut Engine<F>) {
+        let awaiting =
+            engine.comms.values().filter(|it| it.peer_table.is_revoked && it.agreements.is_awaited());
+        let has_neighbour = |group: &Group| self.unheard.iter().any(|it| group.rank_of(it.rank).is_some());
+        let holds_up =
+            awaiting.filter(|it| has_neighbour(&it.peer_table.group)).map(|it| it.peer_table.id).min();
+        if std::mem::replace(&mut self.holds_up, holds_up) != holds_up {
+            self.create_queries = Schedule::new(engine.worker.clock, LEADER_QUERY_PERIOD);
+        }
+        // An agreement has ended during this call, so others may have entered it in the next generation. Had all entered it
+        // in this one, it would have ended by now.
+        let now = engine.worker.clock;
+        if Some(engine.digest_of_generation(&self.group)) != self.address.members
+            && now >= *self.outdated_at.get_or_insert(now) + OUTDATED_CREATE_WAIT
+            && !self.parts().any(|part| engine.is_complete(part))
+            && let Some(again) =
+                engine.enter_create_from_group(CommId::JOB, self.group.clone(), self.roll_call.title.tag)
+        {
+            for part in self.parts() {
+                engine.cancel(part);
+                engine.detach(part);
+            }
+            self.leave(engine, CommId::JOB, Err(Cause::Revoked));
+            *self = again;
+        }
+    }
+
     fn send_queries<F: Fabric<Region = M>>(&self, engine: &mut Engine<F>, parent: CommId, is_stuck: bool) {
-        let (name, has_parent) = (self.departed_member.map(|_| self.reply.name), parent != CommId::JOB);
+        let (holds_up, has_parent) = (self.holds_up, parent != CommId::JOB);
+        let name = (self.departed_member.is_some() || holds_up.is_some()).then_some(self.reply.name);
         let departed_member = self.departed_member.map(|rank| engine.group(parent).process(rank));
         let is_overdue = self.deadline.is_overdue(&engine.worker);
-        let question = CreateQuestion { name, departed_member, is_stuck, is_overdue, has_parent };
+        let question = CreateQuestion { name, departed_member, holds_up, is_stuck, is_overdue, has_parent };
         for neighbour in self.unheard.iter().filter(|_| is_stuck || departed_member.is_some() || !has_parent)
         {
             engine.send_query(self.address, neighbour.rank, question);
@@ -243,13 +293,20 @@ impl<M: Clone> CreateFromGroup<M> {
                 self.reply = reply;
             }
         }
+        let is_skipped = |(name, finding): &mut (u64, Finding)| {
+            *name == self.reply.name && finding.failure.cause == Cause::Revoked
+        };
+        engine.create_queries.forecast.take_if(is_skipped).map_or(Ok(()), |it| Err(it.1.failure))?;
         self.call_roll(engine, parent, waited).map_or(Ok(()), Err)?;
         let (worker, comm) = (&mut engine.worker, &engine.comms[&parent]);
         let departure = self.unheard.iter().find_map(|neighbour| comm.prognosis(worker, neighbour.receive));
+        let lapse = self.unheard.iter().find_map(|neighbour| {
+            comm.lapses.get(&neighbour.rank).filter(|(at, _)| *at + waited > worker.clock).map(|it| it.1)
+        });
         let awaited = self.unheard.iter().filter(|neighbour| neighbour.is_below || self.above.is_none());
         let lateness =
             || self.deadline.check(worker, &comm.peer_table, awaited.map(|neighbour| neighbour.rank));
-        departure.or_else(lateness).map_or(Ok(()), Err)
+        lapse.or(departure).or_else(lateness).map_or(Ok(()), Err)
     }
 
     /// The failure, if a member has rejected the call, or left without taking part.
@@ -336,6 +393,7 @@ impl<M: Clone> CreateFromGroup<M> {
             if !is_crossed {
                 self.send_queries(engine, parent, false);
             }
+            engine.note_unsettled(&self.group, self.parts());
         } else {
             engine.with_comm(parent, |comm, worker| {
                 comm.has_failed_create_from_group = true;

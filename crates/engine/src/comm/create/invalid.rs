@@ -30,8 +30,8 @@ pub(crate) struct Address {
     pub comm: CommId,
     /// The call's tag. A from-group creation with a parent moves it out of the range that connections use.
     pub tag: Tag,
-    /// The members' digest, in a from-group creation on the job's communicator. Not all members need make a call that
-    /// fails, and its messages must not reach the next call, which has the same tag and fewer members.
+    /// A digest of the members and their generation, in a from-group creation on the job's communicator. Not all members
+    /// need make a call that fails, and its messages must not reach the next call, which has the same tag and fewer members.
     pub members: Option<u64>,
 }
 
@@ -143,7 +143,10 @@ impl<F: Fabric> Engine<F> {
     /// valid.
     pub fn reject_create_from_group(&mut self, group: Option<&Group>, tag: Option<Tag>) {
         if group.is_none_or(|group| group.rank_of(self.config().me).is_some()) {
-            let members = group.map(|group| group.digest(0));
+            let members = group.map(|group| self.digest_of_generation(group));
+            if let Some(group) = group {
+                self.note_unsettled(group, []);
+            }
             self.remember_invalid_create(Clues { comm: Some(CommId::JOB), peer: None, tag, members }, false);
         }
     }

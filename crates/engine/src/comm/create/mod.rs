@@ -8,6 +8,7 @@
 
 pub(crate) mod failed;
 pub(crate) mod from_group;
+pub(crate) mod generations;
 pub(crate) mod intercomm;
 pub(crate) mod intercomm_failure;
 pub(crate) mod invalid;

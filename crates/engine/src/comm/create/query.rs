@@ -3,12 +3,13 @@
 //!
 //! A from-group creation on the job's communicator has no parent to close, and the leaders of a connection know of each
 //! other only by their arguments. So whoever waits long for a control message sends *queries*, which say where the
-//! message is to go. Two kinds of process act on one:
+//! message is to go. Three kinds of process act on one:
 //!
 //! - One that has [rejected](super::invalid) such a call, for its invalid arguments, now plays its part on that edge.
 //! - A leader that has yet to come sends a *forecast*, if members have [told
 //!   it](crate::comm::create::intercomm_failure) that their call has failed. The waiter gives up, and leaves its
 //!   control messages for the call that is still to be made.
+//! - One that has skipped a from-group creation to recover, and now waits for the waiter in an agreement, sends a forecast too.
 //!
 //! Queries also reveal two processes that have long waited for each other in different calls, as when they give
 //! different tags. Unless either has another thread, these calls are *crossed* for good. Both fail, and each rejects
@@ -60,6 +61,9 @@ pub(crate) struct CreateQuestion {
     /// A member of its from-group creation that has left. If the receiver has yet to enter the call, that member cannot
     /// have taken part.
     pub departed_member: Option<Process>,
+    /// A revoked communicator whose next agreement waits for the waiter. If the receiver has entered that, it has skipped
+    /// the call.
+    pub holds_up: Option<CommId>,
     /// The waiter has waited for [`CROSSED_AFTER`], and its program can make no other call meanwhile.
     pub is_stuck: bool,
     /// The waiter has waited for [`LATE_WARNING`].
@@ -290,6 +294,7 @@ impl<F: Fabric> Engine<F> {
         }
         self.remember_waiter(id, from, create_query);
         let waiter = self.group(id).process(from);
+        let is_recovering = |comm| self.comms.get(&comm).is_some_and(|it| it.agreements.is_pending());
         let forecast = || match create_query.question.departed_member {
             Some(culprit) => {
                 let failure = Failure { cause: Cause::Departed, culprit, witness: waiter };
@@ -297,6 +302,13 @@ impl<F: Fabric> Engine<F> {
                     .then(|| failure.found_among(&self.worker.everybody))
             }
             None if self.is_in_call(address, from) => None,
+            None if id == CommId::JOB => {
+                create_query.question.holds_up.is_some_and(is_recovering).then(|| {
+                    let failure =
+                        Failure { cause: Cause::Revoked, culprit: self.config().me, witness: waiter };
+                    failure.found_among(&self.worker.everybody)
+                })
+            }
             None => self.forecast_for(waiter, create_query.earlier),
         };
         if let Some(name) = create_query.question.name
