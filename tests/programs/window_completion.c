@@ -174,8 +174,50 @@ static void put_of_structs_takes_no_memory(void) {
     MPI_Win_free(&window);
 }
 
+static volatile int *table;
+
+static void *keep_storing(void *unused) {
+    for (;;)
+        table[1] = -1;
+    return unused;
+}
+
+/* Rank 2 is paused while one thread stores, with all signals blocked, and another is about to. */
+static void stores_after_being_left_out(void) {
+    int unit, pid = getpid();
+    MPI_Aint bytes;
+    MPI_Comm rest;
+    allocate(rank ? 0 : 3 * sizeof(int));
+    MPI_Win_shared_query(window, 0, &bytes, &unit, &table);
+    table[2] = 7;
+    CHECK(!setgid(getgid()), "glibc's own use of the signal must go on working");
+    MPI_Bcast(&pid, 1, MPI_INT, 2, WORLD);
+    if (rank == 2) {
+        sigset_t all;
+        pthread_t thread;
+        sigfillset(&all);
+        pthread_sigmask(SIG_BLOCK, &all, NULL);
+        pthread_create(&thread, NULL, keep_storing, NULL);
+        raise(SIGSTOP);
+        table[0] = -1;
+        usleep(100000);
+        if (table[2] == 7 && MPI_Win_sync(window) != MPI_SUCCESS)
+            printf("rank 2 of 3 passed\n");
+        exit(0);
+    }
+    CHECK(!MPIX_Comm_shrink(WORLD, &rest), "two are left");
+    if (rank == 0)
+        table[0] = table[1] = 10, kill(pid, SIGCONT);
+    MPI_Barrier(rest);
+    while (!kill(pid, 0))
+        usleep(10000);
+    CHECK(table[0] == 10 && table[1] == 10, "it has %d and %d", table[0], table[1]);
+    MPI_Win_free(&window);
+}
+
 int main(int argc, char **argv) {
-    const Case cases[] = {CASE(gets_while_the_window_fails), CASE(free_without_a_member),
+    const Case cases[] = {CASE(stores_after_being_left_out),
+                          CASE(gets_while_the_window_fails), CASE(free_without_a_member),
                           CASE(free_of_a_shared_window_waits), CASE(tickets_after_being_left_out),
                           CASE(wide_characters_are_replaced_whole), CASE(threads_wait_for_locks_apart),
                           CASE(paused_second_reader), CASE(put_of_structs_takes_no_memory)};

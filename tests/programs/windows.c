@@ -185,7 +185,7 @@ static void left_out(void) {
         MPIX_Comm_agree(WORLD, &flag);
         kill(word[sleeper], SIGCONT);
     }
-    /* Nothing can stop its stores, so nothing may vouch for what the window holds. */
+    /* Its stores may be half done, so nothing may vouch for what the window holds. */
     int errors[6];
     errors[0] = MPI_Win_sync(window);
     errors[1] = MPI_Win_flush(sleeper, window);

@@ -54,3 +54,12 @@ fn a_thread_that_waits_for_one_lock_of_all_does_not_hold_up_the_others() {
 fn a_put_of_structs_inside_a_node_takes_no_memory_for_each() {
     passes_on("1x1", "block", "window_completion", "put_of_structs_takes_no_memory");
 }
+
+#[test]
+fn nobody_sees_the_stores_of_a_rank_that_wakes_after_it_was_left_out() {
+    // Under this limit the node's memory is System V's.
+    let job = || Program::test("window_completion").job("stores_after_being_left_out").layout("1x3");
+    for job in [job(), job().limits("--fsize=1048576")] {
+        assert_eq!(job.run().assert_passed_with_status(0), 3);
+    }
+}

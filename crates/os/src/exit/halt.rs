@@ -107,7 +107,10 @@ pub fn halt_others() -> Descriptors {
     }
 }
 
-extern "C" fn on_request(_: c_int) {
+extern "C" fn on_request(_: c_int, info: &libc::siginfo_t) {
+    if crate::quarantine::obey(info) {
+        return;
+    }
     signals::die_if_overdue();
     stack::with_room(&answer);
 }

@@ -18,8 +18,8 @@ pub const FAULTS: [c_int; 5] = [SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT];
 pub(super) const REQUESTS_TO_END: [c_int; 5] = [SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGXCPU];
 /// An attempt's timer.
 pub const TICK: c_int = SIGALRM;
-/// Halts a thread. glibc keeps this signal for `setuid`, and lets no program block it or wait for it.
-pub const HALT: c_int = 33;
+/// Halts a thread. No program can block it or wait for it.
+pub const HALT: c_int = crate::quarantine::SIGNAL;
 /// What a [`Timer`]'s signals carry, unlike those of the program's own timers.
 const TIMER_MARK: usize = 0x5348_4f41;
 
@@ -93,17 +93,8 @@ pub fn handle(signal: c_int, flags: c_int) {
 }
 
 /// While the handler runs, none of the program's can.
-pub fn handle_halts(handler: extern "C" fn(c_int)) {
-    /// The kernel's `sigaction`. glibc's wrapper refuses the signal.
-    #[repr(C)]
-    #[derive(Default)]
-    struct Action {
-        handler: usize,
-        flags: u64,
-        restorer: usize,
-        mask: u64,
-    }
-    let mut action = Action::default();
+pub fn handle_halts(handler: extern "C" fn(c_int, &libc::siginfo_t)) {
+    let mut action = crate::quarantine::Action::default();
     // A tick must not use the signal stack, even for a moment: an attempt may have left frames there.
     handle(TICK, 0);
     // SAFETY: the action has the kernel's layout. Its way back from a handler is that of the tick.

@@ -184,6 +184,11 @@ impl RealFabric {
         self.node.peer(process)
     }
 
+    /// Like [`map_segment`](SharedMemory::map_segment), for a whole segment that the program stores in.
+    pub(crate) fn map_for_program(&self, (segment, key): (Region, u64), bytes: usize) -> io::Result<Region> {
+        Ok(self.node.node_memory().map_for_program(key, bytes)?.guarded(segment))
+    }
+
     /// A handle that withdraws the buffers that this process has exposed for single copy.
     pub(crate) fn withdrawal(&self) -> Withdrawal {
         self.node.withdrawal()
@@ -510,6 +515,9 @@ impl Transport<Region> for RealFabric {
     fn forget(&mut self, process: Process) {
         if let Some(local) = self.node.local(process) {
             self.node.forget(local);
+            if let Some(sibling) = self.node.sibling(local).filter(|_| !self.heartbeat.has_ended(local)) {
+                shoal_os::quarantine::impose(sibling);
+            }
         }
         self.network.forget(process);
     }

@@ -248,6 +248,11 @@ impl Node {
         Some((self.single_copy.peer(&self.node_memory, exposer)?, withdrawal))
     }
 
+    /// `None` if this process has no pid for that one.
+    pub fn sibling(&self, process: Local) -> Option<shoal_os::Sibling> {
+        self.single_copy.sibling(&self.node_memory, process)
+    }
+
     /// Shows the readers of exposed buffers whether a caller is waiting.
     #[inline]
     pub fn set_waiting(&mut self, is_waiting: bool) {

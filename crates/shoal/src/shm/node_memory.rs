@@ -243,6 +243,10 @@ impl NodeMemory {
     pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
         self.store.map_segment(key, offset, bytes)
     }
+
+    pub fn map_for_program(&self, key: u64, bytes: usize) -> io::Result<Region> {
+        self.store.map_for_program(key, bytes)
+    }
 }
 
 fn slot_offset(owner: Local) -> usize {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::fence;
 
 use shoal_engine::ExposedBuffer;
-use shoal_os::{Peer, Region, Token};
+use shoal_os::{Peer, Region, Sibling, Token};
 
 use super::node_memory::{Field, Local, NodeMemory};
 
@@ -20,6 +20,7 @@ const EPOCH: usize = 0;
 const TOKEN: usize = 1;
 const TOKEN_ADDRESS: usize = 2;
 const IS_EXITING: usize = 3;
+const PID_NAMESPACE: usize = 4;
 
 /// Withdraws a process's exposed buffers without needing the engine.
 pub struct Withdrawal {
@@ -66,6 +67,7 @@ impl SingleCopy {
         // Whatever carries an exposed buffer to its reader orders these stores before the read.
         node_memory.word(me, Field::SingleCopy, TOKEN).store(token.value, Relaxed);
         node_memory.word(me, Field::SingleCopy, TOKEN_ADDRESS).store(token.address, Relaxed);
+        node_memory.word(me, Field::SingleCopy, PID_NAMESPACE).store(Sibling::own_namespace(), Relaxed);
         Ok(Self { me, is_enabled: enabled && Peer { pid: pids[me], token }.is_readable(), pids })
     }
 
@@ -76,6 +78,14 @@ impl SingleCopy {
 
     pub fn withdraw(&self, node_memory: &NodeMemory) {
         raise_epoch(node_memory, self.me);
+    }
+
+    /// `None` if this process has no pid for that one.
+    pub fn sibling(&self, node_memory: &NodeMemory, local: Local) -> Option<Sibling> {
+        Sibling::new(
+            self.pids[local],
+            node_memory.word(local, Field::SingleCopy, PID_NAMESPACE).load(Relaxed),
+        )
     }
 
     /// `None` if single copy is off.

@@ -13,8 +13,8 @@ use std::sync::{Arc, OnceLock};
 
 use rustix::fs::{FallocateFlags, fallocate, fstat, ftruncate};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use shoal_os::Region;
 use shoal_os::descriptor::Checked;
+use shoal_os::{Region, quarantine};
 
 use super::limits::{FILE_BYTES, PAGE_BYTES, STAGING_BYTES, SYSTEM_V_BYTES};
 use super::staging::Chunks;
@@ -104,6 +104,13 @@ impl Store {
     /// Whole pages of a segment that is attached. `offset` is a multiple of [`PAGE_BYTES`].
     pub fn map_segment(&self, key: u64, offset: usize, bytes: usize) -> io::Result<Region> {
         self.backing.map(&self.file, key + (PAGE_BYTES + offset) as u64, bytes.next_multiple_of(PAGE_BYTES))
+    }
+
+    /// A segment that the program stores in. The others stop seeing those stores once they have left this process out.
+    pub fn map_for_program(&self, key: u64, bytes: usize) -> io::Result<Region> {
+        let is_in_file = matches!(self.backing, Backing::File { .. });
+        let file = is_in_file.then(|| (self.file.unchecked(), key + PAGE_BYTES as u64));
+        Ok(quarantine::cover(self.map_segment(key, 0, bytes)?, file))
     }
 
     /// The start of the node's staging memory, which lies between the body and the segments.

@@ -71,9 +71,12 @@ impl Window {
         let key: u64 = zerocopy::transmute!(keys.map(|half| half.at(layout.rank_at(node, 0)) as u32));
         let segment = comm.runtime.with(|engine| {
             let segment = engine.fabric().attach_segment(key, bytes, locals)?;
-            engine.fabric().map_segment((&segment, key), 0, bytes)
+            if flavour.is_shared() && locals > 1 {
+                return engine.fabric().map_for_program((segment, key), bytes);
+            }
+            Ok(engine.fabric().map_segment((&segment, key), 0, bytes)?.memory)
         });
-        let segment = segment.inspect_err(|_| parent.reject())?.memory;
+        let segment = segment.inspect_err(|_| parent.reject())?;
 
         let neighbour = |(index, rank): (usize, usize)| {
             let allocated = offsets.get(index).map(|&offset| segment.slice(offset, shares.of(rank).bytes));

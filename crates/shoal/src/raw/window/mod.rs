@@ -152,8 +152,8 @@ impl Window {
         locked(&self.attachments).detach(address)
     }
 
-    /// Orders this thread's earlier loads and stores before its later ones. It fails once any member has: one that was
-    /// left out may still run, and nothing can stop its stores.
+    /// Orders this thread's earlier loads and stores before its later ones. It fails once any member has, since that
+    /// may have stored only a part of what it meant to.
     #[inline(never)]
     pub fn sync(&self) -> Result<()> {
         atomic::fence(SeqCst);

@@ -1,0 +1,193 @@
+//! Keeping the stores of a process out of memory that it shares, even if it is paused just before one.
+//!
+//! Another process sends a signal to each of its threads. A thread runs the handler before any more of the program, and
+//! the handler maps private memory over the shared. So the process still finds its data there, and nobody sees its stores.
+
+use std::collections::LinkedList;
+use std::ffi::{c_int, c_void};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, Once, PoisonError};
+use std::{fs, mem, process, ptr};
+
+use rustix::fs::fstat;
+use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags};
+
+use crate::{Region, Sibling};
+
+/// glibc keeps this signal for `setuid`, lets no program block it or wait for it, and ignores it from other processes.
+pub(crate) const SIGNAL: c_int = 33;
+
+type Handler = extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+
+/// The kernel's `sigaction`. glibc's wrapper refuses [`SIGNAL`].
+#[repr(C)]
+#[derive(Default)]
+pub(crate) struct Action {
+    pub handler: usize,
+    pub flags: u64,
+    restorer: usize,
+    pub mask: u64,
+}
+
+static INSTALLED: Once = Once::new();
+static GLIBCS_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// A list, since that can be changed without calling the allocator, whose lock a thread may hold as the signal comes.
+static MAPPINGS: Mutex<LinkedList<Shared>> = Mutex::new(LinkedList::new());
+
+struct Shared {
+    memory: Region,
+    /// The file's descriptor and identity, and the memory's offset in it.
+    file: Option<(RawFd, Identity, u64)>,
+    is_private: bool,
+}
+
+/// A device and an inode.
+type Identity = (u64, u64);
+
+fn identity(file: BorrowedFd) -> Option<Identity> {
+    fstat(file).ok().map(|about| (about.st_dev, about.st_ino))
+}
+
+/// Takes the mapping at this address off the list when it is dropped.
+struct Listing(usize);
+
+/// Makes whole pages of shared memory private once this process is [put in quarantine](impose). They may lie in a `file`,
+/// at an offset.
+pub fn cover(memory: Region, file: Option<(BorrowedFd, u64)>) -> Region {
+    INSTALLED.call_once(install);
+    let file = file.and_then(|(file, offset)| Some((file.as_raw_fd(), identity(file)?, offset)));
+    let mut entry = LinkedList::from([Shared { memory: memory.clone(), file, is_private: false }]);
+    with_mappings(|mappings| mappings.append(&mut entry));
+    let listing = Listing(memory.address());
+    memory.guarded(listing)
+}
+
+/// No thread of `sibling` that wakes after this stores in the memory that it has [covered](cover). The process must not have
+/// ended, or its pid could be another's. Nothing is done unless this process has such memory too.
+pub fn impose(sibling: Sibling) {
+    if with_mappings(|mappings| mappings.is_empty()) {
+        return;
+    }
+    let pid = sibling.0.as_raw_pid();
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let threads = threads.filter_map(|entry| entry.file_name().to_str()?.parse::<c_int>().ok());
+    // The main thread needs no list, for which there may be no descriptor left.
+    for thread in threads.filter(|&thread| thread != pid).chain([pid]) {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::syscall(libc::SYS_tgkill, pid, thread, SIGNAL) };
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        let entry = with_mappings(|mappings| {
+            let mut entry =
+                mappings.split_off(mappings.iter().rposition(|it| it.memory.address() == self.0)?);
+            mappings.append(&mut entry.split_off(1));
+            Some(entry)
+        });
+        drop(entry);
+    }
+}
+
+/// The handler takes the same lock, so it must not run on a thread that has it.
+fn with_mappings<T>(work: impl FnOnce(&mut LinkedList<Shared>) -> T) -> T {
+    let (all, mut before) = (u64::MAX, 0u64);
+    // SAFETY: both sets have the size that is given.
+    unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            &raw const all,
+            &raw mut before,
+            size_of::<u64>(),
+        )
+    };
+    let result = work(&mut MAPPINGS.lock().unwrap_or_else(PoisonError::into_inner));
+    // SAFETY: as above.
+    unsafe {
+        libc::syscall(
+            libc::SYS_rt_sigprocmask,
+            libc::SIG_SETMASK,
+            &raw const before,
+            0usize,
+            size_of::<u64>(),
+        )
+    };
+    result
+}
+
+/// glibc has set its own handler by now, since the process has threads. That leaves the way back from a handler in the action.
+fn install() {
+    let mut action = Action::default();
+    // SAFETY: the action has the kernel's layout, and the handler is written to run at any point of the program.
+    unsafe {
+        libc::syscall(libc::SYS_rt_sigaction, SIGNAL, 0usize, &raw mut action, size_of::<u64>());
+        if action.handler > libc::SIG_IGN {
+            GLIBCS_HANDLER.store(mem::replace(&mut action.handler, on_signal as Handler as usize), SeqCst);
+            libc::syscall(libc::SYS_rt_sigaction, SIGNAL, &raw const action, 0usize, size_of::<u64>());
+        }
+    }
+}
+
+extern "C" fn on_signal(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel has filled `info` in, and glibc's handler has this type.
+    unsafe {
+        if !obey(&*info) {
+            mem::transmute::<usize, Handler>(GLIBCS_HANDLER.load(SeqCst))(signal, info, context);
+        }
+    }
+}
+
+/// For any handler of [`SIGNAL`]: goes into quarantine if another process has sent it. Returns whether one has.
+pub(crate) fn obey(info: &libc::siginfo_t) -> bool {
+    // SAFETY: this signal comes only from `tgkill`, which names its sender. A thread's `errno` is always there.
+    unsafe {
+        if info.si_pid().cast_unsigned() == process::id() {
+            return false;
+        }
+        let errno = *libc::__errno_location();
+        if !with_mappings(|mappings| mappings.iter_mut().all(Shared::make_private)) {
+            libc::raise(libc::SIGKILL);
+        }
+        *libc::__errno_location() = errno;
+    }
+    true
+}
+
+impl Shared {
+    const PROTECTION: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+
+    fn make_private(&mut self) -> bool {
+        self.is_private = self.is_private || self.map_file().or_else(|| self.map_copy()).is_some();
+        self.is_private
+    }
+
+    fn start(&self) -> *mut c_void {
+        self.memory.target(0, self.memory.len()).cast()
+    }
+
+    /// This copies only the pages that are written. But the program may have closed the descriptor.
+    fn map_file(&self) -> Option<()> {
+        let (number, known, offset) = self.file?;
+        let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+        // SAFETY: a number that has been closed fails the check. The new mapping has the contents of the old one.
+        unsafe {
+            let file = Some(BorrowedFd::borrow_raw(number)).filter(|&file| identity(file) == Some(known))?;
+            mm::mmap(self.start(), self.memory.len(), Self::PROTECTION, flags, file, offset).ok().map(drop)
+        }
+    }
+
+    fn map_copy(&self) -> Option<()> {
+        let bytes = self.memory.len();
+        // SAFETY: the kernel chooses where the copy lies at first. It has the contents of the mapping that it replaces.
+        unsafe {
+            let copy =
+                mm::mmap_anonymous(ptr::null_mut(), bytes, Self::PROTECTION, MapFlags::PRIVATE).ok()?;
+            self.memory.read(0, std::slice::from_raw_parts_mut(copy.cast(), bytes));
+            mm::mremap_fixed(copy, bytes, bytes, MremapFlags::MAYMOVE, self.start()).ok().map(drop)
+        }
+    }
+}
