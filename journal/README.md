@@ -147,14 +147,21 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An abort got the status of a crash that was over](bugs/abort-got-an-old-status.md)
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
+- [`MPI_Get_address` gave the address of a freed copy](bugs/address-of-a-section-is-a-freed-copy.md)
 - [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
 - [An agreement that was run again left out a silent rank](bugs/agreement-run-again.md)
 - [Thousands of agreements starved the heartbeats, and were late](bugs/agreements-starved-heartbeats.md)
+- [Another thread's call turned off the check for a freed copy](bugs/another-threads-call-turns-off-the-copy-check.md)
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
+- [An array with bounds from 0 was taken for a copy](bugs/array-from-zero-is-taken-for-a-copy.md)
+- [Three kinds of section moved the wrong elements with `mpi_f08`](bugs/associate-of-a-section-moves-wrong-elements.md)
+- [`associate (east => u(grid%nx, :))` sent the wrong elements](bugs/associate-with-a-component-subscript-sends-wrong-row.md)
+- [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
 - [An attribute was missing while another thread set it again](bugs/attribute-vanishes.md)
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
+- [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [A blocking call in the destructor of a thread's key panicked](bugs/call-in-a-keys-destructor.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
@@ -163,15 +170,24 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A partition that changed after `MPI_Pready` was delivered](bugs/changed-partition.md)
 - [A checkpoint reached the disk before the records that it followed](bugs/checkpoint-outlives-the-records-before-it.md)
 - [`shoal status` named each node's first rank as a straggler](bugs/chores-passed-for-computing.md)
+- [Closing a file after a shrink failed the recovered job](bugs/close-after-shrink.md)
 - [A closed standard output killed the rank](bugs/closed-standard-descriptors.md)
+- [Built with CMake, a section sent the wrong elements](bugs/cmake-build-sends-wrong-section.md)
+- [Naming `MPI::MPI_C` first ended valid jobs](bugs/cmake-with-c-first-gets-the-plain-mpif.md)
+- [With CMake and `-flto`, widened reals were summed wrongly](bugs/cmake-with-lto-sums-wide-reals-wrongly.md)
+- [With `FC=mpifort`, CMake could not link C++ with Fortran](bugs/cmake-with-mpifort-cannot-link-mixed-code.md)
 - [A collective read of a device met a false end of file](bugs/collective-read-without-a-size.md)
 - [A transpose of columns hung beside small allreduces](bugs/column-transpose-beside-steps.md)
 - [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
+- [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
+- [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
+- [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
 - [Two sides of a partition evicted each other](bugs/crossed-evictions.md)
 - [`MPI_Intercomm_create` named the culprit by its rank in the job](bugs/culprit-named-by-its-process.md)
 - [A node that was cut off in `MPI_Init` was found after 15 s](bugs/cut-in-start-up.md)
 - [A sender's pause puts off the error of a link that damages its frames](bugs/damage-behind-a-pause.md)
+- [A right datatype was refused for the kind of its base variable](bugs/datatype-with-an-offset-is-refused.md)
 - [A job that had failed exited with 0](bugs/dead-job-with-status-0.md)
 - [Some waits for messages could never end](bugs/deadlines-for-messages.md)
 - [A short lack of kernel memory left a rank deaf](bugs/deaf-after-a-lack-of-memory.md)
@@ -196,6 +212,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An exit handler could still make a rank send freed memory, or could not finish a collective](bugs/exit-moves-requests-onto-copies.md)
 - [A forked child's exit gave its parent wrong sums](bugs/exit-of-a-forked-child.md)
 - [A rank that called `exit` went on sending freed memory](bugs/exit-sent-freed-memory.md)
+- [Records that the last release had written in external32 read as rubbish](bugs/external32-old-records.md)
 - [external32 padded records as this machine does](bugs/external32-padding.md)
 - [external32 dropped a stride that was given in bytes](bugs/external32-stride.md)
 - [A job that could not write its result deleted its checkpoint](bugs/failed-output-deletes-checkpoint.md)
@@ -214,7 +231,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A job began again although its first checkpoint was on disk](bugs/first-checkpoint-on-disk-is-passed-over.md)
 - [A full accept queue read as a broken link](bugs/floods.md)
 - [A freed communicator was forgotten while others still needed it](bugs/forgotten-groups.md)
+- [The Fortran library aborted if it had no memory for a section's copy](bugs/fortran-copy-without-memory-aborts.md)
 - [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
+- [A Fortran file name kept its leading blanks](bugs/fortran-file-name-keeps-leading-blanks.md)
 - [A stripped Fortran library that never called MPI could hand on an `MPI_IN_PLACE` that was taken for data](bugs/fortran-handed-on.md)
 - [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
 - [A Fortran library with a private `MPI_IN_PLACE` had it taken for data](bugs/fortran-private-blocks.md)
@@ -226,6 +245,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Freeing a shared window waited for nobody](bugs/free-of-a-shared-window.md)
 - [A new key found the attribute of a freed one](bugs/freed-keyval-came-back.md)
 - [Writes whose requests were freed passed a commit](bugs/freed-write-slips-through-a-commit.md)
+- [One outage failed all later `_from_group` calls](bugs/from_group_fails_for_good_after_an_outage.md)
 - [A full Btrfs disk left a file in atomic mode locked](bugs/full-btrfs-lock.md)
 - [A full checkpoint disk ended a healthy job](bugs/full-checkpoint-disk-ends-job.md)
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
@@ -235,6 +255,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
 - [On a link that passes only small packets, handshakes passed for progress](bugs/handshakes-passed-for-progress.md)
+- [With `-I` by hand, widened reals in a derived type were summed wrongly](bugs/handwritten-flags-sum-wide-reals-wrongly.md)
 - [A loop of recovery gave up on a broken link after 4 seconds, and not 48](bugs/hasty-rounds.md)
 - [A node that was back from a long cut was left out](bugs/healed-node-evicted.md)
 - [A link passed heartbeats, but was too narrow for an error](bugs/heartbeats-shorter-than-errors.md)
@@ -243,10 +264,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Hydra died when several hosts crashed at once](bugs/hydra-died-of-crashes-at-once.md)
 - [After Ctrl-C, Hydra killed ranks that were still saving their output](bugs/hydra-killed-slow-savers.md)
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
+- [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
 - [Other users could write in a join directory](bugs/join-directory-was-shared.md)
 - [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
+- [`MPI_FLOAT` and `MPI_DOUBLE` were not held against their buffers](bugs/kind-check-skips-most-datatypes.md)
+- [`10 end if` turned off the check of sections](bugs/labelled-end-if-turns-off-the-section-check.md)
 - [After many shrinks, a lossy link put healthy ranks out of the job](bugs/large-ledger.md)
 - [A link that loses only large packets was not found while its sender computed](bugs/large-packets-untested.md)
 - [A rank whose last thread had ended lived on](bugs/last-thread.md)
@@ -262,13 +286,16 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A program that was built with a leak checker failed for the library's memory](bugs/leak-checkers.md)
 - [A request that nothing matched hid that a rank had left](bugs/leftover-requests-hid-finalize.md)
 - [The simulator's oracle asked for less than the promises](bugs/lenient-oracle.md)
+- [With `-lgfortran`, a halo sent freed memory](bugs/lgfortran-turns-off-the-section-check.md)
 - [A listening thread's wait failed before it could be cancelled](bugs/listener-fails-before-its-cancel.md)
 - [A living rank was excused in advance](bugs/living-rank-was-excused.md)
 - [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
+- [A long write of a healthy job failed another job's open](bugs/long-write-bars-another-job.md)
 - [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
+- [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
 - [Thousands of agreements at once stopped the agent, or ended the process](bugs/many-agreements.md)
@@ -276,9 +303,11 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [MINLOC and MAXLOC wrote beyond their pairs](bugs/minloc-padding.md)
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
 - [The shared pointer started again after a folder was moved](bugs/moved-folder.md)
+- [A recovery overlooked a stream whose file had been renamed](bugs/moved-forcing-file.md)
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
+- [The communicator made after an outage failed for that outage](bugs/new-comm-fails-for-the-outage-before-it.md)
 - [A node with an old copy of the directory destroyed the disk's checkpoint](bugs/newcomer-with-old-disk-destroys-checkpoint.md)
 - [The news of a broken link took six hops, each behind a queue](bugs/news-took-six-hops.md)
 - [Nobody owned the status, streams and signals of a Slurm step](bugs/nobody-owned-a-step.md)
@@ -302,7 +331,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A fault inside a `print` hung the loop](bugs/print-of-a-global-sum-hangs-the-loop.md)
 - [Printing a write's error let lost output end in status 0](bugs/printed-file-error.md)
 - [Private memory passed its budget](bugs/private-memory.md)
+- [`MPI_Get_count` gave twice the count under `-fdefault-real-8`](bugs/probe-counts-wide-reals-twice.md)
 - [A put of structs inside a node took ten times their size](bugs/put-of-structs-takes-memory.md)
+- [Under `-fdefault-real-8`, every put of `MPI_REAL` ended the job](bugs/put-of-widened-reals-ends-the-job.md)
 - [In Python, commits saved an array that the model had dropped](bugs/python-commit-saves-an-array-that-the-model-has-dropped.md)
 - [A Python model that used `COMM_SELF` could not recover](bugs/python-loop-fails-after-using-comm-self.md)
 - [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
@@ -310,10 +341,12 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
+- [A section of reals was refused as one of strings](bugs/real-section-is-taken-for-strings.md)
 - [Three receives that missed a message that had been sent](bugs/receives-that-missed-their-messages.md)
 - [A recovered Fortran model read the wrong forcing](bugs/recovered-model-reads-the-wrong-forcing.md)
 - [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
+- [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
 - [A relative seek undid another thread's write](bugs/relative-seek.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
@@ -330,6 +363,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A program with one more array resumed a checkpoint that lacked it](bugs/resume-accepts-other-arrays.md)
 - [An array was resumed as another type](bugs/resume-reads-an-array-as-another-type.md)
 - [A job resumed from a checkpoint that a recovery had abandoned](bugs/resume-takes-abandoned-checkpoint.md)
+- [After a recovery, a `_from_group` call matched one that had failed](bugs/retried_from_group_matches_the_failed_call.md)
 - [A call made at once after a rejected one matched the others' first](bugs/retry-matched-the-rejected-call.md)
 - [A revocation did not cross a cut that went one way](bugs/revoked-by-a-deaf-node.md)
 - [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
@@ -338,6 +372,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [In Rust, a pass that had met a fault could finish the loop](bugs/rust-pass-that-met-a-fault-succeeds.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
+- [A scalar that a function points to crashed, or sent other data](bugs/scalar-from-a-pointer-function-crashes.md)
 - [A scratch file outlived its failed pass](bugs/scratch-file-outlives-its-failed-pass.md)
 - [A pending collective's buffer was sent after the program had freed it](bugs/sealed-collectives.md)
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
@@ -349,15 +384,18 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A shared window trusted a left-out rank, and starved a writer](bugs/shared-windows.md)
 - [`Communicator::ship` dropped a block if a rank was listed twice](bugs/ship-drops-a-block.md)
 - [Numbers that are cut short, or wrap](bugs/short-numbers.md)
+- [After a short outage, a node that came back late was left out](bugs/short-outage-evicts-a-late-node.md)
 - [A partition that was never sent had arrived](bugs/short-partitioned-message.md)
 - [A signal to every process reached each rank twice](bugs/signal-arrived-twice.md)
 - [In atomic mode, the size showed part of a write](bugs/size-in-atomic-mode.md)
 - [A size limit was found late on a link that other nodes filled](bugs/size-limit-beside-full-link.md)
+- [`MPI_Sizeof` gave a piece of the data as the size](bugs/sizeof-without-interface-gives-garbage.md)
 - [A transpose keeps copies of the slabs that arrive out of turn](bugs/slabs-out-of-turn.md)
 - [A caller went to sleep with no timer running](bugs/sleeper-without-timers.md)
 - [A stalled checkpoint disk hid a crash](bugs/slow-checkpoint-disk-hides-a-crash.md)
 - [A lossy link was called broken on a crowded machine](bugs/slow-lossy-and-crowded.md)
 - [Soundings reached few links in time, and missed jumbo frames](bugs/slow-soundings.md)
+- [Slurm cut a task's record in two](bugs/slurm-cut-a-record.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
@@ -377,8 +415,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Lists of finalizing or paused ranks made healthy nodes silent](bugs/statuses-displaced-heartbeats.md)
 - [The launcher killed a job for a short pause](bugs/stopped-ranks-killed.md)
 - [A link is taken for broken in a storm of resets](bugs/storms-of-resets.md)
-- [The call after one without a communicator stood in for it](bugs/stray-collectives.md), so [such a call now ends the job](invalid-handles.md)
+- [The call after one without a communicator stood in for it](bugs/stray-collectives.md)
 - [A test of strided buffers failed now and then](bugs/strided-test-measured-the-scheduler.md)
+- [A stripped library's array ended the job when it started with 1.0](bugs/stripped-librarys-zeroes-end-the-job.md)
 - [A link that failed only data, and then a partition or a pause, took up to 15 s](bugs/stuck-data-was-not-listed.md)
 - [A script's jobs were mixed after a crash](bugs/successive-jobs-were-mixed.md)
 - [A large job that was suspended for a few seconds blamed the nodes that resumed last](bugs/suspended-job-resumed-unevenly.md)
@@ -397,16 +436,20 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Nodes that were paused in turn took each other for paused](bugs/taking-turns.md)
 - [A test could take a stranger for a rank that had survived](bugs/test-took-a-stranger-for-a-rank.md)
 - [A program's thread-local arrays overflowed the stacks of the library's threads](bugs/thread-local-arrays.md)
+- [Global Arrays did not compile with CMake](bugs/three-cmake-flags-break-global-arrays.md)
 - [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
 - [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
+- [Two failed writes put the pointer back by only one](bugs/two-failed-writes.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
+- [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
+- [Three valid buffers ended the job](bugs/valid-fortran-buffers-end-the-job.md)
 - [A wait succeeded for a commit that had skipped the disk](bugs/wait-confirms-commit-that-skipped-disk.md)
 - [A wait or test for all kept the error of a lost peer](bugs/wait-for-all-kept-an-error.md)
 - [`MPI_Waitany` outlasted a deserter](bugs/waitany-outlasts-a-deserter.md)
@@ -414,11 +457,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A message that waited for a free connection neither left nor failed](bugs/waiting-for-room.md)
 - [The wait for the chair kept starting afresh](bugs/waiting-for-the-chair.md)
 - [A rebuild's waits for nodes of spares added up](bugs/waits-for-spares.md)
+- [A widened `MPI_REAL` was refused for one count only](bugs/wide-real-is-refused-for-a-count-of-two.md)
 - [A wildcard receive hung on the second lost rank](bugs/wildcard-and-a-second-loss.md)
 - [The oracle expected a receive from any rank to know its sender](bugs/wildcard-before-its-message.md)
 - [A receive from any rank hung on a member that never got the group](bugs/wildcard-missed-a-miscarriage.md)
 - [`MPI_Win_free` succeeded though a member had died](bugs/win-free-hides-a-failure.md)
 - [A left-out rank that woke got 31 more flushes](bugs/woken-rank-draws-tickets.md)
 - [A rank that was left out woke without doubting it](bugs/woken-without-doubt.md)
+- [A rank that was left out changed a shared window when it woke](bugs/woken_rank_spoils_shared_memory.md)
 - [A wrapper hid a crash after MPI_Finalize](bugs/wrapper-hid-a-late-crash.md)
 - [A write that an outage had refused ended in status 0](bugs/write-lost-in-an-outage.md)
