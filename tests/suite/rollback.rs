@@ -53,6 +53,38 @@ fn an_access_that_a_restore_could_overwrite_is_refused() {
 }
 
 #[test]
+fn an_access_after_a_message_or_a_fence_or_to_another_window_is_not_refused() {
+    for way in ["message", "fence", "table"] {
+        assert_recovered(&Site::new().run(&format!("WAY={way} VICTIMS=2"), "ordered_access"));
+    }
+}
+
+#[test]
+fn a_pass_that_reads_on_without_setting_its_place_gets_no_wrong_record() {
+    let site = Site::new();
+    std::fs::write(site.path("forcing"), "123456789").unwrap();
+    assert_failed(&site.run("VICTIMS=2", "kept_records"), "a read has found nothing");
+}
+
+#[test]
+fn ranks_that_have_agreed_on_a_seed_do_not_go_on_with_two() {
+    assert_failed(&Site::new().run("VICTIMS=2", "seed_of_each_pass"), "the first value of `seed` differs");
+}
+
+#[test]
+fn a_call_that_a_fault_could_not_leave_is_refused_only_in_a_job_with_spares() {
+    assert_failed(&Site::new().run("VICTIMS=0", "call_on_a_thread"), "another thread or an OpenMP region");
+    assert_finished(&Site::new().run("", "call_on_a_thread"));
+}
+
+#[test]
+fn a_send_outlives_the_failure_of_pythons_sendrecv() {
+    let script = repository().join("tests/programs/shift.py");
+    let job = Program::at(built("python/bin/python", "make mpi4py")).job(&format!("-B {}", script.display()));
+    assert_eq!(job.layout("3x1").run().value("whole"), "True");
+}
+
+#[test]
 fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
     assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
 }

@@ -192,6 +192,8 @@ pub(crate) struct Entry {
     pub is_unclaimed: bool,
     /// The rank's shares in the agreements that it has abandoned on other communicators.
     pub shares: i64,
+    /// The rank needs a new [generation](crate::comm::create::generations) of from-group creations.
+    pub starts_generation: bool,
 }
 
 /// Who is expected in an agreement. It is the same at every rank, since it follows from the earlier decisions.
@@ -224,6 +226,8 @@ pub(crate) struct Decision {
     pub is_unclaimed: bool,
     /// The sum of the entries' shares. It is 0 if each agreement that any has abandoned was abandoned by all its members.
     pub shares: i64,
+    /// Some participant [needs that](Entry::starts_generation).
+    pub starts_generation: bool,
     /// Two participants that made different calls.
     pub mismatch: Option<[(SortedIndex, Purpose); 2]>,
     /// For a rebuild: a spare for each missing member, or else all that are left.

@@ -104,6 +104,7 @@ pub struct Votes {
     acknowledged: usize,
     is_unclaimed: bool,
     shares: i64,
+    starts_generation: bool,
     /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
 }
@@ -461,6 +462,7 @@ impl Votes {
         acknowledged: usize::MAX,
         is_unclaimed: false,
         shares: 0,
+        starts_generation: false,
         purposes: Vec::new(),
     };
 
@@ -476,9 +478,19 @@ impl Votes {
                 continue;
             };
             let report = &context.reports[process - context.job.own().start];
-            let Entry { purpose, flags, acknowledged, is_unclaimed, shares, .. } = report.entries[index];
+            let Entry { purpose, flags, acknowledged, is_unclaimed, shares, starts_generation, .. } =
+                report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
-            votes.add(&Self { entered, flags, acknowledged, is_unclaimed, shares, purposes, ..Self::EMPTY });
+            votes.add(&Self {
+                entered,
+                flags,
+                acknowledged,
+                is_unclaimed,
+                shares,
+                starts_generation,
+                purposes,
+                ..Self::EMPTY
+            });
         }
         votes
     }
@@ -490,6 +502,7 @@ impl Votes {
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         self.is_unclaimed |= other.is_unclaimed;
         self.shares = self.shares.wrapping_add(other.shares);
+        self.starts_generation |= other.starts_generation;
         for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
                 self.purposes.push((process, purpose));

@@ -325,6 +325,7 @@ impl Proposer {
             acknowledged,
             is_unclaimed: votes.is_unclaimed,
             shares: votes.shares,
+            starts_generation: votes.starts_generation,
             mismatch,
             spares,
         })
