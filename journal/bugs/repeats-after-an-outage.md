@@ -16,4 +16,6 @@ Cases, in the table's order: `repeated_agree_gets_another_agrees_result`, `abort
 
 **Tests.** crates/sim/tests/sim/outages.rs, tests/suite/recovery.rs and tests/suite/examples.rs.
 
+**The recipe's case** had its own copy of the old recipe, which no library could save within the promised 30 s. With the agree repeated, it lost no rank in 60 outages.
+
 **Cost.** Several agrees that fail together cannot be repeated, even in order. A shrink may need one more try.

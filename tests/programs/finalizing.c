@@ -228,6 +228,17 @@ static void short_buffered_sends(void) {
     shrink(WORLD);
 }
 
+/* They exceed the 4 MiB in which standard sends may wait. */
+static void send_behind_buffered_sends(void) {
+    enum { MESSAGES = 6000, BYTES = 1000 };
+    MPI_Buffer_attach(MPI_BUFFER_AUTOMATIC, 0);
+    for (int message = 0; message < MESSAGES; message++)
+        MPI_Bsend(data, BYTES, MPI_BYTE, rank ^ 1, 0, WORLD);
+    MPI_Send(data, BYTES, MPI_BYTE, rank ^ 1, 0, WORLD);
+    for (int message = 0; message <= MESSAGES; message++)
+        MPI_Recv(data, BYTES, MPI_BYTE, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
 static int fail_to_save(MPI_Comm comm, int key, void *value, void *context) {
     (void)comm, (void)key, (void)value, (void)context;
     return MPI_ERR_IO;
@@ -247,6 +258,7 @@ int main(int argc, char **argv) {
         CASE(shrunk_by_others), CASE(death_after_a_shrink), CASE(freed_receive), CASE(unreceived_freed_send),
         CASE(freed_sends_before_a_shrink), CASE(buffered_sends), CASE(ignored_loss), CASE(truncated_freed_receive),
         CASE(sends_left_in_a_duplicate), CASE(send_after_a_silence), CASE(short_buffered_sends), CASE(failed_callback),
+        CASE(send_behind_buffered_sends),
     };
     return run_case(argc, argv, cases, LENGTH(cases));
 }

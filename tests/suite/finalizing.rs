@@ -81,3 +81,8 @@ fn a_job_that_ignores_the_error_fails_under_hydra_and_slurm_too() {
 fn the_error_of_an_attributes_callback_fails_the_job() {
     job("failed_callback").run().assert_passed_with_status(1);
 }
+
+#[test]
+fn buffered_sends_leave_standard_ones_their_room() {
+    job("send_behind_buffered_sends").run().assert_passed();
+}

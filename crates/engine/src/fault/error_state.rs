@@ -240,6 +240,7 @@ impl<F: Fabric> Comm<F> {
     }
 
     fn fail_wildcards(&mut self, worker: &mut Worker<F>, failure: Failure) {
+        self.note_failing_wildcards(worker, failure);
         self.unacknowledged = Some(failure);
         self.incoming.fail_posted(worker, &self.peer_table, failure, |_, pattern| pattern.source.is_none());
     }

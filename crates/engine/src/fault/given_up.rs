@@ -40,13 +40,21 @@ impl<F: Fabric> Comm<F> {
         })
     }
 
+    /// The only receives that matter to a process that is finalizing are freed ones, which keep their own errors.
+    fn has_receive_from(&self, worker: &Worker<F>, source: Option<Rank>) -> bool {
+        !worker.is_finalizing && self.incoming.waits().any(|wait| wait.0 == source)
+    }
+
+    /// The receives from any rank are about to fail, which they do before any channel is broken.
+    pub(super) fn note_failing_wildcards(&self, worker: &mut Worker<F>, failure: Failure) {
+        if self.has_receive_from(worker, None) && !self.is_left_behind() {
+            self.note_given_up(worker, None, failure);
+        }
+    }
+
     /// The channel to `peer` is about to be broken.
     pub(super) fn note_break(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
-        // The only receives that matter to a process that is finalizing are freed ones, which keep their own errors.
-        let is_awaited = || {
-            !worker.is_finalizing
-                && self.incoming.waits().any(|(source, _)| source.is_none_or(|it| it == peer))
-        };
+        let is_awaited = || self.has_receive_from(worker, Some(peer));
         let counts = match failure.cause {
             Cause::Dead | Cause::LeftOut => is_awaited(),
             // An outage also breaks channels that lack only an acknowledgement. No call fails, so no program would recover.

@@ -202,12 +202,12 @@ fn a_rank_has_not_finished_while_copies_of_its_sends_wait() {
 /// The message has left its sender's engine, and a short cut holds it up until the sender dies.
 #[test]
 fn a_message_that_dies_with_a_sender_that_has_finalized_fails_it_for_the_receiver() {
-    for received_at in [2, 5] {
+    for (received_at, source) in [(2, Some(2)), (5, Some(2)), (2, None), (5, None)] {
         let work = async |caller: &Caller| {
             let world = caller.world().await;
             caller.compute(if caller.me() == 0 { received_at } else { 2 } * SECOND).await;
             match caller.me() {
-                0 => assert!(!receives(caller, world, 2, 8).await),
+                0 => _ = caller.finish(caller.receive(world, source, None, 8)).await.unwrap_err(),
                 2 => send(caller, world, 0, 8).await,
                 _ => {}
             }
