@@ -211,6 +211,8 @@ pub(crate) const SHORTEST_WELCOME: Duration = Duration::from_millis(2300);
 /// An agree, a shrink or a rebuild lasts at least this long before it fails for want of a quorum. So a program
 /// that calls again need not sleep in between.
 pub(crate) const QUORUM_WAIT: Duration = Duration::from_secs(5);
+/// How many queued agrees may be decided with the first. A packet carries their flags twice, in up to 10 bytes each.
+pub(crate) const FOLLOWERS: usize = 31;
 /// How long a rank that has missed an agreement's result waits to hear that all have, before it leaves the job.
 pub(crate) const WITNESS_WAIT: Duration = Duration::from_secs(8);
 /// How many shrinks or rebuilds in a row may follow a broken link and leave nobody out. The next one fails.

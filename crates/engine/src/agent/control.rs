@@ -186,6 +186,8 @@ pub(crate) struct Entry {
     /// The flags to AND, for each side of an intercommunicator. The side that the rank is not on has all
     /// ones.
     pub flags: [u32; 2],
+    /// The same for each agree that is queued right behind this one.
+    pub followers: Vec<[u32; 2]>,
     /// How many failures the rank has acknowledged.
     pub acknowledged: usize,
     /// The rank's call has failed for want of a quorum, and has not been made again.
@@ -218,6 +220,8 @@ pub(crate) enum Excuse {
 pub(crate) struct Decision {
     /// The AND of the flags of each side of an intercommunicator. An intracommunicator uses the first.
     pub flags: [u32; 2],
+    /// The same for the [followers](Entry::followers) that all have brought.
+    pub followers: Vec<[u32; 2]>,
     pub failed: RangeSet,
     pub departed: RangeSet,
     /// The fewest failures that any participant had acknowledged.

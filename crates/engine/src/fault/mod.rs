@@ -9,6 +9,7 @@
 //! | [`answers`] | Tells those who wait for this rank that it will never come |
 //! | [`overflow`] | Asks by the channels what the agents have no room for |
 //! | [`recovery`] | Revokes, agrees, shrinks and rebuilds |
+//! | [`queued_agrees`] | Decides several agrees at once |
 //! | [`no_quorum`] | Keeps an agreement open through an outage, though its call has failed |
 //! | [`repeats`] | Refuses a repeated call that might get another's result |
 //! | [`futility`] | Ends a loop of recovery that a broken link keeps going |
@@ -35,6 +36,7 @@ mod long_lists;
 mod newcomers;
 mod no_quorum;
 mod overflow;
+mod queued_agrees;
 mod recovery;
 mod repeats;
 mod revocations;

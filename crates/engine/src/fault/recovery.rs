@@ -15,10 +15,10 @@ use super::repeats::Repeats;
 use crate::agent::control::{
     AgreementKey, CommError, Decision, Entry, Excuse, Participants, Purpose, SortedIndex, digest,
 };
-use crate::comm::CommState;
 use crate::comm::create::PendingCreate;
 use crate::comm::create::failed::Origin;
 use crate::comm::peer_table::PeerTable;
+use crate::comm::{Comm, CommState};
 use crate::error::Cause;
 use crate::limits::LATE_WARNING;
 use crate::range_set::RangeSet;
@@ -51,7 +51,7 @@ pub(crate) struct Agreements {
 pub(super) struct Call {
     pub request: Request,
     pub purpose: Purpose,
-    flags: u32,
+    pub flags: u32,
     pub made_at: Duration,
 }
 
@@ -81,6 +81,12 @@ impl Agreements {
         (self.number, self.last_digest)
     }
 
+    /// The communicators that the queued calls on `id` will create.
+    pub(super) fn pending_creates(&self, id: CommId) -> Vec<PendingCreate> {
+        let numbered = (self.number..).zip(&self.calls);
+        numbered.filter_map(|(number, call)| call.purpose.pending_create(id, number)).collect()
+    }
+
     /// Why this member will not enter the agreement with this number, if it will not.
     pub(super) fn excuse(&self, number: u64, has_left: bool) -> Option<Excuse> {
         if number < self.number {
@@ -107,6 +113,13 @@ impl Purpose {
     /// The communicator that this call creates, as the agreement of `parent` with this number.
     pub(super) fn pending_create(self, parent: CommId, number: u64) -> Option<PendingCreate> {
         self.makes_comm().then(|| PendingCreate::Of(Origin::agreement(parent, number)))
+    }
+}
+
+impl<F: Fabric> Comm<F> {
+    /// Each side of an intercommunicator gets the AND of the other's flags.
+    pub(super) fn own_result(&self, flags: [u32; 2]) -> u32 {
+        flags[usize::from(self.peer_table.group.peers_of(self.peer_table.rank).start > 0)]
     }
 }
 
@@ -317,7 +330,9 @@ impl<F: Fabric> Engine<F> {
         let acknowledged = comm.acknowledged;
         let shares = if purpose.makes_comm() { self.ask_witness(key) } else { 0 };
         let starts_generation = self.generations.is_one_due(&participants.members);
+        let followers = self.followers(id);
         let entry = Entry {
+            followers,
             key,
             participants,
             purpose,
@@ -371,7 +386,13 @@ impl<F: Fabric> Engine<F> {
             agreements.missed += u64::from(call.purpose == Purpose::Overdue && decision.mismatch.is_some());
             call
         });
+        let missed = self.end_followers(key, decision);
         match self.outcome(key, purpose, decision) {
+            // If any was missed, no call can claim this result. It only tells whether the process must withdraw.
+            Ok(Outcome::Agreed { flags, unacknowledged }) => {
+                let outcome = Outcome::Agreed { flags: flags | missed, unacknowledged };
+                self.worker.requests.complete(request, Ok(outcome))
+            }
             Ok(Outcome::Created(child)) => {
                 self.await_spares(request, child, decision.spares.clone(), made_at)
             }
@@ -387,7 +408,7 @@ impl<F: Fabric> Engine<F> {
         self.admit_latecomers(id);
     }
 
-    fn outcome(
+    pub(super) fn outcome(
         &mut self,
         key: AgreementKey,
         purpose: Purpose,
@@ -426,8 +447,7 @@ impl<F: Fabric> Engine<F> {
                 let failure = peer_table.broken(rank).unwrap_or(peer_table.blame(rank, Cause::Departed));
                 failure.found_among(group).to_error(&worker.config, purpose.name())
             });
-            let flags = decision.flags[usize::from(group.peers_of(peer_table.rank).start > 0)];
-            return Ok(Outcome::Agreed { flags, unacknowledged });
+            return Ok(Outcome::Agreed { flags: comm.own_result(decision.flags), unacknowledged });
         }
         let mut spares = worker.processes(&decision.spares);
         spares.sort_unstable();
@@ -468,19 +488,19 @@ impl<F: Fabric> Engine<F> {
 
     /// Ends all of a communicator's calls, none of which may have an entry in the report.
     pub(super) fn fail_queued_calls(&mut self, id: CommId, error_of: impl Fn(&Self, Purpose) -> Error) {
-        let calls = self.with_comm(id, |comm, _| std::mem::take(&mut comm.agreements.calls));
-        for (number, Call { request, purpose, .. }) in (self.comms[&id].agreements.number..).zip(calls) {
-            let error = error_of(self, purpose);
-            self.worker.requests.complete(request, Err(error));
-            if let Some(pending_create) = purpose.pending_create(id, number) {
-                self.stop_expecting(pending_create);
-            }
+        let pending_creates = self.comms[&id].agreements.pending_creates(id);
+        for call in self.with_comm(id, |comm, _| std::mem::take(&mut comm.agreements.calls)) {
+            let error = error_of(self, call.purpose);
+            self.worker.requests.complete(call.request, Err(error));
+        }
+        for pending_create in pending_creates {
+            self.stop_expecting(pending_create);
         }
     }
 }
 
 /// A member's flags for each side of an intercommunicator. The side that it is not on has all ones.
-fn flags_by_side(peer_table: &PeerTable, own_flags: u32) -> [u32; 2] {
+pub(super) fn flags_by_side(peer_table: &PeerTable, own_flags: u32) -> [u32; 2] {
     let mut flags = [u32::MAX; 2];
     flags[usize::from(peer_table.group.side_of(peer_table.rank).start > 0)] = own_flags;
     flags

@@ -316,19 +316,23 @@ fn agreements_that_queue_on_one_group_take_two_milliseconds_each_among_three_nod
     }
 }
 
-/// A known issue, like the next. Once it is mended, expect no panic.
 #[test]
-#[should_panic(expected = "the last agreement took")]
 fn on_an_open_group_thousands_end_in_time() {
     let time = time_of_a_queue_of_agreements(4, 12_000, false);
     assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
 }
 
-/// A known issue: they run in turn, and the proposer's packets are rationed. Once it is mended, expect no panic.
+#[test]
+fn on_a_revoked_group_thousands_end_in_time() {
+    let time = time_of_a_queue_of_agreements(4, 12_000, true);
+    assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
+}
+
+/// A known issue: they run 32 at a time, and the proposer's packets are rationed. Once it is mended, expect no panic.
 #[test]
 #[should_panic(expected = "the last agreement took")]
 fn any_number_of_them_end_in_time() {
-    let time = time_of_a_queue_of_agreements(4, 12_000, true);
+    let time = time_of_a_queue_of_agreements(16, 70_000, true);
     assert!(time < PROMISED_FOR_VOTES, "the last agreement took {time:?}");
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use shoal_engine::{Engine, ErrorKind, Outcome};
-use shoal_plan::Layout;
+use shoal_plan::{Call, Layout};
 use shoal_sim::{Caller, Setup, Simulation};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -155,4 +155,65 @@ fn a_short_pause_after_any_turn_of_votes_in_a_row_changes_no_result() {
             assert!(sweep.count() > 10);
         }
     });
+}
+
+/// Rank 0 has only a few calls open at a time at first, and the others all of theirs.
+#[test]
+fn each_of_a_queue_of_agrees_gets_its_own_flags_and_a_shrink_among_them_works() {
+    let program = async |caller: Caller| {
+        let (world, me) = (caller.world().await, caller.me());
+        let (mut agrees, mut shrinks) = (Vec::new(), Vec::new());
+        for vote in 0..200 {
+            agrees.push(
+                caller.with(|engine| engine.agree(world, if vote % 5 == me as u32 { vote } else { !0 })),
+            );
+            shrinks.extend((vote % 70 == 69).then(|| caller.with(|engine| engine.shrink(world))));
+            if me == 0 && vote < 100 && vote % 7 == 0 {
+                caller.compute(SECOND / 100).await;
+            }
+        }
+        for (flags, agree) in (0..).zip(agrees) {
+            assert_eq!(caller.run(|_| agree).await, Ok(Outcome::Agreed { flags, unacknowledged: None }));
+        }
+        for shrink in shrinks {
+            let Ok(Outcome::Created(comm)) = caller.run(|_| shrink).await else { panic!() };
+            caller.finish(caller.collective(comm, Call::BARRIER, &[])).await.unwrap();
+        }
+        caller.run(Engine::finalize).await.unwrap();
+    };
+    Simulation::new(&Setup::new(&Layout::block(&[2, 1, 2]), 0), program).run(30 * SECOND);
+}
+
+/// The second and third are decided together, and only the third says to commit.
+#[test]
+fn ranks_that_go_on_after_an_outage_have_all_had_a_queued_agree_or_none_has() {
+    let splits = (0..60).into_par_iter().filter(|&delay_ms| {
+        let commits = RefCell::new(BTreeMap::new());
+        let program = async |caller: Caller| {
+            let world = caller.world().await;
+            caller.compute(SECOND).await;
+            let [.., last] = [0, 0, 1].map(|flags| caller.with(|engine| engine.agree(world, flags)));
+            let has_committed = caller.run(|_| last).await.is_ok();
+            while caller
+                .run(|engine| engine.shrink(world))
+                .await
+                .is_err_and(|it| it.kind == ErrorKind::NoQuorum)
+            {}
+            *commits.borrow_mut().entry(has_committed).or_default() |=
+                !caller.with(|engine| engine.is_excluded());
+            _ = caller.run(Engine::finalize).await;
+        };
+        let mut setup = Setup::new(&Layout::block(&[1, 1]), 0);
+        setup.hardware.latency = Duration::from_millis(4);
+        let mut simulation = Simulation::new(&setup, program);
+        while simulation.step(SECOND + Duration::from_millis(delay_ms)) {}
+        for (is_cut, until) in [(true, 16), (false, 60)] {
+            simulation.set_cut(0, 1, is_cut);
+            while simulation.step(until * SECOND) {}
+        }
+        let go_on: Vec<bool> = commits.borrow().values().copied().collect();
+        assert_eq!(go_on.iter().filter(|&&it| it).count(), 1, "a cut after {delay_ms} ms");
+        go_on.len() == 2
+    });
+    assert!(splits.count() > 0, "no cut came between the ranks' results");
 }

@@ -101,6 +101,7 @@ pub struct Votes {
     entered: RangeSet,
     departed: RangeSet,
     flags: [u32; 2],
+    followers: Vec<[u32; 2]>,
     acknowledged: usize,
     is_unclaimed: bool,
     shares: i64,
@@ -459,6 +460,7 @@ impl Votes {
         entered: RangeSet::EMPTY,
         departed: RangeSet::EMPTY,
         flags: [u32::MAX; 2],
+        followers: Vec::new(),
         acknowledged: usize::MAX,
         is_unclaimed: false,
         shares: 0,
@@ -481,7 +483,9 @@ impl Votes {
             let Entry { purpose, flags, acknowledged, is_unclaimed, shares, starts_generation, .. } =
                 report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
+            let followers = report.entries[index].followers.clone();
             votes.add(&Self {
+                followers,
                 entered,
                 flags,
                 acknowledged,
@@ -496,9 +500,15 @@ impl Votes {
     }
 
     fn add(&mut self, other: &Self) {
+        let and = |a: &[u32; 2], b: &[u32; 2]| [a[0] & b[0], a[1] & b[1]];
+        if self.entered.is_empty() {
+            self.followers.clone_from(&other.followers);
+        } else if !other.entered.is_empty() {
+            self.followers = self.followers.iter().zip(&other.followers).map(|(a, b)| and(a, b)).collect();
+        }
         self.entered.add(&other.entered);
         self.departed.add(&other.departed);
-        self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
+        self.flags = and(&self.flags, &other.flags);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         self.is_unclaimed |= other.is_unclaimed;
         self.shares = self.shares.wrapping_add(other.shares);

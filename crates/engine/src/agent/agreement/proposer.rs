@@ -320,6 +320,7 @@ impl Proposer {
             (votes.flags, votes.acknowledged, votes.purposes.first_chunk().copied());
         Some(Decision {
             flags,
+            followers: if votes.is_unclaimed { Vec::new() } else { votes.followers },
             failed,
             departed,
             acknowledged,
