@@ -105,7 +105,7 @@ define install_extras
 	@cp -R README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs examples "$(1)/share/doc/shoal"
 endef
 
-.PHONY: calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
+.PHONY: mount-tests calls compare compare-messages recorder-cost settings fft-tests io-tests rma-tests mpi4py mpi4py-tests all audit release fortran install demo demo-faults hydra open-mpi
 .PHONY: aborts ten-seconds known-issues large-simulations rails network-tests rdma-tests budget soak planted proofs forecast endurance fuzz lint clean largest-job
 .PHONY: mishaps hundred-faults test long-tests chosen-tests test-programs doc-tests simulated-tests nextest
 
@@ -366,6 +366,13 @@ simulated-tests: nextest test-programs
 known-issues: all hydra open-mpi mpi4py build/audit-workload build/audit-player
 	tests/install.sh test long-tests known-issues
 	python3 tests/known/check.py $(ISSUES)
+
+# It needs root and FUSE.
+mount-tests: all
+	tests/install.sh known-issues
+	build/prefix/bin/mpicc tests/programs/file_losses.c -o build/file-losses
+	unshare --mount --pid --fork --kill-child --mount-proc sh tests/programs/two_mounts.sh \
+		build/prefix/bin/shoal run --layout 2x1 -- build/file-losses turns_on_two_mounts
 
 large-simulations:
 	$(CARGO_TEST) --profile soak --package shoal-sim --package shoal-engine --lib --tests -- --ignored $(SKIP)

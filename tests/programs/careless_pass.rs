@@ -8,7 +8,10 @@ fn main() -> Result {
     let mut is_first = true;
     let total = run_resilient(job.world(), |world, _| {
         if std::mem::take(&mut is_first) {
-            world.revoke();
+            let other = world.duplicate()?;
+            other.revoke();
+            // Another thread might be waiting on `world`.
+            assert!(other.barrier().is_err() && world.is_revoked());
         }
         Ok((0..10).map_while(|_| world.allreduce_one(1u64, Operation::Sum).ok()).sum::<u64>())
     })?;

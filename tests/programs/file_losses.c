@@ -437,6 +437,32 @@ static void turns_on_two_mounts(void) {
     close_and_expect_size("server/log", 4);
 }
 
+/* Rank 0 stalls with the others' data in hand, and rank 2 crashes. */
+static void stalled_aggregator(void) {
+    static char data[2][4096];
+    MPI_Datatype row;
+    MPI_Type_contiguous(sizeof data[0], MPI_CHAR, &row);
+    open_as("tide", NEW), view((1 + rank) * sizeof data[0], MPI_CHAR, resized(row, size * sizeof data[0]), "native");
+    stalls_in_write = rank == 0;
+    if (rank == 2)
+        CHECK(!system("(until [ -e stalled ]; do sleep 0.01; done; kill -9 $PPID) &"), "no shell");
+    CHECK(MPI_File_write_all(file, data, sizeof data, MPI_CHAR, IGNORE), "the write has succeeded");
+    if (rank == 1) {
+        int error = MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE);
+        puts(class_of(error) == MPI_ERR_FILE_IN_USE ? "refused" : "written"), fflush(stdout), announce("go"), await("ended");
+        puts(MPI_File_write_at(file, 0, data, 1, MPI_CHAR, IGNORE) ? "refused" : "written"), fflush(stdout), announce("checked");
+    }
+    announce("ended"), await("checked");
+}
+
+static void refused_nonblocking_write(void) {
+    MPI_Request request;
+    open_as("tide", NEW);
+    OK(rank > 0 && MPI_Barrier(WORLD));
+    CHECK(MPI_File_iwrite_all(file, &rank, rank ? 1 : -1, MPI_INT, &request) || MPI_Wait(&request, IGNORE), "it succeeded");
+    OK((rank == 0 && MPI_Barrier(WORLD)) || MPI_File_close(&file));
+}
+
 /* This write takes as long as the next job needs to open the file. */
 static void slow_writer(void) {
     static char data[1000];
@@ -475,6 +501,7 @@ int main(int argc, char **argv) {
         CASE(collective_read_without_size), CASE(replaced_while_opened), CASE(printed_error), CASE(no_room_to_unlock),
         CASE(operation_behind_a_file_call), CASE(write_in_outage), CASE(queued_writes), CASE(stalled_writer), CASE(next_job),
         CASE(two_failed_writes), CASE(records_with_longs), CASE(close_after_shrink), CASE(size_after_a_crash),
-        CASE(slow_writer), CASE(job_beside_slow_writer), CASE(append_after_a_failed_close), CASE(turns_on_two_mounts)};
+        CASE(slow_writer), CASE(job_beside_slow_writer), CASE(append_after_a_failed_close), CASE(turns_on_two_mounts),
+        CASE(stalled_aggregator), CASE(refused_nonblocking_write)};
     return chdir(getenv("FOLDER")) || run_case(argc, argv, CASES, LENGTH(CASES));
 }

@@ -266,6 +266,81 @@ static void call_on_a_thread(void) {
     pthread_create(&thread, NULL, barrier, NULL), pthread_join(thread, NULL);
 }
 
+/* The array is there in steps 3 and 6, and has a count of 0 in between. */
+static void seasonal_array(void) {
+    static long ice;
+    while (next_step()) {
+        ice = step;
+        if (step == 3 || step == 4 || step == 6)
+            MPIX_Checkpoint_protect("ice", &ice, step != 4, MPI_LONG);
+        CHECK(ice == step, "step %ld has the ice of step %ld", step, ice);
+    }
+}
+
+/* Once rank 1's spare has restored the late array, ranks 0 and 2 are lost. They are partners. */
+static void late_array_of_a_spare(void) {
+    static long sum;
+    if (step == 4 && access("lost", F_OK)) {
+        int pids[size];
+        MPIX_Checkpoint_protect("sum", &sum, 1, MPI_LONG);
+        MPI_Allgather(&(int){getpid()}, 1, MPI_INT, pids, 1, MPI_INT, WORLD);
+        if (rank == 0)
+            fclose(fopen("lost", "w")), kill(pids[2], SIGKILL), raise(SIGKILL);
+        MPI_Barrier(WORLD);
+    }
+    while (next_step())
+        if (step == 3) {
+            MPIX_Checkpoint_protect("sum", &sum, 1, MPI_LONG);
+            CHECK(sum++ == 0, "the sum is from the future");
+        }
+}
+
+static pthread_barrier_t handover;
+static void *hold_stream(void *log) {
+    flockfile(log), pthread_barrier_wait(&handover), usleep(300000), funlockfile(log);
+    return NULL;
+}
+
+static void stream_of_a_thread(void) {
+    pthread_t thread;
+    FILE *log = fopen((char[]){'0' + rank, 0}, "w");
+    fputc('x', log), pthread_barrier_init(&handover, NULL, 2);
+    pthread_create(&thread, NULL, hold_stream, log), pthread_barrier_wait(&handover);
+    MPIX_Checkpoint_commit();
+    CHECK(lseek(fileno(log), 0, SEEK_END) == 1, "the record is still in the buffer");
+    pthread_join(thread, NULL);
+}
+
+static void unready_partition(void) {
+    MPI_Request send;
+    if (step == 0) {
+        MPI_Psend_init(&one, 1, 1, MPI_LONG, rank ^ 2, 0, WORLD, MPI_INFO_NULL, &send);
+        step = 1, MPIX_Checkpoint_commit(), MPIX_Checkpoint_wait();
+        MPI_Start(&send), lose_victims(), MPI_Barrier(WORLD);
+    }
+}
+
+static void own_message_beside_a_fault(void) {
+    long note = 0;
+    MPI_Request receive;
+    MPI_Irecv(&note, 1, MPI_LONG, 0, 0, MPI_COMM_SELF, &receive);
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    lose_victims(), MPI_Barrier(WORLD);
+    MPI_Send(&one, 1, MPI_LONG, 0, 0, MPI_COMM_SELF);
+    CHECK(!MPI_Wait(&receive, MPI_STATUS_IGNORE) && note == 1, "the note has not come");
+}
+
+/* Only rank 0 needs the victim, and the others go on to the agreement. */
+static void own_agreement(void) {
+    int flags = 16 | 1 << rank;
+    if (rank == 1 && !is_spare())
+        usleep(500000), raise(SIGKILL);
+    if (rank < 2)
+        MPI_Sendrecv(NULL, 0, MPI_INT, !rank, 0, NULL, 0, MPI_INT, !rank, 0, WORLD, MPI_STATUS_IGNORE);
+    MPIX_Comm_agree(WORLD, &flags);
+    CHECK(flags == 16, "the flags are %d", flags);
+}
+
 static void probed_note(void) {
     MPI_Send(&one, 1, MPI_LONG, rank, 0, WORLD);
     MPI_Mprobe(rank, 0, WORLD, &(MPI_Message){0}, MPI_STATUS_IGNORE);
@@ -318,7 +393,8 @@ int main(int argc, char **argv) {
         CASE(failed_write), CASE(freed_writes),   CASE(scratch_file),         CASE(kept_group),    CASE(window),
         CASE(probed_note),  CASE(buffered_sends), CASE(kept_comm_of_one),     CASE(early_request), CASE(only_spares),
         CASE(lost_during_the_wait), CASE(lost_after_the_first_commit), CASE(ordered_access), CASE(kept_records),
-        CASE(seed_of_each_pass), CASE(call_on_a_thread),
+        CASE(seed_of_each_pass), CASE(call_on_a_thread), CASE(seasonal_array), CASE(late_array_of_a_spare),
+        CASE(stream_of_a_thread), CASE(unready_partition), CASE(own_agreement), CASE(own_message_beside_a_fault),
     }, *model = models;
     strtok(argv[1], "=");
     MPI_Init_thread(&argc, &argv, strstr(argv[1], "thread") ? MPI_THREAD_SERIALIZED : MPI_THREAD_SINGLE, &(int){0});

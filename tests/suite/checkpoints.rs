@@ -233,3 +233,18 @@ fn spares_alone_go_on_from_the_disk() {
     assert_finished(&run);
     assert!(run.stdout.contains("from 4"), "{run}");
 }
+
+/// The copy stands for a second job that was killed before it had removed the first's checkpoint.
+#[test]
+fn a_run_that_was_resumed_twice_leaves_no_checkpoint() {
+    let site = Site::stopped("", "plain");
+    let copy = |from, to| {
+        assert!(
+            Command::new("cp").arg("-rT").args([site.path(from), site.path(to)]).status().unwrap().success()
+        )
+    };
+    copy("saved", "first");
+    assert_failed(&site.run("SHOAL_RESUME=on STOP=4", "plain"), "MPI_Abort");
+    copy("first", "saved");
+    site.assert_resumes("plain", "4");
+}

@@ -194,3 +194,14 @@ fn a_shared_write_after_the_others_close_has_failed_overwrites_nothing() {
         .run();
     assert!(run.stdout.contains("the record stands"), "{run}");
 }
+
+#[test]
+fn a_file_is_refused_while_an_aggregator_of_a_failed_write_has_old_data_in_hand() {
+    let run = under_faults("stalled_aggregator", "");
+    assert!(run.stdout.contains("refused\nwritten"), "{run}");
+}
+
+#[test]
+fn a_nonblocking_collective_write_that_is_refused_waits_for_nobody() {
+    passes("refused_nonblocking_write", "1x2");
+}

@@ -85,6 +85,42 @@ fn a_send_outlives_the_failure_of_pythons_sendrecv() {
 }
 
 #[test]
+fn a_name_that_had_a_count_of_0_restores_nothing_after_a_recovery() {
+    outlives_a_crash("seasonal_array");
+}
+
+#[test]
+fn a_spares_late_array_goes_back_to_its_first_value_with_the_disk() {
+    let site = Site::new();
+    let run = site
+        .job("VICTIMS=2 SHOAL_CHECKPOINT_INTERVAL=1h", &Program::test("rollback"), "late_array_of_a_spare")
+        .layout("4x1")
+        .options("--spares 3")
+        .run();
+    assert!(run.status.success() && run.stderr.contains("checkpoint 1 is read"), "{run}");
+}
+
+#[test]
+fn a_commit_waits_for_a_stream_that_another_thread_has_locked() {
+    assert_finished(&Site::new().run("", "stream_of_a_thread"));
+}
+
+#[test]
+fn a_partition_that_is_not_ready_holds_up_no_recovery() {
+    outlives_a_crash("unready_partition");
+}
+
+#[test]
+fn a_fault_that_is_returned_cancels_no_receive_from_oneself() {
+    outlives_a_crash("own_message_beside_a_fault");
+}
+
+#[test]
+fn an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it() {
+    outlives_a_crash("own_agreement");
+}
+
+#[test]
 fn a_commit_refuses_a_message_to_oneself_that_a_probe_has_matched() {
     assert_failed(&Site::new().run("", "probed_note"), "only matched by a probe");
 }

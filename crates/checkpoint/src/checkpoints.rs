@@ -70,6 +70,8 @@ pub struct Checkpoints<'job> {
     /// What each array held when it was first named, until every checkpoint that could be chosen has it. A program may set its
     /// arrays before the loop, and would otherwise start again with what a failed pass had made of them.
     first_values: BTreeMap<String, FirstValue>,
+    /// The names that any pass has restored.
+    ever_restored: BTreeSet<String>,
     seeds: Seeds,
     /// This rank's [balance of messages](Backlog::balance) when the pass began. Faults have lost some of those before.
     first_balance: i64,
@@ -103,6 +105,7 @@ impl<'job> Checkpoints<'job> {
             restored: BTreeSet::new(),
             types: BTreeMap::new(),
             first_values: BTreeMap::new(),
+            ever_restored: BTreeSet::new(),
             seeds: Seeds::default(),
             first_balance: 0,
             rack,
@@ -152,6 +155,12 @@ impl<'job> Checkpoints<'job> {
         if saved.is_none() {
             self.seeds.note(name, region, first);
         }
+        // A spare may yet have to go back to a checkpoint that lacks the array.
+        let is_new = self.ever_restored.insert(name.into());
+        let found = is_new.then(|| FirstValue {
+            bytes: region.to_vec(0, region.len()),
+            since: saved.map(|_| self.latest.number),
+        });
         match saved.or(first) {
             Some(saved) if saved.len() == region.len() => region.write(0, saved),
             Some(saved) => {
@@ -162,13 +171,20 @@ impl<'job> Checkpoints<'job> {
                     saved.len()
                 )
             }
-            None => {
-                let first = FirstValue { bytes: region.to_vec(0, region.len()), since: None };
-                self.first_values.insert(name.into(), first);
-            }
+            None => {}
         }
+        self.first_values.extend(found.map(|first| (name.into(), first)));
         self.restored.insert(name.into());
         Ok(())
+    }
+
+    /// Restores the arrays that the checkpoint has with no bytes, and returns their names.
+    pub fn restore_empty_arrays(&mut self) -> Vec<String> {
+        let image = self.memory.image(self.latest.number, self.comm.rank());
+        let empty = image.iter().flat_map(|image| &image.header.arrays).filter(|(_, bytes)| *bytes == 0);
+        let names = Vec::from_iter(empty.map(|(name, _)| name.clone()));
+        self.restored.extend(names.iter().cloned());
+        names
     }
 
     /// Makes a checkpoint of `arrays`, which may change as soon as it returns. All ranks call it, with no message on its way.

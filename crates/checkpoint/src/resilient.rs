@@ -46,7 +46,12 @@ pub fn run_resilient<'job, T>(
     loop {
         let confirmed = checkpoints.confirmed;
         let mut result = begin(&mut checkpoints, last_fault.as_ref())
-            .and_then(|world| pass(world, &mut checkpoints))
+            .and_then(|world| {
+                checkpoints.comm.revoke_all_on(crate::is_fault);
+                let result = pass(world, &mut checkpoints);
+                checkpoints.comm.revoke_all_on(|_| false);
+                result
+            })
             .and_then(|value| checkpoints.end_pass().map(|()| value));
         futile_passes = if checkpoints.confirmed > confirmed { 0 } else { futile_passes + 1 };
         broken_since.take_if(|_| futile_passes == 0);

@@ -95,6 +95,9 @@ impl Run {
     /// Also removes the folders of jobs that started from the same checkpoint, and saved none.
     fn remove_origin(&self) -> Result {
         let (disk, Some(origin)) = (&self.disk, self.idle_origin()) else { return Ok(()) };
+        // Only the origin's record says that its own origin is outdated.
+        let older = disk.record(origin.run)?.and_then(|record| record.origin);
+        Self { disk: disk.clone(), id: origin.run, origin: older }.remove_origin()?;
         for run in disk.runs()?.into_iter().filter(|&run| run != self.id) {
             let is_related =
                 run == origin.run || disk.record(run)?.is_some_and(|it| it.origin == self.origin);

@@ -28,7 +28,7 @@ use crate::file_system::has_global_locks;
 use crate::limits::{FENCE_TIMEOUT, LOCK_PAUSES};
 
 const TICKET_BITS: u32 = 12;
-const PROCESS_BITS: u32 = 24;
+pub(crate) const PROCESS_BITS: u32 = 24;
 const JOB_BITS: u32 = 25;
 const ALL_JOBS: Range<u64> = 1 << 62..(1 << 62) + (1 << (JOB_BITS + PROCESS_BITS + TICKET_BITS));
 
@@ -71,9 +71,16 @@ impl<'a> Fence<'a> {
 
     /// Waits for the changes that other jobs have begun. Fails if one of them does not end.
     pub fn await_other_jobs(&self) -> Result {
-        let mut unsearched =
-            vec![ALL_JOBS.start..self.first_byte(0), self.first_byte(1 << PROCESS_BITS)..ALL_JOBS.end];
-        let mut locks = Vec::new();
+        let mut locks = self.find_locks(ALL_JOBS.start..self.first_byte(0))?;
+        locks.extend(self.find_locks(self.first_byte(1 << PROCESS_BITS)..ALL_JOBS.end)?);
+        retry_while_in_use(|| {
+            locks.retain(|lock| !matches!(self.find_lock(lock), Ok(None)));
+            if locks.is_empty() { Ok(()) } else { self.refuse("a rank of another job") }
+        })
+    }
+
+    pub(crate) fn find_locks(&self, bytes: Range<u64>) -> Result<Vec<Range<u64>>> {
+        let (mut unsearched, mut locks) = (vec![bytes], Vec::new());
         while let Some(bytes) = unsearched.pop() {
             // A longer lock is a program's own. No rank can have one under it.
             if let Some(lock) = self.find_lock(&bytes)?.filter(|lock| lock.end - lock.start == 1) {
@@ -81,10 +88,7 @@ impl<'a> Fence<'a> {
                 locks.push(lock);
             }
         }
-        retry_while_in_use(|| {
-            locks.retain(|lock| !matches!(self.find_lock(lock), Ok(None)));
-            if locks.is_empty() { Ok(()) } else { self.refuse("a rank of another job") }
-        })
+        Ok(locks)
     }
 
     /// A file system without locks has none to find.
@@ -103,7 +107,10 @@ impl<'a> Fence<'a> {
     /// `None` if the file system has no locks. `check` then meets the same.
     fn lock(&self) -> Result<Option<RangeLock<'a>>> {
         let ticket = self.counters.next_ticket.fetch_add(1, SeqCst) % (1 << TICKET_BITS);
-        let byte = self.first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket);
+        self.lock_byte(self.first_byte(self.comm.group().process(self.comm.rank())) + u64::from(ticket))
+    }
+
+    pub(crate) fn lock_byte(&self, byte: u64) -> Result<Option<RangeLock<'a>>> {
         match RangeLock::try_new(self.file, byte..byte + 1) {
             Ok(lock) => Ok(Some(lock)),
             Err(cause)
@@ -120,6 +127,7 @@ impl<'a> Fence<'a> {
 
     /// Fails if a process that was left out holds a lock, or if the file system cannot tell.
     fn check(&self) -> Result {
+        self.check_stand_ins()?;
         let evictions = self.comm.evictions();
         if evictions == self.counters.fenced_evictions.load(SeqCst) {
             return Ok(());
@@ -138,7 +146,7 @@ impl<'a> Fence<'a> {
         Ok(())
     }
 
-    fn refuse(&self, writer: &str) -> Result {
+    pub(crate) fn refuse(&self, writer: &str) -> Result {
         fail!(
             FileInUse,
             "{writer} may still write to the file, so delete it and create it again, \

@@ -20,6 +20,7 @@ mod hints;
 mod independent;
 mod limits;
 mod sidecar;
+mod stand_ins;
 mod view;
 
 pub use crate::access::{Access, Buffer, Direction};

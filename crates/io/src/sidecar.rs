@@ -120,8 +120,14 @@ impl Sidecar {
         let patience = if comm.check_members(CALL).is_ok() { Duration::ZERO } else { SURVIVORS_LOCK_TIMEOUT };
         loop {
             match file.try_lock() {
-                Ok(()) if mark_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
-                    return Ok(Locked(file));
+                Ok(()) if is_unmarked_or_unlock(&file).map_err(|cause| self.error(&cause))? => {
+                    // Even a write that fails changes the date, so the mark must then be voided again.
+                    let locked = Locked(file);
+                    return locked
+                        .0
+                        .write_all_at(&[1], MARK_OFFSET)
+                        .map(|()| locked)
+                        .map_err(|cause| self.error(&cause));
                 }
                 Ok(())
                     if abandoned_since.get_or_insert_with(Instant::now).elapsed()
@@ -174,11 +180,11 @@ impl Sidecar {
     }
 }
 
-/// Marks a file that has just been locked, and returns true. If it is marked already, unlocks it instead.
-fn mark_or_unlock(file: &fs::File) -> io::Result<bool> {
+/// Whether a file that has just been locked is unmarked. If not, it is unlocked.
+fn is_unmarked_or_unlock(file: &fs::File) -> io::Result<bool> {
     let mut mark = [0];
     if file.read_at(&mut mark, MARK_OFFSET)? == 1 && mark == [1] && file.metadata()?.modified()? != VOID {
         return file.unlock().map(|()| false);
     }
-    file.write_all_at(&[1], MARK_OFFSET).map(|()| true)
+    Ok(true)
 }

@@ -157,9 +157,7 @@ fn raise(
     let error = if lacks_handle(entry, owner, &error) { out_of_step(error) } else { error };
     let error = error.in_call(entry.name);
     let listener = Listener::to(&error, owner);
-    if let Some(landing) = resilient::give_up_pass(&error)
-        && listener.is_unasked()
-    {
+    if let Some(landing) = resilient::give_up_pass(&error, listener.is_unasked()) {
         drop((error, listener, uncancellable));
         // SAFETY: the landing is this thread's, and the call's work has returned, so it holds no lock.
         unsafe { landing.jump() };

@@ -181,7 +181,7 @@ pub(crate) const INDEXED_PARTS: usize = 16;
 /// The most values for each part, on average, of a shape that has such an index. It is then no larger than the parts.
 pub(crate) const INDEXED_VALUES_PER_PART: usize = 12;
 
-/// A Fortran unit that stays locked for this long after a jump is taken to be locked for good.
+/// A Fortran unit or a C stream that stays locked for this long is taken to be locked for good.
 pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The stack of the thread that finds that out.

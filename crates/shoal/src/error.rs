@@ -38,8 +38,19 @@ pub fn returned_failures() -> MutexGuard<'static, Vec<Failure>> {
     RETURNED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+type Reaction = Box<dyn Fn(&Failure) + Send>;
+
+/// What the resilient loop does about each such failure while a pass runs.
+pub(crate) fn reaction() -> MutexGuard<'static, Option<Reaction>> {
+    static REACTION: Mutex<Option<Reaction>> = Mutex::new(None);
+    REACTION.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
+        if let Some(react) = &*reaction() {
+            react(&failure);
+        }
         let mut returned = returned_failures();
         if returned.iter().all(|earlier| earlier.kind != failure.kind) {
             returned.push(failure.clone());

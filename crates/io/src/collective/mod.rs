@@ -35,6 +35,7 @@ use crate::access::{Access, Direction};
 use crate::consensus::{Consensus, NOTHING};
 use crate::disk::Disk;
 use crate::error::{Result, fail};
+use crate::fence::retry_while_in_use;
 use crate::hints::Tuning;
 use crate::independent;
 use crate::limits::{LONG_RUN_BYTES, STAGED_BLOCKS};
@@ -84,7 +85,9 @@ struct Call<'a> {
 fn run_rounds(call: Call, routes: &Routes, take_round: &mut dyn FnMut(u64) -> Turn) -> Result {
     let Call { consensus, disk, tuning, access, may_go_on } = call;
     let (mut block, mut staging) = (Block::default(), Staging::default());
-    let (mut number, mut outcome) = (0, Ok(()));
+    let stands_in = access.direction() == Direction::Write && routes.own_domain().is_some();
+    let held = stands_in.then(|| retry_while_in_use(|| disk.fence(consensus.comm).stand_in())).transpose();
+    let (mut number, mut outcome) = (0, held.as_ref().map(drop).map_err(Clone::clone));
     while number != NOTHING {
         let Turn { shares, own_block_start, next_round } = take_round(number);
         let round = Round::announce(routes, access, shares)?;

@@ -18,6 +18,7 @@ use crate::background::Queue;
 use crate::consensus::{Consensus, NOTHING};
 use crate::disk::{Disk, Mode};
 use crate::error::{Error, Result, fail};
+use crate::fence::retry_while_in_use;
 use crate::hints::{Hints, Tuning};
 use crate::sidecar::{SharedPointer, Sidecar};
 use crate::view::{Representation, View};
@@ -144,12 +145,19 @@ impl File {
 
     fn resize(&self, call: (&str, u64), change: fn(&Disk, u64) -> Result) -> Result {
         let consensus = self.begin(call);
-        consensus.check(self.check_writable().and_then(|()| self.check_seekable()))?;
-        self.on_first_rank(&consensus, || {
-            let _lock = self.disk.fence(&self.comm).enter()?;
-            self.comm.await_lease("resizing a file")?;
-            change(&self.disk, call.1)
-        })
+        let fence = self.disk.fence(&self.comm);
+        let stand_in =
+            |()| (self.comm.rank() == 0).then(|| retry_while_in_use(|| fence.stand_in())).transpose();
+        let held =
+            consensus.check(self.check_writable().and_then(|()| self.check_seekable()).and_then(stand_in));
+        let changed = held.and_then(|_held| {
+            self.on_first_rank(&consensus, || {
+                let _lock = fence.enter()?;
+                self.comm.await_lease("resizing a file")?;
+                change(&self.disk, call.1)
+            })
+        });
+        changed.inspect_err(|error| fence.note_failed_call(error))
     }
 
     /// Collective. Sets the view and rewinds both pointers. With no `displacement`, it starts at the shared pointer.

@@ -109,6 +109,14 @@ impl File {
         started
     }
 
+    /// Like [`decline`](Self::decline), for a call that must not wait for the others.
+    pub fn start_declining(self: &Arc<Self>, error: Error) {
+        let (file, own) = (self.clone(), Err::<(), _>(error.clone()));
+        if self.collective.push(move || drop(Consensus::new(&file.comm, "decline").check(own))).is_err() {
+            self.decline(error);
+        }
+    }
+
     fn started(&self, pushed: std::io::Result<()>) -> Result {
         pushed.map_err(|cause| Error::of_system(&cause, "start a thread for", self.path()))
     }
@@ -124,7 +132,8 @@ impl File {
                     tuning,
                     &access,
                     &self.fenced(&access, &may_go_on),
-                )?
+                )
+                .inspect_err(|error| self.disk.fence(&self.comm).note_failed_call(error))?
             }
             _ => consensus.check(Ok(None))?,
         };

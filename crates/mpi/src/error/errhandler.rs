@@ -169,7 +169,7 @@ impl Listener {
         Ok(Self { handler: object.slot()?.get(), object_bits: object.bits() })
     }
 
-    fn of_communicator(comm: &Communicator) -> Self {
+    pub fn of_communicator(comm: &Communicator) -> Self {
         Self { handler: comm.errhandler.get(), object_bits: comm.handle().bits() }
     }
 

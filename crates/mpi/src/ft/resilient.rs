@@ -18,7 +18,7 @@ use shoal_os::jump::{Landing, with_landing};
 use super::baseline::Baseline;
 use crate::abi::*;
 use crate::env::init;
-use crate::error::errhandler::{Listener, Owner};
+use crate::error::errhandler::Listener;
 use crate::error::{Error, Result, fail};
 use crate::guard::lock;
 use crate::p2p::matched::MESSAGES;
@@ -84,7 +84,12 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
                 .begin_pass(world, std::mem::take(&mut is_first), &checkpoints.folder_name())
                 .map_err(for_the_loop)?;
             checkpoints.announce_first(baseline.parked.first().map(Parked::advice))?;
-            *lock(&PASS) = Some(Pass { arrays: BTreeMap::new(), fault: None, older: baseline.clone() });
+            let arrays = checkpoints
+                .restore_empty_arrays()
+                .into_iter()
+                .map(|name| (name, Region::default()))
+                .collect();
+            *lock(&PASS) = Some(Pass { arrays, fault: None, older: baseline.clone() });
             let mut code = SUCCESS;
             with_landing(&mut |landing| {
                 OWN_PASS.set(Some((landing, &raw mut *checkpoints)));
@@ -112,28 +117,29 @@ pub fn run_resilient(function: MPIX_Resilient_function, context: Address) -> Res
 /// Refuses a call on `comm` in which a fault would end the job in spite of its spares.
 #[inline(always)]
 pub fn check_can_leave(comm: Comm) -> Result {
-    if MAY_RECOVER.load(Ordering::Relaxed) && (OWN_PASS.get().is_none() || is_in_parallel_region(false)) {
-        return refuse_unless_asked(comm);
+    if MAY_RECOVER.load(Ordering::Relaxed)
+        && (OWN_PASS.get().is_none() || is_in_parallel_region(false))
+        && would_leave_pass(comm)
+    {
+        fail!(
+            ERR_OTHER,
+            "a fault could not leave the pass from another thread or an OpenMP region; call MPI outside it, or ask for error codes"
+        );
     }
     Ok(())
 }
 
+/// Whether a fault in a call on `comm` would take this rank out of a pass, with no word to the program.
 #[cold]
-fn refuse_unless_asked(comm: Comm) -> Result {
-    let error = Error::new(
-        ERR_OTHER,
-        "a fault could not leave the pass from another thread or an OpenMP region; call MPI outside it, or ask for error codes",
-    );
-    let is_shared = comm::get(comm).is_ok_and(|comm| comm.group().size() > 1);
-    if is_shared && Listener::to(&error, Owner::Comm(comm)).is_unasked() && is_in_pass() {
-        Err(error)
-    } else {
-        Ok(())
-    }
+pub fn would_leave_pass(comm: Comm) -> bool {
+    is_in_pass()
+        && comm::get(comm)
+            .is_ok_and(|comm| comm.group().size() > 1 && Listener::of_communicator(comm).is_unasked())
 }
 
-/// If `error` is a fault in a pass, ends all that the pass has under way. Returns where to jump, if this thread can.
-pub fn give_up_pass(error: &Error) -> Option<Landing> {
+/// If `error` is a fault in a pass, ends what the pass has under way. If the program has not asked for the error,
+/// returns where to jump, if this thread can.
+pub fn give_up_pass(error: &Error, is_unasked: bool) -> Option<Landing> {
     let fault = error.failure().filter(|failure| shoal_checkpoint::is_fault(failure))?;
     let older_requests = {
         let mut pass = lock(&PASS);
@@ -145,8 +151,12 @@ pub fn give_up_pass(error: &Error) -> Option<Landing> {
     job.revoke_all();
     let (landing, _) = OWN_PASS.get().filter(|_| !is_in_parallel_region(true))?;
     // Their buffers may be on the stack that is about to be left.
-    request::end_all_but(job, &older_requests);
-    Some(landing)
+    if is_unasked {
+        request::end_all_but(job, &older_requests);
+    } else {
+        request::end_shared(job);
+    }
+    is_unasked.then_some(landing)
 }
 
 /// A jump out of OpenMP's region would leave the rest of the team waiting in it. `looks_again` finds a runtime that was loaded late.

@@ -31,6 +31,11 @@ pub trait Completion: Sized {
         Ok(())
     }
 
+    /// See [`OpenFile::or_decline`].
+    fn or_decline<T>(file: &OpenFile, arguments: Result<T>) -> Result<T> {
+        file.or_decline(arguments)
+    }
+
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result;
 }
 
@@ -116,6 +121,10 @@ impl Completion for Option<&Cell<Request>> {
         argument::present(*self, "request").map(drop)
     }
 
+    fn or_decline<T>(file: &OpenFile, arguments: Result<T>) -> Result<T> {
+        arguments.inspect_err(|error| file.raw.start_declining(super::for_other_ranks(error)))
+    }
+
     fn perform(self, file: &Arc<OpenFile>, participants: Participants, access: Access) -> Result {
         let (job, moved) = (init::get()?, Arc::<Moved>::default());
         super::unchecked::watch(moved.clone());
@@ -134,7 +143,7 @@ impl Completion for Option<&Cell<Request>> {
             job.fulfil(pending);
         };
         let request = argument::present(self, "request")?;
-        request.set(if participants == All { file.or_decline(registered) } else { registered }?);
+        request.set(if participants == All { Self::or_decline(file, registered) } else { registered }?);
         let started = match participants {
             All => file.raw.start_all(access, done.clone()),
             Alone => file.raw.start(access, done.clone()),
@@ -162,18 +171,18 @@ fn buffer(direction: Direction, (address, count, datatype): Elements) -> Result<
     Ok(Buffer { direction, region, signature, count: count as usize })
 }
 
-fn transfer(
+fn transfer<C: Completion>(
     file: File,
     (direction, participants): (Direction, Participants),
     position: Result<Position>,
     elements: Elements,
-    completion: impl Completion,
+    completion: C,
 ) -> Result {
     let file = if participants == All { get_for_collective(file) } else { get(file) }?;
     let access = completion
         .check(file)
         .and_then(|()| Ok(file.raw.prepare(position?, buffer(direction, elements)?)?));
-    let access = if participants == All { file.or_decline(access) } else { access }?;
+    let access = if participants == All { C::or_decline(file, access) } else { access }?;
     completion.perform(file, participants, access)
 }
 

@@ -17,7 +17,7 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
-pub use self::rollback::{end_all_but, free_all_but, is_any_active, is_any_shared};
+pub use self::rollback::{end_all_but, end_shared, free_all_but, is_any_active, is_any_shared};
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;

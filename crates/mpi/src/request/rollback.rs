@@ -22,16 +22,30 @@ pub fn is_any_shared() -> bool {
 ///
 /// Communicators of several ranks must have been revoked.
 pub fn end_all_but(job: &raw::Job, older: &[Request]) {
-    let in_engine = |pending: &Pending| pending.raw.filter(|_| !matches!(pending.kind, Kind::Generalized(_)));
+    end(job, older, |_| true);
+}
+
+fn end(job: &raw::Job, older: &[Request], is_meant: impl Fn(&Pending) -> bool + Copy) {
+    let in_engine = move |pending: &Pending| {
+        pending.raw.filter(|_| is_meant(pending) && !matches!(pending.kind, Kind::Generalized(_)))
+    };
     for handle in REQUESTS.handles_but(older) {
         while let Ok(Some(raw)) = REQUESTS.inspect(handle, in_engine)
             && !job.are_complete([raw].into_iter())
         {
             job.cancel(raw);
             job.retract(raw);
+            job.abandon_partitioned_send(raw);
             std::thread::yield_now();
         }
     }
+}
+
+/// Spares the messages on communicators of one. No fault has touched them, and another thread may be about to wait for one.
+pub fn end_shared(job: &raw::Job) {
+    end(job, &[], |pending| {
+        !matches!(pending.kind, Kind::Once | Kind::Persistent(_)) || pending.comm.group().size() > 1
+    });
 }
 
 pub fn free_all_but(older: &[Request]) {

@@ -125,20 +125,32 @@ pub(super) fn save(in_use: Descriptors) {
 }
 
 /// Lends `act` each stream of a descriptor, and says whether that is writing. It is for a process that goes on.
-/// A stream that another thread is using is left to that.
+/// It waits for a stream that another thread is using, and may then lend one twice.
 pub(crate) fn with_streams_of(
     descriptor: c_int,
     mut act: impl FnMut(*mut libc::FILE, bool) -> std::io::Result<()>,
 ) -> std::io::Result<()> {
-    let mut result = Ok(());
-    // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
-    unsafe {
-        _IO_list_lock();
-        for stream in streams().filter(|&it| (*it).descriptor == descriptor && ftrylockfile(it) == 0) {
-            result = result.and(act(stream.cast(), __fwriting(stream) != 0));
-            funlockfile(stream);
+    let start = std::time::Instant::now();
+    while start.elapsed() < crate::limits::UNIT_TIMEOUT {
+        let (mut result, mut is_any_busy) = (Ok(()), false);
+        // SAFETY: the list is locked meanwhile, and so is each stream that is touched.
+        unsafe {
+            _IO_list_lock();
+            for stream in streams().filter(|&it| (*it).descriptor == descriptor) {
+                // Its holder may need the list, so this thread must not wait here.
+                if ftrylockfile(stream) != 0 {
+                    is_any_busy = true;
+                    continue;
+                }
+                result = result.and(act(stream.cast(), __fwriting(stream) != 0));
+                funlockfile(stream);
+            }
+            _IO_list_unlock();
         }
-        _IO_list_unlock();
+        if !is_any_busy || result.is_err() {
+            return result;
+        }
+        std::thread::yield_now();
     }
-    result
+    Err(std::io::Error::other("another thread keeps its stream locked"))
 }

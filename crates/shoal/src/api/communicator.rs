@@ -79,6 +79,11 @@ impl<'job> Communicator<'job> {
         self.raw.job_id()
     }
 
+    /// Has a call on any thread [revoke all](Self::revoke_all) before it returns a failure that `is_fault`. It replaces the rule before.
+    pub fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
+        self.raw.revoke_all_on(is_fault);
+    }
+
     /// How many more nodes may join the running job, and bring spares for a [rebuild](Self::rebuild).
     pub fn vacancies(&self) -> usize {
         self.raw.vacancies()

@@ -40,6 +40,13 @@ impl Job {
         }
     }
 
+    /// If `request` is a partitioned send that has yet to leave, has it fail instead.
+    pub fn abandon_partitioned_send(&self, request: Request) {
+        if let Some(request) = request.0 {
+            self.runtime.with(|engine| engine.abandon_partitioned_send(request));
+        }
+    }
+
     /// A number that changes with each collective that this process calls among several.
     pub fn collectives_called(&self) -> u64 {
         self.runtime.with(|engine| engine.all_collectives_called())
@@ -68,6 +75,15 @@ impl Comm {
     /// The same on all its members, and on no other communicator.
     pub fn number(&self) -> u64 {
         self.comm.to_bits()
+    }
+
+    pub(crate) fn revoke_all_on(&self, is_fault: fn(&crate::Failure) -> bool) {
+        let runtime = std::sync::Arc::downgrade(&self.runtime);
+        *crate::error::reaction() = Some(Box::new(move |failure| {
+            if let Some(runtime) = runtime.upgrade().filter(|_| is_fault(failure)) {
+                runtime.with(|engine| engine.revoke_all());
+            }
+        }));
     }
 
     pub(crate) fn vacancies(&self) -> usize {

@@ -1,0 +1,11 @@
+# The loop hung on a rank in the program's own agreement
+
+Found by a model that wrote none of the code, testing the resilient loop.
+
+**How it showed.** After one crash the job neither recovered nor failed.
+
+**Cause.** A rank jumped to the loop's vote, and an agreement outlives a revocation.
+
+**Fix.** Where a fault would jump, `MPIX_Comm_agree` is an allreduce and `MPIX_Comm_shrink` a duplicate. An agreement on an intercommunicator can still hang.
+
+**Test.** `an_agreement_in_a_pass_waits_for_no_rank_that_has_left_it` in [rollback.rs](../../tests/suite/rollback.rs).
