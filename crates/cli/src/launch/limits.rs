@@ -125,6 +125,9 @@ pub const WITNESS_TIME: Duration = Duration::from_secs(1);
 /// How many runs of processes fit in a task's record, which Slurm must not cut.
 pub const RECORD_RUNS: usize = 50;
 
+/// How much of a rank's errors fits in such a line beside a mark.
+pub const PIECE_BYTES: usize = 990;
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 
@@ -161,3 +164,6 @@ pub const LINK_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// How long a supervisor that is leaving waits for its neighbours to take its last notes.
 pub const PARTING: Duration = Duration::from_secs(2);
+
+/// After this long, a proxy says that it stays only to tell other machines of its ranks' deaths.
+pub const UNHEARD_NOTICE: Duration = Duration::from_secs(5);
