@@ -27,6 +27,7 @@ unsafe impl Sync for Address {}
 
 impl Address {
     pub const NULL: Self = Self(ptr::null_mut());
+    pub const IN_PLACE: Self = Self(ptr::without_provenance_mut(1));
 
     /// For handing to the program.
     pub fn of<T>(pointer: *const T) -> Self {
@@ -49,7 +50,7 @@ impl Address {
 
     #[inline]
     pub fn is_in_place(self) -> bool {
-        self.0.addr() == 1
+        self == Self::IN_PLACE
     }
 
     /// Whether it is `MPI_BUFFER_AUTOMATIC`.

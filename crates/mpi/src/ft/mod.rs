@@ -45,7 +45,15 @@ pub fn comm_rebuild(comm: Comm, rebuilt: &Cell<Comm>, mode: impl Mode) -> Result
 pub fn comm_agree(comm: Comm, flags: &Cell<c_int>, mode: impl Mode) -> Result {
     // A vote would wait for a rank that has left the pass. With no fault, an allreduce gives the same.
     if resilient::would_leave_pass(comm) && comm::get_intra(comm).is_ok() {
-        return crate::coll::allreduce(IN_PLACE, flags.as_ptr().cast(), 1, INT, BAND, comm, mode);
+        return crate::coll::allreduce(
+            Address::IN_PLACE,
+            Address::of(flags.as_ptr()),
+            1,
+            INT,
+            BAND,
+            comm,
+            mode,
+        );
     }
     let action = Action::Agree { flags: flags.get() as u32 };
     let comm = comm::get(comm)?;
