@@ -27,6 +27,7 @@
 # make fft-tests            the tests of FFTW, from Debian's source package, and of mpi4py-fft
 # make io-tests             the parallel tests of HDF5, PnetCDF and NetCDF, and MPICH's of files; SUITES=hdf5 picks some
 # make rma-tests            MPICH's tests of one-sided calls, and those of OpenCoarrays
+# make solver-tests         the tests of Global Arrays, ScaLAPACK and MUMPS, from Debian's source packages
 # make fortran-matrix       every form of Fortran buffer, by binding, call, flags and build; CELLS=--help lists the options
 # make endurance            the trials of tests/endurance at full size: 4,096 processes, and most of an hour
 # make hundred-faults       two models keep their digests while 100 nodes are lost and new ones join; about five minutes
@@ -64,8 +65,8 @@ pkg_config = sed 's/@VERSION@/$(VERSION)/; s/@LIBRARIES@/$(1)-lshoal_mpi/; s|@FL
 FORTRAN_FILES := $(RELEASE)/libmpi_fortran.so.1 build/fortran/mpi_fortran_blocks.o
 FORTRAN_LIBRARY := $(notdir $(FORTRAN_FILES))
 
-# gfortran's plug-in picks among these forms of the modules: by the flag that widens reals, and with -c for C descriptors.
-MODULE_FORMS := $(foreach name,default default-real-8 default-real-16 real-4-real-8 real-4-real-16,$(name) $(name)-c)
+# gfortran's plug-in picks among these forms of the modules: by the flag that widens reals, then with -c for C descriptors or -a for addresses.
+MODULE_FORMS := $(foreach name,default default-real-8 default-real-16 real-4-real-8 real-4-real-16,$(name) $(name)-c $(name)-a)
 
 # mpif.h and the procedures behind it need no Fortran compiler. The modules do.
 ifneq ($(shell command -v $(GFORTRAN)),)
@@ -131,8 +132,8 @@ build/fortran/mpi.o: build/fortran/mpi.f90
 # gfortran looks for modules beside the source first, so each form has a copy.
 build/fortran/%/built: build/fortran/mpi.f90
 	mkdir -p $(@D) && cp $< $(@D)
-	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(*:-c=)) $(if $(filter %-c,$*),-DC_DESCRIPTORS) \
-		-ffree-line-length-none -J$(@D) $(@D)/$(<F)
+	$(GFORTRAN) -fsyntax-only -cpp $(filter-out -fdefault,-f$(patsubst %-a,%,$(*:-c=))) \
+		$(if $(filter %-c,$*),-DC_DESCRIPTORS) $(if $(filter %-a,$*),-DADDRESSES) -ffree-line-length-none -J$(@D) $(@D)/$(<F)
 	touch $@
 
 build/fortran/mpi_fortran_blocks.o: crates/mpi/fortran/blocks.c
@@ -307,7 +308,11 @@ rma-tests: all build/upstream/mpich/built build/upstream/open-coarrays/built
 	$(UPSTREAM_SUITE) check mpich-rma
 	$(UPSTREAM_SUITE) check open-coarrays
 
-.PHONY: fortran-matrix
+.PHONY: solver-tests fortran-matrix
+solver-tests: all
+	tests/install.sh solver-tests
+	for suite in ga scalapack mumps; do $(MAKE) build/upstream/$$suite/built && ($(UPSTREAM_SUITE) check $$suite) || exit; done
+
 fortran-matrix: all
 	FC=$(GFORTRAN) tests/fortran/matrix/matrix.py $(STAGE) $(CELLS)
 

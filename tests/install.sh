@@ -35,7 +35,8 @@ for target; do
         io-tests)
             need gfortran:gfortran c++:g++ m4:m4 autoreconf:autoconf automake:automake libtoolize:libtool xz:xz-utils cmake:cmake
             [ -e /usr/include/zlib.h ] || missing="$missing zlib1g-dev" ;;
-        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, package-tests, io-tests and rdma-tests" >&2; exit 2 ;;
+        solver-tests) pkg-config --exists lapack 2> /dev/null || missing="$missing liblapack-dev" ;;
+        *) echo "install.sh: '$target' is not one of test, long-tests, lint, deb, package-tests, io-tests, solver-tests and rdma-tests" >&2; exit 2 ;;
     esac
 done
 python3 -c 'import ensurepip, os, sysconfig; os.stat(sysconfig.get_path("include") + "/Python.h")' 2> /dev/null ||

@@ -113,7 +113,7 @@ fn matrix(pattern: &str, sample: usize) {
 
 #[test]
 fn each_form_of_buffer_is_right_or_refused() {
-    matrix("^(?!associated|beside)", 1);
+    matrix("^(?!associated|beside|addressed)", 1);
 }
 
 #[test]
@@ -127,6 +127,11 @@ fn so_it_is_in_a_file_that_would_take_c_descriptors() {
 }
 
 #[test]
+fn so_it_is_in_a_file_that_passes_addresses() {
+    matrix("^addressed.*/mpifort", 1);
+}
+
+#[test]
 fn so_are_the_cells_that_each_check_was_made_for() {
     let cells = [
         "(sizeof|function_scalar)/mpif.h/(kind|send)/none/mpifort",
@@ -135,6 +140,9 @@ fn so_are_the_cells_that_each_check_was_made_for() {
         "associated_row_by_(component|keyword)/only/send/none/mpifort",
         "(component|borrowed_parts|pointer_parts|computed_vector)/only/irecv/none/mpifort",
         "(wrong_)?after_a_labelled_end_if/mpi/send/none/mpifort",
+        "(by_value|by_reference|dummy_untyped|object)/(mpi|mpif.h)/recv/none/mpifort",
+        "(inherited|in_a_named_block)/mpi/recv/none/mpifort",
+        "addressed_extended/mpi/recv/none/mpifort",
         "row/only/persistent/none/lgfortran",
         "reversed/only/address/lto/mpifort",
         "(associated_(class|deferred)_section|unlimited_words|vector)/mpi_f08/replace/none/mpifort",
@@ -350,6 +358,23 @@ fn a_profiler_in_fortran_sees_the_calls_that_have_descriptors() {
     for (name, binding) in &BINDINGS[..2] {
         passes(&format!("profiled-{name}"), binding, "profiled.F90");
     }
+}
+
+#[test]
+fn so_does_one_in_a_static_library() {
+    let profiler = repository().join("tests/fortran/archived.c");
+    let compile =
+        format!("cc -c '{}'; ar rc profiler.a archived.o; {MPIFORT} profiler.a", profiler.display());
+    for flags in ["-DBINDING=mpi", "-UBINDING -pipe"] {
+        let run = kinds(&compile, flags)("default");
+        run.assert_passed();
+        assert!(run.stderr.contains("seen"), "{run}");
+    }
+}
+
+#[test]
+fn a_models_own_layer_may_pass_on_buffers_of_any_type() {
+    passes("layered", "tests/fortran/layer.f90", "layered.f90");
 }
 
 /// The run lasts at least three seconds, so the fault falls inside it.

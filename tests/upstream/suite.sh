@@ -1,6 +1,6 @@
 #!/bin/sh
 # suite.sh build|check SUITE: builds a source package of Debian's in the current folder, or runs its parallel tests.
-# Shoal's commands must be first on the PATH. NetCDF needs HDF5 and PnetCDF to have been built.
+# Shoal's commands must be first on the PATH. NetCDF needs HDF5 and PnetCDF to have been built, and MUMPS ScaLAPACK.
 set -eu
 tests=$(realpath "$(dirname "$0")/..")
 mpiexec=$tests/upstream/mpiexec
@@ -66,14 +66,38 @@ check_folders() {
     [ $failures = 0 ]
 }
 
-build_open_coarrays() {
+build_by_cmake() {
     cmake -B build --log-level=ERROR -DCMAKE_BUILD_TYPE=Release -DMPI_C_COMPILER=mpicc -DMPI_Fortran_COMPILER=mpifort \
-        -DMPIEXEC_EXECUTABLE="$mpiexec"
+        -DMPIEXEC_EXECUTABLE="$mpiexec" "$@"
     compile -C build
 }
+
+build_open_coarrays() { build_by_cmake; }
 check_open_coarrays() {
     left_out=$(sed -n 's|^open-coarrays/\([^:]*\):.*|\1|p' "$excused" | paste -s -d '|')
     ctest --test-dir build --output-on-failure --timeout 300 ${left_out:+--exclude-regex "^($left_out)\$"}
+}
+
+# Global Arrays is given plain compilers, and the flags that CMake finds.
+build_ga() { build_by_cmake -DMPIEXEC_MAX_NUMPROCS=4; }
+check_ga() { ctest --test-dir build --output-on-failure --no-tests=error; }
+
+build_scalapack() { build_by_cmake -DCMAKE_C_COMPILER=mpicc -DCMAKE_Fortran_COMPILER=mpifort; }
+check_scalapack() { check_ga; }
+
+build_mumps() {
+    cp Make.inc/Makefile.debian.PAR Makefile.inc
+    compile all ORDERINGSF=-Dpord LMETIS= LSCOTCH= SCALAP="$PWD/../scalapack/build/lib/libscalapack.a"
+}
+# Each of these systems has the solution 1 to 5.
+check_mumps() {
+    cd examples
+    for test in s:real d:real c:cmplx z:cmplx; do
+        for ranks in 2 6; do
+            OMP_NUM_THREADS=1 "$mpiexec" -n $ranks "./${test%:*}simpletest" < "input_simpletest_${test#*:}" > output
+            sed -n 's/,[^)]*)//g; s/(/ /g; s/.*Solution is//p' output | xargs printf '%.3f ' | grep -x '1.000 2.000 3.000 4.000 5.000 '
+        done
+    done
 }
 
 package=${2%-rma}

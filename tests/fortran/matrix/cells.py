@@ -80,9 +80,11 @@ class Cell:
         has_plain_header = self.binding == "mpif.h" and (self.flags == "f2008" or self.build == "by-hand")
         traits = {
             "any",
+            self.binding,
             self.flags,
+            self.build,
             self.form.split("_")[0],
-            "bare" if has_plain_header or self.binding == "only" else "described",
+            "bare" if has_plain_header or self.binding == "only" or self.form.startswith("addressed_") else "described",
         }
         if "described" in traits and (self.binding == "mpif.h" or self.build == "by-hand" or "associated" in traits):
             traits.add("native")
@@ -102,6 +104,8 @@ class Cell:
     def is_fortran(self) -> bool:
         """False if the language itself forbids it."""
         form, traits = BUFFERS[self.form], self.traits()
+        if "addressed" in traits and traits & {"mpi_f08", "f2008", "by-hand"}:
+            return False
         if "written" in traits and "intent(in)" in form.declare:
             return False
         return (form.is_variable or self.call == "send") and not (self.flags == "f2008" and "(..)" in form.declare)

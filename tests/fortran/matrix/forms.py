@@ -142,6 +142,13 @@ PLAIN = {
     "dummy_class": Buffer(
         "d", CELLS, parts("cells", 2, 4), "bare associated", "class(cell), target :: d(:)", actual="cells(2::2)"
     ),
+    "by_value": Buffer("%val(a)", U, COLUMN, "mpi_f08 f2008 by-hand", "integer(8) :: a", "a = loc(u(1, 2))"),
+    "by_reference": Buffer("%ref(u(1, 2))", U, COLUMN, "mpi_f08 f2008 by-hand"),
+    "row_by_reference": Buffer("%ref(u(2, :))", U, ROW, "any"),
+    "dummy_untyped": Buffer("d", U, COLUMN, "mpi_f08 mpif.h only f2008 by-hand", "type(*), target :: d(*)", actual="u(:, 2)"),
+    "object": Buffer("h", ["h%nx", "h%picks(1)"], ["h%nx"], "mpi_f08 mpi", DOMAIN),
+    "inherited": Buffer("w(2)%salt", parts("w"), ["w(2)%salt"], "", "type(wet_cell), target :: w(4)"),
+    "inherited_parts": Buffer("w%salt", parts("w"), each("w(#)%salt"), PARTS, "type(wet_cell), target :: w(4)"),
     "constants": Buffer("[5, 6]", [], ["5", "6"], is_variable=False),
     "result": Buffer("number()", U, ROW[1:2], is_variable=False),
     "result_allocated": Buffer("allocated_number()", U, ROW[1:2], is_variable=False),
@@ -168,16 +175,25 @@ def beside_an_address(form: Buffer) -> Buffer:
     return replace(form, inside=("call MPI_Send(c_null_ptr, 0, MPI_BYTE, MPI_PROC_NULL, 0, MPI_COMM_SELF, e)", ""))
 
 
+def addressed(form: Buffer) -> Buffer:
+    """In a file whose buffers are passed as addresses."""
+    return replace(form, inside=("call MPI_Send(%val(0_8), 0, MPI_BYTE, MPI_PROC_NULL, 0, MPI_COMM_SELF, e)", ""))
+
+
+NO_SELECTORS = ("by_value", "by_reference", "row_by_reference", "dummy_untyped")
 NESTED = ("associate (y => u(2, :))\nassociate (x => y)", "end associate\nend associate")
 LABELLED = "if (two == 2) then\nif (e == 0) goto 10\n10 end if"
 BUFFERS = {
     **PLAIN,
-    **{f"associated_{name}": associated(form) for name, form in PLAIN.items()},
+    **{f"associated_{name}": associated(form) for name, form in PLAIN.items() if name not in NO_SELECTORS},
+    **{f"addressed_{name}": addressed(form) for name, form in PLAIN.items()},
     **{f"beside_{name}": beside_an_address(form) for name, form in PLAIN.items()},
     "section_of_a_name": Buffer("x(2, :)", U, ROW, GAPS, inside=("associate (x => u)", "end associate")),
     "section_of_a_row": Buffer("x(2:3)", U, ROW[1:3], "bare", inside=("associate (x => u(2, :))", "end associate")),
     "section_of_parts": Buffer("x(2:3)", CELLS, SALTS[1:3], "bare kept", inside=("associate (x => cells%salt)", "end associate")),
     "section_of_deferred": Buffer("x(2:3)", NAMES, NAMES[1:3], "any", *DEFERRED, ("associate (x => names)", "end associate")),
+    "in_a_named_block": Buffer("p", U, ROW, GAPS, inside=(f"halo: block\n{POINTER}\np => u(2, :)", "end block halo")),
+    "in_a_named_associate": Buffer("x", U, ROW, "bare", inside=("halo: associate (x => u(2, :))", "end associate halo")),
     "name_of_a_name": replace(associated(PLAIN["row"]), inside=NESTED),
     "after_a_labelled_end_if": replace(PLAIN["row"], inside=(LABELLED, "")),
     "wrong_after_a_labelled_end_if": replace(PLAIN["deferred_section"], inside=(LABELLED, "")),

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use crate::constants::{self, PROMOTIONS};
-use crate::procedure::{Binding, Procedure, handle_types, is_handle, procedures};
+use crate::procedure::{Binding, Procedure, all, handle_types, is_handle, procedures};
 use crate::table::{Call, Direction, Kind, Parameter, Shape, Signature, Table, prefixed};
 
 /// The hand-written part of `mpi_shoal_common`.
@@ -24,6 +24,9 @@ pub fn modules(table: &Table) -> String {
         }
         lines.extend(constants::particular(table, binding, PROMOTIONS));
         lines.extend(["", "P"].into_iter().flat_map(|profiling| interfaces(table, binding, profiling)));
+        if binding == Binding::Mpi {
+            lines.push(address_interfaces(table));
+        }
         lines.push("end module\n".to_owned());
         // Open MPI has its `MPIX_` calls in these. By the common block, blocks.c sees that a program uses one.
         lines.push(format!(
@@ -80,7 +83,21 @@ fn buffers_module(table: &Table) -> (String, String) {
         }
     }
     let head = "module mpi_shoal_buffers\nuse mpi_shoal_common\nimplicit none";
-    (format!("{head}\ninterface\n{bodies}end interface\nend module\n"), renames)
+    (
+        format!("{head}\ninterface\n{bodies}end interface\nend module\n"),
+        format!("#ifndef ADDRESSES\n{renames}#endif\n"),
+    )
+}
+
+/// What `mpi` has instead for a file with a buffer that gfortran cannot describe.
+fn address_interfaces(table: &Table) -> String {
+    let mut bodies = String::new();
+    for procedure in all(table).filter(|it| !it.has_interface) {
+        for profiling in ["", "P"] {
+            bodies += &body(table, &procedure, &format!("{profiling}{}", procedure.specific_name()));
+        }
+    }
+    format!("#ifdef ADDRESSES\ninterface\n{bodies}end interface\n#endif")
 }
 
 fn interfaces(table: &Table, binding: Binding, profiling: &str) -> Vec<String> {

@@ -11,7 +11,9 @@ pub enum Origin {
     Constant,
     /// What a function's result points to.
     Result,
-    /// A value that lasts only for the call.
+    /// An expression's, which lasts only for the call.
+    Value,
+    /// A copy of a variable, which lasts as long and is not copied back.
     Temporary,
 }
 
@@ -20,6 +22,8 @@ pub enum Origin {
 pub struct Buffer {
     pub origin: Origin,
     pub rank: usize,
+    /// It is passed by `%VAL` or `%REF`, so without a descriptor whatever the interface says.
+    pub is_address: bool,
     pub has_gaps: bool,
     pub has_vector_subscript: bool,
     /// A part of each element, as in `cells%depth`.
@@ -36,6 +40,8 @@ pub struct Buffer {
     /// A section of `class(*)`, which is as misplaced if it holds strings.
     pub is_unlimited_section: bool,
     pub is_polymorphic: bool,
+    /// Not only a part of something polymorphic.
+    pub is_class: bool,
     pub has_deferred_length: bool,
     pub is_c_pointer: bool,
     /// gfortran hands on its descriptor with the lower bounds that it has.
@@ -64,19 +70,19 @@ impl Buffer {
         if let Some(variable) = rest.strip_prefix('#') {
             Self::variable(name, variable, scopes)
         } else if text.starts_with("%VAL=") {
-            value(Origin::Variable, 0)
+            Some(Self { is_address: true, ..Self::default() })
         } else if let Some(variable) = text.strip_prefix("%REF=") {
-            Self::read(variable, scopes)
+            Some(Self { is_address: true, ..Self::read(variable, scopes)? })
         } else if !text.contains(['#', '[']) {
             value(Origin::Constant, text.starts_with("(/ ").into())
         } else if let Some(at) = text.find('[').filter(|_| !name.is_empty() && text.ends_with(']')) {
             Self::function(&text[..at], text[at..].trim_start_matches('['), scopes)
         } else if text.ends_with("/)") || !name.is_empty() {
             syntax::group(rest)?;
-            value(Origin::Temporary, name.is_empty().into())
+            value(Origin::Value, name.is_empty().into())
         } else {
             let (operation, "") = syntax::group(text)? else { return None };
-            value(Origin::Temporary, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)
+            value(Origin::Value, highest_rank(&syntax::split(operation, ' ')[1..], scopes)?)
         }
     }
 
@@ -95,11 +101,18 @@ impl Buffer {
             None => declared.is_surely("POINTER"),
         };
         Some(Self {
-            origin: if is_result { Origin::Result } else { Origin::Temporary },
+            origin: if is_result {
+                Origin::Result
+            } else if is_pointer {
+                Origin::Temporary
+            } else {
+                Origin::Value
+            },
             rank,
             has_gaps: rank > usize::from(!is_pointer),
             is_pointer: if rank > 0 { is_pointer } else { is_pointer && method.is_none() },
             is_polymorphic: declared.has("CLASS"),
+            is_class: declared.has("CLASS"),
             keeps_bounds: rank > 0,
             ..Self::default()
         })
@@ -140,7 +153,8 @@ impl Buffer {
                 || syntax::group(rest).is_some_and(|(_, after)| after.is_empty())
             {
                 buffer.has_awkward_parts |= has_rank && !rest.is_empty();
-                buffer.is_polymorphic |= declared.has("CLASS");
+                buffer.is_class = declared.has("CLASS");
+                buffer.is_polymorphic |= buffer.is_class;
                 buffer.has_deferred_length |= declared.has("DEFERRED");
                 buffer.is_c_pointer = declared.has("c_ptr") || declared.has("c_funptr");
                 return Some(buffer);

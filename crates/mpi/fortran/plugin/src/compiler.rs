@@ -1,6 +1,7 @@
 //! Runs `f951` again, with other arguments.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -16,6 +17,8 @@ use crate::tree::{self, Call};
 pub enum Descriptors {
     Native,
     C,
+    /// Addresses, as in other MPIs, for what gfortran cannot describe at all. `mpi_f08` has no such form.
+    None,
 }
 
 /// The options that are removed or looked at, and whose value is the next argument.
@@ -32,6 +35,8 @@ pub struct Compiler {
     /// Where the forms of `mpif.h` and of the modules are.
     bindings: PathBuf,
     scratch: TempDir,
+    /// The runs with these write the program's own modules, which hand them on to files that they may not suit.
+    pub of_modules: Descriptors,
 }
 
 impl Compiler {
@@ -44,7 +49,13 @@ impl Compiler {
             }
         }
         let bindings = plugin.canonicalize()?.with_file_name("../../include/shoal").canonicalize()?;
-        let compiler = Self { program: env::current_exe()?, options, bindings, scratch: scratch()? };
+        let compiler = Self {
+            program: env::current_exe()?,
+            options,
+            bindings,
+            scratch: scratch()?,
+            of_modules: Descriptors::Native,
+        };
         if compiler.source() == Path::new("-") {
             io::copy(&mut io::stdin(), &mut fs::File::create(compiler.scratch.path().join("input"))?)?;
         }
@@ -63,8 +74,8 @@ impl Compiler {
     /// Without the options that start with one of `left_out`.
     fn command(&self, source: &Path, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
         // The interfaces of mpif.h are Fortran 2018.
-        let header =
-            if let Some("f95" | "f2003" | "f2008") = self.last("-std=") { "plain" } else { "buffers" };
+        let is_old = matches!(self.last("-std="), Some("f95" | "f2003" | "f2008"));
+        let header = if is_old || descriptors == Descriptors::None { "plain" } else { "buffers" };
         let kinds = match (self.last("-freal-4-real-"), self.last("-fdefault-real-")) {
             (None, None) => "default",
             (None, Some("8")) => "default-real-8",
@@ -81,7 +92,11 @@ impl Compiler {
         if source != self.source() {
             command.arg("-I").arg(self.source().with_file_name("."));
         }
-        let modules = if descriptors == Descriptors::C { format!("{kinds}-c") } else { kinds.to_owned() };
+        let modules = match descriptors {
+            Descriptors::Native => kinds.to_owned(),
+            Descriptors::C => format!("{kinds}-c"),
+            Descriptors::None => format!("{kinds}-a"),
+        };
         command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
         let is_kept = |option: &&Vec<OsString>| {
             option[0] != self.source()
@@ -103,22 +118,45 @@ impl Compiler {
         Ok(command)
     }
 
+    fn translation(&self, descriptors: Descriptors, left_out: &[&str]) -> io::Result<Command> {
+        if descriptors == self.of_modules {
+            self.command(self.source(), descriptors, left_out)
+        } else {
+            self.aside(self.source(), descriptors, left_out)
+        }
+    }
+
     /// False if it fails, and has said why.
-    pub fn compile(&self, descriptors: Descriptors, keeps_bare_address: bool) -> io::Result<bool> {
-        // No module of the program's may hand C descriptors on to another file.
-        let mut command = match descriptors {
-            Descriptors::Native => self.command(self.source(), descriptors, &[])?,
-            Descriptors::C => self.aside(self.source(), descriptors, &[])?,
-        };
+    pub fn compile(&self, descriptors: Descriptors, calls: &[Call]) -> io::Result<bool> {
+        let mut command = self.translation(descriptors, &[])?;
+        if calls.iter().any(Call::keeps_bare_address) {
+            command.args(FOR_BARE_ADDRESSES);
+        }
         if self.last("-fcheck=").is_some() {
             // A fault leaves the resilient loop's procedures by a jump, so this check would take the next pass for a recursive call.
             command.arg("-fcheck=no-recursion");
         }
-        let status = command.args(if keeps_bare_address { FOR_BARE_ADDRESSES } else { &[] }).status()?;
+        let status = command.status()?;
+        if status.success() {
+            self.refer_to_plain_names(calls)?;
+        }
         status
             .code()
             .map(|code| code == 0)
             .ok_or_else(|| io::Error::other(format!("f951 has ended with {status}")))
+    }
+
+    /// The linker takes a profiler's `mpi_send_` from an archive only if something refers to it, and the code calls `mpi_send_ts_`.
+    fn refer_to_plain_names(&self, calls: &[Call]) -> io::Result<()> {
+        let names = calls.iter().filter_map(|it| it.procedure.specific_name.strip_suffix("_ts"));
+        let lines: String = names.map(|name| format!("\t.globl\t{name}_\n")).collect();
+        match self.options.iter().rfind(|option| option[0] == "-o").and_then(|option| option.get(1)) {
+            Some(assembly) if assembly == "-" => io::stdout().write_all(lines.as_bytes()),
+            Some(assembly) if !lines.is_empty() && self.last("-fsyntax-only").is_none() => {
+                fs::File::options().append(true).open(assembly)?.write_all(lines.as_bytes())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The file's MPI calls with buffers. None if it does not compile.
@@ -127,10 +165,7 @@ impl Compiler {
             return Ok(Some(Vec::new()));
         }
         let left_out = ["-o", "-fdump-", "-fc-prototypes"];
-        let mut translate = match descriptors {
-            Descriptors::Native => self.command(self.source(), descriptors, &left_out)?,
-            Descriptors::C => self.aside(self.source(), descriptors, &left_out)?,
-        };
+        let mut translate = self.translation(descriptors, &left_out)?;
         let Some(code) = output(translate.arg("-fdump-tree-original=stdout"))? else { return Ok(None) };
         if Procedure::called_in(&code).next().is_none() {
             return Ok(Some(Vec::new()));

@@ -45,27 +45,43 @@ unsafe extern "C" fn plugin_init(plugin: &[*const c_char; 2], version: &*const c
 /// The C descriptors of earlier versions of gfortran have faults of their own.
 const FIRST_WITH_C_DESCRIPTORS: u32 = 12;
 
-fn compile(compiler: Compiler, version: u32) -> io::Result<Infallible> {
-    let calls = compiler.calls(Descriptors::Native)?;
-    let mut descriptors = Descriptors::Native;
-    let mut errors: Vec<String> = calls.iter().flatten().flat_map(|it| it.errors(version)).collect();
-    if let Some(calls) = &calls
-        && version >= FIRST_WITH_C_DESCRIPTORS
-        && calls.iter().any(Call::needs_c_descriptors)
-        && compiler
-            .calls(Descriptors::C)?
-            .is_some_and(|calls| calls.iter().flat_map(|it| it.errors(version)).next().is_none())
-    {
-        (descriptors, errors) = (Descriptors::C, Vec::new());
-    }
+fn compile(mut compiler: Compiler, version: u32) -> io::Result<Infallible> {
+    let (descriptors, calls) = choose(&mut compiler, version)?;
+    let errors: Vec<String> = calls.iter().flatten().flat_map(|it| it.errors(version)).collect();
     for error in &errors {
         eprintln!("{}: Error: {error}", compiler.source().display());
     }
-    let keeps_bare_address = calls.iter().flatten().any(Call::keeps_bare_address);
-    let is_compiled = errors.is_empty() && compiler.compile(descriptors, keeps_bare_address)?;
+    let is_compiled =
+        errors.is_empty() && compiler.compile(descriptors, calls.as_deref().unwrap_or_default())?;
     if is_compiled && calls.is_none() {
         return Err(io::Error::other("gfortran compiles this file, but fails when asked for its parse tree"));
     }
     drop(compiler);
     process::exit((!is_compiled).into())
+}
+
+/// The way of passing buffers that suits the file, and its calls then. Failing all, it is gfortran's own.
+fn choose(compiler: &mut Compiler, version: u32) -> io::Result<(Descriptors, Option<Vec<Call>>)> {
+    let are_right = |calls: &Vec<Call>| calls.iter().all(|it| it.errors(version).next().is_none());
+    let native = compiler.calls(Descriptors::Native)?;
+    if version >= FIRST_WITH_C_DESCRIPTORS
+        && native.iter().flatten().any(Call::needs_c_descriptors)
+        && let Some(calls) = compiler.calls(Descriptors::C)?.filter(are_right)
+    {
+        return Ok((Descriptors::C, Some(calls)));
+    }
+    if native.as_ref().is_some_and(are_right) {
+        return Ok((Descriptors::Native, native));
+    }
+    if native.is_none() {
+        compiler.of_modules = Descriptors::None;
+    }
+    match compiler.calls(Descriptors::None)?.filter(are_right) {
+        // The plain `mpif.h` would let a forgotten `ierror` pass.
+        Some(calls) if calls.iter().all(|it| it.has_all_arguments) => Ok((Descriptors::None, Some(calls))),
+        _ => {
+            compiler.of_modules = Descriptors::Native;
+            Ok((Descriptors::Native, native))
+        }
+    }
 }

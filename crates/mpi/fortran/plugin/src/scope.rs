@@ -1,9 +1,11 @@
 //! What the parse tree says of each name.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::buffer::Buffer;
 use crate::syntax;
+
+const NUMBERED: &str = "block@";
 
 /// The lines that declare a variable, a function or a component. The tree calls a variable by the name that it had before any
 /// renaming, so these may be the lines of several, and then have the dangers of all.
@@ -39,9 +41,9 @@ impl Declaration {
 
 #[derive(Default)]
 pub struct Scope {
-    /// A procedure's or module's name, and how far that is indented. None for a construct, which is among its own symbols.
+    /// A procedure's or module's name, and how far that is indented. None for a construct.
     pub unit: Option<(String, usize)>,
-    /// A component is here as `type%name`.
+    /// A component is here as `type%name`, and the first also as `type%`.
     pub symbols: HashMap<String, Declaration>,
     /// By associate name. The tree gives none for a `select type` or `select rank`.
     pub selectors: HashMap<String, Option<Buffer>>,
@@ -54,9 +56,12 @@ pub struct Scopes(pub Vec<Scope>);
 impl Scopes {
     /// With the scopes from its own inwards.
     pub fn variable(&self, scope: &str, name: &str) -> Option<(&[Scope], &Declaration)> {
+        // A construct's name is a symbol of the scope round it. One that has none is given a number, among its own symbols.
+        let is_label = self.any(scope).has("LABEL");
         let is_it = |(_, it): &(usize, &Scope)| match &it.unit {
             Some((unit, _)) => unit == scope,
-            None => it.symbols.get(scope).is_some_and(|it| it.has("LABEL")),
+            None if scope.starts_with(NUMBERED) => it.symbols.get(scope).is_some_and(|it| it.has("LABEL")),
+            None => is_label && !it.symbols.keys().any(|name| name.starts_with(NUMBERED)),
         };
         self.0
             .iter()
@@ -64,6 +69,12 @@ impl Scopes {
             .rev()
             .filter(is_it)
             .find_map(|(at, scope)| Some((&self.0[at..], scope.symbols.get(name)?)))
+            .or_else(|| {
+                // The result of a `module procedure` or an `entry` is declared only as its function.
+                let declared = |name| self.0.iter().rev().find_map(|it| it.symbols.get(name));
+                let mut functions = [scope, name].into_iter().filter_map(declared);
+                Some((&[][..], functions.find(|it| it.0.contains(&format!("result: {name}\n")))?))
+            })
     }
 
     /// For a name whose scope the tree does not give.
@@ -79,7 +90,19 @@ impl Scopes {
     }
 
     pub fn component(&self, whole: &Declaration, name: &str) -> Option<Declaration> {
-        let lines: String = whole.types().map(|it| self.any(&format!("{it}%{name}")).0).collect();
+        let (mut lines, mut seen) = (String::new(), HashSet::new());
+        let mut types: Vec<String> = whole.types().map(String::from).collect();
+        while let Some(each) = types.pop() {
+            if !seen.insert(each.clone()) {
+                continue;
+            }
+            let own = self.any(&format!("{each}%{name}")).0;
+            if own.is_empty() && name != "_data" {
+                // It is inherited, and a type's parent is its first component.
+                types.extend(self.any(&format!("{each}%")).types().map(String::from));
+            }
+            lines += &own;
+        }
         (!lines.is_empty()).then_some(Declaration(lines))
     }
 

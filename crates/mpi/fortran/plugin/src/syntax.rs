@@ -14,8 +14,15 @@ pub fn name(text: &str) -> (&str, &str) {
 /// Empties the strings, and writes a variable as `scope#name%part`. Blanks then part only operands, and colons only bounds.
 pub fn simplify(line: &str) -> String {
     let line = line.split('\'').step_by(2).collect::<Vec<_>>().join("''");
-    let changes =
-        [(" % ", "%"), (" , ", ","), (" = ", "="), (" INQUIRY_RE ", "%RE"), (" INQUIRY_IM ", "%IM")];
+    let changes = [
+        (" % ", "%"),
+        (" , ", ","),
+        (" = ", "="),
+        (" INQUIRY_RE ", "%RE"),
+        (" INQUIRY_IM ", "%IM"),
+        ("<intrinsic>", "_"),
+        ("()[", "["),
+    ];
     let line = changes.iter().fold(line, |line, (from, to)| line.replace(from, to));
     let (mut simple, mut rest) = (String::new(), &*line);
     while !rest.is_empty() {

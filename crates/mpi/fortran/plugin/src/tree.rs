@@ -11,8 +11,9 @@ pub struct Call {
     pub procedure: &'static Procedure,
     pub caller: String,
     pub has_c_descriptors: bool,
-    /// One for each of the procedure's. None if it cannot be read.
-    pub buffers: Vec<Option<Buffer>>,
+    pub has_all_arguments: bool,
+    /// One for each of the procedure's. The error is the text of one that cannot be read.
+    pub buffers: Vec<Result<Buffer, String>>,
     /// Whether the file has any statement such as `p => cells%depth`.
     pub may_point_to_parts: bool,
 }
@@ -50,17 +51,21 @@ impl Reader {
         } else if starts(&["symtree: ", "code:"]) {
             self.leave_units(indent);
             self.symbol = line.split('\'').nth(3).unwrap_or_default().to_owned();
-        } else if starts(&["type spec : ", "attributes: ", "Array spec:"]) {
+        } else if starts(&["type spec : ", "attributes: ", "Array spec:", "result: "]) {
             self.declare(self.symbol.clone(), line);
         } else if let Some((component, rest)) = line.strip_prefix('(').map(syntax::name) {
             self.declare(format!("{}%{component}", self.symbol), rest);
-        } else if starts(&["ASSOCIATE ", "BLOCK "]) {
+            let first = format!("{}%", self.symbol);
+            if self.scopes.0.last().is_some_and(|scope| !scope.symbols.contains_key(&first)) {
+                self.declare(first, rest);
+            }
+        } else if starts(&["ASSOCIATE ", "BLOCK "]) || line.trim_end() == "SELECT TYPE" {
             let line = syntax::simplify(line);
             let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
             let selectors =
                 named.map(|(name, text)| (name.to_owned(), Buffer::read(text, &self.scopes))).collect();
             self.scopes.0.push(Scope { selectors, ..Scope::default() });
-        } else if starts(&["END ASSOCIATE", "END BLOCK"]) {
+        } else if starts(&["END ASSOCIATE", "END BLOCK", "END SELECT TYPE"]) {
             self.scopes.0.pop_if(|scope| scope.unit.is_none());
         } else if let Some(selector) = line.strip_prefix("SELECT RANK ") {
             let selector = Buffer::read(syntax::simplify(selector).trim(), &self.scopes);
@@ -92,21 +97,23 @@ impl Reader {
         let Some(procedure) = Procedure::named(name) else { return };
         self.seen.insert(procedure.specific_name);
         let declared = self.scopes.any(name);
-        let is_own = |attribute| declared.is_surely(attribute);
-        if !procedure.has_interface && ["MODULE-PROC", "INTERNAL-PROC", "BIND(C)"].into_iter().any(is_own) {
+        let is_own = ["INTERNAL-PROC", "BIND(C)"].iter().any(|it| declared.is_surely(it))
+            || declared.is_surely("MODULE-PROC") && !declared.has("EXTERNAL");
+        if !procedure.has_interface && is_own {
             return;
         }
-        let arguments = syntax::simplify(arguments.trim_start());
-        let arguments = syntax::arguments(&arguments);
-        let buffer = |&(at, _): &(usize, bool)| match arguments.as_ref()?.get(at) {
-            Some(text) => Buffer::read(text, &self.scopes),
+        let list = syntax::simplify(arguments.trim_start());
+        let arguments = syntax::arguments(&list);
+        let buffer = |&(at, _): &(usize, bool)| match arguments.as_ref().ok_or(&list)?.get(at) {
+            Some(&text) => Buffer::read(text, &self.scopes).ok_or_else(|| text.to_owned()),
             // A build may try whether a call without arguments links.
-            None => Some(Buffer::default()),
+            None => Ok(Buffer::default()),
         };
         let caller = self.scopes.0.iter().rev().find_map(|scope| scope.unit.clone()).unwrap_or_default().0;
         self.calls.push(Call {
             procedure,
             caller,
+            has_all_arguments: arguments.as_ref().is_some_and(|it| it.len() == procedure.arguments),
             has_c_descriptors: declared.has("BIND"),
             buffers: procedure.buffers.iter().map(buffer).collect(),
             may_point_to_parts: false,

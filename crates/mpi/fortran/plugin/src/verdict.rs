@@ -12,11 +12,11 @@ const LAST_TO_SHOW_UNLIMITED_STRINGS: u32 = 12;
 impl Call {
     pub fn errors(&self, version: u32) -> impl Iterator<Item = String> {
         self.buffers.iter().zip(self.procedure.buffers).filter_map(move |(buffer, &(at, is_written))| {
-            let (what, remedy) = match buffer {
-                Some(buffer) => self.fault(buffer, is_written, version)?,
-                None => ("which Shoal cannot make out in the parse tree", COPY_IT),
-            };
             let (caller, name, place) = (&self.caller, self.procedure.name, at + 1);
+            let (what, remedy) = match buffer {
+                Ok(buffer) => self.fault(buffer, is_written, version)?,
+                Err(text) => (&*format!("which Shoal cannot make out in the parse tree: {text}"), COPY_IT),
+            };
             Some(format!("in {caller}, gfortran may pass {name} the wrong elements for argument {place}, {what}. {remedy}."))
         })
     }
@@ -30,6 +30,8 @@ impl Call {
                 "a section of an array of character(:)",
                 "Pass its first element, or give the array a fixed length",
             )
+        } else if it.is_address && !is_bare {
+            ("which is passed by %VAL or %REF", "Make a pointer of it with c_f_pointer")
         } else if it.is_unlimited_section && version > LAST_TO_SHOW_UNLIMITED_STRINGS {
             ("a section of an array of class(*), which may hold strings", "Use select type")
         } else if name.drops_strides {
@@ -41,9 +43,13 @@ impl Call {
                 "an associate name for a pointer that may point to a part of each element",
                 "Pass the pointer itself",
             )
+        } else if is_bare && it.is_class && it.rank > 0 {
+            ("a polymorphic array", "Use select type")
         } else if is_bare && name.hides_gaps {
             ("an associate name that may have gaps", USE_MPI)
-        } else if it.origin == Origin::Temporary && (is_kept || is_written) {
+        } else if it.origin == Origin::Temporary && (is_kept || is_written)
+            || it.origin == Origin::Value && is_kept
+        {
             ("of which it makes a temporary copy", COPY_IT)
         } else if it.has_vector_subscript && (is_kept || is_written) && (is_bare || it.name.is_some()) {
             ("a section with a vector subscript, of which it makes a temporary copy", COPY_IT)

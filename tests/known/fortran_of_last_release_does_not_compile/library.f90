@@ -1,4 +1,0 @@
-module library
-  use mpi
-  integer :: levels = 3
-end module
