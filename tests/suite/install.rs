@@ -108,6 +108,21 @@ fn cmake_learns_from_mpifort_what_cxx_must_link_for_fortran() {
 }
 
 #[test]
+fn gfortran_gets_the_plug_in_by_any_name_and_no_other_compiler_does() {
+    let tree = Moved::to("moved");
+    assert!(
+        tree.shell("ln -s \"$(command -v gfortran)\" fc; SHOAL_FC=./fc mpifort -show").contains("-fplugin=")
+    );
+    assert!(!tree.shell("SHOAL_FC=true mpifort -show").contains("-fplugin="));
+}
+
+#[test]
+fn the_plug_in_leaves_the_names_of_gfortrans_other_outputs_alone() {
+    Moved::to("moved")
+        .shell("cp \"$PROJECT/count.f90\" .; mpifort -c --coverage count.f90; test -s count.gcno");
+}
+
+#[test]
 fn cmake_is_given_one_option_for_fortran() {
     assert_eq!(Moved::to("moved").shell("mpifort -show").matches(" -f").count(), 1);
 }

@@ -203,6 +203,7 @@ BUFFERS = {
     "assumed_rank": Buffer("d", U, COLUMN, "bare native+kept", "integer, pointer :: d(..)", actual="from_zero()"),
     "select_rank": selected(PLAIN["dummy_row"], "integer, target :: d(..)", "select rank (d)\nrank (1)"),
     "select_type": selected(PLAIN["dummy_row"], "class(*), target :: d(:)", "select type (d)\ntype is (integer)"),
+    "select_type_named": Buffer("x", parts("c"), parts("c"), "bare", *CLASS, ("select type (x => c)\ntype is (cell)", "end select")),
     "select_type_section": Buffer(
         "x", parts("c"), parts("c", 2, 4), "any", *CLASS, ("select type (x => c(2:4:2))\ntype is (cell)", "end select")
     ),

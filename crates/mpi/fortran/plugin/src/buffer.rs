@@ -123,7 +123,7 @@ impl Buffer {
         let (inward, declared) = scopes.variable(scope_name, name)?;
         let mut declared = scopes.with_data(declared);
         let mut buffer = Self::default();
-        if declared.has("ASSOCIATE-VAR") {
+        if declared.has("ASSOCIATE-VAR") && inward.first()?.unit.is_none() {
             let named = inward[0].selectors.get(name);
             let unnamed = inward.iter().find_map(|scope| scope.selectors.get(""));
             buffer = (*named.or(unnamed)?)?.associated(named.is_some(), &declared);

@@ -99,10 +99,9 @@ impl Compiler {
         };
         command.arg("-I").arg(self.bindings.join(header)).arg("-I").arg(self.bindings.join(modules));
         let is_kept = |option: &&Vec<OsString>| {
-            option[0] != self.source()
-                && !left_out.iter().any(|it| option[0].as_bytes().starts_with(it.as_bytes()))
+            !left_out.iter().any(|it| option[0].as_bytes().starts_with(it.as_bytes()))
         };
-        command.args(self.options.iter().filter(is_kept).flatten());
+        command.args(self.options[1..].iter().filter(is_kept).flatten());
         Ok(command)
     }
 

@@ -70,10 +70,9 @@ impl Scopes {
             .filter(is_it)
             .find_map(|(at, scope)| Some((&self.0[at..], scope.symbols.get(name)?)))
             .or_else(|| {
-                // The result of a `module procedure` or an `entry` is declared only as its function.
-                let declared = |name| self.0.iter().rev().find_map(|it| it.symbols.get(name));
-                let mut functions = [scope, name].into_iter().filter_map(declared);
-                Some((&[][..], functions.find(|it| it.0.contains(&format!("result: {name}\n")))?))
+                // The result of a `module procedure` is declared only as its function.
+                let function = self.0.iter().rev().find_map(|it| it.symbols.get(scope))?;
+                function.0.contains(&format!("result: {name}\n")).then_some((&[][..], function))
             })
     }
 

@@ -59,7 +59,8 @@ impl Reader {
             if self.scopes.0.last().is_some_and(|scope| !scope.symbols.contains_key(&first)) {
                 self.declare(first, rest);
             }
-        } else if starts(&["ASSOCIATE ", "BLOCK "]) || line.trim_end() == "SELECT TYPE" {
+        } else if starts(&["ASSOCIATE ", "BLOCK ", "SELECT TYPE  "]) || line == "SELECT TYPE " {
+            // Later versions of gfortran give that name to the construct round a `select type`.
             let line = syntax::simplify(line);
             let named = syntax::split(&line, ' ').into_iter().filter_map(|each| each.split_once('='));
             let selectors =
