@@ -120,6 +120,7 @@ class Faults(JobTest):
             network.signal([1], signal.SIGKILL, "network-trials")
             time.sleep(4)
             network.heal()
+            network.unplugged.add(1)  # Its ranks are not waited for.
 
         self.run_job(2, 2, "legs", fault)
         self.assert_finishers(range(2))

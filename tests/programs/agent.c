@@ -88,6 +88,40 @@ static void most_are_killed_in_a_cut(void) {
     go_on_in(rest);
 }
 
+/* The last rank is paused. Rank 0 probes for every rank in turn, between steps of its own. */
+static void probes_find_a_silence(void) {
+    int code = MPI_SUCCESS, is_waiting;
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == size - 1)
+        pause();
+    /* A shrink would evict it, and so end the probes. */
+    if (rank > 0)
+        sleep(13);
+    for (double start = MPI_Wtime(); rank == 0 && code == MPI_SUCCESS;) {
+        CHECK(MPI_Wtime() - start < 12, "no probe has failed");
+        MPI_Request request;
+        MPI_Irecv(NULL, 0, MPI_INT, 0, 0, WORLD, &request);
+        usleep(argument * 1000);
+        MPI_Send(NULL, 0, MPI_INT, 0, 0, WORLD);
+        MPI_Wait(&request, MPI_STATUS_IGNORE);
+        for (int source = 1; source < size && code == MPI_SUCCESS; source++)
+            code = MPI_Iprobe(source, 0, WORLD, &is_waiting, MPI_STATUS_IGNORE);
+    }
+    go_on_in(shrinks_to(WORLD, size - 1));
+}
+
+/* Rank 1 has been respawned, and the link between the others is cut. */
+static void a_respawned_process_relays(void) {
+    static int words[100000];
+    MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+    if (rank == 1)
+        raise(SIGKILL);
+    MPI_Comm pair = shrinks_to(WORLD, 2);
+    sleep(5);
+    CHECK(MPI_Allreduce(MPI_IN_PLACE, words, LENGTH(words), MPI_INT, MPI_SUM, pair) == MPI_SUCCESS, "no way round");
+    go_on_in(pair);
+}
+
 static char *slow_page;
 
 static void be_busy(int signal) {
@@ -290,7 +324,8 @@ int main(int argc, char **argv) {
                           CASE(a_handler_takes_long), CASE(a_copy_takes_long), CASE(nobody_reads_the_warning),
                           CASE(many_communicators_wait), CASE(holders_crash), CASE(the_holder_pauses_briefly),
                           CASE(the_holder_wakes_too_late), CASE(a_copy_never_ends), CASE(udp_is_blocked),
-                          CASE(most_are_killed_in_a_cut)};
+                          CASE(most_are_killed_in_a_cut), CASE(probes_find_a_silence),
+                          CASE(a_respawned_process_relays)};
     if (argc > 1 && strcmp(argv[1], "udp_is_blocked") == 0)
         block_udp();
     return run_case(argc, argv, cases, LENGTH(cases));

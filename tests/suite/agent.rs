@@ -45,6 +45,22 @@ fn deaths_during_a_cut_are_confirmed_when_it_heals() {
     thread::scope(|scope| [(1, 5), (9, 13)].map(|times| drop(scope.spawn(move || try_with(times)))));
 }
 
+#[test]
+fn nonblocking_probes_fail_for_a_silent_rank_however_many_or_seldom_they_are() {
+    let try_with = |(nodes, pause_ms): (usize, usize)| {
+        let job = job(&format!("probes_find_a_silence {pause_ms}"), &format!("{nodes}x1"));
+        let run = idle(job.options(&format!("--fault pause:rank={}@500ms", nodes - 1))).run();
+        assert_eq!(run.assert_passed(), nodes - 1);
+    };
+    thread::scope(|scope| [(6, 10), (3, 500)].map(|it| drop(scope.spawn(move || try_with(it)))));
+}
+
+#[test]
+fn a_respawned_process_relays_between_emulated_nodes() {
+    let job = job("a_respawned_process_relays", "3x1").options("--respawn --fault cut:link=0-2@4s");
+    assert_eq!(idle(job).run().assert_passed(), 2);
+}
+
 /// That is the usual cure for a plug-in that "cannot allocate memory in static TLS block", and the launcher inherits it.
 #[test]
 fn it_does_so_if_glibc_keeps_much_room_for_thread_local_data() {

@@ -7,20 +7,21 @@
 //! Linux applies the soft limit only as it hands out a number, so the limit is raised just for that call. The program may raise it for
 //! good. But `open` takes the lowest free number, so it has to fill the gap first, and the limit is read again before it can have.
 //!
-//! Where there is no room, as when the two limits are equal, the soft one is lowered by as much as the library's descriptors need.
+//! Where there is no room, as when the two limits are equal, the soft one is lowered by as much as the library's descriptors need, and
+//! raised again as they close.
 
 use std::collections::BTreeSet;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::ptr;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, Once};
 
 use libc::rlimit;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::limits::{DESCRIPTOR_GAP, HIGHEST_DESCRIPTOR, LOWERED_ONE_IN, QUICKEST_OPEN_NS};
+use crate::limits::{DESCRIPTOR_GAP, FREE_DESCRIPTORS, HIGHEST_DESCRIPTOR, LOWERED_ONE_IN, QUICKEST_OPEN_NS};
 use crate::process::with_signals_blocked;
 
 /// The numbers that have an owner in the library. One that the program has closed must not get a second.
@@ -29,16 +30,18 @@ static OWNED: Mutex<BTreeSet<RawFd>> = Mutex::new(BTreeSet::new());
 static HIGHEST_LIMIT: AtomicU64 = AtomicU64::new(0);
 static READ_AT_NS: AtomicU64 = AtomicU64::new(0);
 
-static HAS_LOWERED: AtomicBool = AtomicBool::new(false);
+/// The soft limit that the library has last set, and the program's own before that. Zero until the library has lowered it.
+static LOWERED_TO: AtomicU64 = AtomicU64::new(0);
+static LOWERED_FROM: AtomicU64 = AtomicU64::new(0);
 
 /// Whether there is room above the limit that was not taken from the program.
 pub fn has_spare_room() -> bool {
-    !HAS_LOWERED.load(SeqCst) && read_limit().is_some_and(|it| highest_limit() < raised(it).rlim_cur)
+    LOWERED_TO.load(SeqCst) == 0 && read_limit().is_some_and(|it| highest_limit() < raised(it).rlim_cur)
 }
 
 /// How many descriptors the process can have, with those above its soft limit. None if no more can be put there.
 pub fn limit_with_room() -> Option<u64> {
-    read_limit().filter(|&it| !is_nearly_reached(it)).map(ceiling)
+    read_limit().filter(|&it| may_raise(it)).map(ceiling)
 }
 
 /// A copy whose number is above the limit, if room can be made for one. The number stays taken until it is [released](release).
@@ -47,7 +50,7 @@ pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
     with_signals_blocked(|| {
         let mut owned = OWNED.lock().ok()?;
         let (usual, number) = loop {
-            let usual = read_limit().filter(|&it| !is_nearly_reached(it))?;
+            let usual = read_limit().filter(|&it| may_raise(it))?;
             let (limit, end) = (HIGHEST_LIMIT.load(SeqCst), raised(usual).rlim_cur);
             let gap_end = end.min(limit + DESCRIPTOR_GAP.min(end.saturating_sub(limit) / 2));
             // A program that has raised its limit over the library's numbers keeps it. The highest are the last that `open` returns.
@@ -65,20 +68,45 @@ pub fn copy_above_limit(descriptor: BorrowedFd) -> Option<OwnedFd> {
     })
 }
 
-/// Lowers the soft limit by one step, unless that would leave the program less than a quarter of its numbers.
+fn step(limit: rlimit) -> u64 {
+    ceiling(limit).div_ceil(LOWERED_ONE_IN).max(2)
+}
+
+/// Lowers the soft limit by one step, unless that would leave the program less than a quarter of its numbers, or too few that
+/// are free. Each new descriptor of the library's needs one of those too, until it is moved.
 fn lower(usual: rlimit) -> Option<()> {
-    let step = ceiling(usual).div_ceil(LOWERED_ONE_IN).max(2);
     let lowered =
-        usual.rlim_cur.min(ceiling(usual)).checked_sub(step).filter(|&it| it >= ceiling(usual) / 4)?;
-    swap_limit(Some(rlimit { rlim_cur: lowered, ..usual }))?;
-    HIGHEST_LIMIT.store(lowered, SeqCst);
-    HAS_LOWERED.store(true, SeqCst);
+        usual.rlim_cur.min(ceiling(usual)).checked_sub(step(usual)).filter(|&it| it >= ceiling(usual) / 4)?;
+    (0..lowered).rev().filter(|&it| !is_open(it as RawFd)).nth(FREE_DESCRIPTORS - 1)?;
+    if usual.rlim_cur != LOWERED_TO.load(SeqCst) {
+        LOWERED_FROM.store(usual.rlim_cur, SeqCst);
+    }
+    set_lowered(rlimit { rlim_cur: lowered, ..usual })
+}
+
+fn set_lowered(limit: rlimit) -> Option<()> {
+    swap_limit(Some(limit))?;
+    HIGHEST_LIMIT.store(limit.rlim_cur, SeqCst);
+    LOWERED_TO.store(limit.rlim_cur, SeqCst);
     Some(())
+}
+
+/// Gives the program a step back, if that leaves one between its limit and the `lowest` of the library's numbers.
+fn give_back(lowest: RawFd) -> Option<()> {
+    let lowered = Some(LOWERED_TO.load(SeqCst)).filter(|&it| it > 0)?;
+    let usual = read_limit().filter(|it| it.rlim_cur == lowered)?;
+    let higher = lowered + step(usual);
+    (higher + step(usual) <= lowest as u64 && higher <= LOWERED_FROM.load(SeqCst)).then_some(())?;
+    set_lowered(rlimit { rlim_cur: higher, ..usual })
 }
 
 /// For the number of a [copy](copy_above_limit) that will not be used again.
 pub fn release(number: RawFd) {
-    with_signals_blocked(|| _ = OWNED.lock().map(|mut owned| owned.remove(&number)));
+    with_signals_blocked(|| {
+        let mut owned = OWNED.lock().ok()?;
+        owned.remove(&number);
+        give_back(*owned.first()?)
+    });
 }
 
 /// Whether the program still cannot have got the number of a [copy](copy_above_limit). Most calls make no system call.
@@ -104,7 +132,13 @@ pub fn is_open(number: RawFd) -> bool {
     unsafe { libc::fcntl(number, libc::F_GETFD) >= 0 }
 }
 
-/// The limit is then never raised: another thread's `open` could pass it, and get a number that is too high for `select`.
+/// Not while the limit is nearly reached: another thread's `open` could pass it, and get a number that is too high for `select`.
+/// That is no concern if the program itself had allowed all numbers.
+fn may_raise(limit: rlimit) -> bool {
+    limit.rlim_cur == LOWERED_TO.load(SeqCst) && LOWERED_FROM.load(SeqCst) >= ceiling(limit)
+        || !is_nearly_reached(limit)
+}
+
 fn is_nearly_reached(limit: rlimit) -> bool {
     let is_taken = |eighths| is_open((limit.rlim_cur / 8 * eighths) as RawFd);
     // One high number alone may be the launcher's socket.

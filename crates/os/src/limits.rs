@@ -186,3 +186,6 @@ pub const UNIT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The stack of the thread that finds that out.
 pub const UNIT_PROBE_STACK_BYTES: usize = 256 << 10;
+
+/// It is lowered only if so many numbers below it stay free.
+pub const FREE_DESCRIPTORS: usize = 8;

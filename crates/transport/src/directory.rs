@@ -174,6 +174,12 @@ impl Directory {
         self.occupant(node).unwrap_or(&self.nodes[node])
     }
 
+    /// Whether two nodes share their links. A process that is respawned, or joins, is a node of its own on an old host.
+    pub(crate) fn share_links(&self, first: usize, second: usize) -> bool {
+        let host = |node| (&self.node(node).name, self.node(node).ip());
+        first == second || first.max(second) >= self.founders().len() && host(first) == host(second)
+    }
+
     /// Whether a process is known to have this number.
     pub fn exists(&self, process: Process) -> bool {
         self.port(process).is_some()
@@ -334,6 +340,12 @@ impl Directory {
     pub(crate) fn path_word(&self, node: usize) -> &AtomicU64 {
         let index = 4 * self.size() + node % self.size();
         self.memory.word(self.size() * size_of::<Listing>() + index * size_of::<AtomicU64>())
+    }
+
+    /// The word in which the processes of `node` note who has last answered their trials. A node limits no connects to
+    /// itself, so that word is free.
+    pub(crate) fn answerer_word(&self, node: usize) -> Option<&AtomicU64> {
+        Some(self.connect_limits(self.residents(node).next()?)[0])
     }
 
     fn listing(&self, process: Process) -> Listing {

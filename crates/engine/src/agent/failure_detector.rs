@@ -210,7 +210,12 @@ impl FailureDetector {
     /// A node by which to try to reach `to`, and a different one each time.
     pub fn next_relay(&mut self, job: &JobMap, to: Node, clock: Duration) -> Option<Node> {
         let is_usable = |&it: &Node| it != to && it != job.node && !self.is_suspect(it, clock);
-        let usable: Vec<_> = self.ring.below(job.nodes()).filter(is_usable).collect();
+        let mut usable: Vec<_> = self.ring.below(job.nodes()).filter(is_usable).collect();
+        let is_apart =
+            |&node: &Node| ![job.node, to].map(|end| job.host_of(end)).contains(&job.host_of(node));
+        if usable.iter().any(is_apart) {
+            usable.retain(is_apart);
+        }
         self.relays_tried += 1;
         // Steps of the golden ratio leave no node out for long, and do not stay in one rack.
         let fraction = (self.relays_tried as u32).wrapping_mul(0x9e37_79b9);

@@ -149,6 +149,8 @@ struct JobMap {
     nodes: Cell<usize>,
     /// The first sorted index of each node and vacancy, and then the end of the last.
     starts: Vec<SortedIndex>,
+    /// For each newcomer, the first node of its host, as far as the driver has told.
+    hosts: Vec<Node>,
     spares: RangeSet,
     timeouts: bool,
     outage_deadline: Duration,
@@ -242,6 +244,12 @@ impl Agent {
     /// hears no agreement, so the node falls silent like any that is deaf. Errors and the failure log still pass.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
+    }
+
+    /// Takes the first node on the host of each node that has joined. A host's nodes share their links, so they make poor relays for each other.
+    pub fn learn_hosts(&mut self, host_of: impl Fn(Node) -> Node) {
+        let unknown = self.job.founders + self.job.hosts.len()..self.job.nodes();
+        self.job.hosts.extend(unknown.map(host_of));
     }
 
     /// The other nodes that have lost most of their links, each with a node by way of which it can be reached.
@@ -526,6 +534,7 @@ impl JobMap {
             founders: layout.nodes() - config.vacancies,
             nodes: Cell::new(layout.nodes() - config.vacancies),
             starts: (0..layout.nodes()).map(|node| layout.first_sorted_rank(node)).chain([size]).collect(),
+            hosts: Vec::new(),
             spares: (size - config.spares..size).map(|process| layout.sorted_rank_of(process)).collect(),
             timeouts: config.timeouts,
             outage_deadline: config.outage_deadline,
@@ -539,6 +548,12 @@ impl JobMap {
 
     fn nodes(&self) -> usize {
         self.nodes.get()
+    }
+
+    fn host_of(&self, node: Node) -> Node {
+        node.checked_sub(self.founders)
+            .and_then(|newcomer| self.hosts.get(newcomer))
+            .map_or(node, |&host| host)
     }
 
     fn most_nodes(&self) -> usize {

@@ -178,6 +178,9 @@ impl<F: Fabric> Comm<F> {
         if !self.sought[0].contains(&pattern.source) && (insist || self.sought[0].len() < POLLED_SOURCES) {
             self.sought[0].push(pattern.source);
         }
+        if !insist && !worker.view.silent.is_empty() {
+            self.blame_silent_source(worker, pattern.source);
+        }
         let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);
         failure.map_or(Ok(None), |failure| {

@@ -192,6 +192,14 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// For a probe that has found nothing. Beats watch only a few sources, and only while the caller does little else.
+    #[cold]
+    pub fn blame_silent_source(&mut self, worker: &mut Worker<F>, source: Option<Rank>) {
+        if self.peer_table.id != CommId::JOB && source != Some(self.peer_table.rank) {
+            self.blame_the_silent(worker, source.as_slice(), source.is_none());
+        }
+    }
+
     /// The first other member that is silent, and has not been given up yet.
     fn next_silent_member(&self, worker: &Worker<F>) -> Option<Rank> {
         let (group, layout) = (&self.peer_table.group, worker.everybody.layout());

@@ -16,7 +16,7 @@ use shoal_plan::Lane;
 
 use super::limits::{
     CROWDED_TIMEOUT, DEAR_STANDBY_DELAY, HELLO_TIMEOUT, HURRY_AFTER, LINK_TIMEOUT, LONGEST_EXCUSE,
-    LONGEST_SKIP, STANDBY_DELAY, TICK, TRIAL_BYTES,
+    LONGEST_SKIP, STANDBY_DELAY, SWEEP_CHECKS, SWEEP_WIDTH, TICK, TRIAL_BYTES,
 };
 use super::path::{Path, scattered};
 use super::state::{Channel, Wait};
@@ -159,7 +159,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         (self.detours.queue, self.detours.searches) = (wants.into_iter().map(|want| want.2).collect(), 1);
         self.start_attempts();
         // Checks go on until data has passed, whatever becomes of the wait that began them.
-        self.detours.is_checking &= self.cx.reach().is_in_doubt();
+        self.detours.is_checking &= self.cx.reach().open_checks() > 0;
         if self.detours.is_checking {
             self.check_reach();
         }
@@ -230,7 +230,13 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let [own, theirs] = [self.cx.me, route.peer].map(|process| directory.node_of(process));
         let rails = [(); 2].map(|()| self.roll(directory.rails()) as u8);
         let living = self.living_nodes();
-        let is_third = |node: usize| node != own && node != theirs && living[node];
+        let is_apart =
+            |node| living[node] && !directory.share_links(node, own) && !directory.share_links(node, theirs);
+        // A node on either end's host helps only if the fault is one process's port.
+        let has_other_hosts = (0..living.len()).any(is_apart);
+        let is_third = |node: usize| {
+            if has_other_hosts { is_apart(node) } else { node != own && node != theirs && living[node] }
+        };
         let is_rail_a_detour = directory.rails() > 1 || self.cx.link.has_rdma();
         let other_rails = (1..=directory.rails()).filter(|_| is_rail_a_detour);
         let other_rails = other_rails
@@ -329,8 +335,19 @@ impl<L: Link, C: Clock> Channels<L, C> {
                 if attempt.trial.is_unanswered() && self.cx.running < attempt.heard_at + STANDBY_DELAY {
                     self.excuse_check();
                 }
+                if let Some(route) = attempt.route.filter(|_| attempt.trial.has_found_no_room()) {
+                    self.await_room_at_relay(route.peer);
+                }
                 self.cx.link.close(attempt.stream, Ending::Abort);
             }
+        }
+    }
+
+    /// A relay reaches the node of `peer`, and is full. That speaks for all channels to that node, since only a few can ask at a time.
+    fn await_room_at_relay(&mut self, peer: Process) {
+        let node_of = |process| self.cx.directory.node_of(process);
+        for channel in self.channels.values_mut().filter(|it| node_of(it.route.peer) == node_of(peer)) {
+            channel.watchdog.await_turn();
         }
     }
 
@@ -377,7 +394,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let is_news = self.cx.advice(peer).note_pass(path, ends.map(|end| directory.rail(end) as u8));
         let [own, theirs] = ends.map(|end| directory.node_of(end));
         let Some(warn) = self.warn.filter(|_| is_news && own < theirs) else { return };
-        let name = |node: usize| &directory.nodes()[node].name;
+        let name = |node: usize| &directory.node(node).name;
         let link = format!("the link between nodes {} and {}", name(own), name(theirs));
         warn(match path {
             Path::Direct => format!("{link} carries data again"),
@@ -417,24 +434,53 @@ impl<L: Link, C: Clock> Channels<L, C> {
             return;
         }
         self.review_mtu();
-        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
-        let others: Vec<_> = (0..living.len()).filter(|&node| node != own && living[node]).collect();
-        // The node that was last heard is the likeliest to be there, but it may be the very one that is cut off.
-        let contact =
-            Some(self.cx.reach().contact()).filter(|node| others.contains(node) && self.roll(2) == 0);
-        let node = contact.or_else(|| others.get(self.roll(others.len())).copied());
-        let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
-        match node.and_then(|node| self.pick_resident(node)) {
-            Some(listener) if self.make_room_for_attempt(Want::Search) => self.attempt(listener, None, path),
-            _ => self.excuse_check(),
+        let (nodes, mut has_begun) = (self.nodes_to_check(), false);
+        for node in nodes {
+            let path = Path::Rail(self.roll(self.cx.directory.rails()) as u8);
+            if let Some(listener) = self.pick_resident(node)
+                && self.make_room_for_attempt(if has_begun { Want::Return } else { Want::Search })
+            {
+                self.attempt(listener, None, path);
+                has_begun = true;
+            }
+        }
+        if !has_begun {
+            self.excuse_check();
         }
         self.detours.is_checking = true;
         self.expect_tick(true);
     }
 
+    /// The likeliest node to pass a check, and once checks have failed, the next few of all others.
+    fn nodes_to_check(&mut self) -> Vec<usize> {
+        let (own, living) = (self.cx.directory.node_of(self.cx.me), self.living_nodes());
+        let mut others: Vec<_> = (0..living.len())
+            .filter(|&node| living[node] && !self.cx.directory.share_links(node, own))
+            .collect();
+        let (failures, is_other) =
+            (self.cx.reach().open_checks().saturating_sub(1), |it: &_| others.contains(it));
+        // The last node to answer may since have been lost, and the last that was heard may be the one that is cut off.
+        let answerer =
+            self.cx.reach().answerer().filter(|_| failures == 0 || failures > 2 && self.roll(2) == 0);
+        let contact = Some(self.cx.reach().contact()).filter(|_| self.roll(2) == 0);
+        let random = others.get(self.roll(others.len())).copied();
+        let likeliest = [answerer, contact, random].into_iter().flatten().find(is_other);
+        // Nodes with close numbers tend to share a switch.
+        others.sort_by_key(|node| node.abs_diff(own));
+        let width = others.len().div_ceil(SWEEP_CHECKS).clamp(1, SWEEP_WIDTH);
+        let sweep = failures
+            .checked_sub(1)
+            .filter(|&it| it < SWEEP_CHECKS)
+            .and_then(|it| others.chunks(width).nth(it));
+        likeliest
+            .into_iter()
+            .chain(sweep.into_iter().flatten().copied().filter(|&it| Some(it) != likeliest))
+            .collect()
+    }
+
     /// Something other than the network has kept a check from passing.
     fn excuse_check(&self) {
-        self.cx.reach().note_pass(self.cx.clock.now());
+        self.cx.reach().excuse(self.cx.clock.now());
     }
 
     /// Ends the attempts that have got nowhere. One that is [held](super::trial) has reached its host, so it excuses the
@@ -446,7 +492,7 @@ impl<L: Link, C: Clock> Channels<L, C> {
             let is_overdue = running >= *heard_at + 3 * cx.link.round_trip(stream).unwrap_or_default();
             if route.is_none() && is_overdue && trial.hold(&mut cx.link, stream) {
                 *heard_at = running;
-                cx.reach().note_pass(cx.clock.now());
+                cx.reach().excuse(cx.clock.now());
             } else if std::mem::take(&mut trial.is_held_by_relay)
                 && let Some(channel) = route.and_then(|route| self.channels.get_mut(&route))
             {

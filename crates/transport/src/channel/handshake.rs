@@ -40,6 +40,9 @@ const PATH_SHIFT: u32 = 5;
 /// What an initiator writes between its hello and its proof, to see that the stream still works.
 pub(super) const FILLER: MacTag = [0; size_of::<MacTag>()];
 
+/// What a relay writes in place of its proof, if its tunnels work and are all taken.
+pub(super) const NO_ROOM: MacTag = [1; size_of::<MacTag>()];
+
 /// What an initiator says of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Claim {

@@ -139,6 +139,9 @@ pub const TRIAL_BYTES: RangeInclusive<usize> = 1500..=16 << 10;
 /// The most paths that a search skips at random. It is more than the few likely ones with which every search begins.
 pub const LONGEST_SKIP: usize = 16;
 
+/// While other channels wait for a relay, a busy tunnel keeps its place for this long.
+pub const TUNNEL_TURN: Duration = ms(2000);
+
 /// A channel on a detour tries the direct path this often. The time doubles, up to so many times, whenever that path
 /// has come back.
 pub const RETURN_DELAY: Duration = ms(4000);
@@ -150,6 +153,12 @@ pub const RETURN_DOUBLINGS: u8 = 5;
 pub const CHECK_PERIOD: Duration = ms(800);
 /// See [`CHECK_PERIOD`].
 pub const CUT_OFF_CHECKS: u8 = 3;
+
+/// After a check has failed, so many more share out the other nodes, each with at most [`SWEEP_WIDTH`] trials. They take 4 s,
+/// so a node finds its last link before it is silent.
+pub const SWEEP_CHECKS: usize = 10;
+/// See [`SWEEP_CHECKS`].
+pub const SWEEP_WIDTH: usize = 16;
 
 /// How often a broken link is reported again, to the nearest tick before.
 pub const REPORT_INTERVAL: Duration = ms(400);

@@ -1,7 +1,7 @@
 //! Whether this node can exchange packets of full size with any other.
 //!
 //! Heartbeats are short datagrams, so they pass a node whose TCP is blocked, or whose port drops large packets. No detour
-//! helps such a node. So while a wait is stalled, the node *checks* itself, by a [trial](super::trial) with any other node.
+//! helps such a node. So while a wait is stalled, the node *checks* itself, by a [trial](super::trial) with a node of another host.
 //! If check after check fails, the node is *cut off*: its agent exchanges no heartbeats, and it falls silent like any deaf node.
 //! That is no verdict yet. One trial that passes ends it, and nobody has an error unless it lasts as long as any silence must.
 //!
@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use shoal_engine::Process;
 use zerocopy::{FromBytes, Immutable, IntoBytes, transmute};
 
 use super::limits::{CHECK_PERIOD, CUT_OFF_CHECKS, FLOW_MEMORY, TICK};
@@ -20,6 +21,7 @@ use crate::directory::Directory;
 /// What a node's processes and its agent share about the node's reach. Times are by the channels' [`Clock`](crate::link::Clock).
 pub struct Reach<'a> {
     directory: &'a Directory,
+    node: usize,
     word: &'a AtomicU64,
 }
 
@@ -48,7 +50,7 @@ impl<'a> Reach<'a> {
     /// The reach of `node`, whose processes share `directory`.
     pub fn of(directory: &'a Directory, node: usize) -> Self {
         // A node needs no path to itself, so that word is free.
-        Self { directory, word: directory.path_word(node) }
+        Self { directory, node, word: directory.path_word(node) }
     }
 
     /// Whether the node's checks keep failing. It is false if nobody goes on making them.
@@ -71,14 +73,37 @@ impl<'a> Reach<'a> {
         self.get().contact.into()
     }
 
-    /// Notes that packets of full size have passed between this node and another.
-    pub(super) fn note_pass(&self, now: Duration) {
+    /// Notes that packets of full size have passed between this node and that of `peer`.
+    pub(super) fn note_pass(&self, peer: Process, now: Duration) {
+        if !self.directory.share_links(self.node, self.directory.node_of(peer)) {
+            self.excuse(now);
+        }
+    }
+
+    /// Like [`note_pass`](Self::note_pass), for a trial. It has passed both ways, so the next check goes to the same node.
+    pub(super) fn note_answer(&self, peer: Process, now: Duration) {
+        self.note_pass(peer, now);
+        let node = self.directory.node_of(peer);
+        if let Some(word) = self.directory.answerer_word(self.node)
+            && !self.directory.share_links(self.node, node)
+        {
+            word.store(node as u64 + 1, Relaxed);
+        }
+    }
+
+    /// The last node to have [answered](Self::note_answer).
+    pub(super) fn answerer(&self) -> Option<usize> {
+        (self.directory.answerer_word(self.node)?.load(Relaxed) as usize).checked_sub(1)
+    }
+
+    /// Forgets the checks that have begun.
+    pub(super) fn excuse(&self, now: Duration) {
         self.update(|state| Some(State { checked_at_ms: now.as_millis() as u32, open_checks: 0, ..state }));
     }
 
-    /// Whether a check has begun, and no data has passed since.
-    pub(super) fn is_in_doubt(&self) -> bool {
-        self.get().open_checks > 0
+    /// How many checks have begun since data last passed.
+    pub(super) fn open_checks(&self) -> usize {
+        self.get().open_checks.into()
     }
 
     /// Whether a check is due. Only one of the processes that ask is told so.

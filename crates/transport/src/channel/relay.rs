@@ -13,8 +13,8 @@ use std::time::Duration;
 use shoal_engine::Process;
 use shoal_os::Region;
 
-use super::handshake::{Claim, FILLER, Hello};
-use super::limits::{DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TURN_BYTES};
+use super::handshake::{Claim, FILLER, Hello, NO_ROOM};
+use super::limits::{DEAR_STANDBY_DELAY, HELLO_TIMEOUT, READ_AHEAD_BYTES, TUNNEL_TURN, TURN_BYTES};
 use super::path::Path;
 use super::trial::{Trial, write_all};
 use super::watchdog::Flow;
@@ -45,6 +45,7 @@ struct Tunnel<S> {
     trial: Option<Trial>,
     /// How long it has copied nothing.
     idle: Duration,
+    age: Duration,
 }
 
 struct Leg<S> {
@@ -125,7 +126,7 @@ impl<S> Tunnel<S> {
     /// Lets `step` pass, and returns whether a leg has stopped working. The ends cannot always tell: to them, whatever
     /// comes through the tunnel shows that it works.
     fn is_stuck(&mut self, link: &mut impl Link<Stream = S>, step: Duration) -> bool {
-        self.idle += step;
+        (self.idle, self.age) = (self.idle + step, self.age + step);
         if let Some(trial) = &mut self.trial {
             let [first, second] = &mut self.legs;
             if trial.hold(link, &mut second.stream) {
@@ -141,17 +142,22 @@ impl<S> Tunnel<S> {
 }
 
 impl<L: Link, C: Clock> Channels<L, C> {
-    /// Opens a tunnel for a stream whose trial has passed. If there is no room, the tunnel that has been idle longest makes way.
+    /// Opens a tunnel for a stream whose trial has passed. If there is no room, the tunnel that has been idle longest makes
+    /// way, or else the oldest that has had its turn.
     pub(super) fn open_tunnel(&mut self, stream: L::Stream, hello: &Hello, claim: Claim, path: Path) {
-        let is_full = |this: &Self| this.tunnels.streams() + 2 > this.caps.tunnel_streams();
+        if self.spare_files() < 2 && self.tunnels.streams() + 2 <= self.caps.tunnel_streams() {
+            self.retire_up_to(2);
+        }
+        let is_full =
+            |this: &Self| this.tunnels.streams() + 2 > this.caps.tunnel_streams() || this.spare_files() < 2;
         if is_full(self)
-            && let Some((&number, tunnel)) = self.tunnels.open.iter().max_by_key(|(_, tunnel)| tunnel.idle)
-            && !tunnel.idle.is_zero()
+            && let Some((&number, tunnel)) = self.tunnels.open.iter().max_by_key(|(_, it)| (it.idle, it.age))
+            && (!tunnel.idle.is_zero() || tunnel.age >= TUNNEL_TURN)
         {
             self.close_tunnel(number, Ending::Abort);
         }
-        if is_full(self) || self.spare_files() < 2 {
-            return self.cx.link.close(stream, Ending::Abort);
+        if is_full(self) {
+            return self.refuse_tunnel(stream, claim.to);
         }
         let Claim { from, to, lane, .. } = claim;
         let Ok((trial, onward)) = Trial::start(&mut self.cx, to, (to, lane), path, claim.padding_bytes())
@@ -161,9 +167,20 @@ impl<L: Link, C: Clock> Channels<L, C> {
         let proof = hello.proof(&self.cx.secret).to_vec();
         let legs = [Leg::new(stream, from, proof), Leg::new(onward, to, Vec::new())];
         let number = self.detours.next_number();
-        self.tunnels.open.insert(number, Tunnel { legs, trial: Some(trial), idle: Duration::ZERO });
+        self.tunnels
+            .open
+            .insert(number, Tunnel { legs, trial: Some(trial), idle: Duration::ZERO, age: Duration::ZERO });
         self.advance_tunnel(number);
         self.expect_tick(true);
+    }
+
+    /// A lack of room is no fault of the path. But it excuses the initiator's stall only if the path is known to lead to `peer`'s node.
+    fn refuse_tunnel(&mut self, mut stream: L::Stream, peer: Process) {
+        let node_of = |process| self.cx.directory.node_of(process);
+        let mut legs = self.tunnels.open.values().filter(|it| it.trial.is_none()).flat_map(|it| &it.legs);
+        let is_excused = legs.any(|leg| node_of(leg.process) == node_of(peer) && !leg.flow.is_silent())
+            && write_all(&mut self.cx.link, &mut stream, &mut NO_ROOM.to_vec()).is_ok();
+        self.cx.link.close(stream, if is_excused { Ending::Flush } else { Ending::Abort });
     }
 
     pub(super) fn advance_tunnel(&mut self, number: u64) {

@@ -602,7 +602,10 @@ impl<S> Channel<S> {
         }
         self.drop_connects(&mut cx.link);
         self.leave_connect_limits(cx);
-        let mut stream = cx.link.identify(stream, self.route.peer, self.route.lane);
+        // A tunnel's other end is the relay, as its trial has told the link.
+        if !path.is_relayed() {
+            stream = cx.link.identify(stream, self.route.peer, self.route.lane);
+        }
         let round_trip = cx.link.round_trip(&mut stream).filter(|_| path == Path::Direct);
         cx.traffic(self.route.peer).note_round_trip(round_trip);
         self.adopt(cx, (stream, path), generation, Greeting::new(*hello, false));
@@ -747,7 +750,7 @@ impl<S> Channel<S> {
             if self.inflow_bytes > 0 && !open.is_between_records() {
                 // Behind a relay, the peer hears only in this way that a long frame is getting through.
                 self.is_ack_due |= open.path.is_relayed();
-                cx.reach().note_pass(cx.clock.now());
+                cx.reach().note_pass(self.route.peer, cx.clock.now());
             }
             // Otherwise each idle connection would find out by a stall of its own, one after another.
             let advice = cx.advice(self.route.peer).get();
@@ -807,7 +810,7 @@ impl<S> Channel<S> {
                 Self::note_late_answer(cx, self.route, open);
             }
             if open.flow.is_struggling {
-                cx.reach().note_pass(now);
+                cx.reach().note_pass(self.route.peer, now);
             }
             let wants_probe = open.flow.wants_probe(step, receipt);
             // A queue can be too short to time.
@@ -851,7 +854,7 @@ impl<S> Channel<S> {
             && self.watchdog.excuse_by_depth(self.streams() > 0, !self.connects.is_empty());
         if cx.traffic(self.route.peer).is_deep(now) {
             // TCP passes, but the answer to a check would come too late.
-            cx.reach().note_pass(now);
+            cx.reach().note_pass(self.route.peer, now);
         }
         if self.watchdog.needs_room() {
             cx.traffic(self.route.peer).ask_to_yield(now);

@@ -22,7 +22,7 @@ use shoal_plan::Lane;
 use zerocopy::IntoBytes;
 
 use super::Context;
-use super::handshake::{Claim, FILLER, Hello};
+use super::handshake::{Claim, FILLER, Hello, NO_ROOM};
 use super::limits::{DEAR_STANDBY_DELAY, TRIAL_BYTES};
 use super::path::Path;
 use super::replay_window::SERIAL_BITS;
@@ -163,6 +163,11 @@ impl Trial {
         self.exchange.is_some()
     }
 
+    /// Whether the trial has failed only because the relay is full.
+    pub fn has_found_no_room(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.received() == NO_ROOM)
+    }
+
     /// Whether the connect has opened, and the listener's process has said nothing.
     pub fn is_unanswered(&self) -> bool {
         self.exchange
@@ -190,7 +195,7 @@ impl Trial {
         if self.exchange.is_none() && cx.link.is_open(stream)? {
             if cx.link.round_trip(stream).is_some_and(|time| time >= DEAR_STANDBY_DELAY) {
                 // TCP passes, but the padding would come too late.
-                cx.reach().note_pass(cx.clock.now());
+                cx.reach().note_pass(self.listener, cx.clock.now());
             }
             let [initiator, listener] = cx.link.addresses(stream)?;
             let serial = cx.trial_serials.entry(self.listener).or_default();
@@ -217,7 +222,7 @@ impl Trial {
                 Ok(true) => {}
                 outcome => return outcome,
             }
-            cx.reach().note_pass(cx.clock.now());
+            cx.reach().note_answer(self.listener, cx.clock.now());
             let Some(sequel) = self.sequel.take() else { return Ok(true) };
             *exchange = sequel;
         }

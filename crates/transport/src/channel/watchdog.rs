@@ -259,6 +259,11 @@ impl Watchdog {
         (self.excused, self.held_back, self.earlier_wait) = Default::default();
     }
 
+    /// A relay that reaches the peer's node is full. The channel goes on searching, but its link is not broken.
+    pub fn await_turn(&mut self) {
+        (self.stall, self.held_back) = (self.stall.min(HURRY_AFTER), Duration::ZERO);
+    }
+
     /// Whether to try one more path. A search begins after `delay`, and slows down when it is too late.
     pub fn should_search(&self, delay: Duration, running: Duration) -> bool {
         self.stall + self.held_back.max(self.earlier_wait) >= delay

@@ -85,9 +85,11 @@ impl<'a> Driver<'a> {
         if !self.lease.commit(self.agent.save(), actions.view.as_deref())? {
             return Ok(false);
         }
+        let directory = &self.control.setup.directory;
         for (node, newcomer) in self.agent.newcomers() {
-            self.control.setup.directory.introduce(node, &newcomer.address);
+            directory.introduce(node, &newcomer.address);
         }
+        self.agent.learn_hosts(|node| (0..node).find(|&it| directory.share_links(it, node)).unwrap_or(node));
         // Packets first, since a process may exit as soon as the view says that its report was taken.
         for (node, bytes) in &actions.packets {
             self.network.send(Kind::Agent, *node, bytes);

@@ -214,3 +214,35 @@ fn no_link_is_reported_while_one_slow_detour_after_another_passes_its_trial() {
         assert!(job.reports.is_empty(), "seed {seed}");
     }
 }
+
+#[test]
+fn a_search_passes_over_processes_that_were_respawned_at_either_end_and_its_warning_names_the_hosts() {
+    thread_local!(static WARNINGS: RefCell<Vec<String>> = RefCell::default());
+    let respawns = [0, 2].repeat(30);
+    let on =
+        |host| [0, 1, 2].iter().chain(&respawns).enumerate().filter(move |it| *it.1 == host).map(|it| it.0);
+    for seed in seeds(4) {
+        let mut job = Job::with_respawns(&respawns, seed);
+        job.members[3].channels.warn = Some(|line| WARNINGS.with_borrow_mut(|all| all.push(line)));
+        job.world().bad_links.extend(on(0).flat_map(|from| on(2).map(move |to| ([from, to], CUT))));
+        job.send(3, 4, 5000);
+        job.deliver_within(STALL);
+        let warning = "data is stuck on the link between nodes n0 and n2, so it now goes by way of node n1";
+        assert_eq!(WARNINGS.take(), [warning]);
+    }
+}
+
+#[test]
+fn busy_channels_take_turns_at_a_full_relay() {
+    const EACH: usize = 6;
+    for seed in seeds(2) {
+        let mut job = Job::on_nodes(&[&[0; EACH][..], &[1; EACH], &[2]].concat(), Weather::FINE, seed);
+        job.members[2 * EACH].channels.caps.connections = 24;
+        job.spoil(&[[0, 1], [1, 0]], CUT);
+        for _ in 0..400 {
+            (0..EACH * EACH).for_each(|pair| job.send(pair / EACH, EACH + pair % EACH, 4));
+            job.run_for(ms(50));
+        }
+        job.deliver_within(MINUTE);
+    }
+}

@@ -21,7 +21,7 @@ use shoal_engine::At;
 
 use self::world::{Access, Weather, World};
 use super::*;
-use crate::directory::{Listing, Node};
+use crate::directory::{Listing, Node, Vacancies};
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -101,12 +101,37 @@ impl Job {
 
     /// The directory lists 512 nodes, so connect limits are as narrow as in the largest jobs.
     fn on_nodes(places: &[u16], weather: Weather, seed: u64) -> Self {
+        let nodes = vec![Node::new(String::new(), Ipv4Addr::LOCALHOST.into(), 0); 512];
+        Self::listed(places, |listings| Directory::new(nodes.clone(), listings), weather, seed)
+    }
+
+    /// One member on each of three hosts, and then one that was respawned on each of `hosts`.
+    fn with_respawns(hosts: &[usize], seed: u64) -> Self {
+        let node = |name: String| Node::new(name, Ipv4Addr::LOCALHOST.into(), 0);
+        let directory = |listings: Vec<_>| {
+            let nodes = (0..listings.len()).map(|it| node(format!("n{it}"))).collect();
+            let directory =
+                Directory::new(nodes, listings).with_vacancies(Vacancies { nodes: hosts.len(), room: 1 });
+            for (index, host) in hosts.iter().enumerate() {
+                let arrival = crate::directory::Arrival { node: node(format!("n{host}")), ports: vec![0] };
+                directory.introduce(3 + index, &arrival.encode());
+            }
+            directory
+        };
+        Self::listed(&(0..3 + hosts.len() as u16).collect::<Vec<_>>(), directory, Weather::FINE, seed)
+    }
+
+    fn listed(
+        places: &[u16],
+        directory: impl Fn(Vec<Listing>) -> Directory,
+        weather: Weather,
+        seed: u64,
+    ) -> Self {
         let world = Rc::new(RefCell::new(World::new(places.len(), weather, seed)));
         let listings: Vec<_> = places.iter().map(|&node| Listing { pid: 0, node, port: 0 }).collect();
-        let nodes = vec![Node::new(String::new(), Ipv4Addr::LOCALHOST.into(), 0); 512];
         let mut directories = FxHashMap::default();
         let member = |(me, node)| {
-            let new_directory = || Arc::new(Directory::new(nodes.clone(), listings.clone()));
+            let new_directory = || Arc::new(directory(listings.clone()));
             let directory = directories.entry(node).or_insert_with(new_directory).clone();
             let (access, secret) = (Access(world.clone(), me), Secret::from_bytes([1; 32]));
             let caps = Caps::within(None, 2, 2);

@@ -65,3 +65,20 @@ fn a_node_whose_mtu_has_shrunk_resets_all_its_connections_at_once() {
     job.wait(ms(1500));
     assert_eq!(streams(&job), [0, 0]);
 }
+
+#[test]
+fn a_node_with_one_good_link_finds_that_before_it_is_silent_and_keeps_to_it() {
+    for (good, seed) in [1, 12, 23].into_iter().cycle().zip(seeds(6)) {
+        let mut job = Job::new(24, Weather::FINE, seed);
+        job.world().bad_links.extend((1..24).filter(|&it| it != good).map(|peer| ([0, peer], Some(1400))));
+        assert!(job.wait(ms(7000))[1] < ms(5000), "seed {seed}");
+        assert_eq!(job.wait(MINUTE)[1], Duration::ZERO, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_process_that_was_respawned_on_its_host_does_not_hide_that_a_node_is_cut_off() {
+    let mut job = Job::with_respawns(&[0], 0);
+    job.world().bad_links.extend([1, 2].map(|peer| ([0, peer], None)));
+    assert!(job.wait(MINUTE)[0] >= MINUTE - IN_TIME);
+}
