@@ -103,6 +103,7 @@ pub struct Votes {
     flags: [u32; 2],
     acknowledged: usize,
     is_unclaimed: bool,
+    shares: i64,
     starts_generation: bool,
     /// The first member to have entered with each purpose.
     purposes: Vec<(SortedIndex, Purpose)>,
@@ -460,6 +461,7 @@ impl Votes {
         flags: [u32::MAX; 2],
         acknowledged: usize::MAX,
         is_unclaimed: false,
+        shares: 0,
         starts_generation: false,
         purposes: Vec::new(),
     };
@@ -476,7 +478,7 @@ impl Votes {
                 continue;
             };
             let report = &context.reports[process - context.job.own().start];
-            let Entry { purpose, flags, acknowledged, is_unclaimed, starts_generation, .. } =
+            let Entry { purpose, flags, acknowledged, is_unclaimed, shares, starts_generation, .. } =
                 report.entries[index];
             let (entered, purposes) = (RangeSet::of(process), vec![(process, purpose)]);
             votes.add(&Self {
@@ -484,6 +486,7 @@ impl Votes {
                 flags,
                 acknowledged,
                 is_unclaimed,
+                shares,
                 starts_generation,
                 purposes,
                 ..Self::EMPTY
@@ -498,6 +501,7 @@ impl Votes {
         self.flags = [0, 1].map(|side| self.flags[side] & other.flags[side]);
         self.acknowledged = self.acknowledged.min(other.acknowledged);
         self.is_unclaimed |= other.is_unclaimed;
+        self.shares = self.shares.wrapping_add(other.shares);
         self.starts_generation |= other.starts_generation;
         for &(process, purpose) in &other.purposes {
             if self.purposes.iter().all(|&(_, known)| known != purpose) {
