@@ -146,6 +146,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [An abandoned pass's text was written into the result at exit](bugs/abandoned-pass-writes-into-result-at-exit.md)
 - [An abort got the status of a crash that was over](bugs/abort-got-an-old-status.md)
 - [Under Hydra, an early abort now and then gave status 9](bugs/abort-in-start-up-under-hydra.md)
+- [A passive access failed if its target waited in `MPI_Finalize`](bugs/access-to-a-rank-in-finalize-fails.md)
 - [A rank in doubt did too much in a collective, and too little in an abort](bugs/acting-in-doubt.md)
 - [`MPI_Get_address` gave the address of a freed copy](bugs/address-of-a-section-is-a-freed-copy.md)
 - [Under AddressSanitizer a recovery killed every survivor](bugs/address-sanitizer-kills-the-survivors.md)
@@ -155,6 +156,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A member without the communicator answered only an asker that was cut off](bugs/answer-went-to-one-asker.md)
 - [A struct type built by appending took the square of its fields in memory](bugs/appended-struct.md)
 - [An array with bounds from 0 was taken for a copy](bugs/array-from-zero-is-taken-for-a-copy.md)
+- [An array that was protected again got the first value of its earlier life](bugs/array-protected-again.md)
 - [Three kinds of section moved the wrong elements with `mpi_f08`](bugs/associate-of-a-section-moves-wrong-elements.md)
 - [`associate (east => u(grid%nx, :))` sent the wrong elements](bugs/associate-with-a-component-subscript-sends-wrong-row.md)
 - [Survivors could not get a file's size in atomic mode](bugs/atomic-size-after-a-crash.md)
@@ -162,6 +164,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A bad link to a rank in an exit handler was not found](bugs/bad-link-to-an-exit-handler.md)
 - [Blocked ports held up the dials behind them](bugs/blocked-ports.md)
 - [A broadcast into a vector subscript delivered nothing](bugs/broadcast-into-a-vector-subscript-is-lost.md)
+- [A buffer that was passed by `%VAL` or `%REF` crashed](bugs/buffer-passed-by-val-crashes.md)
 - [A receiver that woke read a buffer that its finalized sender had reused](bugs/buffer-read-after-finalize.md)
 - [A blocking call in the destructor of a thread's key panicked](bugs/call-in-a-keys-destructor.md)
 - [Calls that make something, and calls between two sides, escaped the signature](bugs/calls-that-escaped-the-signature.md)
@@ -180,6 +183,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A transpose of columns hung beside small allreduces](bugs/column-transpose-beside-steps.md)
 - [A commit overlooked a rank's probed message to itself](bugs/commit-misses-probed-message-to-self.md)
 - [A commit refused safe programs with windows](bugs/commit-refuses-a-safe-window-program.md)
+- [A commit skipped a stream that another thread had locked](bugs/commit-skips-a-locked-stream.md)
 - [`MPI_Irecv(cells%depth)` without an interface received nothing](bugs/component-without-interface-receives-nothing.md)
 - [Ranks that crashed during a short cut were never confirmed dead](bugs/crash-in-a-short-cut-is-never-confirmed.md)
 - [Ranks that gave different labels or tags waited for an hour](bugs/crossed-calls.md)
@@ -197,6 +201,9 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Deleting needed a free inode](bugs/delete-without-inodes.md)
 - [A member that had left could not be acknowledged](bugs/departed-members.md)
 - [A member that had left was hidden behind one that computed](bugs/deserter-behind-a-late-member.md)
+- [On emulated links, a detour by a respawned process ended the job](bugs/detour-by-respawned-rank-breaks-emulated-link.md)
+- [After many respawns, a cut link with a way round failed calls](bugs/detour-is-missed-after-many-respawns.md)
+- [The warning of a detour named a node that does not exist](bugs/detour-warning-misnames-a-joined-node.md)
 - [`MPI_Comm_disconnect` returned with messages unfinished](bugs/disconnect-returned-early.md)
 - [Going back to the disk left a later array as it was](bugs/disk-rollback-keeps-newer-array.md)
 - [Dots in the names of nodes hid their racks](bugs/dotted-node-names-hide-racks.md)
@@ -215,15 +222,20 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Records that the last release had written in external32 read as rubbish](bugs/external32-old-records.md)
 - [external32 padded records as this machine does](bugs/external32-padding.md)
 - [external32 dropped a stride that was given in bytes](bugs/external32-stride.md)
+- [After a failed close, a late rank's shared write overwrote synced records](bugs/failed-close-rewinds-the-shared-pointer.md)
 - [A job that could not write its result deleted its checkpoint](bugs/failed-output-deletes-checkpoint.md)
 - [The file of a failed pass was never synced](bugs/failed-pass-leaves-its-file-unsynced.md)
 - [A persistent collective that one rank failed to start matched its next round](bugs/failed-start-lost-its-place.md)
 - [Seeds of the simulator that failed](bugs/failing-seeds.md)
+- [A fault cancelled another thread's receive from its own rank](bugs/fault-cancels-own-receive.md)
 - [A harmless fault hid a rank's failure](bugs/fault-excused-a-failure.md)
+- [A hybrid model learnt only at its first fault that it could not recover](bugs/fault-in-an-openmp-region.md)
 - [A later fault started the ten seconds afresh](bugs/faults-in-a-row.md)
 - [Only rank 0's `file_perm` counted](bugs/file-perm-of-other-ranks.md)
 - [The hint `filename` was not the given name](bugs/filename-hint.md)
 - [`MPI_Finalize` waited twice for a pause beside an idle spare](bugs/finalize-beside-an-idle-spare.md)
+- [`MPI_Finalize` overlooked lost messages](bugs/finalize-deduced-its-losses.md)
+- [`MPI_Finalize` did not always warn of a message that was never received](bugs/finalize-forgot-an-unreceived-message.md)
 - [A forked child that finalized hung, and broke its parent's links](bugs/finalize-in-a-child.md)
 - [A signal handler that finalized hung the job](bugs/finalize-in-a-signal-handler.md)
 - [`MPI_Finalize` succeeded with a freed receive half done](bugs/finalize-left-freed-receives.md)
@@ -235,6 +247,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Under `-fcheck=all` a recovery killed every survivor](bugs/fortran-debug-build-cannot-recover.md)
 - [A Fortran file name kept its leading blanks](bugs/fortran-file-name-keeps-leading-blanks.md)
 - [A stripped Fortran library that never called MPI could hand on an `MPI_IN_PLACE` that was taken for data](bugs/fortran-handed-on.md)
+- [Three programs that ran with 0.1.0 did not compile](bugs/fortran-of-last-release-does-not-compile.md)
 - [A second Fortran plug-in's `MPI_IN_PLACE` was taken for data](bugs/fortran-plugins.md)
 - [A Fortran library with a private `MPI_IN_PLACE` had it taken for data](bugs/fortran-private-blocks.md)
 - [Requests on Fortran sections had stale data](bugs/fortran-sections.md)
@@ -251,6 +264,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A link that the job itself had filled was called broken](bugs/full-links.md)
 - [A receive from a finalized rank hung if its node was asked too much else](bugs/full-table-of-inquiries.md)
 - [A message passed one that was lost, if a probe or the earlier receive took any tag](bugs/gap-behind-a-wildcard.md)
+- [gfortran by another name had no checks](bugs/gfortran-by-another-name.md)
 - [`MPI_Intercomm_create` guessed what a late leader would bring](bugs/guesses-about-a-late-leader.md)
 - [A crash in two threads could take 30 s to end the rank](bugs/halted-with-the-loaders-lock.md)
 - [On a full emulated link, handshakes never ended](bugs/handshake-behind-emulated-queue.md)
@@ -266,6 +280,8 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Hydra killed the survivors of a crash](bugs/hydra-killed-survivors.md)
 - [A buffer that the call ignores ended the job](bugs/ignored-buffer-ends-the-job.md)
 - [A handler that aborted lost the output that it had interrupted, and stripped runtimes lost all](bugs/interrupted-output.md)
+- [MPI_Iprobe between other messages never heard that its source was lost](bugs/iprobe-between-steps-never-fails.md)
+- [A loop of MPI_Iprobe never heard that its fifth source was lost](bugs/iprobe-of-a-fifth-source-never-fails.md)
 - [Other users could write in a join directory](bugs/join-directory-was-shared.md)
 - [A rank that joined got a partner on its own host](bugs/joined-rank-gets-a-partner-on-its-own-host.md)
 - [A kept group lacked the replaced rank](bugs/kept-group-loses-replaced-rank.md)
@@ -290,11 +306,13 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A listening thread's wait failed before it could be cancelled](bugs/listener-fails-before-its-cancel.md)
 - [A living rank was excused in advance](bugs/living-rank-was-excused.md)
 - [A library's constructor that called MPI could hang with another thread](bugs/loader-lock.md)
+- [On a mount with local locks, two machines overwrote each other's synced records](bugs/local-locks.md)
 - [Another user could queue files on the job's local sockets](bugs/local-sockets.md)
 - [A collective write dropped the program's `lockf` lock](bugs/lockf-dropped.md)
 - [A link that was broken for 40 s told every healthy rank that it was left out](bugs/long-outage.md)
 - [A long write of a healthy job failed another job's open](bugs/long-write-bars-another-job.md)
 - [The loop gave up after a minute if only TCP was out](bugs/loop-gives-up-on-a-blocked-link.md)
+- [The loop hung on a rank in the program's own agreement](bugs/loop-hangs-on-an-agree.md)
 - [The resilient loop hung on a rank in a `_from_group` call](bugs/loop_hangs_on_a_rank_in_from_group.md)
 - [A revocation was lost in a long cut](bugs/lost-revocation.md)
 - [A machine that paused in start-up held the others for minutes](bugs/machine-paused-in-start-up.md)
@@ -324,6 +342,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A collective overwrote its own input, and succeeded](bugs/overlapping-buffers.md)
 - [Rebuilds waited over 30 s for each other's spares](bugs/overtaken-reservation.md)
 - [A pause of two seconds beside a deep queue was taken for a broken link](bugs/pause-behind-a-queue.md)
+- [A paused aggregator wrote old data over what the others had saved since](bugs/paused-aggregator-writes-old-data.md)
 - [A wait for a lock overlooked a paused second reader](bugs/paused-second-reader.md)
 - [A pending receive hid that a rank had finalized](bugs/pending-receive-hid-finalize.md)
 - [A failed collective write moved only some ranks' pointers](bugs/pointer-after-a-failed-write.md)
@@ -337,8 +356,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [In Python, commits saved an array that the model had dropped](bugs/python-commit-saves-an-array-that-the-model-has-dropped.md)
 - [A Python model that used `COMM_SELF` could not recover](bugs/python-loop-fails-after-using-comm-self.md)
 - [In Python, a restore scrambled a transposed array](bugs/python-restore-scrambles-transposed-array.md)
+- [mpi4py's `sendrecv` crashed a survivor](bugs/python-sendrecv.md)
 - [Each queued write put the error off by 4.5 s](bugs/queued-writes.md)
 - [A quick vote hung, or gave a paused rank another result](bugs/quick-votes.md)
+- [A node with few good links took itself for cut off](bugs/rack-behind-a-bad-uplink-cuts-itself-off.md)
 - [Probes and inquiries had fixed rates, so a process with many waits had its errors late](bugs/rates-that-did-not-grow.md)
 - [`file_perm=0444` failed the open](bugs/read-only-file-perm.md)
 - [A section of reals was refused as one of strings](bugs/real-section-is-taken-for-strings.md)
@@ -347,8 +368,10 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A recovery hid a failed write of a checkpoint](bugs/recovery-hides-a-failed-checkpoint-write.md)
 - [Recovery went round for ever on a broken link, or failed with status 0](bugs/recovery-loops.md)
 - [A recovery rewound a stream under its reader](bugs/recovery-rewinds-a-stream.md)
+- [A nonblocking collective write that was refused blocked](bugs/refused-iwrite-all-blocks.md)
 - [A relative seek undid another thread's write](bugs/relative-seek.md)
 - [Notices that pushed each other out of a full view were announced again and again](bugs/renewed-notices.md)
+- [After an outage, a vote got another's result or put healthy ranks out](bugs/repeats-after-an-outage.md)
 - [The library wrote into a file that had taken the number of one of its descriptors](bugs/replaced-descriptors.md)
 - [A replaced rank took its failed write along](bugs/replaced-rank-takes-its-write-error-along.md)
 - [The report blamed innocent ranks](bugs/report-blames-innocent-ranks.md)
@@ -357,6 +380,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Parrived` and `MPI_Comm_iflush_buffer` ignored their communicator's handler](bugs/requests-ignore-their-handler.md)
 - [A job that was queued again resumed another job's checkpoint](bugs/requeued-job-resumes-another-jobs-checkpoint.md)
 - [A respawn hid a death in MPI_Finalize](bugs/respawn-excused-a-death.md)
+- [After a respawn, a host that could exchange no data was never left out](bugs/respawned-process-hides-that-its-host-is-cut-off.md)
 - [A failed respawn or a handled signal cost the job](bugs/respawning-was-brittle.md)
 - [A restore overwrote quicker ranks' accumulates](bugs/restore-overwrites-one-sided-update.md)
 - [A job with other arguments resumed a checkpoint](bugs/resume-accepts-other-arguments.md)
@@ -369,6 +393,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [`MPI_Rget` succeeded without its data](bugs/rget-without-its-data.md)
 - [A stalled muster had all answer all, and still missed a rejection](bugs/roll-call-of-a-muster.md)
 - [A running job recovered from another job's checkpoint](bugs/running-job-loads-another-jobs-checkpoint.md)
+- [In Rust, a fault on one thread of a pass left the others waiting](bugs/rust-loop-hangs-with-two-threads.md)
 - [In Rust, a pass that had met a fault could finish the loop](bugs/rust-pass-that-met-a-fault-succeeds.md)
 - [Jobs with one command were mixed after a launch that joined nothing](bugs/same-command-jobs-were-mixed.md)
 - [A sandbox entered after `MPI_Init` broke the job](bugs/sandbox.md)
@@ -377,6 +402,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [A pending collective's buffer was sent after the program had freed it](bugs/sealed-collectives.md)
 - [A pending send's buffer was sent after the program had freed it](bugs/seals.md)
 - [Failing or cancelling very many sends took minutes](bugs/search-for-a-send.md)
+- [A restore undid the broadcast of a seed](bugs/seed-from-the-clock.md)
 - [A send-and-receive kept its error until its send was taken](bugs/sendrecv-kept-its-error.md)
 - [A failed `MPI_Sendrecv` hid that it had taken a message](bugs/sendrecv-swallows-a-message.md)
 - [The launcher crashed where its session had no number](bugs/session-zero.md)
@@ -398,6 +424,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Slurm cut a task's record in two](bugs/slurm-cut-a-record.md)
 - [A crash on a small signal stack saved no output](bugs/small-signal-stack.md)
 - [Soundings filled a slow link, and it was called broken](bugs/soundings-filled-slow-links.md)
+- [A former spare kept a newer array when the job went back to the disk](bugs/spare-keeps-newer-array.md)
 - [A spare took the rank of another folder](bugs/spare-of-another-folder.md)
 - [A rebuild's waits for nodes of spares added up](bugs/spares-asked-in-turn.md)
 - [Spares alone ignored the disk's checkpoint](bugs/spares-ignore-the-disks-checkpoint.md)
@@ -408,6 +435,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [Stalled communicators put off the error of another](bugs/stalled-communicators.md)
 - [On a full disk, a stalled deletion removed the survivors' file](bugs/stalled-deletion.md)
 - [A job that shares its core with others can be starved](bugs/starved-transposes.md)
+- [A profiler in a static library did not see Fortran's calls](bugs/static-profiler-misses-fortran-calls.md)
 - [An abort lost the output of static runtimes and of wide C++ streams](bugs/static-runtimes-lost-output.md)
 - [`shoal status` blamed idle spares](bugs/status-blames-spares.md)
 - [A live `shoal status` took a stalled job past its budget of packets](bugs/status-over-budget.md)
@@ -440,12 +468,14 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [The tidal model ended if a rank paused in its output](bugs/tidal-dies-after-a-pause-in-its-output.md)
 - [The tidal example removed its only checkpoint before its result was out](bugs/tidal-last-checkpoint.md)
 - [`MPI_REPLACE` tore a derived type of `MPI_WCHAR`](bugs/torn-wide-characters.md)
+- [A run that was resumed twice left its first checkpoint](bugs/twice-resumed-run.md)
 - [Two builds raced to make their folder](bugs/two-cargos-raced-for-their-folder.md)
 - [Two failed writes put the pointer back by only one](bugs/two-failed-writes.md)
 - [A user's operation on addresses that lie far apart ended the process](bugs/type-too-wide-to-lay-out.md)
 - [Nobody confirmed a crash while the rest of its node was stopped](bugs/unconfirmed-crash.md)
 - [Processes with different settings or builds worked together](bugs/unequal-settings.md)
 - [Output was lost when SIGTERM overtook an abort, or a writer had no core](bugs/unhalted-aborter.md)
+- [The loop hung on a partitioned send that was not ready](bugs/unready-partition.md)
 - [A spare that missed its welcome held up rebuilds and `MPI_Finalize`](bugs/unwelcomed-spares.md)
 - [A thread that was unwound inside a call hung its job](bugs/unwound-threads.md)
 - [Valid programs with `associate` did not compile](bugs/valid-associate-does-not-compile.md)
