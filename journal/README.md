@@ -322,6 +322,7 @@ One file for each cause: how it showed, the fix, its test and its cost. Those th
 - [MINLOC and MAXLOC gave the wrong index among zeroes](bugs/minloc-zeroes.md)
 - [The shared pointer started again after a folder was moved](bugs/moved-folder.md)
 - [A recovery overlooked a stream whose file had been renamed](bugs/moved-forcing-file.md)
+- [A model that moves or swaps a protected array is wrong after a recovery](bugs/moved-protected-arrays.md)
 - [`MPI_Mrecv` panicked in a flood](bugs/mrecv-in-a-flood.md)
 - [A partition started a muster's ten seconds afresh](bugs/muster-after-two-faults.md)
 - [`MPI_Comm_create_group` succeeded though a member had made another call](bugs/muster-took-any-report.md)
