@@ -110,10 +110,6 @@ pub trait Transport<M> {
     fn is_stuck(&self, _peer: Process) -> bool {
         false
     }
-    /// Whether `peer` has yet to acknowledge a frame whose header `picks` accepts.
-    fn is_unacknowledged(&self, peer: Process, _picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.is_stuck(peer)
-    }
     /// Says that `peer` is known to have the small lane's frames whose headers `picks` accepts, and so all before them.
     fn note_received(&mut self, _peer: Process, _picks: &dyn Fn(&Header) -> bool) {}
     /// Tests that this node can exchange packets of full size with some other, if such a test is due. A node that cannot

@@ -583,10 +583,6 @@ impl Transport<Region> for RealFabric {
         self.network.is_stuck(peer)
     }
 
-    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.network.is_unacknowledged(peer, picks)
-    }
-
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.network.note_received(peer, picks);
     }

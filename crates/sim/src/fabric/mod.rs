@@ -471,10 +471,6 @@ impl Transport<Memory> for Port {
         self.channels.is_stuck(peer)
     }
 
-    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.channels.is_unacknowledged(peer, picks)
-    }
-
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
     }

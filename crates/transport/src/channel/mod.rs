@@ -402,12 +402,6 @@ impl<L: Link, C: Clock> Channels<L, C> {
         })
     }
 
-    /// See [`Transport::is_unacknowledged`](shoal_engine::Transport::is_unacknowledged).
-    pub fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
-        let channels = LANES.iter().filter_map(|&lane| self.channels.get(&Route { peer, lane }));
-        channels.flat_map(|channel| channel.outbox.headers()).any(|header| picks(&header))
-    }
-
     /// Drops the frames for a failed process, now and from now on, and takes no more from it.
     pub fn forget(&mut self, peer: Process) {
         *self.forgotten.entry(peer) = true;

@@ -170,10 +170,6 @@ impl<L: Link> Transport<Region> for ChannelNetwork<L> {
         self.channels.is_stuck(peer)
     }
 
-    fn is_unacknowledged(&self, peer: Process, picks: &dyn Fn(&Header) -> bool) -> bool {
-        self.channels.is_unacknowledged(peer, picks)
-    }
-
     fn note_received(&mut self, peer: Process, picks: &dyn Fn(&Header) -> bool) {
         self.channels.note_received(peer, picks);
     }
