@@ -6,7 +6,7 @@ Found by a model that wrote none of the code, testing Fortran. Case: `handwritte
 
 **Cause.** The plain modules' `MPI_REAL` has 4 bytes, and nothing showed the flag.
 
-**Fix.** Those modules leave a mark. In a program that has it, `MPI_REAL` must fill a buffer of a derived type.
+**Fix.** Those modules leave a mark. In a program that has it, `MPI_REAL` must fill a buffer of a derived type, unless that type is too small to have wide reals.
 
 **Test.** The cell `points/mpi/kind/wide/by-hand` of [the matrix](../../tests/fortran/matrix), in `so_are_the_cells_that_each_check_was_made_for`.
 

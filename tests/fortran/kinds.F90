@@ -63,6 +63,19 @@ program kinds
     call MPI_Bcast(narrow(1), 1, pair, 0, world, error)
   case ('narrow_points')
     call MPI_Bcast(narrow_points, 4, MPI_REAL, 0, world, error)
+  case ('padded')
+    block
+      type particle
+        real :: place(3)
+        real(8) :: mass
+      end type
+      type(particle) :: particles(2)
+      particles = particle(0.1 + rank, rank)
+      call MPI_Type_create_struct(2, [3, 1], [0_8, storage_size(particles) / 8 - 8_8], [MPI_REAL, MPI_REAL8], pair, error)
+      call MPI_Type_commit(pair, error)
+      call MPI_Bcast(particles, 1, pair, 0, world, error)
+      call check(all(particles(1)%place == 0.1), 'a derived type with padding')
+    end block
   case ('put')
     call MPI_Win_create(exposed, 16_MPI_ADDRESS_KIND, 1, MPI_INFO_NULL, world, window, error)
     call MPI_Win_fence(0, window, error)

@@ -312,6 +312,8 @@ fn with_only_the_include_folder_a_module_refuses_a_widened_mpi_real() {
         for case in ["default", "derived"] {
             assert_refused(&run(case), OTHER_SIZE);
         }
+        assert_refused(&run("padded"), UNKNOWN_SIZE);
+        kinds(compile, binding)("padded").assert_passed();
     }
 }
 

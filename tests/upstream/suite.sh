@@ -79,7 +79,8 @@ check_open_coarrays() {
 }
 
 # Global Arrays is given plain compilers, and the flags that CMake finds.
-build_ga() { build_by_cmake -DMPIEXEC_MAX_NUMPROCS=4; }
+# With its default of wide integers, its tests would give MPI an ierror of 8 bytes.
+build_ga() { build_by_cmake -DENABLE_I8=OFF -DMPIEXEC_MAX_NUMPROCS=4; }
 check_ga() { ctest --test-dir build --output-on-failure --no-tests=error; }
 
 build_scalapack() { build_by_cmake -DCMAKE_C_COMPILER=mpicc -DCMAKE_Fortran_COMPILER=mpifort; }

@@ -39,12 +39,12 @@ CALLS = {
     ),
     "persistent": (
         "kept",
-        f"CLEAR\ncall MPI_Send_init(BUFFER, &\n{MESSAGE}, MPI_COMM_SELF, request, e)\nFILL\ncall MPI_Start(request, e)\n"
+        f"call MPI_Send_init(BUFFER, &\n{MESSAGE}, MPI_COMM_SELF, request, e)\nFILL\ncall MPI_Start(request, e)\n"
         f"call MPI_Recv(got, {MESSAGE}, MPI_COMM_SELF, status, e)\n{WAIT}\ncall MPI_Request_free(request, e)",
     ),
     "address": (
         "kept",
-        "CLEAR\ncall MPI_Get_address(BUFFER, place, e)\nFILL\n"
+        "call MPI_Get_address(BUFFER, place, e)\nFILL\n"
         "call c_f_pointer(transfer(place, c_null_ptr), there)\ngot(1) = there",
     ),
 }
@@ -99,7 +99,8 @@ class Cell:
     def is_unseen(self) -> bool:
         """Whether the library gets just what a right program would pass it. journal/fortran-buffers.md shows why."""
         names_a_wrong_size = self.form in ("floats", "f90_reals") and {"wide", "bare"} <= self.traits()
-        return names_a_wrong_size or (self.build == "by-hand" and self.may_be_refused())
+        may_lose_stores = {"bare", "kept"} <= self.traits() and "-O" in FLAGS[self.flags]
+        return names_a_wrong_size or (self.build == "by-hand" and (self.may_be_refused() or may_lose_stores))
 
     def is_fortran(self) -> bool:
         """False if the language itself forbids it."""
@@ -140,9 +141,9 @@ class Cell:
                 f"integer :: k, bytes = {4 * len(form.meant)}, got(12) = 0, fresh(12) = [(2000 + k, k=1, 12)]",
                 "integer(8) :: place\ninteger, pointer :: there",
                 form.prepare,
-                fill,
+                clear if "FILL" in CALLS[self.call][1] else fill,
                 form.inside[0],
-                CALLS[self.call][1].replace("BUFFER", form.text).replace("FILL", fill).replace("CLEAR", clear),
+                CALLS[self.call][1].replace("BUFFER", form.text).replace("FILL", fill),
                 form.inside[1],
                 *(f"if (transfer({element}, 1) /= {value}) is_right = .false." for element, value in values.items()),
             ]

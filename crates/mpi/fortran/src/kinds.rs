@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{PoisonError, RwLock};
 
 use crate::handle::{self, FIRST_MADE, Handle};
-use crate::number::Number;
+use crate::number::{self, Number};
 use crate::{Ref, c, refuse, section, sentinel};
 
 /// What a datatype is made of.
@@ -64,7 +64,7 @@ fn parts(datatype: Handle) -> Parts {
     Parts {
         number: Number::of(wide.unwrap_or(datatype)),
         has_promoted: wide.is_some(),
-        has_default_real: matches!(datatype, c::REAL | c::_2REAL | c::COMPLEX),
+        has_default_real: number::is_default_real(datatype),
     }
 }
 
@@ -139,7 +139,11 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
             refuse_unconfirmed();
         }
         let may_be_wide = described.has_default_real && ARE_FLAGS_UNKNOWN.load(Relaxed);
-        if may_be_wide && section::has_derived_type(buffer) && !is_confirmed() {
+        if may_be_wide
+            && section::has_derived_type(buffer)
+            && !is_confirmed()
+            && has_room_for_wide_reals(section::element_bytes(buffer), datatype)
+        {
             refuse(
                 "a file was compiled without mpifort's flags, so this call cannot tell which size MPI_REAL should have \
                  in a derived type that it does not fill; compile with mpifort, or name the size, as in MPI_REAL4 or MPI_REAL8",
@@ -164,10 +168,19 @@ pub unsafe fn check(datatype: Handle, buffer: Ref, count: Option<i64>) {
 
 /// Whether the call names just so many bytes.
 fn fills(whole_bytes: Option<i64>, count: Option<i64>, datatype: Handle) -> bool {
-    let (Some(count), Some(whole_bytes), mut bytes) = (count, whole_bytes, 0) else { return false };
-    // SAFETY: the output is this function's own.
-    let code = unsafe { c::PMPI_Type_size_c(meaning(datatype).unwrap_or(datatype), &mut bytes) };
-    code == c::SUCCESS && count.checked_mul(bytes) == Some(whole_bytes)
+    let (Some(count), Some(whole_bytes)) = (count, whole_bytes) else { return false };
+    let bytes = number::size_bytes(meaning(datatype).unwrap_or(datatype));
+    bytes.and_then(|bytes| count.checked_mul(bytes)) == Some(whole_bytes)
+}
+
+/// Whether a derived type of this size could be what the datatype describes, were its default reals of 8 bytes.
+fn has_room_for_wide_reals(element_bytes: i64, datatype: Handle) -> bool {
+    let (mut lower_bound, mut extent) = (0, i64::MAX);
+    // SAFETY: the outputs are this function's own.
+    unsafe { c::PMPI_Type_get_extent_c(datatype, &mut lower_bound, &mut extent) };
+    let widened_bytes = || Some(number::size_bytes(datatype)? + number::default_real_bytes(datatype)?);
+    element_bytes % 8 == 0
+        && (extent != element_bytes || widened_bytes().is_none_or(|it| it <= element_bytes))
 }
 
 /// False if the variable is only the origin of the datatype's displacements.

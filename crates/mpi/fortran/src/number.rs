@@ -1,5 +1,7 @@
 //! The kind of number that a datatype is made of.
 
+use std::ffi::c_int;
+
 use crate::c;
 use crate::handle::{FIRST_MADE, Handle};
 
@@ -38,44 +40,92 @@ impl Number {
     /// Asks the C library how it was made. The answer cannot be kept, since C may free the datatype unseen.
     #[cold]
     fn ask(datatype: Handle) -> Option<Self> {
-        let ([integers, addresses, counts, datatypes], combiner) = envelope(datatype)?;
-        let mut bytes = 0;
-        let mut inner = vec![c::DATATYPE_NULL; datatypes as usize];
+        let (contents, bytes) = (Contents::of(datatype)?, size_bytes(datatype)? as usize);
+        match contents.combiner {
+            c::COMBINER_F90_INTEGER => Some(Self::Integer(bytes)),
+            c::COMBINER_F90_REAL => Some(Self::Real(bytes)),
+            c::COMBINER_F90_COMPLEX => Some(Self::Real(bytes / 2)),
+            _ => contents
+                .datatypes
+                .iter()
+                .copied()
+                .map(Self::of)
+                .reduce(|all, next| all.filter(|_| all == next))?,
+        }
+    }
+}
+
+pub fn is_default_real(datatype: Handle) -> bool {
+    matches!(datatype, c::REAL | c::_2REAL | c::COMPLEX)
+}
+
+/// How much of its size is `MPI_REAL` or its kin.
+pub fn default_real_bytes(datatype: Handle) -> Option<i64> {
+    if datatype < FIRST_MADE {
+        return if is_default_real(datatype) { size_bytes(datatype) } else { Some(0) };
+    }
+    let contents = Contents::of(datatype)?;
+    let share = |(at, &inner): (usize, &Handle)| {
+        let copies = match contents.combiner {
+            c::COMBINER_STRUCT => contents.counts[1 + at],
+            _ => size_bytes(datatype)? / size_bytes(inner)?.max(1),
+        };
+        Some(copies * default_real_bytes(inner)?)
+    };
+    contents.datatypes.iter().enumerate().map(share).sum()
+}
+
+pub fn size_bytes(datatype: Handle) -> Option<i64> {
+    let mut bytes = 0;
+    // SAFETY: the output is this function's own.
+    (unsafe { c::PMPI_Type_size_c(datatype, &mut bytes) } == c::SUCCESS).then_some(bytes)
+}
+
+/// The arguments that a datatype was made with.
+struct Contents {
+    combiner: c_int,
+    /// Its integers, and then its large counts.
+    counts: Vec<i64>,
+    datatypes: Vec<Handle>,
+}
+
+impl Contents {
+    fn of(datatype: Handle) -> Option<Self> {
+        let ([integers, addresses, counts, handles], combiner) = envelope(datatype)?;
+        let (mut small, mut large) = (vec![0; integers as usize], vec![0; counts as usize]);
+        let mut datatypes = vec![c::BYTE; handles as usize];
         // SAFETY: the outputs are this function's own, and have the lengths that C has asked for.
         unsafe {
-            c::PMPI_Type_size_c(datatype, &mut bytes);
-            match combiner {
-                c::COMBINER_F90_INTEGER => return Some(Self::Integer(bytes as usize)),
-                c::COMBINER_F90_REAL => return Some(Self::Real(bytes as usize)),
-                c::COMBINER_F90_COMPLEX => return Some(Self::Real(bytes as usize / 2)),
-                _ => {}
-            }
             c::PMPI_Type_get_contents_c(
                 datatype,
                 integers,
                 addresses,
                 counts,
-                datatypes,
-                vec![0; integers as usize].as_mut_ptr(),
+                handles,
+                small.as_mut_ptr(),
                 vec![0; addresses as usize].as_mut_ptr(),
-                vec![0; counts as usize].as_mut_ptr(),
-                inner.as_mut_ptr(),
+                large.as_mut_ptr(),
+                datatypes.as_mut_ptr(),
             );
         }
-        let number = inner.iter().copied().map(Self::of).reduce(|all, next| all.filter(|_| all == next));
-        let lasting =
-            [c::COMBINER_NAMED, c::COMBINER_F90_INTEGER, c::COMBINER_F90_REAL, c::COMBINER_F90_COMPLEX];
-        for mut each in inner {
-            if envelope(each).is_some_and(|(_, combiner)| !lasting.contains(&combiner)) {
-                // SAFETY: C has made this handle for this function.
-                unsafe { c::PMPI_Type_free(&mut each) };
-            }
-        }
-        number?
+        Some(Self { combiner, counts: small.into_iter().map(i64::from).chain(large).collect(), datatypes })
     }
 }
 
-fn envelope(datatype: Handle) -> Option<([i64; 4], std::ffi::c_int)> {
+impl Drop for Contents {
+    fn drop(&mut self) {
+        let lasting =
+            [c::COMBINER_NAMED, c::COMBINER_F90_INTEGER, c::COMBINER_F90_REAL, c::COMBINER_F90_COMPLEX];
+        for each in &mut self.datatypes {
+            if envelope(*each).is_some_and(|(_, combiner)| !lasting.contains(&combiner)) {
+                // SAFETY: C has made this handle for `Contents::of`.
+                unsafe { c::PMPI_Type_free(each) };
+            }
+        }
+    }
+}
+
+fn envelope(datatype: Handle) -> Option<([i64; 4], c_int)> {
     let (mut lengths, mut combiner) = ([0; 4], 0);
     let [integers, addresses, counts, datatypes] = &mut lengths;
     // SAFETY: the outputs are this function's own.
