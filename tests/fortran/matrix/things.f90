@@ -22,6 +22,7 @@ module things
     class(cell), allocatable :: mixed(:)
   contains
     procedure, nopass :: bound_one => one, bound_row => row, bound_word => word, bound_numbers => numbers
+    procedure, nopass :: bound_cell => one_cell, bound_any_cell => any_cell
   end type
   integer, target :: u(3, 4)
   type(cell), target :: cells(4)
@@ -46,6 +47,10 @@ contains
   function word()
     character(4), pointer :: word
     word => words(2)
+  end function
+  function one_cell()
+    type(cell), pointer :: one_cell
+    one_cell => cells(2)
   end function
   function any_cell()
     class(cell), pointer :: any_cell

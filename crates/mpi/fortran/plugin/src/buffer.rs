@@ -95,9 +95,15 @@ impl Buffer {
             declared.rank()
         };
         let is_pointer = declared.has("POINTER");
+        let is_class_scalar = rank == 0 && declared.has("CLASS");
         let is_result = match &method {
-            // gfortran copies the scalar that a type-bound function points to.
-            Some(method) => rank > 0 && method.0.lines().all(|line| line.contains(" POINTER ")) && is_pointer,
+            _ if is_class_scalar => is_pointer && !declared.has("ALLOCATABLE"),
+            // gfortran copies the number that a type-bound function points to.
+            Some(method) => {
+                (rank > 0 || method.0.lines().all(|line| line.contains("(CHARACTER ")))
+                    && method.0.lines().all(|line| line.contains(" POINTER "))
+                    && is_pointer
+            }
             None => declared.is_surely("POINTER"),
         };
         Some(Self {
@@ -110,7 +116,11 @@ impl Buffer {
             },
             rank,
             has_gaps: rank > usize::from(!is_pointer),
-            is_pointer: if rank > 0 { is_pointer } else { is_pointer && method.is_none() },
+            is_pointer: if rank > 0 {
+                is_pointer
+            } else {
+                is_pointer && method.is_none() && !is_class_scalar
+            },
             is_polymorphic: declared.has("CLASS"),
             is_class: declared.has("CLASS"),
             keeps_bounds: rank > 0,
@@ -178,7 +188,7 @@ impl Buffer {
         name.drops_strides |= is_plain && declared.has("CLASS") && self.is_section && self.has_gaps;
         let origin = match self.origin {
             // gfortran copies the scalar that a function points to. A value lasts as long as the construct.
-            Origin::Result if self.rank == 0 => Origin::Temporary,
+            Origin::Result if self.rank == 0 && !self.is_class => Origin::Temporary,
             Origin::Temporary if self.rank == 0 => Origin::Temporary,
             _ => Origin::Variable,
         };
