@@ -1,14 +1,18 @@
 # Slurm cut a task's record in two
 
-**Found by** CI: `mpiexec_owns_the_input_the_output_and_the_signals` now and then counted 1,045 bytes for 1,020.
+Cases: `slurm_cuts_a_record_and_fails_a_healthy_job`, `mpiexec_in_slurm_puts_errors_inside_lines`.
 
-**How it showed.** A rank left 1,020 bytes on standard error without a line break. The job's errors then held the launcher's mark.
+**Found by** a model that wrote none of the code, testing Slurm, and by CI: `mpiexec_owns_the_input_the_output_and_the_signals` now and then counted 1,045 bytes for 1,020.
 
-**Cause.** The rank and `shoal task` wrote to the same pipe. The mark that was to end the rank's line straddled Slurm's cut at 1,024 bytes, and another task's line came
-between its halves. With `-l` it always leaked. A rank that wrote all the time could have a record itself cut, which failed a healthy job.
+**How it showed.** The job's errors held pieces of the launcher's mark, and with a slow reader a healthy job had status 1. Errors also stood inside lines of output.
 
-**Fix.** Only the task writes to Slurm's pipe. It reads its rank's errors, and passes them on in lines that Slurm does not cut.
+**Cause.** Records were marked lines among the rank's errors. Slurm cuts a line at 1,024 bytes, and cuts anywhere what is backed up when a task ends. Two threads wrote the two streams.
 
-**Test.** `slurm::no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors`.
+**What failed.** Having the task pass on its rank's errors in short lines mended only the first kind of cut.
 
-**Cost.** Standard error is copied once more. A task waits up to 15 s for what its rank has left running with that stream open, as `shoal run` does.
+**Fix.** The task sends all of its rank's output as records, and `srun --label` says whose each piece is. So the launcher can put them together however they were cut.
+It prints through the same console as `shoal run`. A connection from each task was rejected, since sites open only `SrunPortRange` on their login nodes.
+
+**Tests.** `no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors` and `a_slow_reader_of_both_streams_gets_whole_lines` in [slurm.rs](../../tests/suite/slurm.rs).
+
+**Cost.** Slurm carries a third more bytes of output. A task waits up to 15 s for what its rank has left running with one of its streams open, and then fails the job, as `shoal run` does.

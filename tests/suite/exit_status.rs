@@ -78,7 +78,7 @@ fn having_been_an_idle_spare_in_a_scripts_first_program_is_no_excuse_in_its_seco
 
 #[test]
 fn a_wrapper_hides_no_failure_after_finalizing() {
-    for (harm, status) in [("after 11", 139), ("after -3", 3), ("", 0)] {
+    for (harm, status) in [("after 11", 139), ("after 9", 137), ("after -3", 3), ("", 0)] {
         let model = Model::piped(harm);
         assert_status(model.job.layout("2x1").run(), status);
     }

@@ -184,9 +184,72 @@ fn mpiexec_owns_the_input_the_output_and_the_signals() {
 fn no_record_is_cut_whatever_a_rank_leaves_unfinished_among_its_errors() {
     let lines = r#"
         mpiexec -l sh -c 'printf "%0$((1002 + 2 * SLURM_PROCID))d" 0 | tr 0 x >&2' 2>&1 | sed '/^srun: /d' | tr -d '0-9: \n' | wc -c
-        mpiexec sh -c 'head -c 500000 /dev/zero >&2 &' 2> /run/said && sed '/^srun: /d' /run/said | wc -c"#;
+        mpiexec sh -c 'head -c 500000 /dev/zero >&2 &' 2> /run/said && sed '/^srun: /d' /run/said | tr -d '\n' | wc -c"#;
     let run = batch("--nodes=3 --ntasks-per-node=4", lines);
     assert_eq!(run.stdout, "12156\n6000000\n", "{run}");
+}
+
+/// Slurm cuts anywhere what is backed up when a task ends.
+#[test]
+fn a_slow_reader_of_both_streams_gets_whole_lines() {
+    let lines = r#"
+        { mpiexec -l sh -c 'yes result | head -n 50000 & yes warning | head -n 50000 >&2; wait' 2>&1; echo "status $?"; } |
+            { sleep 2; dd bs=512 2> /dev/null; } | sed '/^srun: /d; s/^ *[0-9]*: //' | sort | uniq -c | xargs"#;
+    let run = batch("--nodes=3 --ntasks-per-node=4", lines);
+    assert_eq!(run.stdout, "600000 result 1 status 0 600000 warning\n", "{run}");
+}
+
+/// Starts two ranks in the background, which answer SIGUSR1 and SIGTERM by ending well.
+const OBLIGING: &str = r#"
+    start() {
+        mpiexec "$@" -n 2 sh -c 'trap "exit 0" USR1 TERM; echo $$; while :; do sleep 0.1; done' > /run/ranks &
+        until [ "$(wc -l < /run/ranks)" = 2 ]; do sleep 0.1; done 2> /dev/null
+    }"#;
+
+#[track_caller]
+fn assert_status_after(lines: &str, status: i32) {
+    let run = batch("--nodes=2", &format!("{OBLIGING}\n{lines}\nwait $!"));
+    assert_eq!(run.status.code(), Some(status), "{run}");
+}
+
+#[test]
+fn a_job_that_ends_well_at_its_timeout_has_not_succeeded() {
+    assert_status_after("start --timeout 10", 110);
+}
+
+#[test]
+fn sigterm_wakes_a_stopped_rank() {
+    assert_status_after("start; kill -STOP $(head -n 1 /run/ranks); kill $!", 0);
+}
+
+/// Puts these lines before the first call of `scancel`.
+fn before_scancel(lines: &str) -> String {
+    let script = format!(r#"#!/bin/sh\nmkdir /run/called 2> /dev/null && {{ {lines}; }}\nexec %s "$@"\n"#);
+    format!("printf '{script}' $(command -v scancel) > /run/scancel; chmod +x /run/scancel; PATH=/run:$PATH")
+}
+
+#[test]
+fn a_signal_waits_for_slurms_controller() {
+    let absent = before_scancel("echo slurm_load_jobs error: Unable to contact slurm controller >&2; exit 1");
+    assert_status_after(&format!("{absent}; start; kill -USR1 $!"), 0);
+}
+
+#[test]
+fn mpiexec_does_not_stop_for_a_suspension_that_is_over() {
+    let slow = before_scancel("kill -CONT $PPID; sleep 1");
+    assert_status_after(&format!("{slow}; start; kill -TSTP $!; sleep 2; kill -USR1 $!"), 0);
+}
+
+#[test]
+fn a_stopped_rank_is_killed_when_the_others_have_given_up() {
+    assert_status_after("mpiexec -n 2 sh -c '[ $SLURM_PROCID = 0 ] || kill -STOP $$; sleep 3; exit 5' &", 5);
+}
+
+#[test]
+fn a_signal_that_cuts_off_a_filter_fails_the_job() {
+    let lines = "mpiexec -n 2 sh -c '(sleep 3; echo ready; sleep 100) &' > /run/said &
+        until [ -s /run/said ]; do sleep 0.1; done; kill $!";
+    assert_status_after(lines, 143);
 }
 
 #[test]

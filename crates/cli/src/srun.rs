@@ -12,14 +12,22 @@ use shoal::init::settings::{Join, Settings};
 
 use crate::allocation::{self, number};
 use crate::joining;
-use crate::launch::{self, Program};
+use crate::launch::{self, Program, StepJob};
 use crate::run::Setup;
 
 /// As under `shoal run`, the survivors of a failure decide whether the job goes on.
-const FLAGS: [&str; 7] =
-    ["--mpi=pmi2", "--no-kill", "--kill-on-bad-exit=0", "--wait=0", "--input=0", "--export=ALL", "--quiet"];
+const FLAGS: [&str; 8] = [
+    "--mpi=pmi2",
+    "--no-kill",
+    "--kill-on-bad-exit=0",
+    "--wait=0",
+    "--input=0",
+    "--export=ALL",
+    "--quiet",
+    "--label",
+];
 
-/// These would have `srun` send the tasks' records elsewhere, or cut them up.
+/// These would have `srun` send the tasks' records elsewhere, or through a terminal.
 const REDIRECTIONS: [&str; 5] =
     ["SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SRUN_OUTPUT", "SRUN_ERROR", "SLURM_UNBUFFEREDIO"];
 
@@ -42,7 +50,7 @@ pub fn can_start_step() -> bool {
 /// `shoal srun`, for the batch script: one rank for each of the allocation's tasks, bound as Slurm likes, even on one node.
 pub fn run_on_all_tasks(command: &[OsString]) -> Result<u8> {
     let words = [&["--bind-to".into(), "none".into(), "--".into()], command].concat();
-    run(Command::new("srun"), None, &words, &Settings::from_env()?)
+    run(Command::new("srun"), None, &words, &Settings::from_env()?, None)
 }
 
 /// Returns the job's exit status.
@@ -63,17 +71,21 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     }
     // Some versions of srun do not take this over from the allocation.
     srun.args(number("SLURM_CPUS_PER_TASK").map(|cpus| format!("--cpus-per-task={cpus}")));
-    srun.args(setup.timeout.map(|time| format!("--time={}", time.as_secs().div_ceil(60).max(1))));
     srun.args(spread.is_cyclic.then_some("--distribution=cyclic"));
     srun.args(spread.may_oversubscribe.then_some("--overcommit"));
-    srun.args(setup.label().map(|_| "--label"));
     if setup.spares > 0 {
         srun.env("SHOAL_SPARES", setup.spares.to_string());
     }
-    run(srun, tasks, words, &settings)
+    run(srun, tasks, words, &settings, Some(setup))
 }
 
-fn run(mut srun: Command, tasks: Option<usize>, words: &[OsString], settings: &Settings) -> Result<u8> {
+fn run(
+    mut srun: Command,
+    tasks: Option<usize>,
+    words: &[OsString],
+    settings: &Settings,
+    setup: Option<&Setup>,
+) -> Result<u8> {
     ensure!(
         number("SLURM_HET_SIZE") <= Some(1),
         "this Slurm job is heterogeneous; start the program with `srun --mpi=pmi2 --het-group=...`, or add `-host localhost` to use only this node"
@@ -88,7 +100,14 @@ fn run(mut srun: Command, tasks: Option<usize>, words: &[OsString], settings: &S
     }
     let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
     srun.args(FLAGS).arg(format!("--ntasks={tasks}")).arg(env::current_exe()?).arg("task").args(words);
-    launch::run_step(srun, tasks, settings.join == Join::On)
+    let job = StepJob {
+        ranks: tasks,
+        is_newcomer: settings.join == Join::On,
+        timeouts: settings.timeouts,
+        is_labelled: setup.and_then(Setup::label).is_some() || number("SLURM_LABELIO") > Some(0),
+        time_limit: setup.and_then(|setup| setup.timeout),
+    };
+    launch::run_step(srun, &job)
 }
 
 /// Runs this task's rank, and returns its status.
@@ -102,7 +121,7 @@ pub fn run_rank(setup: &Setup, programs: &[Program]) -> Result<u8> {
     if let Some(processors) = setup.binding.plan(locals, |it| (it == local).then_some(rank)).get(local) {
         shoal_os::launch::start_bound(&mut command, processors);
     }
-    launch::run_task(command, rank)
+    launch::run_task(command)
 }
 
 /// Slurm lists the nodes' tasks like `4(x2),3`.

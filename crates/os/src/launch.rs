@@ -4,12 +4,15 @@ use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ops::RangeInclusive;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Command, ExitStatus};
 use std::{fs, io, ptr};
 
 use rustix::io::retry_on_intr;
-use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, setrlimit,
+    waitpid,
+};
 
 use crate::limits::SPAWN_STACK_BYTES;
 use crate::process::with_signals_blocked;
@@ -94,6 +97,24 @@ pub fn start_bound(command: &mut Command, processors: &[usize]) {
     processors.iter().for_each(|&processor| set.set(processor));
     // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
     unsafe { command.pre_exec(move || Ok(rustix::thread::sched_setaffinity(None, &set)?)) };
+}
+
+/// Has the child start with this limit on open files.
+pub fn start_with_file_limit(command: &mut Command, limit: Rlimit) {
+    // SAFETY: between fork and exec this makes one system call, and neither allocates nor locks.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
+}
+
+/// How the process of this pidfd has ended, once its parent has collected it. Linux tells that since 6.15.
+pub fn status_of(process: BorrowedFd) -> Option<ExitStatus> {
+    let wanted = u64::from(libc::PIDFD_INFO_EXIT);
+    // SAFETY: zeroes are a valid `pidfd_info`, whose size is part of the request, and the call only fills it in.
+    unsafe {
+        let mut info: libc::pidfd_info = MaybeUninit::zeroed().assume_init();
+        info.mask = wanted;
+        let is_known = libc::ioctl(process.as_raw_fd(), libc::PIDFD_GET_INFO, &raw mut info) == 0;
+        (is_known && info.mask & wanted != 0).then(|| ExitStatus::from_raw(info.exit_code))
+    }
 }
 
 /// Has the kernel kill the child when the thread that spawns it ends, however it ends.

@@ -18,17 +18,19 @@ use rustix::io::Errno;
 use shoal_os::process::{thread_with_stack, with_signals_blocked};
 use shoal_plan::Rank;
 
+use super::floor::{Floor, Text};
 use super::limits::{FOREGROUND_POLL, READ_BYTES, STACK_BYTES, TICK};
-use super::supervisor::Event;
 use super::wire::Stream;
 
 static QUEUE: OnceLock<Sender<Item>> = OnceLock::new();
+/// Counts the beginning and the end of each write.
 static WRITES: AtomicUsize = AtomicUsize::new(0);
 
 enum Item {
-    /// Output from a rank, or else from the launcher.
-    Text(Option<Rank>, Stream, Vec<u8>),
-    Event(Event),
+    Text(Text),
+    /// Nothing is to wait for the end of a long line any more.
+    Release,
+    Receipt(Box<dyn FnOnce() + Send>),
 }
 
 /// What each line of a rank's output begins with.
@@ -38,11 +40,14 @@ pub enum Label {
     Rank,
     /// As Open MPI writes it.
     RankAndStream,
+    /// As `srun` writes it.
+    Slurm { width: usize },
 }
 
 impl Label {
     fn apply(self, rank: Rank, stream: Stream, bytes: &[u8], continues_line: bool) -> Vec<u8> {
         let label = match self {
+            Self::Slurm { width } => format!("{rank:width$}: "),
             Self::Rank => format!("[{rank}] "),
             Self::RankAndStream => format!("[1,{rank}]<{}>: ", ["stdout", "stderr"][stream as usize]),
         };
@@ -51,27 +56,43 @@ impl Label {
     }
 }
 
-/// Starts the thread that writes.
-pub fn open(events: Sender<Event>, label: Option<Label>) -> io::Result<()> {
+/// Starts the thread that writes. It sends `unwritable` whenever a rank's output is lost.
+pub fn open<Event: Send + 'static>(
+    events: Sender<Event>,
+    unwritable: fn(io::Error) -> Event,
+    label: Option<Label>,
+) -> io::Result<()> {
     let (queue, items) = mpsc::channel();
-    thread_with_stack(STACK_BYTES).spawn(move || write_each(items, &events, label))?;
+    thread_with_stack(STACK_BYTES)
+        .spawn(move || write_each(items, |error| drop(events.send(unwritable(error))), label))?;
     QUEUE.get_or_init(|| queue);
     Ok(())
 }
 
 /// Forwards a rank's output, and never joins it to another's line.
 pub fn forward(rank: Rank, stream: Stream, bytes: Vec<u8>) {
-    enqueue(Item::Text(Some(rank), stream, bytes));
+    enqueue(Item::Text(Text { author: Some(rank), stream, bytes }));
 }
 
 /// Prints a line of the launcher's own.
 pub fn say(text: impl Display) {
-    enqueue(Item::Text(None, Stream::Errors, format!("shoal: {text}\n").into()));
+    quote(Stream::Errors, format!("shoal: {text}\n").as_bytes());
 }
 
-/// Gives the supervisor `event` once all that is queued now has been written, or has failed to be.
-pub fn when_written(event: Event) {
-    enqueue(Item::Event(event));
+/// Prints whole lines that are no rank's.
+pub fn quote(stream: Stream, lines: &[u8]) {
+    enqueue(Item::Text(Text { author: None, stream, bytes: lines.into() }));
+}
+
+/// Calls `then` once all that is queued now has been written, has failed to be, or waits for the end of a long line.
+pub fn when_written(then: impl FnOnce() + Send + 'static) {
+    enqueue(Item::Receipt(Box::new(then)));
+}
+
+/// For when no rank is left. Sends `event` once all has been written, or has failed to be.
+pub fn flush<Event: Send + 'static>(events: Sender<Event>, event: Event) {
+    enqueue(Item::Release);
+    when_written(move || drop(events.send(event)));
 }
 
 /// A number that changes while output is being read.
@@ -79,32 +100,46 @@ pub fn progress() -> usize {
     WRITES.load(Relaxed)
 }
 
+pub fn is_writing() -> bool {
+    progress() % 2 == 1
+}
+
 fn enqueue(item: Item) {
     let _ = QUEUE.get().expect("the console is opened before a job starts").send(item);
 }
 
-fn write_each(items: Receiver<Item>, events: &Sender<Event>, label: Option<Label>) {
+fn write_each(items: Receiver<Item>, report: impl Fn(io::Error), label: Option<Label>) {
+    let identity = |file: BorrowedFd| rustix::fs::fstat(file).ok().map(|it| (it.st_dev, it.st_ino));
+    let is_one_file = identity(io::stdout().as_fd()) == identity(io::stderr().as_fd());
+    let mut floors = <[Floor; 2]>::default();
     // For each stream, the rank that has left it in the middle of a line.
     let mut unfinished = [None; 2];
     let mut has_failed = false;
-    for item in items {
-        let event = match item {
-            Item::Text(author, stream, mut bytes) => {
-                if let (Some(label), Some(rank)) = (label, author) {
-                    bytes = label.apply(rank, stream, &bytes, unfinished[stream as usize] == author);
-                }
-                let outcome = write(author, stream, &bytes, &mut unfinished[stream as usize]);
-                // If a line of the launcher's own is lost, there is nowhere left to report that.
-                let error = outcome.err().filter(|_| author.is_some());
-                if error.is_some() && !std::mem::replace(&mut has_failed, true) {
-                    thread::sleep(TICK); // If a signal has killed the reader, the supervisor should hear of that first.
-                }
-                error.map(Event::Unwritable)
+    let mut put = |Text { author, stream, mut bytes }| {
+        if bytes.is_empty() {
+            return;
+        }
+        if let (Some(label), Some(rank)) = (label, author) {
+            bytes = label.apply(rank, stream, &bytes, unfinished[stream as usize] == author);
+        }
+        WRITES.fetch_add(1, Relaxed);
+        let outcome = write(author, stream, &bytes, &mut unfinished[stream as usize]);
+        WRITES.fetch_add(1, Relaxed);
+        // If a line of the launcher's own is lost, there is nowhere left to report that.
+        if let Some(error) = outcome.err().filter(|_| author.is_some()) {
+            if !std::mem::replace(&mut has_failed, true) {
+                thread::sleep(TICK); // If a signal has killed the reader, the supervisor should hear of that first.
             }
-            Item::Event(event) => Some(event),
-        };
-        if let Some(event) = event {
-            let _ = events.send(event);
+            report(error);
+        }
+    };
+    for item in items {
+        match item {
+            Item::Text(text) => {
+                floors[if is_one_file { 0 } else { text.stream as usize }].offer(text, &mut put)
+            }
+            Item::Release => floors.iter_mut().for_each(|floor| floor.release(&mut put)),
+            Item::Receipt(then) => then(),
         }
     }
 }
@@ -121,9 +156,7 @@ fn write(
         write_all(file, b"\n")?;
     }
     *unfinished = author.filter(|_| !bytes.ends_with(b"\n"));
-    write_all(file, bytes)?;
-    WRITES.fetch_add(1, Relaxed);
-    Ok(())
+    write_all(file, bytes)
 }
 
 /// Waits for a slow reader, even if whoever shares the descriptor has made it nonblocking.

@@ -38,6 +38,9 @@ pub const STANDBY_STACK_BYTES: usize = 256 << 10;
 /// A line longer than this is forwarded in pieces.
 pub const LINE_BYTES: usize = 1 << 20;
 
+/// How much other output may wait for the end of such a line.
+pub const HELD_BYTES: usize = 64 << 20;
+
 /// The most read from a rank at once: all that a pipe usually holds.
 pub const READ_BYTES: usize = 64 << 10;
 
@@ -122,11 +125,8 @@ pub const CRASH_NEWS_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a task of Slurm's stays after its rank's crash. Slurm might otherwise kill the node's witness before that has spoken.
 pub const WITNESS_TIME: Duration = Duration::from_secs(1);
 
-/// How many runs of processes fit in a task's record, which Slurm must not cut.
-pub const RECORD_RUNS: usize = 50;
-
-/// How much of a rank's errors fits in such a line beside a mark.
-pub const PIECE_BYTES: usize = 990;
+/// How often a task of Slurm's says that its rank is not stopped.
+pub const TASK_BEAT: Duration = Duration::from_secs(5);
 
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;

@@ -22,6 +22,7 @@ mod clock;
 mod console;
 mod family;
 mod fault;
+mod floor;
 mod guard;
 mod injector;
 mod ledger;
@@ -57,7 +58,7 @@ pub use self::program::Program;
 use self::proxies::Proxies;
 pub use self::proxy::keep;
 pub use self::site::Site;
-pub use self::step::{run_step, run_task};
+pub use self::step::{StepJob, run_step, run_task};
 use self::supervisor::{Event, Supervisor};
 use crate::binding::Processors;
 
@@ -91,13 +92,13 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let emulated_network = job.emulated_network().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)
-        .and_then(|()| console::open(events.clone(), job.label))
+        .and_then(|()| console::open(events.clone(), Event::Unwritable, job.label))
         .map_err(explain_no_thread)?;
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let proxies = Proxies::hire(job, shares, listening, emulated_network.as_ref(), &events)
         .context("cannot start the job")?;
     let tree = meeting.map_or(Ok(Tree::default()), |meeting| Tree::grow(meeting, &events))?;
-    Ok(Supervisor::new(job, proxies, tree, Injector::new(job, emulated_network)).supervise(&inbox))
+    Ok(Supervisor::new(job, proxies, tree, Injector::new(job, emulated_network)).supervise(&events, &inbox))
 }
 
 impl Job {

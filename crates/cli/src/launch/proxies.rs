@@ -130,7 +130,10 @@ fn listen(node: Node, mut guard: Child, stream: &UnixStream, events: &Sender<Eve
     while let Ok(report) = wire::receive(&mut stream) {
         match report {
             Report::Output(rank, stream, bytes) => console::forward(rank, stream, bytes),
-            Report::WantsReceipt => console::when_written(Event::ReceiptDue(node)),
+            Report::WantsReceipt => {
+                let events = events.clone();
+                console::when_written(move || drop(events.send(Event::ReceiptDue(node))));
+            }
             Report::Farewell => is_orderly = true,
             report => drop(events.send(Event::Report(report))),
         }

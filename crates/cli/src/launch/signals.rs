@@ -4,8 +4,8 @@
 //! mean for the ranks, and guards and proxies have them blocked from birth.
 
 use std::io;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, LazyLock};
 
@@ -13,7 +13,7 @@ use rustix::process::Signal;
 use shoal_os::launch::{is_ignored, real_time_signals, unblock};
 use shoal_os::process::thread_with_stack;
 use signal_hook::consts::{
-    SIGALRM, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2, SIGXCPU,
+    SIGALRM, SIGCONT, SIGHUP, SIGINT, SIGQUIT, SIGSTOP, SIGTERM, SIGTSTP, SIGURG, SIGUSR1, SIGUSR2, SIGXCPU,
 };
 use signal_hook::iterator::Signals;
 
@@ -48,11 +48,26 @@ pub fn obey_until_relayed() -> io::Result<()> {
     Ok(())
 }
 
+/// Which of SIGTSTP and SIGCONT came last.
+static LAST_JOB_CONTROL: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+
+/// Obeys a SIGTSTP, and returns when the launcher is continued. A batch system follows that signal with SIGSTOP, so
+/// the SIGCONT may have come already.
+pub fn stay_suspended() {
+    if LAST_JOB_CONTROL.load(SeqCst) == SIGTSTP as usize {
+        let _ = signal_hook::low_level::raise(SIGSTOP);
+    }
+}
+
 /// Turns signals into events from now on.
 pub fn relay<Event: Send + 'static>(events: Sender<Event>, event: fn(i32) -> Event) -> io::Result<()> {
     let mut relayed: Vec<_> = REQUESTS_TO_END.into_iter().chain(OTHERS).chain([SIGTSTP]).collect();
     relayed.retain(|&signal| signal != SIGHUP || !is_ignored(Signal::HUP));
+    for signal in [SIGTSTP, SIGCONT] {
+        signal_hook::flag::register_usize(signal, LAST_JOB_CONTROL.clone(), signal as usize)?;
+    }
     let mut signals = Signals::new(&relayed)?;
+    relayed.push(SIGCONT);
     // An emulator or a debugger may keep some of these for itself.
     relayed.extend(real_time_signals().filter(|&signal| signals.add_signal(signal).is_ok()));
     HAS_NO_JOB.store(false, SeqCst);

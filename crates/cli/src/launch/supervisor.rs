@@ -3,9 +3,10 @@
 //! Until Shoal's start-up is over, a failure on any machine ends the job on all, and all end together. From then
 //! on each supervisor minds its own ranks, and nothing that another says or fails to say can end them.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use shoal_plan::{Node, Rank};
@@ -28,7 +29,7 @@ use super::wire::{Ending, Order, Pace, Pairs, Report, Statement};
 use super::{Job, signals};
 
 /// The status of a job that has reached `--timeout`. It is Open MPI's, and the number of `ETIMEDOUT`.
-const TIMED_OUT: u8 = 110;
+pub const TIMED_OUT: u8 = 110;
 
 pub enum Event {
     Report(Report),
@@ -85,6 +86,12 @@ pub struct Supervisor<'job> {
     /// The status that stands in for 0, since output, a rank or a message has been lost or may have been.
     loss: Option<u8>,
     has_lost_reader: bool,
+    /// The signals that have ended something which a rank had left behind. A script may do that to a helper on purpose.
+    fatal_signals: BTreeSet<i32>,
+    /// The signals to the job that a rank cannot answer for, since it had ended.
+    late_signals: BTreeSet<i32>,
+    /// All signals to the job.
+    signals: BTreeSet<i32>,
     /// When the other machines were last told of a crash on this one.
     last_crash_news: Option<Instant>,
     /// The rank of this machine whose failure has been announced.
@@ -127,6 +134,9 @@ impl<'job> Supervisor<'job> {
             pace: None,
             loss: None,
             has_lost_reader: false,
+            fatal_signals: BTreeSet::new(),
+            late_signals: BTreeSet::new(),
+            signals: BTreeSet::new(),
             curfew: None,
             verdict: None,
             last_crash_news: None,
@@ -135,7 +145,7 @@ impl<'job> Supervisor<'job> {
     }
 
     /// Sees the job to its end, and returns its exit status.
-    pub fn supervise(mut self, inbox: &Receiver<Event>) -> u8 {
+    pub fn supervise(mut self, events: &Sender<Event>, inbox: &Receiver<Event>) -> u8 {
         self.injector.start_clock(Origin::Launch);
         while self.proxies_present > 0 {
             let timeout = self.next_alarm().map_or(Duration::MAX, |alarm| alarm - Instant::now());
@@ -159,7 +169,7 @@ impl<'job> Supervisor<'job> {
             self.finish_if_over();
         }
         self.await_recovery(inbox);
-        self.wind_up(inbox)
+        self.wind_up(events, inbox)
     }
 
     /// Keeps a machine that has lost all its ranks until it hears whether the job has finished without them.
@@ -226,13 +236,14 @@ impl<'job> Supervisor<'job> {
     }
 
     /// Returns the exit status, once all output is out.
-    fn wind_up(mut self, inbox: &Receiver<Event>) -> u8 {
+    fn wind_up(mut self, events: &Sender<Event>, inbox: &Receiver<Event>) -> u8 {
         self.report_later_failures();
         self.report_failed_finalize();
+        self.report_cut_off();
         self.injector.report_unused();
-        self.flush(inbox);
+        self.flush(events, inbox);
         // That may have failed, and said so.
-        self.flush(inbox);
+        self.flush(events, inbox);
         let status =
             match self.verdict.filter(|&status| status != 0).unwrap_or(self.rank_table.ledger.status()) {
                 0 => self.loss.unwrap_or(0),
@@ -243,8 +254,8 @@ impl<'job> Supervisor<'job> {
     }
 
     /// Waits for the reader for as long as it takes, unless a signal has asked for the end and it reads nothing.
-    fn flush(&mut self, inbox: &Receiver<Event>) {
-        console::when_written(Event::Flushed);
+    fn flush(&mut self, events: &Sender<Event>, inbox: &Receiver<Event>) {
+        console::flush(events.clone(), Event::Flushed);
         let mut progress = console::progress();
         while !self.has_lost_reader {
             match inbox.recv_timeout(READER_TIMEOUT) {
@@ -270,6 +281,17 @@ impl<'job> Supervisor<'job> {
         if let Some((rank, ending)) = later.next() {
             let (count, example) = (1 + later.count(), self.job.site.describe(rank));
             say(format_args!("{count} more failed later; first, {example} {ending}"));
+        }
+    }
+
+    fn report_cut_off(&mut self) {
+        if let Some(&signal) = self.fatal_signals.intersection(&self.late_signals).next()
+            && self.verdict.or(self.loss).unwrap_or(0) == 0
+            && self.rank_table.ledger.status() == 0
+        {
+            let ending = Ending::Killed(signal);
+            say(format_args!("a process that a rank had left running {ending}; its output may be lost"));
+            self.loss = Some(ending.status());
         }
     }
 
@@ -352,6 +374,11 @@ impl<'job> Supervisor<'job> {
                 ));
             }
             Report::Leftover(_) => {}
+            Report::OrphanKilled { signal, is_filter } => {
+                self.fatal_signals.insert(signal);
+                // Nor can a rank know that its filter has died with the last of its output.
+                self.late_signals.extend(self.signals.get(&signal).filter(|_| is_filter));
+            }
         }
     }
 
@@ -545,13 +572,14 @@ impl<'job> Supervisor<'job> {
     fn pass_on(&mut self, signal: i32) {
         if signal == SIGTSTP {
             self.signal_all(SIGSTOP);
-            // This returns when the supervisor is continued.
-            let _ = signal_hook::low_level::raise(SIGSTOP);
+            signals::stay_suspended();
             self.signal_all(SIGCONT);
             (self.stalled_for, self.deserted_for) = (None, None);
             return;
         }
         self.signal_all(signal);
+        self.signals.insert(signal);
+        self.late_signals.extend((self.rank_table.count(State::Ended) > 0).then_some(signal));
         if !signals::asks_to_end(signal) {
             return;
         }

@@ -64,6 +64,7 @@ pub enum Pace {
 /// A message from a proxy.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Report {
+    /// Whole lines, a piece of a long one, or the rest of a stream that has ended.
     Output(Rank, Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     WantsReceipt,
     /// The first of its ranks is at the barrier.
@@ -84,6 +85,11 @@ pub enum Report {
     Trouble(String, u8),
     /// The proxy is about to kill the process of this name, which a rank has left running, and any others.
     Leftover(String),
+    /// A signal has ended something that a rank has left behind.
+    OrphanKilled {
+        signal: i32,
+        is_filter: bool,
+    },
     /// Its last message.
     Farewell,
 }
@@ -105,7 +111,7 @@ pub enum Statement {
     },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stream {
     Output,
     Errors,

@@ -54,6 +54,19 @@ fn a_daemon_that_has_to_be_killed_fails_the_job() {
 }
 
 #[test]
+fn so_does_a_filter_that_a_signal_to_the_job_cuts_off() {
+    let after_its_rank =
+        "(while kill -0 $$; do sleep 0.1; done; sleep 1; echo ready; exec sleep 1000) 2> /dev/null &";
+    let beside_its_rank = "trap 'exit 0' TERM; (echo | (echo ready; exec sleep 1000) &); sleep 1000 & wait";
+    for script in [after_its_rank, beside_its_rank] {
+        let mut launcher = Launcher::start(&mut shell("", script));
+        launcher.read_lines(1);
+        launcher.signal(Signal::TERM);
+        launcher.finish().assert_one_line(143, "its output may be lost");
+    }
+}
+
+#[test]
 fn last_output_that_cannot_be_written_fails_the_job() {
     for script in ["printf result", "printf result; sleep 1 &", "(sleep 1; echo result) &"] {
         bash(&format!(r#""$0" run sh -c '{script}' > /dev/full"#))

@@ -29,6 +29,14 @@ fn a_line_longer_than_any_buffer_is_unchanged() {
 }
 
 #[test]
+fn other_ranks_output_waits_for_the_end_of_such_a_line() {
+    let script = r"for part in 1 2 3; do head -c 1500000 /dev/zero | tr '\0' $PMI_RANK; sleep 0.2; done; echo; echo end";
+    let outcome = run(&mut shell("-n 3", script));
+    let rows = ["0", "1", "2"].map(|digit| digit.repeat(4_500_000));
+    assert!(outcome.sorted_lines() == [&rows[0], &rows[1], &rows[2], "end", "end", "end"]);
+}
+
+#[test]
 fn input_goes_to_rank_zero_alone() {
     let mut launcher = Launcher::start(&mut shell("-n 3", "sed s/^/$PMI_RANK/"));
     launcher.child.stdin.as_ref().unwrap().write_all(b"a\nb\n").unwrap();

@@ -110,15 +110,15 @@ fn tell(status: Status) -> bool {
     channel.map(|mut channel| channel.tell(status)).is_some()
 }
 
-/// Once a process has finalized, only its status shows that it fails, and a wrapper may hide that.
-fn tell_of_late_failure(status: u8) {
-    if status != 0 && HAS_FINALIZED.load(Relaxed) {
+/// Once a process has finalized, only its status shows whether it fails, and a wrapper may hide that.
+fn tell_of_ending(status: u8) {
+    if HAS_FINALIZED.load(Relaxed) {
         tell(Status::Ending(status));
     }
 }
 
 fn on_fatal_signal(signal: i32, is_request: bool) {
-    tell_of_late_failure(128 + signal as u8);
+    tell_of_ending(128 + signal as u8);
     if is_request { await_slower_ranks() } else { name_line("crashed") }
 }
 
@@ -296,7 +296,7 @@ fn on_exit(status: u8) {
     if let Some(member) = MEMBER.get().filter(|_| !HAS_FINALIZED.load(Relaxed)) {
         exit_unfinalized(member, status);
     }
-    tell_of_late_failure(status);
+    tell_of_ending(status);
     if status != 0 && MUST_EXIT_WITH_0.load(Relaxed) {
         leave(0);
     }

@@ -8,10 +8,11 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process};
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::StatusChannel;
 
@@ -22,6 +23,9 @@ use crate::launch::Program;
 use crate::launch::family::Process;
 use crate::launch::limits::{TICK, WRAPPED_POLL};
 use crate::launch::wire::{Assignment, Ending, Report, Stream};
+
+/// The limit on open files that the proxy was started with, and that its ranks get.
+pub static FILE_LIMIT: LazyLock<Rlimit> = LazyLock::new(|| getrlimit(Resource::Nofile));
 
 pub struct ChildRank {
     pub rank: Rank,
@@ -53,7 +57,7 @@ impl ChildRank {
         let (pmi, their_pmi) = UnixStream::pair()?;
         let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
         let number = Program::number(&assignment.programs, rank);
-        let (session, lines) = (Session::new(pmi, number)?, [Lines::new(output)?, Lines::new(errors)?]);
+        let (mut session, lines) = (Session::new(pmi, number)?, [Lines::new(output)?, Lines::new(errors)?]);
         // Only this thread starts processes, so no other child can inherit this before it is closed again.
         fcntl_setfd(&their_pmi, FdFlags::empty())?;
 
@@ -75,7 +79,9 @@ impl ChildRank {
         }
         shoal_os::launch::die_with_parent(&mut command);
         shoal_os::launch::start_unblocked(&mut command);
+        shoal_os::launch::start_with_file_limit(&mut command, *FILE_LIMIT);
         let pid = Pid::from_child(&command.spawn()?);
+        session.note_start(pid);
         Ok(Self {
             rank,
             node,

@@ -5,6 +5,7 @@ pub mod lines;
 mod sentinel;
 pub mod session;
 mod standby;
+mod wrapped;
 
 use std::collections::HashSet;
 use std::io::{self, Read};
@@ -17,7 +18,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::fd::OwnedFd;
 use rustix::io::{Errno, retry_on_intr};
-use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitOptions, WaitStatus};
 use shoal_os::launch::group_of;
 use shoal_plan::{Node, Rank};
 use shoal_pmi::pmi1::Server;
@@ -70,6 +71,8 @@ struct Proxy {
     next_poll: Option<Instant>,
     /// Whether Ctrl-Z has suspended the job.
     is_suspended: bool,
+    /// The processes that were reading a pipe when a signal came.
+    filters: HashSet<Pid>,
     /// Set by the order to finish.
     lingering: Option<Lingering>,
 }
@@ -89,6 +92,9 @@ pub fn keep() -> Result<()> {
     let supervisor = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
     let assignment = wire::receive(&supervisor).context("only `shoal run` can start a keeper")?;
     let orphans = family::adopt()?;
+    // A respawned process and a wrapped one take more files than the supervisor has counted.
+    let limit = *child::FILE_LIMIT;
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
     let mut proxy = Proxy::new(assignment, supervisor)?;
     if let Err(error) = proxy.start_all().and_then(|()| proxy.serve()) {
         proxy.report(Report::Trouble(proxy.explain(&error), exit_status(&error)));
@@ -137,6 +143,7 @@ impl Proxy {
             chunk,
             next_poll: None,
             is_suspended: false,
+            filters: HashSet::new(),
             lingering: None,
         })
     }
@@ -232,6 +239,8 @@ impl Proxy {
             Order::SignalNodes(nodes, signal) => self.signal_nodes(Some(&nodes), numbered(signal)),
             Order::SignalAll(signal) => {
                 self.is_suspended = signal == SIGSTOP;
+                self.filters
+                    .extend(family::descendants().iter().filter(|it| it.is_filter()).map(|it| it.pid));
                 self.sentinel.hold(signal);
             }
             Order::Restart(rank) => self.restart(self.index_of(rank))?,
@@ -399,6 +408,9 @@ impl Proxy {
                     // Any other child is an adopted orphan.
                     if let Some(child) = self.child_ranks.iter().position(|child| child.pid == Some(pid)) {
                         self.note_change(child, status);
+                    } else if let Some(status @ 129..) = Ending::of(status).map(Ending::status) {
+                        let is_filter = self.filters.remove(&pid);
+                        self.report(Report::OrphanKilled { signal: i32::from(status) - 128, is_filter });
                     }
                 }
                 outcome => return outcome.err() != Some(Errno::CHILD),
@@ -498,11 +510,10 @@ impl Proxy {
         }
     }
 
-    fn report_output(&mut self, child: usize, stream: Stream, bytes: Vec<u8>) {
+    fn report_output(&mut self, child: usize, stream: Stream, bytes: Option<Vec<u8>>) {
+        let Some(bytes) = bytes else { return };
         self.unreceipted_bytes += bytes.len();
-        if !bytes.is_empty() {
-            self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
-        }
+        self.report(Report::Output(self.child_ranks[child].rank, stream, bytes));
         if self.unreceipted_bytes >= RECEIPT_BYTES {
             (self.unreceipted_bytes, self.receipts_owed) = (0, self.receipts_owed + 1);
             self.report(Report::WantsReceipt);

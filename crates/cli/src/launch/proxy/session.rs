@@ -10,6 +10,7 @@ use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg,
 use rustix::process::Pid;
 use shoal_pmi::pmi1::{Action, Server};
 
+use super::wrapped::Wrapped;
 use crate::launch::ledger::Process;
 use crate::launch::wire::{Ending, Statement};
 
@@ -21,8 +22,12 @@ pub struct Session {
     /// programs in turn, but none may step into the place of one that failed.
     is_taken: bool,
     has_finalized: bool,
-    /// The status with which one of its programs has said that it fails after finalizing.
-    late_failure: Option<u8>,
+    /// The process that was started for the rank.
+    outermost: Option<Pid>,
+    /// Its latest program, if that is another process.
+    wrapped: Option<Wrapped>,
+    /// The status with which an earlier one has failed.
+    earlier_failure: Option<u8>,
     /// What it has listed for the abort that is to follow.
     recovered: Vec<Range<Process>>,
     /// Which of the job's programs the rank runs.
@@ -48,7 +53,9 @@ impl Session {
             unread: Vec::new(),
             is_taken: false,
             has_finalized: false,
-            late_failure: None,
+            outermost: None,
+            wrapped: None,
+            earlier_failure: None,
             recovered: Vec::new(),
             program,
         })
@@ -58,11 +65,23 @@ impl Session {
         self.socket.as_ref().map(AsFd::as_fd)
     }
 
+    pub fn note_start(&mut self, outermost: Pid) {
+        self.outermost = Some(outermost);
+    }
+
+    pub fn wrapped(&self) -> Option<Pid> {
+        self.wrapped.as_ref().map(|it| it.pid)
+    }
+
+    fn hidden_failure(&self) -> Option<u8> {
+        self.earlier_failure.or(self.wrapped.as_ref().map(Wrapped::status).filter(|&status| status != 0))
+    }
+
     /// How the rank has ended, given how the process did that was started for it. That may be a wrapper, which hides a failure.
     pub fn ending(&self, outermost: Ending) -> Ending {
         match outermost {
             Ending::Exited(status) if self.is_taken => Ending::Unfinalized(status),
-            Ending::Exited(0) => self.late_failure.map_or(outermost, Ending::Hidden),
+            Ending::Exited(0) => self.hidden_failure().map_or(outermost, Ending::Hidden),
             _ => outermost,
         }
     }
@@ -118,13 +137,18 @@ impl Session {
                 Action::Program => self.reply(&Server::program(self.program)),
                 Action::Barrier => requests.push(Request::Barrier),
                 Action::Joined(process) => {
-                    self.is_taken = true;
+                    (self.is_taken, self.earlier_failure) = (true, self.hidden_failure());
+                    self.wrapped = sender.filter(|_| sender != self.outermost).map(Wrapped::new);
                     requests.push(Request::Note(Statement::Joined(process)));
                 }
                 Action::Excuse(processes) => requests.push(Request::Note(Statement::Finished(processes))),
                 Action::Fail => requests.push(Request::Note(Statement::FailedFinalize)),
                 Action::Recovered(processes) => self.recovered.extend(processes),
-                Action::Ending(status) => _ = self.late_failure.get_or_insert(status),
+                Action::Ending(status) => {
+                    if let Some(wrapped) = &mut self.wrapped {
+                        wrapped.last_word = Some(status);
+                    }
+                }
                 Action::Abort(code) => {
                     let recovered = std::mem::take(&mut self.recovered);
                     requests.push(Request::Note(Statement::Aborted { code, recovered }));

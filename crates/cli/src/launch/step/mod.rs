@@ -7,82 +7,106 @@
 //! The status of `srun` is no evidence: it is 0 if a node is lost, and 137 for a crash that the job recovered from. So each
 //! [task] sends [records](record) to the launcher, which keeps the same [`Ledger`] as `shoal run`.
 
+mod courier;
 mod record;
 mod relay;
+mod roster;
 mod task;
 
 use std::collections::BTreeSet;
-use std::fmt::Display;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::mpsc::{self, Sender};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use shoal_os::process::thread_with_stack;
 use shoal_plan::Rank;
-use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGSTOP, SIGTERM, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGTERM, SIGTSTP, SIGURG};
 
-use self::record::{Mark, Record};
+use self::record::Record;
+use self::relay::HAS_LOST_READER;
+use self::roster::Roster;
 pub use self::task::run_task;
 use super::clock::Clock;
-use super::ledger::{Ledger, Objection};
-use super::limits::{SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, STRANDED, TICK};
+use super::console::{self, Label, say};
+use super::ledger::Objection;
+use super::limits::{READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
+use super::signals;
+use super::supervisor::TIMED_OUT;
 use super::wire::{Ending, Statement};
-use super::{console, signals};
+
+/// What the launcher must know of a job that `srun` starts.
+pub struct StepJob {
+    pub ranks: usize,
+    pub is_newcomer: bool,
+    pub timeouts: bool,
+    pub is_labelled: bool,
+    pub time_limit: Option<Duration>,
+}
 
 enum Event {
-    Record(Record),
+    Record(Rank, Record),
+    Damaged(Rank),
     Signal(i32),
     Unwritable(io::Error),
     /// One of the two streams has ended.
     Relayed,
+    /// Both have, and all that they held has been written.
+    Flushed,
 }
 
 struct Step {
     srun: Child,
     /// How `srun` has ended. Its number may then be a stranger's.
     outcome: Option<ExitStatus>,
-    /// What `scancel` calls the step, once a task has said so.
-    name: Option<String>,
-    /// The signals that have come before that.
-    early_signals: Vec<i32>,
-    ledger: Ledger,
-    /// The tasks that have not been seen to end.
-    running: BTreeSet<Rank>,
-    withdrawn: BTreeSet<Rank>,
-    failed_finalizes: usize,
-    request_to_end: Option<Instant>,
+    courier: Sender<i32>,
+    /// The other end of that, until a task has said what `scancel` calls the step.
+    early_signals: Option<Receiver<i32>>,
+    roster: Roster,
+    /// The tasks that wait for what their ranks have left running.
+    lingering: BTreeSet<Rank>,
+    /// The first signal that asked the job to end, and when it came.
+    request_to_end: Option<(i32, Instant)>,
     /// When `srun` is next to be made to end, and by which signal.
     curfew: Option<(Instant, Signal)>,
     /// An exit status that overrides those of the ranks.
     verdict: Option<u8>,
+    /// The status that stands in for 0, since output has been lost or may have been.
+    loss: Option<u8>,
 }
 
-/// Runs `srun`, whose command is to start `shoal task` for each of the `ranks`, and returns the job's exit status.
-pub fn run_step(mut srun: Command, ranks: usize, is_newcomer: bool) -> Result<u8> {
-    let ((events, inbox), mark) = (mpsc::channel(), Mark::draw());
+/// Runs `srun`, whose command is to start `shoal task` for each rank, and returns the job's exit status.
+pub fn run_step(mut srun: Command, job: &StepJob) -> Result<u8> {
+    let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;
+    let label =
+        job.is_labelled.then(|| Label::Slurm { width: job.ranks.saturating_sub(1).to_string().len() });
+    console::open(events.clone(), Event::Unwritable, label)?;
     // In a group of its own, it gets none of the terminal's signals, which it would turn into SIGKILL.
-    srun.env(Mark::VARIABLE, &mark.0).process_group(0);
-    srun.stdin(console::input()?).stdout(Stdio::piped()).stderr(Stdio::piped());
+    srun.process_group(0).stdin(console::input()?).stdout(Stdio::piped()).stderr(Stdio::piped());
     shoal_os::launch::die_with_parent(&mut srun);
     let mut srun = srun.spawn().context("cannot run srun")?;
     let (output, errors) = srun.stdout.take().zip(srun.stderr.take()).expect("both are pipes");
     start_relay(&events, move |events| relay::output(output, events))?;
-    start_relay(&events, move |events| relay::errors(errors, &mark, events))?;
+    start_relay(&events, move |_| relay::errors(errors))?;
 
-    let mut step = Step::new(srun, ranks, is_newcomer);
-    let (mut relays, mut writes) = (2, 0);
-    let (mut clock, mut next_look, mut deserted_for) = (Clock::start(), Instant::now(), Duration::ZERO);
+    let mut step = Step::new(srun, job);
+    let mut time_limit = job.time_limit.and_then(|time| Instant::now().checked_add(time));
+    let (mut relays, mut is_flushed, mut progress) = (2, false, 0);
+    let (mut clock, mut next_look, mut unread_for) = (Clock::start(), Instant::now(), Duration::ZERO);
     loop {
         match inbox.recv_timeout(TICK) {
-            Ok(Event::Record(record)) => step.note(record),
+            Ok(Event::Record(rank, record)) => step.note(rank, record)?,
+            Ok(Event::Damaged(rank)) => step.lose(1, &format!("Slurm has damaged the output of rank {rank}")),
             Ok(Event::Signal(signal)) => step.pass_on(signal),
             Ok(Event::Unwritable(error)) => step.lose_output(&error),
-            Ok(Event::Relayed) => relays -= 1,
+            Ok(Event::Relayed) if relays > 1 => relays -= 1,
+            Ok(Event::Relayed) => console::flush(events.clone(), Event::Flushed),
+            Ok(Event::Flushed) => is_flushed = true,
             Err(_) => {}
         }
         if Instant::now() < next_look {
@@ -90,14 +114,25 @@ pub fn run_step(mut srun: Command, ranks: usize, is_newcomer: bool) -> Result<u8
         }
         next_look = Instant::now() + TICK;
         step.outcome = step.srun.try_wait()?;
-        if let Some(outcome) = step.outcome.filter(|_| relays == 0) {
-            return Ok(step.status(outcome));
+        if let Some(outcome) = step.outcome.filter(|_| is_flushed || HAS_LOST_READER.load(Relaxed)) {
+            let (status, (sender, flushed)) = (step.status(outcome), mpsc::channel());
+            console::flush(sender, ());
+            let _ = flushed.recv_timeout(if is_flushed { READER_TIMEOUT } else { TICK });
+            return Ok(status);
         }
-        deserted_for += clock.step();
-        if relay::was_busy(&mut writes) || !step.is_deserted() {
-            deserted_for = Duration::ZERO;
-        } else if deserted_for >= STRANDED {
+        let (time, is_behind) = (clock.step(), console::is_writing());
+        let is_stuck = std::mem::replace(&mut progress, console::progress()) == progress && is_behind;
+        unread_for =
+            if is_stuck && step.request_to_end.is_some() { unread_for + time } else { Duration::ZERO };
+        if let Some((signal, _)) = step.request_to_end.filter(|_| unread_for >= READER_TIMEOUT) {
+            step.verdict.get_or_insert(Ending::Killed(signal).status());
+            HAS_LOST_READER.store(true, Relaxed);
+        }
+        if (!is_behind || HAS_LOST_READER.load(Relaxed)) && step.roster.advance(time) {
             step.set_curfew(Duration::ZERO);
+        }
+        if time_limit.take_if(|time| *time <= Instant::now()).is_some() && step.outcome.is_none() {
+            step.time_out();
         }
         step.enforce_curfew();
     }
@@ -116,94 +151,96 @@ fn start_relay(
 }
 
 impl Step {
-    fn new(srun: Child, ranks: usize, is_newcomer: bool) -> Self {
+    fn new(srun: Child, job: &StepJob) -> Self {
+        let (courier, early_signals) = mpsc::channel();
         Self {
             srun,
             outcome: None,
-            name: None,
-            early_signals: Vec::new(),
-            ledger: Ledger::new(0..ranks, is_newcomer),
-            running: (0..ranks).collect(),
-            withdrawn: BTreeSet::new(),
-            failed_finalizes: 0,
+            courier,
+            early_signals: Some(early_signals),
+            roster: Roster::new(job.ranks, job.is_newcomer, job.timeouts),
+            lingering: BTreeSet::new(),
             request_to_end: None,
             curfew: None,
             verdict: None,
+            loss: None,
         }
     }
 
-    fn note(&mut self, record: Record) {
+    fn note(&mut self, rank: Rank, record: Record) -> io::Result<()> {
+        let ledger = &mut self.roster.ledger;
         match record {
             Record::Began(name) => {
-                self.name = Some(name);
-                for signal in std::mem::take(&mut self.early_signals) {
-                    self.signal_ranks(signal);
-                }
+                return self.early_signals.take().map_or(Ok(()), |it| courier::start(name, it));
             }
-            Record::Said(rank, Statement::Joined(process)) => self.ledger.note_joining(rank, process),
-            Record::Said(rank, Statement::Withdrew) => _ = self.withdrawn.insert(rank),
-            Record::Said(rank, Statement::Finished(excused)) => {
-                self.ledger.note_finish(rank);
-                self.ledger.excuse(&excused);
+            Record::Output(..) => unreachable!("the relay takes these itself"),
+            Record::Runs => self.roster.hear(rank),
+            Record::Said(Statement::Joined(process)) => ledger.note_joining(rank, process),
+            Record::Said(Statement::Withdrew) => self.roster.withdraw(rank),
+            Record::Said(Statement::Finished(excused)) => {
+                ledger.note_finish(rank);
+                ledger.excuse(&excused);
             }
-            Record::Said(rank, Statement::FailedFinalize) => {
-                self.ledger.note_failed_finalize(rank);
-                self.failed_finalizes += 1;
-            }
-            Record::Said(_, Statement::Aborted { code, recovered }) => {
-                self.verdict.get_or_insert_with(|| self.ledger.status_of_abort(code, &recovered));
+            Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
+            Record::Said(Statement::Aborted { code, recovered }) => {
+                self.verdict.get_or_insert_with(|| ledger.status_of_abort(code, &recovered));
                 self.set_curfew(SAVING_GRACE);
             }
-            Record::Ended(rank, ending) => {
-                let has_withdrawn = self.withdrawn.contains(&rank);
-                self.running.remove(&rank);
-                self.ledger.end(rank, ending, has_withdrawn);
-                if let Some(process) =
-                    self.ledger.process(rank).filter(|_| ending.is_crash() && !has_withdrawn)
-                {
-                    self.ledger.note_crash(process, ending.status());
-                }
+            Record::Lingers => _ = self.lingering.insert(rank),
+            Record::Leftover => {
+                self.lose(
+                    1,
+                    &format!("giving up on what rank {rank} has left running; its output may be lost"),
+                );
+            }
+            Record::Ended(ending) => {
+                self.lingering.remove(&rank);
+                self.roster.end(rank, ending, self.request_to_end.is_some());
             }
         }
-    }
-
-    /// Whether the job has ended without all tasks that are left. They may be frozen, and `srun` would wait for ever.
-    /// `MPI_Finalize` waits for every rank that answers, so once it has failed for most ranks, the rest are silent.
-    fn is_deserted(&self) -> bool {
-        let has_failed = self.failed_finalizes > self.running.len();
-        let is_left =
-            |&rank: &Rank| self.ledger.is_excused(rank) || has_failed && !self.ledger.has_finalized(rank);
-        self.running.iter().all(is_left)
+        Ok(())
     }
 
     /// As under `shoal run`, only a second Ctrl-C kills the ranks.
     fn pass_on(&mut self, signal: i32) {
-        if signal == SIGTSTP {
-            self.signal_ranks(SIGSTOP);
-            // This returns when the launcher is continued.
-            let _ = signal_hook::low_level::raise(SIGSTOP);
-            return self.signal_ranks(SIGCONT);
-        }
-        let is_second =
-            signal == SIGINT && self.request_to_end.is_some_and(|time| time.elapsed() >= SIGNAL_ECHO);
-        if signals::asks_to_end(signal) {
-            self.request_to_end.get_or_insert_with(Instant::now);
-            if is_second || self.name.is_none() {
-                self.verdict.get_or_insert(Ending::Killed(signal).status());
-                self.set_curfew(if is_second { Duration::ZERO } else { SAVING_GRACE });
-            }
-        }
+        let status = Ending::Killed(signal).status();
         self.signal_ranks(signal);
+        if let Some(rank) = self.lingering.first().filter(|_| ![SIGTSTP, SIGURG].contains(&signal)) {
+            self.lose(
+                status,
+                &format!("signal {signal} hits what rank {rank} has left running; its output may be lost"),
+            );
+        }
+        if !signals::asks_to_end(signal) {
+            return;
+        }
+        // A stopped rank could not act on it.
+        self.signal_ranks(SIGCONT);
+        let (_, first) = *self.request_to_end.get_or_insert((signal, Instant::now()));
+        let is_second = signal == SIGINT && first.elapsed() >= SIGNAL_ECHO;
+        if is_second || self.early_signals.is_some() {
+            self.verdict.get_or_insert(status);
+            self.set_curfew(if is_second { Duration::ZERO } else { SAVING_GRACE });
+        }
     }
 
-    /// `srun` itself would turn most signals into SIGKILL.
-    fn signal_ranks(&mut self, signal: i32) {
-        let Some(name) = &self.name else { return self.early_signals.push(signal) };
-        let mut scancel = Command::new("scancel");
-        scancel.args(["--quiet", &format!("--signal={signal}"), name]).stdin(Stdio::null()).process_group(0);
-        if let Err(error) = scancel.status() {
-            say(format_args!("cannot run scancel to pass on signal {signal}: {error}"));
+    fn signal_ranks(&self, signal: i32) {
+        let _ = self.courier.send(signal);
+    }
+
+    fn lose(&mut self, status: u8, reason: &str) {
+        if self.loss.is_none() {
+            self.loss = Some(status);
+            say(reason);
         }
+    }
+
+    fn time_out(&mut self) {
+        if self.verdict.is_none() {
+            say("the job has reached its --timeout; ending it");
+            self.verdict = Some(TIMED_OUT);
+        }
+        self.end();
     }
 
     fn lose_output(&mut self, error: &io::Error) {
@@ -218,9 +255,13 @@ impl Step {
         }
         // Otherwise the ranks may be saving their work, and the signal has ended the reader.
         if self.request_to_end.is_none() {
-            self.signal_ranks(SIGTERM);
-            self.set_curfew(SAVING_GRACE);
+            self.end();
         }
+    }
+
+    fn end(&mut self) {
+        self.pass_on(SIGTERM);
+        self.set_curfew(SAVING_GRACE);
     }
 
     fn set_curfew(&mut self, grace: Duration) {
@@ -240,10 +281,11 @@ impl Step {
     fn status(&self, outcome: ExitStatus) -> u8 {
         let killed = outcome.signal().map(|signal| Ending::Killed(signal).status());
         let of_srun = killed.or(outcome.code().map(|code| code as u8)).unwrap_or(1);
-        match (self.verdict, self.ledger.objection()) {
+        let ledger = &self.roster.ledger;
+        match (self.verdict, ledger.objection()) {
             (Some(status), _) => status,
             (None, Some(Objection::NeverEnded(rank))) => {
-                if self.name.is_some() {
+                if self.early_signals.is_none() {
                     say(format_args!("rank {rank} was never seen to end, so the job has failed"));
                 }
                 of_srun.max(1)
@@ -260,14 +302,11 @@ impl Step {
                 }
                 objection.status()
             }
-            // `srun` reports excused tasks too. But if it has died, output may have gone with it.
-            (None, None) if self.curfew.is_some() || self.ledger.has_finished() && killed.is_none() => 0,
-            (None, None) => of_srun,
+            // `srun` reports excused tasks too.
+            (None, None) if self.curfew.is_some() || ledger.has_finished() && killed.is_none() => {
+                self.loss.unwrap_or(0)
+            }
+            (None, None) => self.loss.unwrap_or(of_srun),
         }
     }
-}
-
-fn say(text: impl Display) {
-    // If this fails there is nowhere to say so.
-    let _ = io::stderr().write_all(format!("shoal: {text}\n").as_bytes());
 }

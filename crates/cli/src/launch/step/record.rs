@@ -1,66 +1,89 @@
-//! What tasks tell the launcher that has started `srun`. Each record is a marked line among the task's errors.
+//! What a task tells the launcher that has started `srun`, by way of its standard output.
 //!
-//! Slurm cuts a line of over 1,024 bytes, and may put another task's line between its parts. So only the task writes to Slurm's
-//! pipe, and only whole lines that are shorter. It passes on its rank's errors in such lines too.
+//! Slurm cuts lines where it likes, and mixes the pieces of all tasks. But with `--label` it gives each piece a line that
+//! begins with its task's number. So a record is text between two control bytes, in which line breaks mean nothing:
+//!
+//! ```text
+//!      3: <STX>BASE64 BASE64
+//!     12: <STX>BASE64<ETX>
+//!      3: BASE64<ETX>
+//! ```
 
-use std::io::{self, Write};
+use std::collections::HashMap;
+use std::io;
+use std::os::fd::AsFd;
 
+use base64::prelude::{BASE64_STANDARD_NO_PAD as BASE64, Engine};
 use serde::{Deserialize, Serialize};
 use shoal_plan::Rank;
 
-use crate::launch::limits::PIECE_BYTES;
-use crate::launch::wire::{Ending, Statement};
+use crate::launch::console::write_all;
+use crate::launch::wire::{Ending, Statement, Stream};
+
+const START: &[u8] = b"\x02";
+const END: &[u8] = b"\x03";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
     /// The step runs, and `scancel` knows it by this name.
     Began(String),
-    Said(Rank, Statement),
-    Ended(Rank, Ending),
+    /// What the rank has written. It is empty at the end of the stream.
+    Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// The rank is not stopped.
+    Runs,
+    Said(Statement),
+    /// The rank has ended, but something that it has started still holds its output.
+    Lingers,
+    /// The task gives up waiting for that.
+    Leftover,
+    /// Its last record. So all output has arrived once this has.
+    Ended(Ending),
 }
 
-/// What a record begins with. It is drawn for each launch, so no program prints it by chance.
-#[derive(Clone)]
-pub struct Mark(pub String);
-
-impl Mark {
-    pub const VARIABLE: &str = "PMI_SHOAL_MARK";
-
-    pub fn draw() -> Self {
-        Self(format!("[shoal {:016x}]", fastrand::u64(..)))
+impl Record {
+    pub fn send(&self) {
+        let text = BASE64.encode(postcard::to_allocvec(self).expect("a record is plain data"));
+        // If this fails, so does the record of the rank's end, which counts against the job.
+        let _ = write_all(io::stdout().as_fd(), &[START, text.as_bytes(), END, b"\n"].concat());
     }
+}
 
-    pub fn send(&self, record: &Record) {
-        let bytes = postcard::to_allocvec(record).expect("a record is plain data");
-        let digits = bytes.iter().map(|byte| format!("{byte:02x}")).collect::<Vec<_>>().concat();
-        // A record that is lost counts against the job.
-        let _ = io::stderr().write_all(format!("{}{digits}\n", self.0).as_bytes());
-    }
+/// What a line of `srun`'s comes to.
+pub enum Reading<'a> {
+    Record(Rank, Record),
+    Damaged(Rank),
+    /// A line that is no task's, such as one of a site's prolog.
+    Foreign(&'a [u8]),
+    Nothing,
+}
 
-    /// Passes on the rank's errors. A bare mark ends each piece that is not the end of one of the rank's own lines.
-    pub fn send_text(&self, text: &[u8]) {
-        let mut lines = Vec::new();
-        for piece in text.split_inclusive(|&byte| byte == b'\n').flat_map(|line| line.chunks(PIECE_BYTES)) {
-            lines.extend(piece);
-            if !piece.ends_with(b"\n") {
-                lines.extend(self.0.bytes().chain([b'\n']));
+/// The record that each task is in the middle of.
+#[derive(Default)]
+pub struct Reader(HashMap<Rank, Vec<u8>>);
+
+impl Reader {
+    pub fn read<'a>(&mut self, line: &'a [u8]) -> Reading<'a> {
+        let Some((rank, line)) = split_label(line) else { return Reading::Foreign(line) };
+        let piece = line.strip_suffix(b"\n").unwrap_or(line);
+        let text = match (self.0.remove(&rank), piece.strip_prefix(START)) {
+            (None, Some(start)) => start.to_vec(),
+            (None, None) if piece.is_empty() => return Reading::Nothing,
+            (None, None) => return Reading::Foreign(line),
+            (Some(mut text), _) => {
+                text.extend(piece);
+                text
             }
-        }
-        // If this fails, so does the record of the rank's end.
-        let _ = io::stderr().write_all(&lines);
+        };
+        let Some(whole) = text.strip_suffix(END) else {
+            self.0.insert(rank, text);
+            return Reading::Nothing;
+        };
+        let record = BASE64.decode(whole).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        record.map_or(Reading::Damaged(rank), |record| Reading::Record(rank, record))
     }
+}
 
-    /// Splits a line into the program's part and any record.
-    pub fn split<'a>(&self, line: &'a [u8]) -> (&'a [u8], Option<Record>) {
-        let mark = self.0.as_bytes();
-        let Some(start) = line.windows(mark.len()).position(|it| it == mark) else { return (line, None) };
-        let (text, digits) = (&line[..start], line[start + mark.len()..].trim_ascii_end());
-        if digits.is_empty() {
-            return (text, None);
-        }
-        let byte = |pair| u8::from_str_radix(str::from_utf8(pair).ok()?, 16).ok();
-        let bytes: Option<Vec<_>> = digits.chunks(2).map(byte).collect();
-        // Only a label of `srun`'s can come before a record.
-        (&[], bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
-    }
+pub fn split_label(line: &[u8]) -> Option<(Rank, &[u8])> {
+    let (label, rest) = line.split_at(line.iter().position(|&byte| byte == b':')?);
+    Some((str::from_utf8(label).ok()?.trim_start().parse().ok()?, rest.strip_prefix(b": ")?))
 }

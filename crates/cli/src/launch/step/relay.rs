@@ -1,50 +1,61 @@
-//! Passing on what `srun` prints, since its own status ignores a write that fails.
+//! Reading what `srun` prints, and passing it on to the console and to the launcher's loop.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read};
-use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::Sender;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 
 use super::Event;
-use super::record::Mark;
-use crate::launch::console::write_all;
-use crate::launch::limits::READ_BYTES;
+use super::record::{Reader, Reading, Record, split_label};
+use crate::launch::console;
+use crate::launch::limits::{READ_BYTES, RECEIPT_BYTES, TICK};
+use crate::launch::proxy::lines::Unfinished;
+use crate::launch::wire::Stream;
 
-static WRITES_BEGUN: AtomicUsize = AtomicUsize::new(0);
-static WRITES_ENDED: AtomicUsize = AtomicUsize::new(0);
-
-/// Whether any write has been under way since the last call with this counter.
-pub fn was_busy(seen: &mut usize) -> bool {
-    std::mem::replace(seen, WRITES_ENDED.load(Relaxed)) != WRITES_BEGUN.load(Relaxed)
-}
+/// Set once the reader of the job's output has been given up. The rest of that output is then dropped.
+pub static HAS_LOST_READER: AtomicBool = AtomicBool::new(false);
 
 pub fn output(pipe: impl Read, events: &Sender<Event>) -> io::Result<()> {
-    let mut pipe = BufReader::with_capacity(READ_BYTES, pipe);
-    while let bytes @ 1.. = pipe.fill_buf()?.len() {
-        write(io::stdout().as_fd(), pipe.buffer(), events);
-        pipe.consume(bytes);
-    }
-    Ok(())
-}
-
-pub fn errors(pipe: impl Read, mark: &Mark, events: &Sender<Event>) -> io::Result<()> {
-    let (mut pipe, mut line) = (BufReader::with_capacity(READ_BYTES, pipe), Vec::new());
-    while pipe.read_until(b'\n', &mut line)? > 0 {
-        let (text, record) = mark.split(&line);
-        write(io::stderr().as_fd(), text, events);
-        if let Some(record) = record {
-            let _ = events.send(Event::Record(record));
+    let (mut reader, mut unfinished) = (Reader::default(), BTreeMap::<_, Unfinished>::new());
+    each_line(pipe, |line| match reader.read(line) {
+        Reading::Record(_, Record::Output(..)) if HAS_LOST_READER.load(Relaxed) => {}
+        Reading::Record(rank, Record::Output(stream, bytes)) => {
+            if let Some(lines) = unfinished.entry((rank, stream)).or_default().add(&bytes) {
+                console::forward(rank, stream, lines);
+            }
         }
-        line.clear();
+        Reading::Record(rank, record) => drop(events.send(Event::Record(rank, record))),
+        Reading::Damaged(rank) => drop(events.send(Event::Damaged(rank))),
+        Reading::Foreign(line) => console::quote(Stream::Output, line),
+        Reading::Nothing => {}
+    })?;
+    for ((rank, stream), mut rest) in unfinished {
+        console::forward(rank, stream, rest.take());
     }
     Ok(())
 }
 
-fn write(file: BorrowedFd, bytes: &[u8], events: &Sender<Event>) {
-    WRITES_BEGUN.fetch_add(1, Relaxed);
-    if let Err(error) = write_all(file, bytes) {
-        let _ = events.send(Event::Unwritable(error));
+/// Only Slurm itself writes here.
+pub fn errors(pipe: impl Read) -> io::Result<()> {
+    each_line(pipe, |line| console::quote(Stream::Errors, split_label(line).map_or(line, |(_, text)| text)))
+}
+
+/// Reads no faster than the console writes.
+fn each_line(pipe: impl Read, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let (mut pipe, mut line, mut bytes) = (BufReader::with_capacity(READ_BYTES, pipe), Vec::new(), 0);
+    while pipe.read_until(b'\n', &mut line)? > 0 {
+        take(&line);
+        bytes += line.len();
+        line.clear();
+        if bytes >= RECEIPT_BYTES {
+            bytes = 0;
+            let (sender, receipt) = mpsc::channel::<()>();
+            console::when_written(move || drop(sender));
+            while !HAS_LOST_READER.load(Relaxed)
+                && receipt.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout)
+            {}
+        }
     }
-    WRITES_ENDED.fetch_add(1, Relaxed);
+    Ok(())
 }

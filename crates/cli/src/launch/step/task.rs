@@ -1,44 +1,36 @@
-//! `shoal task`: the parent of one rank under Slurm, which reports what that says and how it ends.
+//! `shoal task`: the parent of one rank under Slurm, which reports what that writes and says, and how it ends.
 
-use std::io::Read;
-use std::os::fd::AsFd;
+use std::io::{PipeReader, Read};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{FdFlags, fcntl_setfd, retry_on_intr};
+use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use shoal_os::process::with_signals_blocked;
-use shoal_plan::Rank;
 use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
 
-use super::record::{Mark, Record};
+use super::record::Record;
 use crate::launch::clock::Clock;
-use crate::launch::limits::{LINGER, READ_BYTES, RECORD_RUNS, TICK, WITNESS_TIME};
-use crate::launch::proxy::lines::Lines;
+use crate::launch::family::Process;
+use crate::launch::limits::{LINGER, READ_BYTES, TASK_BEAT, TICK, WITNESS_TIME};
 use crate::launch::proxy::session::{Request, Session};
 use crate::launch::proxy::{exit_status, explain};
-use crate::launch::wire::{Ending, Statement};
+use crate::launch::wire::{Ending, Stream};
 
-/// Runs `command` as this rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
-pub fn run_task(mut command: Command, rank: Rank) -> Result<u8> {
-    let mark = Mark(env::var(Mark::VARIABLE).context("`shoal task` is for mpiexec to start")?);
-    command.env_remove(Mark::VARIABLE);
-    let (errors, their_errors) = io::pipe()?;
-    let mut errors = Lines::new(errors)?;
-    command.stderr(their_errors);
+/// Runs `command` as a rank, and exits with its status. Slurm sends each signal to the rank too, so this process heeds none.
+pub fn run_task(command: Command) -> ! {
+    let program = command.get_program().to_owned();
     with_signals_blocked(|| {
-        let ending = attend(&mut command, rank, &mark, &mut errors).unwrap_or_else(|error| {
-            super::say(explain(command.get_program(), &error));
+        let ending = attend(command).unwrap_or_else(|error| {
+            Record::Output(Stream::Errors, format!("shoal: {}\n", explain(&program, &error)).into()).send();
             Ending::Exited(exit_status(&error))
         });
-        drop(command); // It holds the pipe open.
-        pass_on_rest(&mut errors, &mark);
-        mark.send(&Record::Ended(rank, ending));
+        Record::Ended(ending).send();
         if ending.status() > 128 {
             thread::sleep(WITNESS_TIME);
         }
@@ -47,57 +39,104 @@ pub fn run_task(mut command: Command, rank: Rank) -> Result<u8> {
     })
 }
 
-/// Waits for what the rank has left running with its standard error, such as a filter. Slurm kills that when the tasks have ended.
-fn pass_on_rest(errors: &mut Lines, mark: &Mark) {
-    let (mut chunk, mut clock, mut waited) = (vec![0; READ_BYTES], Clock::start(), Duration::ZERO);
-    while let Some(pipe) = errors.file().filter(|_| waited < LINGER) {
-        let _ = poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Timespec::try_from(TICK).ok().as_ref());
-        mark.send_text(&errors.read(&mut chunk).unwrap_or_default());
-        waited += clock.step();
-    }
-    mark.send_text(&errors.close());
-}
-
-fn attend(command: &mut Command, rank: Rank, mark: &Mark, errors: &mut Lines) -> io::Result<Ending> {
+fn attend(mut command: Command) -> io::Result<Ending> {
     let ((ours, theirs), (mut children, notifier)) = (UnixStream::pair()?, UnixStream::pair()?);
+    children.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(SIGCHLD, notifier)?;
     shoal_os::launch::unblock(&[SIGCHLD]);
     fcntl_setfd(&theirs, FdFlags::empty())?;
-    command.envs([StatusChannel::offer(theirs.as_fd())?]);
-    shoal_os::launch::die_with_parent(command);
-    shoal_os::launch::start_unblocked(command);
+    command.envs([StatusChannel::offer(theirs.as_fd())?]).env_remove("SLURM_LABELIO");
+    shoal_os::launch::die_with_parent(&mut command);
+    shoal_os::launch::start_unblocked(&mut command);
+    let mut pipes = Pipes::attach(&mut command)?;
     let (mut session, mut server) = (Session::new(ours, 0)?, Server::new(String::new(), 0));
     let child = Pid::from_child(&command.spawn()?);
+    drop(command); // It holds the pipes open.
+    session.note_start(child);
     if let [Ok(job), Ok(step), Ok(local)] = ["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_LOCALID"].map(env::var)
         && local == "0"
     {
-        mark.send(&Record::Began(format!("{job}.{step}")));
+        Record::Began(format!("{job}.{step}")).send();
     }
-    let mut chunk = vec![0; READ_BYTES];
+    let mut next_beat = Instant::now();
     loop {
+        if next_beat <= Instant::now() {
+            next_beat = Instant::now() + TASK_BEAT;
+            if ![child].into_iter().chain(session.wrapped()).filter_map(Process::find).any(|it| it.is_stopped)
+            {
+                Record::Runs.send();
+            }
+        }
         // Looked at first, so that all that the rank has said is read before its end is reported.
         let ending = waitpid(Some(child), WaitOptions::NOHANG)?.and_then(|(_, status)| Ending::of(status));
-        mark.send_text(&errors.read(&mut chunk).unwrap_or_default());
-        for request in session.serve(&mut server, &mut chunk) {
-            match request {
-                Request::Note(Statement::Joined(process)) if process == rank => {}
-                Request::Note(mut statement) => {
-                    if let Statement::Aborted { recovered, .. } = &mut statement {
-                        recovered.truncate(RECORD_RUNS);
-                    }
-                    mark.send(&Record::Said(rank, statement));
-                }
-                _ => {}
+        pipes.pass_on();
+        if ending.is_some() {
+            pipes.drain();
+        }
+        for request in session.serve(&mut server, &mut pipes.chunk) {
+            if let Request::Note(statement) = request {
+                Record::Said(statement).send();
             }
         }
         if let Some(ending) = ending {
             return Ok(session.ending(ending));
         }
-        let files = [children.as_fd()].into_iter().chain(session.file()).chain(errors.file());
-        let mut watched: Vec<_> = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)).collect();
-        retry_on_intr(|| poll(&mut watched, None))?;
-        if !watched[0].revents().is_empty() {
-            let _notices = children.read(&mut chunk)?;
+        await_any(
+            [children.as_fd()].into_iter().chain(session.file()).chain(pipes.files()),
+            next_beat - Instant::now(),
+        );
+        let _notices = children.read(&mut pipes.chunk);
+    }
+}
+
+/// Those of the rank's two streams that have not ended.
+struct Pipes {
+    open: Vec<(Stream, PipeReader)>,
+    chunk: Vec<u8>,
+}
+
+impl Pipes {
+    fn attach(command: &mut Command) -> io::Result<Self> {
+        let ((output, their_output), (errors, their_errors)) = (io::pipe()?, io::pipe()?);
+        command.stdout(their_output).stderr(their_errors);
+        let open = vec![(Stream::Output, output), (Stream::Errors, errors)];
+        open.iter().try_for_each(|(_, pipe)| ioctl_fionbio(pipe, true))?;
+        Ok(Self { open, chunk: vec![0; READ_BYTES] })
+    }
+
+    fn files(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.open.iter().map(|(_, pipe)| pipe.as_fd())
+    }
+
+    /// Reads each once.
+    fn pass_on(&mut self) {
+        self.open.retain_mut(|(stream, pipe)| {
+            let Ok(bytes) = pipe.read(&mut self.chunk) else { return true };
+            Record::Output(*stream, self.chunk[..bytes].to_vec()).send();
+            bytes > 0
+        });
+    }
+
+    /// Waits for what the rank has left running with one of them, such as a filter. Slurm kills that when the tasks have ended.
+    fn drain(&mut self) {
+        let mut waited = Duration::ZERO;
+        while !self.open.is_empty() {
+            if waited >= LINGER {
+                return Record::Leftover.send();
+            }
+            // The time for which Slurm takes no output does not count.
+            let (mut clock, before) = (Clock::start(), waited);
+            await_any(self.files(), TICK);
+            waited += clock.step();
+            if before < TICK && waited >= TICK {
+                Record::Lingers.send();
+            }
+            self.pass_on();
         }
     }
+}
+
+fn await_any<'a>(files: impl Iterator<Item = BorrowedFd<'a>>, timeout: Duration) {
+    let mut watched: Vec<_> = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN)).collect();
+    let _ = poll(&mut watched, Timespec::try_from(timeout).ok().as_ref());
 }
