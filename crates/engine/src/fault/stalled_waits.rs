@@ -192,6 +192,14 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// For a probe that has found nothing. Beats watch only a few sources, and only while the caller does little else.
+    #[cold]
+    pub fn blame_silent_source(&mut self, worker: &mut Worker<F>, source: Option<Rank>) {
+        if self.peer_table.id != CommId::JOB && source != Some(self.peer_table.rank) {
+            self.blame_the_silent(worker, source.as_slice(), source.is_none());
+        }
+    }
+
     /// The first other member that is silent, and has not been given up yet.
     fn next_silent_member(&self, worker: &Worker<F>) -> Option<Rank> {
         let (group, layout) = (&self.peer_table.group, worker.everybody.layout());
@@ -204,7 +212,12 @@ impl<F: Fabric> Comm<F> {
     /// Stops all traffic with a peer that cannot be reached.
     pub fn lose_link(&mut self, worker: &mut Worker<F>, peer: Rank, cause: Cause) {
         if self.peer_table.broken(peer).is_none() {
-            self.fail_peer(worker, peer, self.blame_unreachable(worker, peer, cause));
+            let failure = self.blame_unreachable(worker, peer, cause);
+            self.fail_peer(worker, peer, failure);
+            if self.peer_table.id == CommId::JOB && self.creates_from_group > 0 {
+                self.lapses.insert(peer, (worker.clock, failure));
+                worker.requests.wake_all();
+            }
         }
     }
 
@@ -363,6 +376,8 @@ impl<F: Fabric> Comm<F> {
                 || !is_job && self.incoming.waits().any(|(source, _)| source.is_none_or(|it| it == rank));
             if let Some(failure) = self.peer_table.broken(rank) {
                 answers.push((asker, Answer::PeerFailed(failure)));
+            } else if has_left && self.serves_window() {
+                answers.extend((!self.outgoing.has_any_for(rank)).then_some((asker, Answer::OnlyListening)));
             } else if has_left && !self.outgoing.has_any_for(rank) && !is_expected() {
                 answers.push((asker, Answer::Departed));
             } else if has_left {

@@ -17,7 +17,7 @@ use shoal::raw::{self, Act, Action, Outcome, Tag};
 
 use self::generalized::Generalized;
 use self::persistent::Standing;
-pub use self::rollback::{end_all_but, free_all_but, is_any_active, is_any_shared};
+pub use self::rollback::{end_all_but, end_shared, free_all_but, is_any_active, is_any_shared};
 use crate::abi::*;
 use crate::comm::{self, Communicator};
 use crate::env::init;
@@ -144,6 +144,10 @@ impl Continuation {
         };
         report.store(status);
         match (self, outcome) {
+            (_, Outcome::Received(envelope)) => {
+                crate::rma::rollback::note_message(comm, envelope.source);
+                Ok(())
+            }
             (_, &Outcome::Truncated(envelope)) => Err(shoal::Error::Truncated(envelope).into()),
             (&Self::Create(child), created) => comm::finish_creating(child, comm.adopt(created.clone())),
             (Self::Agree(place), Outcome::Agreed { flags, unacknowledged }) => {

@@ -209,11 +209,22 @@ fn a_long_transpose_in_bad_weather_ends_in_time() {
 #[test]
 fn an_agree_ends_though_a_rank_pauses_at_its_last_frame() {
     all_pass(5_500_610_113_761, 1);
+    all_pass(5_500_810_020_761, 1);
 }
 
 #[test]
 fn a_rank_that_wakes_does_not_decide_an_agree_again() {
-    all_pass(5_500_610_259_886, 1);
+    for seed in [5_500_610_259_886, 1_810_046_006, 1_000_810_084_446, 5_000_810_018_756] {
+        all_pass(seed, 1);
+    }
+}
+
+/// By their own clocks, the others enter just after the waiting rank has left.
+#[test]
+fn finalizing_may_wait_for_the_last_rank() {
+    for seed in [5_000_610_217_258, 1_000_730_031_831, 1_810_070_105] {
+        all_pass(seed, 1);
+    }
 }
 
 /// A known issue: see journal/simulated-channels.md. Once it is mended, expect no panic.
