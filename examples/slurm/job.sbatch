@@ -25,18 +25,28 @@ if [ "${SLURM_RESTART_COUNT:-0}" != 0 ]; then
     [ -z "$SHOAL_JOIN_DIR" ] || [ "$SHOAL_JOIN" = on ] || rm -f "$SHOAL_JOIN_DIR/ticket"
 fi
 mkdir -p "$SHOAL_CHECKPOINT_DIR" || exit
-trap 'rmdir "$SHOAL_CHECKPOINT_DIR" 2> /dev/null' EXIT
+trap '{ kill "$watch"; rmdir "$SHOAL_CHECKPOINT_DIR"; } 2> /dev/null' EXIT
 
 # With --no-kill, Slurm 22.05 only drops that node from the job. So a few others watch for that, and ask.
 # shellcheck disable=SC2016 # Each watcher expands it.
-watcher='trap "is_ending=1" TERM
-until [ "$is_ending" ]; do
+watcher='trap "" HUP INT QUIT USR1 USR2 ALRM XCPU $(seq 34 64)
+trap "has_term=1" TERM
+while :; do
     sleep 10 & wait
+    if [ "$has_term" ] && running=$(squeue --noheader --jobs="$SLURM_JOB_ID" --states=running); then
+        [ "$running" ] || exit
+    fi
     sinfo --noheader --nodes="$1" --states=down --format=%N | grep -q . && exec scontrol requeue "$SLURM_JOB_ID"
 done'
 watchers=$((SLURM_JOB_NUM_NODES < 3 ? SLURM_JOB_NUM_NODES : 3))
-srun --export=ALL --mpi=none --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=$watchers --ntasks=$watchers --ntasks-per-node=1 \
-    sh -c "$watcher" watcher "$SLURMD_NODENAME" > /dev/null 2>&1 &
+watch() {
+    [ -z "$watch" ] || kill "$watch" 2> /dev/null
+    srun --export=ALL --mpi=none --overlap --no-kill --kill-on-bad-exit=0 --wait=0 --nodes=$watchers --ntasks=$watchers --ntasks-per-node=1 \
+        sh -c "$watcher" watcher "$SLURMD_NODENAME" > /dev/null 2>&1 &
+    watch=$!
+}
+watch=
+watch
 
 # It runs srun so that the step outlives failures, and gives status 0 only if every task has ended well or was recovered from.
 { "$shoal" srun "$@" <&3 & } 3<&0
@@ -50,5 +60,7 @@ while [ "$is_interrupted" ]; do
     wait $step
     status=$?
     [ $status -gt 128 ] || break
+    # The signal may have reached the watchers' srun too.
+    [ -z "$is_interrupted" ] || watch
 done
 exit "$status"

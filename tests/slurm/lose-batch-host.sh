@@ -19,6 +19,8 @@ family() {
 }
 
 until grep -qs ready $output; do sleep 0.1; done
+# The ranks ignore this, and so must whatever watches the host.
+scancel --signal=USR1 "$job"
 host=$(field %B)
 if [ "$manner" = power ]; then
     # The host's daemons have its log open, and all else descends from them. All stop first, so that none can tell anybody.

@@ -260,6 +260,31 @@ fn mpiexec_fills_each_node_as_ppn_says() {
 }
 
 #[test]
+fn nor_does_it_exceed_that_on_oversubscribed_nodes() {
+    let lines = "mpiexec -n 16 -ppn 6 --oversubscribe printenv SLURMD_NODENAME | grep -c n0";
+    let run = batch("--nodes=3 --ntasks-per-node=4", lines);
+    assert_eq!(run.stdout, "6\n", "{run}");
+}
+
+#[test]
+fn mpiexec_starts_as_many_ranks_as_srun_would() {
+    let run = batch("--nodes=2 --cpus-per-task=2 --exclusive", "mpiexec echo | wc -l");
+    assert_eq!(run.stdout, "4\n", "{run}");
+}
+
+/// The reader begins only when `srun` has gone.
+#[test]
+fn a_stalled_reader_costs_an_abort_neither_output_nor_its_code() {
+    let lines = format!(
+        r#"{{ mpiexec -n 2 sh -c 'yes | head -c 8000000; exec {} abort_with_code 7'; echo $? > /run/status; }} |
+            {{ read line; while pgrep -x srun > /dev/null; do sleep 0.1; done; grep -cx y; }}; cat /run/status"#,
+        Program::test("errors").path().display()
+    );
+    let run = batch("--nodes=2", &lines);
+    assert!(run.stdout == "7999999\n7\n" && run.stderr.contains("with code 7"), "{run}");
+}
+
+#[test]
 fn mpiexec_refuses_a_heterogeneous_job() {
     let run = batch("--nodes=1", "SLURM_HET_SIZE=2 mpiexec -n 2 true");
     assert!(run.status.code() == Some(2) && run.stderr.contains("heterogeneous"), "{run}");

@@ -66,8 +66,9 @@ pub fn hand_over(setup: &Setup, spread: Spread, words: &[OsString]) -> Result<u8
     srun.arg("--cpu-bind=none").envs(setup.outputs.environment()?).envs(joining::environment(&settings));
     if let (Some(tasks), Some(each)) = (tasks, ranks_per_node) {
         srun.args([format!("--ntasks-per-node={each}"), format!("--nodes={}", tasks.div_ceil(each))]);
-        // By itself that is only a maximum.
-        srun.args((!spread.is_cyclic && tasks % each != 0).then(|| format!("--distribution=plane={each}")));
+        // By itself that is only a maximum. But a plane that is larger than a node's processors can exceed it.
+        let needs_plane = !spread.is_cyclic && !spread.may_oversubscribe && tasks % each != 0;
+        srun.args(needs_plane.then(|| format!("--distribution=plane={each}")));
     }
     // Some versions of srun do not take this over from the allocation.
     srun.args(number("SLURM_CPUS_PER_TASK").map(|cpus| format!("--cpus-per-task={cpus}")));
@@ -90,24 +91,23 @@ fn run(
         number("SLURM_HET_SIZE") <= Some(1),
         "this Slurm job is heterogeneous; start the program with `srun --mpi=pmi2 --het-group=...`, or add `-host localhost` to use only this node"
     );
-    // As srun would choose.
-    let tasks = tasks
-        .or(number("SLURM_NTASKS"))
-        .or_else(|| Some(number("SLURM_JOB_NUM_NODES")? * number("SLURM_NTASKS_PER_NODE").unwrap_or(1)));
-    let tasks = tasks.context("there is no Slurm allocation that says how many ranks to start")?;
+    ensure!(
+        env::var_os("SLURM_JOB_ID").is_some(),
+        "there is no Slurm allocation that says how many ranks to start"
+    );
     for variable in REDIRECTIONS {
         srun.env_remove(variable);
     }
     let words = words.iter().map(|word| if word == ":" { COLON.as_ref() } else { word.as_os_str() });
-    srun.args(FLAGS).arg(format!("--ntasks={tasks}")).arg(env::current_exe()?).arg("task").args(words);
+    srun.args(FLAGS).args(tasks.map(|tasks| format!("--ntasks={tasks}")));
+    srun.arg(env::current_exe()?).arg("task").args(words);
     let job = StepJob {
-        ranks: tasks,
         is_newcomer: settings.join == Join::On,
         timeouts: settings.timeouts,
         is_labelled: setup.and_then(Setup::label).is_some() || number("SLURM_LABELIO") > Some(0),
         time_limit: setup.and_then(|setup| setup.timeout),
     };
-    launch::run_step(srun, &job)
+    launch::run_step(srun, job)
 }
 
 /// Runs this task's rank, and returns its status.

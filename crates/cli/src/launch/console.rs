@@ -23,6 +23,7 @@ use super::limits::{FOREGROUND_POLL, READ_BYTES, STACK_BYTES, TICK};
 use super::wire::Stream;
 
 static QUEUE: OnceLock<Sender<Item>> = OnceLock::new();
+static LABEL: OnceLock<Label> = OnceLock::new();
 /// Counts the beginning and the end of each write.
 static WRITES: AtomicUsize = AtomicUsize::new(0);
 
@@ -60,13 +61,16 @@ impl Label {
 pub fn open<Event: Send + 'static>(
     events: Sender<Event>,
     unwritable: fn(io::Error) -> Event,
-    label: Option<Label>,
 ) -> io::Result<()> {
     let (queue, items) = mpsc::channel();
     thread_with_stack(STACK_BYTES)
-        .spawn(move || write_each(items, |error| drop(events.send(unwritable(error))), label))?;
+        .spawn(move || write_each(items, |error| drop(events.send(unwritable(error)))))?;
     QUEUE.get_or_init(|| queue);
     Ok(())
+}
+
+pub fn label_by(label: Label) {
+    let _ = LABEL.set(label);
 }
 
 /// Forwards a rank's output, and never joins it to another's line.
@@ -108,7 +112,7 @@ fn enqueue(item: Item) {
     let _ = QUEUE.get().expect("the console is opened before a job starts").send(item);
 }
 
-fn write_each(items: Receiver<Item>, report: impl Fn(io::Error), label: Option<Label>) {
+fn write_each(items: Receiver<Item>, report: impl Fn(io::Error)) {
     let identity = |file: BorrowedFd| rustix::fs::fstat(file).ok().map(|it| (it.st_dev, it.st_ino));
     let is_one_file = identity(io::stdout().as_fd()) == identity(io::stderr().as_fd());
     let mut floors = <[Floor; 2]>::default();
@@ -119,7 +123,7 @@ fn write_each(items: Receiver<Item>, report: impl Fn(io::Error), label: Option<L
         if bytes.is_empty() {
             return;
         }
-        if let (Some(label), Some(rank)) = (label, author) {
+        if let (Some(label), Some(rank)) = (LABEL.get(), author) {
             bytes = label.apply(rank, stream, &bytes, unfinished[stream as usize] == author);
         }
         WRITES.fetch_add(1, Relaxed);

@@ -128,6 +128,12 @@ pub const WITNESS_TIME: Duration = Duration::from_secs(1);
 /// How often a task of Slurm's says that its rank is not stopped.
 pub const TASK_BEAT: Duration = Duration::from_secs(5);
 
+/// The longest that the launcher leaves `srun` unread after each [`RECEIPT_BYTES`], however slow its own reader is.
+pub const READ_AHEAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// How much output it may pile up in that way.
+pub const READ_AHEAD_BYTES: usize = 256 << 20;
+
 /// The most machines in a job.
 pub const MACHINES: i64 = 16_384;
 

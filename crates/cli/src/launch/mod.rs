@@ -92,8 +92,11 @@ pub fn launch(job: &Job, meeting: Option<Meeting>) -> Result<u8> {
     let emulated_network = job.emulated_network().context("cannot emulate the links")?;
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)
-        .and_then(|()| console::open(events.clone(), Event::Unwritable, job.label))
+        .and_then(|()| console::open(events.clone(), Event::Unwritable))
         .map_err(explain_no_thread)?;
+    if let Some(label) = job.label {
+        console::label_by(label);
+    }
     let listening = meeting.as_ref().map(|meeting| &meeting.listening);
     let proxies = Proxies::hire(job, shares, listening, emulated_network.as_ref(), &events)
         .context("cannot start the job")?;

@@ -254,9 +254,7 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     exit::save_output();
     wait_until_read();
     let Some(member) = MEMBER.get() else { exit_now(status) };
-    if member.launcher == Launcher::Slurm {
-        tell(Status::Abort(status));
-    }
+    let is_told = member.launcher == Launcher::Slurm && tell(Status::Abort(status));
     let is_last = member.launcher == Launcher::Slurm && origin == Origin::Here;
     if member.processes > 1 {
         let spread = if is_last { SPREAD_TIME } else { Duration::ZERO };
@@ -265,7 +263,8 @@ pub(super) fn abort(status: i32, origin: Origin, has_met_silence: bool) -> ! {
     if let Some(mut pmi) = member.take_pmi() {
         match member.launcher {
             Launcher::Shoal => pmi.abort(status),
-            Launcher::Slurm if is_last => {
+            // Slurm would drop the output that is on its way. Shoal's launcher ends the step once it has that.
+            Launcher::Slurm if is_last && !is_told => {
                 pmi.abort(status);
                 wait_while(|| has_unread_output(&pmi));
                 // A wrapper may hide this process's status, but not Slurm's kill.

@@ -28,11 +28,11 @@ use shoal_plan::Rank;
 use signal_hook::consts::{SIGCONT, SIGINT, SIGPIPE, SIGTERM, SIGTSTP, SIGURG};
 
 use self::record::Record;
-use self::relay::HAS_LOST_READER;
+use self::relay::{HAS_LOST_READER, IS_WAITING};
 use self::roster::Roster;
 pub use self::task::run_task;
 use super::clock::Clock;
-use super::console::{self, Label, say};
+use super::console::{self, say};
 use super::ledger::Objection;
 use super::limits::{READER_TIMEOUT, SAVING_GRACE, SIGNAL_ECHO, STACK_BYTES, TICK};
 use super::signals;
@@ -40,8 +40,8 @@ use super::supervisor::TIMED_OUT;
 use super::wire::{Ending, Statement};
 
 /// What the launcher must know of a job that `srun` starts.
+#[derive(Clone, Copy)]
 pub struct StepJob {
-    pub ranks: usize,
     pub is_newcomer: bool,
     pub timeouts: bool,
     pub is_labelled: bool,
@@ -60,6 +60,7 @@ enum Event {
 }
 
 struct Step {
+    job: StepJob,
     srun: Child,
     /// How `srun` has ended. Its number may then be a stranger's.
     outcome: Option<ExitStatus>,
@@ -71,6 +72,8 @@ struct Step {
     lingering: BTreeSet<Rank>,
     /// The first signal that asked the job to end, and when it came.
     request_to_end: Option<(i32, Instant)>,
+    /// How much longer the ranks of an aborted job have to end by themselves.
+    abort_grace: Option<Duration>,
     /// When `srun` is next to be made to end, and by which signal.
     curfew: Option<(Instant, Signal)>,
     /// An exit status that overrides those of the ranks.
@@ -80,18 +83,16 @@ struct Step {
 }
 
 /// Runs `srun`, whose command is to start `shoal task` for each rank, and returns the job's exit status.
-pub fn run_step(mut srun: Command, job: &StepJob) -> Result<u8> {
+pub fn run_step(mut srun: Command, job: StepJob) -> Result<u8> {
     let (events, inbox) = mpsc::channel();
     signals::relay(events.clone(), Event::Signal)?;
-    let label =
-        job.is_labelled.then(|| Label::Slurm { width: job.ranks.saturating_sub(1).to_string().len() });
-    console::open(events.clone(), Event::Unwritable, label)?;
+    console::open(events.clone(), Event::Unwritable)?;
     // In a group of its own, it gets none of the terminal's signals, which it would turn into SIGKILL.
     srun.process_group(0).stdin(console::input()?).stdout(Stdio::piped()).stderr(Stdio::piped());
     shoal_os::launch::die_with_parent(&mut srun);
     let mut srun = srun.spawn().context("cannot run srun")?;
     let (output, errors) = srun.stdout.take().zip(srun.stderr.take()).expect("both are pipes");
-    start_relay(&events, move |events| relay::output(output, events))?;
+    start_relay(&events, move |events| relay::output(output, job.is_labelled, events))?;
     start_relay(&events, move |_| relay::errors(errors))?;
 
     let mut step = Step::new(srun, job);
@@ -128,8 +129,8 @@ pub fn run_step(mut srun: Command, job: &StepJob) -> Result<u8> {
             step.verdict.get_or_insert(Ending::Killed(signal).status());
             HAS_LOST_READER.store(true, Relaxed);
         }
-        if (!is_behind || HAS_LOST_READER.load(Relaxed)) && step.roster.advance(time) {
-            step.set_curfew(Duration::ZERO);
+        if !IS_WAITING.load(Relaxed) {
+            step.advance(time);
         }
         if time_limit.take_if(|time| *time <= Instant::now()).is_some() && step.outcome.is_none() {
             step.time_out();
@@ -151,14 +152,17 @@ fn start_relay(
 }
 
 impl Step {
-    fn new(srun: Child, job: &StepJob) -> Self {
+    fn new(srun: Child, job: StepJob) -> Self {
         let (courier, early_signals) = mpsc::channel();
         Self {
+            job,
             srun,
             outcome: None,
+            abort_grace: None,
             courier,
             early_signals: Some(early_signals),
-            roster: Roster::new(job.ranks, job.is_newcomer, job.timeouts),
+            // Until a task has said how many there are.
+            roster: Roster::new(1, job.is_newcomer, job.timeouts),
             lingering: BTreeSet::new(),
             request_to_end: None,
             curfew: None,
@@ -170,8 +174,12 @@ impl Step {
     fn note(&mut self, rank: Rank, record: Record) -> io::Result<()> {
         let ledger = &mut self.roster.ledger;
         match record {
-            Record::Began(name) => {
-                return self.early_signals.take().map_or(Ok(()), |it| courier::start(name, it));
+            Record::Began { name, tasks } => {
+                if let Some(signals) = self.early_signals.take() {
+                    self.roster = Roster::new(tasks, self.job.is_newcomer, self.job.timeouts);
+                    courier::start(name, signals)?;
+                }
+                self.roster.hear(rank);
             }
             Record::Output(..) => unreachable!("the relay takes these itself"),
             Record::Runs => self.roster.hear(rank),
@@ -184,7 +192,7 @@ impl Step {
             Record::Said(Statement::FailedFinalize) => self.roster.note_failed_finalize(rank),
             Record::Said(Statement::Aborted { code, recovered }) => {
                 self.verdict.get_or_insert_with(|| ledger.status_of_abort(code, &recovered));
-                self.set_curfew(SAVING_GRACE);
+                self.abort_grace.get_or_insert(SAVING_GRACE);
             }
             Record::Lingers => _ = self.lingering.insert(rank),
             Record::Leftover => {
@@ -199,6 +207,13 @@ impl Step {
             }
         }
         Ok(())
+    }
+
+    fn advance(&mut self, time: Duration) {
+        self.abort_grace = self.abort_grace.map(|grace| grace.saturating_sub(time));
+        if self.roster.advance(time) || self.abort_grace == Some(Duration::ZERO) {
+            self.set_curfew(Duration::ZERO);
+        }
     }
 
     /// As under `shoal run`, only a second Ctrl-C kills the ranks.

@@ -25,8 +25,11 @@ const END: &[u8] = b"\x03";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// The step runs, and `scancel` knows it by this name.
-    Began(String),
+    /// Its first record. The step runs, and `scancel` knows it by this name.
+    Began {
+        name: String,
+        tasks: usize,
+    },
     /// What the rank has written. It is empty at the end of the stream.
     Output(Stream, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The rank is not stopped.

@@ -5,11 +5,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{env, io, iter, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{FdFlags, fcntl_setfd, ioctl_fionbio};
-use rustix::process::{Pid, WaitOptions, waitpid};
+use rustix::process::{Pid, WaitOptions, getpid, set_child_subreaper, wait};
 use shoal_os::process::with_signals_blocked;
 use shoal_pmi::pmi1::{Server, StatusChannel};
 use signal_hook::consts::SIGCHLD;
@@ -50,14 +50,15 @@ fn attend(mut command: Command) -> io::Result<Ending> {
     shoal_os::launch::start_unblocked(&mut command);
     let mut pipes = Pipes::attach(&mut command)?;
     let (mut session, mut server) = (Session::new(ours, 0)?, Server::new(String::new(), 0));
-    let child = Pid::from_child(&command.spawn()?);
+    // Slurm may know a task's processes only by their descent.
+    set_child_subreaper(Some(getpid()))?;
+    let child = command.spawn();
     drop(command); // It holds the pipes open.
+    let [job, step, tasks] =
+        ["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_STEP_NUM_TASKS"].map(|it| env::var(it).unwrap_or_default());
+    Record::Began { name: format!("{job}.{step}"), tasks: tasks.parse().map_err(io::Error::other)? }.send();
+    let child = Pid::from_child(&child?);
     session.note_start(child);
-    if let [Ok(job), Ok(step), Ok(local)] = ["SLURM_JOB_ID", "SLURM_STEP_ID", "SLURM_LOCALID"].map(env::var)
-        && local == "0"
-    {
-        Record::Began(format!("{job}.{step}")).send();
-    }
     let mut next_beat = Instant::now();
     loop {
         if next_beat <= Instant::now() {
@@ -68,7 +69,9 @@ fn attend(mut command: Command) -> io::Result<Ending> {
             }
         }
         // Looked at first, so that all that the rank has said is read before its end is reported.
-        let ending = waitpid(Some(child), WaitOptions::NOHANG)?.and_then(|(_, status)| Ending::of(status));
+        let ending = iter::from_fn(|| wait(WaitOptions::NOHANG).ok()?)
+            .find(|&(pid, _)| pid == child)
+            .and_then(|(_, status)| Ending::of(status));
         pipes.pass_on();
         if ending.is_some() {
             pipes.drain();
