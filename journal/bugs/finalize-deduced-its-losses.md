@@ -13,7 +13,7 @@ Cases: four named `finalize_hides_a_…`, `finalize_hides_sends_of_a_rank_lost_i
 A buffered send never completes on a second copy, and a callback's error reaches the launcher.
 
 **Not kept.** Counting every broken channel failed a job that had only repeated an agree through an outage, so a silent peer that nothing needs does not count.
-It also failed jobs that had only called collectives and had had their errors, so a communicator that never had a message does not count either.
+It also failed jobs that had only called collectives and had had their errors, so a peer that was never sent a message does not count either.
 Waiting for acknowledgements was not built: they may take a second, and the receiver's failed call shows the loss anyway.
 
 **Tests.** finalizing.rs in crates/sim/tests/sim and in tests/suite.

@@ -239,6 +239,21 @@ static void send_behind_buffered_sends(void) {
         MPI_Recv(data, BYTES, MPI_BYTE, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
 }
 
+/* The buffer has room for `argument` of them, and the receiver has credit for only some. */
+static void detach_before_receiving(void) {
+    enum { MESSAGES = 60, BYTES = 60000 };
+    int room = argument * (BYTES + MPI_BSEND_OVERHEAD);
+    void *buffer = malloc(room);
+    MPI_Buffer_attach(buffer, room);
+    for (int message = 0; message < MESSAGES; message++)
+        MPI_Bsend(memset(data, message, BYTES), BYTES, MPI_BYTE, rank ^ 1, 0, WORLD);
+    MPI_Buffer_detach(&buffer, &room);
+    for (int message = 0; message < MESSAGES; message++) {
+        MPI_Recv(data, BYTES, MPI_BYTE, rank ^ 1, 0, WORLD, MPI_STATUS_IGNORE);
+        CHECK(data[0] == message && !memcmp(data, data + 1, BYTES - 1), "message %d is wrong", message);
+    }
+}
+
 static int fail_to_save(MPI_Comm comm, int key, void *value, void *context) {
     (void)comm, (void)key, (void)value, (void)context;
     return MPI_ERR_IO;
@@ -258,7 +273,7 @@ int main(int argc, char **argv) {
         CASE(shrunk_by_others), CASE(death_after_a_shrink), CASE(freed_receive), CASE(unreceived_freed_send),
         CASE(freed_sends_before_a_shrink), CASE(buffered_sends), CASE(ignored_loss), CASE(truncated_freed_receive),
         CASE(sends_left_in_a_duplicate), CASE(send_after_a_silence), CASE(short_buffered_sends), CASE(failed_callback),
-        CASE(send_behind_buffered_sends),
+        CASE(send_behind_buffered_sends), CASE(detach_before_receiving),
     };
     return run_case(argc, argv, cases, LENGTH(cases));
 }

@@ -86,3 +86,14 @@ fn the_error_of_an_attributes_callback_fails_the_job() {
 fn buffered_sends_leave_standard_ones_their_room() {
     job("send_behind_buffered_sends").run().assert_passed();
 }
+
+#[test]
+fn a_detach_does_not_wait_for_the_receives_of_short_messages() {
+    for (room, layout) in [(60, "1,1,2"), (60, "1x20"), (2, "1x20")] {
+        Program::test("finalizing")
+            .job(&format!("detach_before_receiving {room}"))
+            .layout(layout)
+            .run()
+            .assert_passed();
+    }
+}

@@ -11,8 +11,7 @@ use crate::worker::Worker;
 use crate::{CommId, Fabric, Request};
 
 impl<F: Fabric> Comm<F> {
-    /// How many frames of messages have come and gone.
-    pub(crate) fn frames(&self) -> u64 {
+    fn frames(&self) -> u64 {
         self.peer_table.posted_frames + self.peer_table.taken_frames
     }
 

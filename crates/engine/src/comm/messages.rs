@@ -129,6 +129,9 @@ impl<F: Fabric> Comm<F> {
                 .requests
                 .complete(request, Err(self.peer_table.message_error(worker, failure, &pattern.describe())));
         } else {
+            if pattern.source.is_none() && self.error_state.comm_error.is_some() {
+                self.note_deaf_wildcard(worker);
+            }
             self.incoming.post(worker, &mut self.peer_table, request, pattern, buffer);
         }
         request
@@ -182,6 +185,9 @@ impl<F: Fabric> Comm<F> {
         }
         if !insist && !worker.view.silent.is_empty() {
             self.blame_silent_source(worker, pattern.source);
+        }
+        if pattern.source.is_none() && self.error_state.comm_error.is_some() {
+            self.note_deaf_wildcard(worker);
         }
         let hopeless = || insist.then(|| self.hopelessness(worker, pattern.source)).flatten();
         let failure = self.obstacle(pattern.source).or_else(hopeless);

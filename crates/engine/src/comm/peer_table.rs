@@ -24,6 +24,8 @@ pub(crate) struct Channel {
     received: Counts,
     /// Once set, nothing more passes either way, so what was delivered is a prefix without gaps.
     is_broken: bool,
+    /// Some point-to-point frame has been sent to the member.
+    pub has_had_messages: bool,
     /// The member has left the communicator, and everything that it sent has arrived.
     pub departed: bool,
     /// The member will send no more messages, but a receive of its own may yet take one.
@@ -154,6 +156,13 @@ impl PeerTable {
         self.channel(peer).is_some_and(|channel| channel.departed || channel.is_broken)
     }
 
+    /// The peers whose channels were broken before they were known to have failed.
+    pub fn cut_off_peers(&self) -> impl Iterator<Item = Rank> {
+        let runs =
+            self.breaks.iter().filter(|(_, (_, it))| !matches!(it.cause, Cause::Dead | Cause::LeftOut));
+        runs.flat_map(|(&first, &(end, _))| first..end)
+    }
+
     /// Whether no more messages will come from `peer`, though it may yet take some.
     pub fn has_sent_all(&self, peer: Rank) -> bool {
         self.is_spent(peer) || self.channel(peer).is_some_and(|channel| channel.only_listens)
@@ -230,6 +239,7 @@ impl PeerTable {
         }
         let sequence = channel.sent[lane as usize];
         channel.sent[lane as usize] = sequence.wrapping_add(1);
+        channel.has_had_messages |= frame.is_point_to_point();
         self.posted_frames += u64::from(frame.is_point_to_point());
         let mut header = Header::new(self.id, frame, bytes, sequence);
         header.payload_checksum = checksum.unwrap_or(0);

@@ -1,9 +1,10 @@
 //! The peers that a rank has given up. It has not finished well until it has recovered from that.
 //!
 //! A standard send completes before its message arrives, so a broken channel may lose confirmed messages, in either
-//! direction. Nobody works out whether it has. A peer counts as given up in two cases:
+//! direction. Nobody works out whether it has. A peer counts as given up in three cases:
 //!
-//! - its channel is broken while a send or a receive needs it, or its link is broken in a communicator that has had messages here;
+//! - its channel is broken while a send or a receive needs it, or its link breaks after messages were sent to it;
+//! - a receive or a probe from any rank finds nothing, while the peer lives and its channel is broken;
 //! - a receive or a probe fails because its channel is broken, for whatever fault and however long ago. That covers a
 //!   sender which died after it had finalized, and one which goes on sending after a recovery.
 
@@ -23,12 +24,15 @@ pub(super) struct Recovery {
 
 impl<F: Fabric> Comm<F> {
     /// The program has shrunk or rebuilt this communicator or another.
-    pub(super) fn note_recovery(&mut self, worker: &Worker<F>) {
+    pub(super) fn note_recovery(&mut self, worker: &mut Worker<F>) {
         let recovery = Recovery {
             posted_frames: self.peer_table.posted_frames,
             next_serial: worker.requests.next_serial,
         };
         self.error_state.last_recovery = self.error_state.comm_error.map(|_| recovery);
+        if self.has_receive_from(worker, None) {
+            self.note_deaf_wildcard(worker);
+        }
     }
 
     /// Whether the program has recovered, and has not used the communicator since. The fault that it has recovered from may
@@ -52,6 +56,19 @@ impl<F: Fabric> Comm<F> {
         }
     }
 
+    /// A receive or a probe from any rank has found nothing. Once failures are acknowledged it gets no error, even if it is
+    /// waiting for a living member whose messages are refused here.
+    #[cold]
+    pub(crate) fn note_deaf_wildcard(&self, worker: &mut Worker<F>) {
+        for peer in self.peer_table.cut_off_peers() {
+            if !worker.failed.contains_key(&self.peer_table.group.process(peer))
+                && let Some(failure) = self.peer_table.broken(peer)
+            {
+                self.note_given_up(worker, Some(peer), failure);
+            }
+        }
+    }
+
     /// The channel to `peer` is about to be broken.
     pub(super) fn note_break(&self, worker: &mut Worker<F>, peer: Rank, failure: Failure) {
         let is_awaited = || self.has_receive_from(worker, Some(peer));
@@ -59,7 +76,11 @@ impl<F: Fabric> Comm<F> {
             Cause::Dead | Cause::LeftOut => is_awaited(),
             // An outage also breaks channels that lack only an acknowledgement. No call fails, so no program would recover.
             Cause::Silent { .. } => is_awaited() || self.outgoing.has_any_for(peer),
-            _ => is_awaited() || self.outgoing.has_any_for(peer) || self.frames() > 0,
+            _ => {
+                is_awaited()
+                    || self.outgoing.has_any_for(peer)
+                    || self.peer_table.channel(peer).is_some_and(|it| it.has_had_messages)
+            }
         };
         if counts && !self.is_left_behind() {
             self.note_given_up(worker, Some(peer), failure);

@@ -475,7 +475,7 @@ impl<F: Fabric> Engine<F> {
         self.worker.recover_from(missing.into_iter());
         self.worker.requests.note_recovery(parent);
         for comm in self.comms.values_mut() {
-            comm.note_recovery(&self.worker);
+            comm.note_recovery(&mut self.worker);
         }
         self.worker.recoveries += 1;
     }

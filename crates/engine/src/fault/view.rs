@@ -8,7 +8,7 @@ use shoal_plan::Rank;
 
 use crate::agent::control::{Abort, StallQuery, Topic, View, Waits, decode};
 use crate::comm::Comm;
-use crate::error::{Cause, Failure};
+use crate::error::Cause;
 use crate::limits::{REPORTED_STALLS, REPORTED_WAITS_PER_NODE};
 use crate::range_set::RangeSet;
 use crate::worker::{Fate, Worker};
@@ -290,11 +290,6 @@ impl<F: Fabric> Engine<F> {
         let has_strays = comms.iter().any(is_stray);
         if has_strays {
             self.answers.note_stuck_frames(peer, is_damaged, self.worker.clock);
-        }
-        if comms.iter().any(|id| *id != CommId::NONE && is_stray(id)) {
-            let failure =
-                Failure { cause: link_fault(is_damaged), culprit: peer, witness: self.worker.config.me };
-            self.worker.requests.losses.give_up(peer, failure);
         }
         self.give_up_on_link(peer, is_damaged, |comm, worker, rank| {
             comms.contains(&comm.peer_table.id)

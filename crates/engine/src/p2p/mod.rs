@@ -105,7 +105,7 @@ pub struct Envelope {
 pub enum SendMode {
     /// Once its buffer may be reused.
     Standard,
-    /// Once the message has left. Its buffer is a copy already, so no other is made.
+    /// Once the message has left. Its buffer is a copy already, so no other is made [unless that must be emptied](crate::Engine::unload_buffer).
     Buffered,
     /// Once its buffer may be reused and a receive has matched it.
     Synchronous,

@@ -53,6 +53,12 @@ impl SendBuffer {
             comm.runtime.poll(|engine| backlog.sweep(engine));
         }
         if !fits(&backlog) {
+            comm.runtime.with(|engine| {
+                engine.unload_buffer(backlog.sends.iter().filter_map(|(send, _)| send.0));
+                backlog.sweep(engine);
+            });
+        }
+        if !fits(&backlog) {
             return Ok(false);
         }
         let send = Action::Send { to, tag, data: data.snapshot(), mode: SendMode::Buffered };

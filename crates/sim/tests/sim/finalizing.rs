@@ -282,27 +282,68 @@ fn a_shrink_makes_up_for_what_its_fault_later_does_to_a_communicator_that_is_lef
     assert_eq!(finalize_after(0, cut, work), [0, 1, 2].map(|process| (process, true)));
 }
 
+/// After 4 s rank 0 sends to rank 1, and frees so many communicators that it forgets that one.
+async fn send_and_forget(caller: &Caller) -> CommId {
+    let (world, mut comms) = (caller.world().await, Vec::new());
+    for _ in 0..70 {
+        comms.push(caller.split(world, 0).await.unwrap());
+    }
+    caller.compute(4 * SECOND).await;
+    if caller.me() == 0 {
+        send(caller, comms[0], 1, 8).await;
+        comms.iter().for_each(|&comm| caller.with(|engine| engine.free(comm)));
+    }
+    comms[0]
+}
+
 #[test]
 fn a_message_that_is_stuck_fails_it_though_its_communicator_is_forgotten() {
     let work = async |caller: &Caller| {
-        let (world, mut comms) = (caller.world().await, Vec::new());
-        for _ in 0..70 {
-            comms.push(caller.split(world, 0).await.unwrap());
-        }
-        caller.compute(4 * SECOND).await;
-        if caller.me() == 0 {
-            send(caller, comms[0], 1, 8).await;
-            comms.into_iter().for_each(|comm| caller.with(|engine| engine.free(comm)));
-        } else if caller.me() == 1 {
-            assert!(!receives(caller, comms[0], 0, 8).await);
-        }
+        let comm = send_and_forget(caller).await;
+        assert!(caller.me() != 1 || !receives(caller, comm, 0, 8).await);
     };
     let cut = |it: &mut Simulation| {
         while it.step(3 * SECOND) {}
         it.refuse_relays();
         it.set_cut(0, 1, true);
     };
-    assert_eq!(finalize_after(0, cut, work), [(0, false), (1, false), (2, true)]);
+    assert_eq!(finalize_after(0, cut, work), [(0, true), (1, false), (2, true)]);
+}
+
+#[test]
+fn such_a_message_does_not_fail_it_if_it_arrives_after_an_outage() {
+    let work = async |caller: &Caller| {
+        let comm = send_and_forget(caller).await;
+        caller.compute(20 * SECOND).await;
+        assert!(caller.me() != 1 || receives(caller, comm, 0, 8).await);
+    };
+    let outage = |it: &mut Simulation| {
+        for (at, is_cut) in [(3, true), (15, false)] {
+            while it.step(at * SECOND) {}
+            (1..3).for_each(|node| it.set_cut(0, node, is_cut));
+        }
+    };
+    assert_eq!(finalize_after(0, outage, work), [0, 1, 2].map(|process| (process, true)));
+}
+
+#[test]
+fn no_acknowledgement_hides_a_message_that_a_wildcard_cannot_get() {
+    for posts_first in [false, true] {
+        let work = async |caller: &Caller| {
+            let world = caller.world().await;
+            assert!(caller.me() != 0 || !receives(caller, world, 1, 8).await);
+            caller.compute(14 * SECOND - caller.now()).await;
+            caller.with(|engine| engine.acknowledge(world, 3));
+            let early = posts_first.then(|| caller.receive(world, None, None, 8));
+            caller.run(|engine| engine.shrink(world)).await.unwrap();
+            let receive = early.unwrap_or_else(|| caller.receive(world, None, None, 8));
+            if caller.me() == 1 {
+                send(caller, world, 0, 8).await;
+            }
+            caller.with(|engine| engine.cancel(receive.request));
+        };
+        assert_eq!(finalize_after(0, |it| pause(it, 1, 1..12), work), [(0, false), (1, true), (2, true)]);
+    }
 }
 
 #[test]

@@ -128,6 +128,8 @@ fn a_member_that_has_left_can_be_acknowledged_and_counts_once_if_it_then_dies() 
         assert_eq!(agree().await, None);
         caller.compute(20 * SECOND).await;
         assert_eq!(caller.with(|engine| engine.failed(world)), [3]);
+        // Its death is news, and only a later acknowledgement excuses that.
+        assert_eq!(caller.with(|engine| engine.acknowledge(world, 4)), 1);
         caller.run(Engine::finalize).await.unwrap();
     };
     Simulation::new(&Setup::new(&Layout::block(&[2, 2]), 0), program).run(PROMISED);

@@ -54,7 +54,7 @@ pub enum Message {
     Promise {
         promised: Ballot,
         accepted: Option<(Ballot, Decision)>,
-        votes: Votes,
+        votes: Box<Votes>,
     },
     Accept(Ballot, Decision),
     Accepted(Ballot),
@@ -341,7 +341,7 @@ impl Instance {
     fn promise(&mut self, context: &Context, key: AgreementKey) -> Message {
         let votes = Votes::of(context, key);
         self.awaited = votes.missing_from(context, &self.awaited);
-        Message::Promise { promised: self.promised, accepted: self.accepted.clone(), votes }
+        Message::Promise { promised: self.promised, accepted: self.accepted.clone(), votes: Box::new(votes) }
     }
 
     fn advance(

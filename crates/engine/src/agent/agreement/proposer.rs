@@ -106,7 +106,7 @@ impl Proposer {
                 if self.is_settled && !context.detector.failed().covers(&votes.entered) {
                     self.recalled = self.recalled.or(accepted.as_ref().map(|(_, decision)| digest(decision)));
                 }
-                voter.votes = votes;
+                voter.votes = *votes;
                 if accepted.as_ref().map(|accepted| accepted.0) > self.prior.as_ref().map(|prior| prior.0) {
                     self.prior = accepted;
                 }

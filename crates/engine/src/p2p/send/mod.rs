@@ -811,6 +811,21 @@ impl<M: Clone> Outgoing<M> {
         worker.single_copy.recall(&mut worker.fabric);
     }
 
+    /// Has a buffered send go on as a standard one, which completes at once if there is room for its copy.
+    pub fn make_standard<F: Fabric<Region = M>>(&mut self, worker: &mut Worker<F>, request: Request) {
+        let (to, number) = worker.requests.message_of(request);
+        let Some(Outbox { held, announced, .. }) = self.outboxes.get_mut(&to) else { return };
+        let found = held.get_mut(&number).or_else(|| announced.get_mut(&number));
+        if let Some(message) = found.filter(|message| message.request == request) {
+            // The first copy is freed as the second is made, and a receiver on this node may be reading it.
+            if !message.is_remote && message.data.bytes <= EAGER_BYTES {
+                worker.single_copy.recall(&mut worker.fabric);
+            }
+            message.mode = SendMode::Standard;
+            message.buffer(worker);
+        }
+    }
+
     /// The receiver of a pending send.
     pub fn receiver_of(&self, requests: &Requests, request: Request) -> Option<Rank> {
         let (to, number) = requests.message_of(request);
